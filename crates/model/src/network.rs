@@ -1,0 +1,265 @@
+//! A model that has passed its checks: names resolved, defaults filled in, times put on the grid.
+
+use std::ops::{Range, RangeInclusive};
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{NeuronId, Step, Value};
+
+/// Populations and the projections between them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Network {
+    /// A label for reports.
+    pub name: String,
+    /// The length of a step.
+    pub dt_ms: f64,
+    /// In the order of their neurons. None is empty.
+    pub populations: Vec<Population>,
+    /// In the model's order, which keys their random numbers.
+    pub projections: Vec<Projection>,
+}
+
+/// Consecutive neurons of one kind.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Population {
+    /// Unique in the network.
+    pub name: String,
+    /// Its neurons' numbers.
+    pub neurons: Range<NeuronId>,
+    /// How they behave.
+    pub dynamics: Dynamics,
+    /// Whether their spikes are kept for readers.
+    pub record_spikes: bool,
+    /// Whose voltage is kept.
+    pub trace: Option<Trace>,
+}
+
+/// The neurons of a population whose membrane potential is recorded.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Trace {
+    /// Network-wide numbers, ascending.
+    pub neurons: Vec<NeuronId>,
+    /// A sample is taken at every multiple of this.
+    pub interval_steps: Step,
+}
+
+/// What makes a population fire.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Dynamics {
+    /// Leaky integrate-and-fire neurons.
+    Iaf(Box<Iaf>),
+    /// Each neuron fires in a step with probability `rate * dt`. The spans do not overlap.
+    PoissonSource(Vec<RateSpan>),
+    /// Each neuron fires at its own ascending steps, all of them 1 or later.
+    SpikeSource(Vec<Vec<Step>>),
+}
+
+/// NEST's `iaf_psc_*` family, with its input from outside the network.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Iaf {
+    /// The form of a synaptic current.
+    pub shape: PscShape,
+    /// Drawn once for each neuron. Every combination that can be drawn is valid.
+    pub params: IafParams<Value>,
+    /// The membrane potential at time 0.
+    pub initial_v_m_mv: Value,
+    /// Background events, independent for each neuron.
+    pub drives: Vec<Drive>,
+    /// Added to `i_e_pa` while they last.
+    pub currents: Vec<Current>,
+}
+
+/// The form of a postsynaptic current.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PscShape {
+    /// A jump of the current by the weight in pA, then exponential decay.
+    Exp,
+    /// An alpha function that peaks at the weight in pA.
+    Alpha,
+    /// A jump of the voltage by the weight in mV.
+    Delta {
+        /// Whether input during the refractory period is kept for its end.
+        refractory_input: bool,
+    },
+}
+
+/// A neuron's parameters, as distributions or as drawn.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "these are NEST's names, with their units")]
+pub struct IafParams<T> {
+    pub c_m_pf: T,
+    pub tau_m_ms: T,
+    pub tau_syn_ex_ms: T,
+    pub tau_syn_in_ms: T,
+    pub t_ref_ms: T,
+    pub e_l_mv: T,
+    pub v_reset_mv: T,
+    pub v_th_mv: T,
+    /// Minus infinity where there is no floor.
+    pub v_min_mv: T,
+    pub i_e_pa: T,
+}
+
+/// A Poisson rate that holds for a time.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RateSpan {
+    /// Events a second, for each neuron.
+    pub rate_hz: f64,
+    /// The steps covered. The step that begins at time 0 is step 1; no end is `Step::MAX`.
+    pub steps: Range<Step>,
+}
+
+/// Poisson background input.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Drive {
+    /// The spans do not overlap.
+    pub rates: Vec<RateSpan>,
+    /// Drawn once for each neuron.
+    pub weight: Value,
+}
+
+/// A step current.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Current {
+    /// Its strength.
+    pub amplitude_pa: f64,
+    /// The steps covered, as in [`RateSpan`].
+    pub steps: Range<Step>,
+}
+
+/// The synapses from one population to another.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Projection {
+    /// An index into [`Network::populations`].
+    pub source: usize,
+    /// The same. Its dynamics are [`Dynamics::Iaf`].
+    pub target: usize,
+    /// Who connects to whom.
+    pub rule: Rule,
+    /// Whether a neuron may connect to itself. True unless `source == target`.
+    pub allow_autapses: bool,
+    /// Whether the `Fixed*` rules may connect a pair twice. True for the other rules.
+    pub allow_multapses: bool,
+    /// In pA, or mV onto delta neurons. For a list: uniform between its extremes.
+    pub weight: Value,
+    /// Rounds to between 1 and [`MAX_DELAY_STEPS`] steps. For a list: uniform between its extremes.
+    pub delay_ms: Value,
+}
+
+/// The longest delay that a synapse can hold.
+pub const MAX_DELAY_STEPS: Step = 65_000;
+
+/// A connection rule, after Senk et al. 2022.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Rule {
+    /// Exactly this many synapses.
+    FixedTotalNumber(u64),
+    /// Exactly this many for each target.
+    FixedIndegree(u32),
+    /// Exactly this many for each source.
+    FixedOutdegree(u32),
+    /// Each pair once, with this probability.
+    PairwiseBernoulli(f64),
+    /// The populations are of one size.
+    OneToOne,
+    /// Each pair once.
+    AllToAll,
+    /// Synapses given one by one.
+    List(ConnectionList),
+}
+
+/// Where listed synapses are found.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ConnectionList {
+    /// A Parquet file that every machine can read.
+    pub path: PathBuf,
+    /// Its number of rows.
+    pub synapses: u64,
+}
+
+/// One synapse, with network-wide neuron numbers.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Synapse {
+    /// The presynaptic neuron.
+    pub source: NeuronId,
+    /// The postsynaptic neuron.
+    pub target: NeuronId,
+    /// In pA, or mV onto delta neurons.
+    pub weight: f64,
+    /// At least 1.
+    pub delay_steps: Step,
+}
+
+impl Network {
+    /// How many neurons there are.
+    pub fn neuron_count(&self) -> u32 {
+        self.populations.last().map_or(0, |population| population.neurons.end)
+    }
+
+    /// The index of the population that holds `neuron`.
+    pub fn population_of(&self, neuron: NeuronId) -> usize {
+        self.populations.partition_point(|population| population.neurons.end <= neuron)
+    }
+
+    /// Cuts `neurons` at the borders of populations, and gives each piece with its population's index.
+    pub fn pieces(&self, neurons: Range<NeuronId>) -> impl Iterator<Item = (usize, Range<NeuronId>)> {
+        let rest = self.populations.iter().enumerate().skip(self.population_of(neurons.start));
+        rest.map(move |(index, all)| {
+            (index, all.neurons.start.max(neurons.start)..all.neurons.end.min(neurons.end))
+        })
+        .take_while(|(_, piece)| !piece.is_empty())
+    }
+
+    /// A projection's number of synapses: exact, except for the Bernoulli rule.
+    pub fn expected_synapses(&self, projection: &Projection) -> f64 {
+        let [sources, targets] =
+            [projection.source, projection.target].map(|index| self.populations[index].neurons.len() as f64);
+        let autapses_left_out = if projection.allow_autapses { 0.0 } else { targets };
+        match &projection.rule {
+            Rule::FixedTotalNumber(total) => *total as f64,
+            Rule::FixedIndegree(indegree) => f64::from(*indegree) * targets,
+            Rule::FixedOutdegree(outdegree) => f64::from(*outdegree) * sources,
+            Rule::PairwiseBernoulli(p) => p * (sources * targets - autapses_left_out),
+            Rule::OneToOne => targets - autapses_left_out,
+            Rule::AllToAll => sources * targets - autapses_left_out,
+            Rule::List(list) => list.synapses as f64,
+        }
+    }
+
+    /// Rounds a delay to the nearest step. Halves go up, also those that division left a hair short.
+    pub fn round_to_steps(&self, ms: f64) -> Step {
+        (ms / self.dt_ms + 0.5 + 1e-9) as Step
+    }
+
+    /// Rounds a time up to the grid, unless it is on it but for the error of division.
+    pub fn ceil_to_steps(&self, ms: f64) -> Step {
+        (ms / self.dt_ms - 1e-6).ceil() as Step
+    }
+
+    /// The shortest and longest delay that a projection can have.
+    pub fn delay_steps(&self, projection: &Projection) -> RangeInclusive<Step> {
+        let (shortest, longest) = projection.delay_ms.extremes();
+        self.round_to_steps(shortest)..=self.round_to_steps(longest)
+    }
+
+    /// A spike stamped `s` cannot change this projection's targets' spikes before step `s + lookahead`.
+    pub fn lookahead_steps(&self, projection: &Projection) -> Step {
+        self.delay_steps(projection).start() + self.populations[projection.target].input_lag_steps()
+    }
+
+    /// After step `t`, only spikes stamped later than `t - memory` can still be on their way.
+    pub fn memory_steps(&self) -> Step {
+        self.projections.iter().map(|projection| self.delay_steps(projection).end() + 1).max().unwrap_or(0)
+    }
+}
+
+impl Population {
+    /// The steps between the arrival of input and its first effect on the voltage: a current needs one.
+    pub fn input_lag_steps(&self) -> Step {
+        match &self.dynamics {
+            Dynamics::Iaf(iaf) if matches!(iaf.shape, PscShape::Exp | PscShape::Alpha) => 1,
+            _ => 0,
+        }
+    }
+}
