@@ -1,0 +1,62 @@
+//! One rank's part of the exchange, as a small dataflow.
+
+use ranvier_model::Step;
+
+use crate::{PopulationSet, Rank};
+
+/// Tells apart the channels from one rank to another. Both ends derive the same number.
+pub type ChannelId = u32;
+
+/// The channels into and out of one rank.
+///
+/// A channel carries batches of spikes, each saying "complete through this step". Over all ranks, merges form
+/// no cycle, and the lag that periods add along a path is less than the lookahead at its end: no deadlock.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Routes {
+    /// No two have the same sender and channel.
+    pub inbound: Vec<Inbound>,
+    /// No two have the same receiver and channel.
+    pub outbound: Vec<Outbound>,
+}
+
+/// A channel into this rank.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Inbound {
+    /// The sender.
+    pub from: Rank,
+    /// Which of the sender's channels to this rank.
+    pub channel: ChannelId,
+    /// Whose spikes this rank's engine takes from here, except those of its own neurons, which can come back
+    /// by way of another group. The rest is only forwarded.
+    pub take: PopulationSet,
+    /// The engine may run this many steps past the channel's progress. `None` if it takes nothing.
+    pub lookahead: Option<Step>,
+}
+
+/// A channel out of this rank. It is complete through the least progress of what it merges.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outbound {
+    /// The receiver.
+    pub to: Rank,
+    /// Which of this rank's channels to the receiver.
+    pub channel: ChannelId,
+    /// The first batch goes as soon as it can; later ones when progress reaches or passes a multiple of this.
+    pub period: Step,
+    /// Whose spikes are sent.
+    pub populations: PopulationSet,
+    /// Whether it merges this rank's own spikes.
+    pub own: bool,
+    /// The other things that it merges, as indices into [`Routes::inbound`]. Not empty unless `own` is set.
+    pub merges: Vec<usize>,
+}
+
+impl Routes {
+    /// The ranks that this one hears from or sends to, ascending.
+    pub fn peers(&self) -> Vec<Rank> {
+        let senders = self.inbound.iter().map(|channel| channel.from);
+        let mut peers: Vec<Rank> = senders.chain(self.outbound.iter().map(|channel| channel.to)).collect();
+        peers.sort_unstable();
+        peers.dedup();
+        peers
+    }
+}
