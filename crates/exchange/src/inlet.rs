@@ -1,0 +1,85 @@
+//! The receiving end of a channel, which believes nothing that it has not checked.
+
+use std::ops::Range;
+
+use ranvier_model::{NeuronId, Spike, Step};
+use ranvier_plan::Inbound;
+
+use crate::wire::{Header, Item, Reader, Violation};
+
+pub struct Inlet {
+    pub route: Inbound,
+    /// What the next piece must be numbered.
+    sequence: u8,
+    /// What the batch that has begun to arrive will promise.
+    unfinished: Option<Step>,
+}
+
+/// What one frame holds of a batch, all of it checked.
+pub struct Piece {
+    pub through: Step,
+    pub complete: bool,
+    /// Places in [`Parsed::spikes`].
+    pub spikes: Range<usize>,
+    /// Places in [`Parsed::taken`].
+    pub taken: Range<usize>,
+}
+
+/// The spikes of a frame, held back until its last byte has passed.
+#[derive(Default)]
+pub struct Parsed {
+    pub spikes: Vec<Spike>,
+    /// The volleys that the engine takes, as places in `spikes`.
+    pub taken: Vec<Range<usize>>,
+}
+
+impl Inlet {
+    pub fn new(route: Inbound) -> Self {
+        Self { route, sequence: 0, unfinished: None }
+    }
+
+    /// Reads what follows `header`, for a channel that is complete through `progress`.
+    pub fn parse(
+        &self,
+        header: &Header,
+        progress: Option<Step>,
+        reader: &mut Reader,
+        populations: &[Range<NeuronId>],
+        parsed: &mut Parsed,
+    ) -> Result<Piece, Violation> {
+        let through = header.through;
+        if header.sequence != self.sequence || self.unfinished.is_some_and(|step| step != through) {
+            return Err(Violation::OutOfSequence(header.channel));
+        }
+        if Some(through) <= progress {
+            return Err(Violation::NoProgress(through));
+        }
+        let (first_spike, first_taken) = (parsed.spikes.len(), parsed.taken.len());
+        let complete = loop {
+            let volley = match reader.item(header)? {
+                Item::Complete => break true,
+                Item::Continued => break false,
+                Item::Volley(volley) => volley,
+            };
+            // The first batch reaches back before the start, for the tail.
+            if volley.step <= progress.unwrap_or(0) {
+                return Err(Violation::UncoveredStep(volley.step));
+            }
+            let population = volley.population as usize;
+            let neurons = populations.get(population);
+            let neurons = neurons.ok_or(Violation::ForeignPopulation(volley.population))?;
+            let start = parsed.spikes.len();
+            reader.gaps(&volley, neurons, &mut parsed.spikes)?;
+            if self.route.take.contains(population) {
+                parsed.taken.push(start..parsed.spikes.len());
+            }
+        };
+        let (spikes, taken) = (first_spike..parsed.spikes.len(), first_taken..parsed.taken.len());
+        Ok(Piece { through, complete, spikes, taken })
+    }
+
+    pub fn accept(&mut self, piece: &Piece) {
+        self.sequence = self.sequence.wrapping_add(1);
+        self.unfinished = (!piece.complete).then_some(piece.through);
+    }
+}

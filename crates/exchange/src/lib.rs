@@ -1,0 +1,16 @@
+//! Moves spikes between ranks, and says how far a rank may compute on what has arrived.
+//!
+//! [`Exchange`] is the protocol, without I/O or clocks. A [`Transport`] carries its frames without looking
+//! inside. `docs/wire.md` describes the bytes.
+
+mod exchange;
+mod inlet;
+mod outlet;
+mod source;
+pub mod tcp;
+mod transport;
+mod wire;
+
+pub use exchange::{Exchange, ProtocolError};
+pub use transport::{LinkError, MAX_FRAME_BYTES, Transport};
+pub use wire::Violation;

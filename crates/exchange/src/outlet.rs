@@ -1,0 +1,101 @@
+//! The sending end of a channel, and the frames that it fills.
+
+use std::collections::VecDeque;
+
+use bytes::{Bytes, BytesMut};
+use ranvier_model::Step;
+use ranvier_plan::{Outbound, Rank};
+
+use crate::MAX_FRAME_BYTES;
+use crate::source::Source;
+use crate::wire::{Header, Item, MAX_NUMBER_BYTES, MAX_VOLLEY_SPIKES};
+
+/// A frame of this length is closed: the largest volley and the numbers around it still just fit.
+const FULL_FRAME_BYTES: usize = MAX_FRAME_BYTES - (MAX_VOLLEY_SPIKES + 16) * MAX_NUMBER_BYTES;
+
+pub struct Outlet {
+    pub route: Outbound,
+    /// Indices of what it merges.
+    pub sources: Vec<usize>,
+    /// What its last batch promised.
+    pub sent: Option<Step>,
+    /// The next batch goes when all sources are complete through this step.
+    due: Step,
+    /// How many of them are not. Counting spares a hub from asking every source at every arrival.
+    lagging: usize,
+    sequence: u8,
+}
+
+impl Outlet {
+    /// The rank's own spikes are the source numbered `own`.
+    pub fn new(route: Outbound, own: usize, start: Step) -> Self {
+        let sources: Vec<usize> = route.merges.iter().copied().chain(route.own.then_some(own)).collect();
+        Self { route, sent: None, due: start, lagging: sources.len(), sources, sequence: 0 }
+    }
+
+    /// The first multiple of the period after `step`.
+    pub fn boundary_after(&self, step: Step) -> Step {
+        (step - step % self.route.period).saturating_add(self.route.period)
+    }
+
+    /// Notes that a source has moved on, and says whether that made a batch ready.
+    pub fn source_advanced(&mut self, from: Option<Step>, to: Step) -> bool {
+        let arrived = from < Some(self.due) && self.due <= to;
+        self.lagging -= usize::from(arrived);
+        arrived && self.is_ready()
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.lagging == 0 && self.sent < Some(self.due)
+    }
+
+    /// Writes all that is complete and unsent as one batch.
+    pub fn write_batch(&mut self, sources: &[Source], frames: &mut Frames) {
+        let merged = self.sources.iter().map(|&index| &sources[index]);
+        let Some(through) = merged.clone().map(|source| source.through).min().flatten() else { return };
+        let mut header = Header { channel: self.route.channel, sequence: self.sequence, through };
+        if frames.is_full() {
+            frames.close(self.route.to);
+        }
+        header.write(&mut frames.open);
+        for source in merged.clone() {
+            for (volley, gaps) in source.volleys(self.sent, through) {
+                if !self.route.populations.contains(volley.population as usize) {
+                    continue;
+                }
+                if frames.is_full() {
+                    Item::Continued.write(&header, &mut frames.open);
+                    frames.close(self.route.to);
+                    header.sequence = header.sequence.wrapping_add(1);
+                    header.write(&mut frames.open);
+                }
+                Item::Volley(volley).write(&header, &mut frames.open);
+                frames.open.extend_from_slice(gaps);
+            }
+        }
+        Item::Complete.write(&header, &mut frames.open);
+        self.sequence = header.sequence.wrapping_add(1);
+        self.sent = Some(through);
+        self.due = self.boundary_after(through);
+        self.lagging = merged.filter(|source| source.through < Some(self.due)).count();
+    }
+}
+
+/// Frames are cut from one buffer, whose memory comes back once they are dropped.
+#[derive(Default)]
+pub struct Frames {
+    open: BytesMut,
+    pub closed: VecDeque<(Rank, Bytes)>,
+}
+
+impl Frames {
+    pub fn close(&mut self, to: Rank) {
+        if !self.open.is_empty() {
+            self.closed.push_back((to, self.open.split().freeze()));
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        self.open.len() >= FULL_FRAME_BYTES
+    }
+}

@@ -1,0 +1,75 @@
+//! Where spikes come from: an inbound channel, or the rank's own engine.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use bytes::{Buf, BytesMut};
+use ranvier_model::{NeuronId, Spike, Step};
+
+use crate::wire::{self, MAX_VOLLEY_SPIKES, Volley};
+
+/// A source's progress, and those of its spikes that an outlet has yet to send.
+///
+/// They are encoded once, here. However many outlets there are, each only copies the volleys that it wants.
+#[derive(Default)]
+pub struct Source {
+    /// `None` until the first batch, which brings the tail.
+    pub through: Option<Step>,
+    /// The outlets that merge this source.
+    pub outlets: Vec<usize>,
+    /// The spikes of a batch that is not yet complete.
+    gathered: Vec<Spike>,
+    /// Ascending by step, each with the place of its gaps among all that were ever written.
+    volleys: VecDeque<(Volley, Range<usize>)>,
+    gaps: BytesMut,
+    forgotten_bytes: usize,
+}
+
+impl Source {
+    /// Takes in spikes of the coming batch, in any order.
+    pub fn gather(&mut self, spikes: &[Spike]) {
+        if !self.outlets.is_empty() {
+            self.gathered.extend_from_slice(spikes);
+        }
+    }
+
+    /// Encodes what was gathered. Sorting first joins the small volleys of many ranks into few.
+    pub fn complete(&mut self, through: Step, populations: &[Range<NeuronId>]) {
+        self.through = Some(through);
+        self.gathered.sort_unstable_by_key(|spike| u64::from(spike.step) << 32 | u64::from(spike.neuron));
+        self.gathered.dedup();
+        let mut rest = self.gathered.as_slice();
+        while let Some(&Spike { step, neuron }) = rest.first() {
+            let population = populations.partition_point(|neurons| neurons.end <= neuron);
+            let neurons = &populations[population];
+            let alike = |spike: &&Spike| spike.step == step && spike.neuron < neurons.end;
+            let count = rest.iter().take(MAX_VOLLEY_SPIKES).take_while(alike).count();
+            let start = self.forgotten_bytes + self.gaps.len();
+            wire::write_gaps(&mut self.gaps, neurons.start, &rest[..count]);
+            let volley = Volley { step, population: population as u32, spikes: count as u32 };
+            self.volleys.push_back((volley, start..self.forgotten_bytes + self.gaps.len()));
+            rest = &rest[count..];
+        }
+        self.gathered.clear();
+    }
+
+    /// The volleys later than `after` and no later than `through`, with their gaps.
+    pub fn volleys(&self, after: Option<Step>, through: Step) -> impl Iterator<Item = (Volley, &[u8])> {
+        let due = self.volleys.range(self.count_through(after)..);
+        due.take_while(move |(volley, _)| volley.step <= through).map(|(volley, gaps)| {
+            (*volley, &self.gaps[gaps.start - self.forgotten_bytes..gaps.end - self.forgotten_bytes])
+        })
+    }
+
+    /// Drops the volleys that every outlet has sent.
+    pub fn forget(&mut self, through: Option<Step>) {
+        if let Some((_, last)) = self.volleys.drain(..self.count_through(through)).next_back() {
+            self.gaps.advance(last.end - self.forgotten_bytes);
+            self.forgotten_bytes = last.end;
+        }
+    }
+
+    fn count_through(&self, step: Option<Step>) -> usize {
+        self.volleys.partition_point(|(volley, _)| Some(volley.step) <= step)
+    }
+}

@@ -1,0 +1,78 @@
+//! Connections that this rank makes, and the kernel's watch over a peer's host.
+
+use std::io::{self, ErrorKind, Write};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
+use ranvier_plan::Rank;
+use socket2::{SockRef, TcpKeepalive};
+
+use super::handshake::{self, Awaited, Credentials, Nonce, Proof};
+
+/// A connection to a peer's port that has not been answered yet.
+///
+/// It holds next to no data, so the kernel gives up on it only if the peer's host is out of reach. A peer that
+/// is merely busy leaves it in its backlog, for as long as it likes.
+pub struct Call {
+    pub stream: TcpStream,
+    challenge: Awaited<{ size_of::<Nonce>() }>,
+    /// Once the hello is sent: what must come back, and what has.
+    welcome: Option<(blake3::Hash, Awaited<{ size_of::<Proof>() }>)>,
+}
+
+impl Call {
+    pub fn dial(
+        address: SocketAddr,
+        timeout: Duration,
+        registry: &Registry,
+        token: Token,
+    ) -> io::Result<Self> {
+        let mut stream = TcpStream::connect(address)?;
+        tune(&stream, timeout, Some(timeout))?;
+        registry.register(&mut stream, token, Interest::READABLE)?;
+        Ok(Self { stream, challenge: Awaited::new(), welcome: None })
+    }
+
+    /// Whether the peer has picked up.
+    pub fn is_answered(&mut self) -> io::Result<bool> {
+        Ok(self.challenge.read(&mut self.stream)?.is_some())
+    }
+
+    /// Takes the handshake as far as it will go, and says whether it is done.
+    pub fn shake_hands(&mut self, peer: Rank, credentials: &Credentials) -> io::Result<bool> {
+        let Some(challenge) = self.challenge.read(&mut self.stream)? else { return Ok(false) };
+        let (expected, welcome) = match &mut self.welcome {
+            Some(awaited) => awaited,
+            unsent => {
+                let (hello, expected) = credentials.hello(peer, &challenge, &handshake::nonce()?);
+                self.stream.write_all(&hello)?;
+                unsent.insert((expected, Awaited::new()))
+            }
+        };
+        match welcome.read(&mut self.stream)? {
+            Some(proof) if *expected == proof => Ok(true),
+            Some(_) => Err(io::Error::new(ErrorKind::InvalidData, "a stranger answers on its port")),
+            None => Ok(false),
+        }
+    }
+}
+
+/// Has the kernel give up when the peer's host does not answer for `idle_limit` while there is nothing to send,
+/// or when bytes stay unacknowledged for `sending_limit`.
+pub fn tune(stream: &TcpStream, idle_limit: Duration, sending_limit: Option<Duration>) -> io::Result<()> {
+    // Keepalive counts in whole seconds.
+    let limit_s = idle_limit.as_secs().clamp(1, 30_000) as u32;
+    let interval_s = limit_s.div_ceil(16);
+    let keepalive = TcpKeepalive::new()
+        .with_time(Duration::from_secs(limit_s.div_ceil(4).into()))
+        .with_interval(Duration::from_secs(interval_s.into()))
+        .with_retries(limit_s.div_ceil(interval_s));
+    let socket = SockRef::from(stream);
+    socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_keepalive(&keepalive)?;
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(sending_limit)?;
+    Ok(())
+}

@@ -1,0 +1,138 @@
+//! Frames on a byte stream: each follows its length.
+
+use std::io::{self, ErrorKind, Read, Write};
+
+use bytes::{Buf, BufMut, BytesMut};
+
+use crate::MAX_FRAME_BYTES;
+
+/// An empty buffer larger than this was grown by a burst, and is given back.
+const KEPT_BYTES: usize = 1 << 18;
+
+/// What the kernel has not taken yet.
+#[derive(Default)]
+pub struct Outbox {
+    bytes: BytesMut,
+    grown: bool,
+}
+
+impl Outbox {
+    pub fn push(&mut self, frame: &[u8]) {
+        assert!(frame.len() <= MAX_FRAME_BYTES, "a frame of {} bytes is too long", frame.len());
+        self.bytes.put_u32_le(frame.len() as u32);
+        self.bytes.extend_from_slice(frame);
+        self.grown |= self.bytes.len() > KEPT_BYTES;
+    }
+
+    /// Writes until the kernel is full.
+    pub fn flush(&mut self, stream: &mut impl Write) -> io::Result<()> {
+        while !self.bytes.is_empty() {
+            match stream.write(&self.bytes) {
+                Ok(count) => self.bytes.advance(count),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
+                Err(error) => return Err(error),
+            }
+        }
+        if self.grown {
+            *self = Self::default();
+        }
+        Ok(())
+    }
+}
+
+/// The start of a frame whose end is still on its way.
+#[derive(Default)]
+pub struct Inbox(Vec<u8>);
+
+impl Inbox {
+    /// Reads all that has arrived. Frames that arrive whole are handed over straight from `scratch`.
+    ///
+    /// A short read shows that nothing is left, which saves a system call. Only the end of the stream can hide
+    /// behind one, so the caller says whether the stream is `closing`.
+    pub fn drain(
+        &mut self,
+        stream: &mut impl Read,
+        closing: bool,
+        scratch: &mut [u8],
+        each: &mut impl FnMut(&[u8]),
+    ) -> io::Result<()> {
+        loop {
+            let count = match stream.read(scratch) {
+                Ok(0) => return Err(io::Error::new(ErrorKind::UnexpectedEof, "it closed the connection")),
+                Ok(count) => count,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
+                Err(error) => return Err(error),
+            };
+            if self.0.is_empty() {
+                self.0.extend_from_slice(split_frames(&scratch[..count], each)?);
+            } else {
+                self.0.extend_from_slice(&scratch[..count]);
+                let used = self.0.len() - split_frames(&self.0, each)?.len();
+                self.0.drain(..used);
+                if self.0.is_empty() {
+                    self.0.shrink_to(KEPT_BYTES);
+                }
+            }
+            if count < scratch.len() && !closing {
+                return Ok(());
+            }
+        }
+    }
+}
+
+/// Hands over the whole frames at the start of `bytes`, and returns the rest.
+fn split_frames<'a>(mut bytes: &'a [u8], each: &mut impl FnMut(&[u8])) -> io::Result<&'a [u8]> {
+    while let Some((length, rest)) = bytes.split_first_chunk() {
+        let length = u32::from_le_bytes(*length) as usize;
+        if length > MAX_FRAME_BYTES {
+            return Err(io::Error::new(
+                ErrorKind::InvalidData,
+                format!("it announced a frame of {length} bytes"),
+            ));
+        }
+        let Some((frame, rest)) = rest.split_at_checked(length) else { break };
+        each(frame);
+        bytes = rest;
+    }
+    Ok(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// The frames in `stream`, read `chunk` bytes at a time, and how it ended.
+    fn read(mut stream: &[u8], chunk: usize) -> (Vec<Vec<u8>>, ErrorKind) {
+        let mut frames = Vec::new();
+        let mut each = |frame: &[u8]| frames.push(frame.to_vec());
+        let end = Inbox::default().drain(&mut stream, true, &mut vec![0; chunk], &mut each);
+        (frames, end.unwrap_err().kind())
+    }
+
+    proptest! {
+        #[test]
+        fn frames_survive_any_cut_until_one_is_oversized(
+            frames in vec(vec(any::<u8>(), 0..200), 0..20),
+            chunk in 1..500usize,
+            oversized in MAX_FRAME_BYTES as u32 + 1..,
+        ) {
+            let (mut outbox, mut stream) = (Outbox::default(), Vec::new());
+            frames.iter().for_each(|frame| outbox.push(frame));
+            outbox.flush(&mut stream).unwrap();
+            prop_assert_eq!(read(&stream, chunk), (frames.clone(), ErrorKind::UnexpectedEof));
+            stream.extend(oversized.to_le_bytes());
+            prop_assert_eq!(read(&stream, chunk), (frames, ErrorKind::InvalidData));
+        }
+
+        #[test]
+        fn garbage_reads_the_same_however_it_is_cut(
+            garbage in vec(prop_oneof![4 => Just(0u8), 1 => 0..32u8], 0..400),
+            chunk in 1..50usize,
+        ) {
+            prop_assert_eq!(read(&garbage, chunk), read(&garbage, 400));
+        }
+    }
+}

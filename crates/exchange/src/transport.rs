@@ -1,0 +1,31 @@
+//! What the exchange needs of a network.
+
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use ranvier_plan::Rank;
+
+/// No frame is longer. The exchange splits bursts to fit.
+pub const MAX_FRAME_BYTES: usize = 1 << 20;
+
+/// Carries frames between the ranks of one epoch: whole, once, and in order for each pair.
+pub trait Transport {
+    /// Sends a frame, or queues it. Never blocks, so ranks that flood each other cannot deadlock.
+    fn send(&mut self, to: Rank, frame: Bytes) -> Result<(), LinkError>;
+
+    /// Works off the queues and hands `each` the frames that have arrived.
+    ///
+    /// Returns once there was a frame, or `wait` has passed, or another thread has woken it.
+    fn receive(&mut self, wait: Duration, each: &mut dyn FnMut(Rank, &[u8])) -> Result<(), LinkError>;
+}
+
+/// A link is lost for the rest of the epoch. It is reported once, and the other links go on.
+#[derive(Debug, thiserror::Error)]
+#[error("lost the link to rank {peer}: {cause}")]
+pub struct LinkError {
+    /// The rank at the other end.
+    pub peer: Rank,
+    /// What the operating system or the transport found.
+    pub cause: io::Error,
+}

@@ -1,0 +1,163 @@
+//! The bytes of a frame. A frame holds batches, a batch holds volleys, and a volley holds gaps between neurons.
+
+use bytes::{BufMut, BytesMut};
+use ranvier_model::{NeuronId, Spike, Step};
+use ranvier_plan::ChannelId;
+
+/// Bounds a volley's bytes, so that a frame can be cut between volleys.
+pub const MAX_VOLLEY_SPIKES: usize = 1 << 14;
+
+/// A number takes at most this many bytes.
+pub const MAX_NUMBER_BYTES: usize = 5;
+
+/// Why a frame was refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Violation {
+    /// It cannot be parsed.
+    #[error("it is cut short, or holds a number that is too large")]
+    Malformed,
+    /// The routes have no such channel from this sender.
+    #[error("channel {0} does not come from there")]
+    UnknownChannel(ChannelId),
+    /// A batch was lost, repeated or reordered.
+    #[error("a batch on channel {0} is out of sequence")]
+    OutOfSequence(ChannelId),
+    /// A batch takes back, or merely repeats, what an earlier one promised.
+    #[error("it is complete through step {0}, which is no progress")]
+    NoProgress(Step),
+    /// Spikes lie outside the steps that their batch covers.
+    #[error("it holds spikes of step {0}, which its batch does not cover")]
+    UncoveredStep(Step),
+    /// Spikes belong to a population that the channel does not carry.
+    #[error("it holds spikes of population {0}, which its channel does not carry")]
+    ForeignPopulation(u32),
+    /// A neuron lies past the end of its population.
+    #[error("it names a neuron past the end of population {0}")]
+    UnknownNeuron(u32),
+}
+
+/// Opens a batch, or a further piece of one.
+#[derive(Clone, Copy, Debug)]
+pub struct Header {
+    pub channel: ChannelId,
+    /// Counts the channel's pieces, and wraps.
+    pub sequence: u8,
+    pub through: Step,
+}
+
+/// Spikes of one population in one step.
+#[derive(Clone, Copy, Debug)]
+pub struct Volley {
+    pub step: Step,
+    pub population: u32,
+    pub spikes: u32,
+}
+
+/// What can follow a header or a volley.
+#[derive(Clone, Copy, Debug)]
+pub enum Item {
+    /// The batch is whole: its promise now holds.
+    Complete,
+    /// The batch goes on in a later frame.
+    Continued,
+    /// Its gaps come next.
+    Volley(Volley),
+}
+
+impl Header {
+    pub fn write(&self, out: &mut BytesMut) {
+        write_number(out, self.channel);
+        out.put_u8(self.sequence);
+        write_number(out, self.through);
+    }
+}
+
+impl Item {
+    pub fn write(&self, header: &Header, out: &mut BytesMut) {
+        match self {
+            Self::Complete => write_number(out, 0),
+            Self::Continued => write_number(out, 1),
+            Self::Volley(volley) => {
+                write_number(out, volley.spikes + 1);
+                write_number(out, volley.population);
+                write_number(out, header.through - volley.step);
+            }
+        }
+    }
+}
+
+/// Writes how many neurons are skipped before each of the ascending `spikes`, starting from `first`.
+pub fn write_gaps(out: &mut BytesMut, first: NeuronId, spikes: &[Spike]) {
+    let mut next = first;
+    for spike in spikes {
+        write_number(out, spike.neuron - next);
+        next = spike.neuron + 1;
+    }
+}
+
+/// LEB128.
+#[inline]
+fn write_number(out: &mut BytesMut, mut number: u32) {
+    while number >= 0x80 {
+        out.extend_from_slice(&[number as u8 | 0x80]);
+        number >>= 7;
+    }
+    out.extend_from_slice(&[number as u8]);
+}
+
+/// The unread rest of a frame.
+pub struct Reader<'a>(pub &'a [u8]);
+
+impl Reader<'_> {
+    pub fn header(&mut self) -> Result<Header, Violation> {
+        Ok(Header { channel: self.number()?, sequence: self.byte()?, through: self.number()? })
+    }
+
+    pub fn item(&mut self, header: &Header) -> Result<Item, Violation> {
+        Ok(match self.number()? {
+            0 => Item::Complete,
+            1 => Item::Continued,
+            tag => Item::Volley(Volley {
+                spikes: tag - 1,
+                population: self.number()?,
+                step: header.through.checked_sub(self.number()?).ok_or(Violation::Malformed)?,
+            }),
+        })
+    }
+
+    /// Appends a volley's spikes, which must lie among its population's `neurons`.
+    pub fn gaps(
+        &mut self,
+        volley: &Volley,
+        neurons: &std::ops::Range<NeuronId>,
+        out: &mut Vec<Spike>,
+    ) -> Result<(), Violation> {
+        let mut next = neurons.start;
+        for _ in 0..volley.spikes {
+            let neuron = next.saturating_add(self.number()?);
+            if neuron >= neurons.end {
+                return Err(Violation::UnknownNeuron(volley.population));
+            }
+            out.push(Spike { step: volley.step, neuron });
+            next = neuron + 1;
+        }
+        Ok(())
+    }
+
+    fn byte(&mut self) -> Result<u8, Violation> {
+        self.0.split_off_first().copied().ok_or(Violation::Malformed)
+    }
+
+    #[inline]
+    fn number(&mut self) -> Result<u32, Violation> {
+        let mut number = 0u64;
+        for place in 0..MAX_NUMBER_BYTES {
+            let byte = self.byte()?;
+            number |= u64::from(byte & 0x7f) << (7 * place);
+            if byte < 0x80 {
+                return number.try_into().map_err(|_| Violation::Malformed);
+            }
+        }
+        Err(Violation::Malformed)
+    }
+}
