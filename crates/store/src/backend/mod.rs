@@ -1,0 +1,60 @@
+//! The little that a store asks of its medium.
+
+mod directory;
+
+use std::{fmt, ops::Range};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+pub use directory::Directory;
+
+/// Named objects that appear whole or not at all. Keys are paths with `/`. It displays as its location.
+#[async_trait]
+pub trait Backend: fmt::Display + Send + Sync {
+    /// Writes the concatenation of `chunks`, replacing what was there. Durable on return.
+    async fn put(&self, key: &str, chunks: Vec<Bytes>) -> Result<(), BackendError>;
+
+    /// Writes unless the key is taken, atomically. Durable if [`Creation::Created`] is returned,
+    /// but others may see it sooner.
+    async fn create(&self, key: &str, bytes: Bytes) -> Result<Creation, BackendError>;
+
+    /// Replaces an object cheaply. A power cut may undo or garble the write.
+    async fn overwrite(&self, key: &str, bytes: Bytes) -> Result<(), BackendError>;
+
+    /// Makes sure that an object which someone is creating, and which we have seen, outlives a power cut.
+    async fn make_durable(&self, key: &str) -> Result<(), BackendError>;
+
+    /// Reads an object, if it exists.
+    async fn get(&self, key: &str) -> Result<Option<Bytes>, BackendError>;
+
+    /// Reads a range that is not empty. Gives fewer bytes if the object ends sooner.
+    async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Bytes>, BackendError>;
+
+    /// The bare names of the objects and folders directly in `folder` (`""` is the root), in any order.
+    /// An unfinished write may show as its name, `~` and a suffix.
+    async fn list(&self, folder: &str) -> Result<Vec<String>, BackendError>;
+
+    /// Removes an object, if it exists. A power cut may bring it back.
+    async fn delete(&self, key: &str) -> Result<(), BackendError>;
+}
+
+/// The outcome of [`Backend::create`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Creation {
+    /// The object is ours.
+    Created,
+    /// The key was taken, perhaps by an earlier try of our own.
+    Exists,
+}
+
+/// A failed call, which may all the same have taken effect, or do so later.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BackendError {
+    /// The medium is unreachable, slow or full: pause, and try again.
+    #[error("{0}")]
+    Transient(String),
+    /// Trying again will not help.
+    #[error("{0}")]
+    Permanent(String),
+}

@@ -1,0 +1,56 @@
+//! What can go wrong, in words for the person who launched the run.
+
+use ranvier_model::Step;
+
+use crate::{BackendError, Violation};
+
+/// The result of a call on a store.
+pub type Result<T, E = StoreError> = std::result::Result<T, E>;
+
+/// Why a call on a store failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    /// The medium failed or refused.
+    #[error(transparent)]
+    Backend(#[from] BackendError),
+    /// The place cannot serve as a store.
+    #[error("{location} cannot be used as a store: {why}")]
+    Unfit {
+        /// The directory or URL.
+        location: String,
+        /// The reason, and what to do.
+        why: String,
+    },
+    /// The log is empty.
+    #[error("there is no run in {0}")]
+    NoRun(String),
+    /// A record of the log cannot be trusted, and so nothing after it can.
+    #[error("the log record {key} {why}; restore it from a backup, or run again into a new store")]
+    DamagedLog {
+        /// Its name in the store.
+        key: String,
+        /// What is wrong with it.
+        why: String,
+    },
+    /// A committed part is not what its commit says.
+    #[error("the part {key} {why}; `ranvier verify --repair` recomputes it")]
+    DamagedPart {
+        /// Its name in the store.
+        key: String,
+        /// What is wrong with it.
+        why: String,
+    },
+    /// The log has moved on, and the state that was asked for is gone. Refresh the history.
+    #[error("the state at step {0} has been replaced by a later one")]
+    Superseded(Step),
+    /// The caller offered a record that cannot follow its history.
+    #[error("a record was refused: {0}")]
+    Refused(#[from] Violation),
+}
+
+impl StoreError {
+    /// Whether the same call may succeed later. A call that failed so may still have taken effect.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Backend(BackendError::Transient(_)))
+    }
+}

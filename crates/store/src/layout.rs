@@ -1,0 +1,92 @@
+//! The names of things. A name alone tells whether its object can still be needed.
+
+use std::{fmt, str::FromStr};
+
+use ranvier_model::Step;
+use serde::{Deserialize, Serialize};
+
+pub const LOG: &str = "log";
+pub const SPIKES: &str = "spikes";
+pub const STATE: &str = "state";
+pub const NOTICES: &str = "notices";
+pub const PROBES: &str = "probes";
+pub const SECRET: &str = "secret";
+
+/// Follows the name of the object in the name of an unfinished write.
+pub const DRAFT_MARK: char = '~';
+
+/// Who wrote some parts. No two authors share a name, so no part's name is ever reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub enum Author {
+    /// The members of the epoch with this number.
+    Epoch(u64),
+    /// The repair with this writer id.
+    Repair(u64),
+    /// The launch, with this writer id, that copied a parent's state.
+    Fork(u64),
+}
+
+impl fmt::Display for Author {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Epoch(number) => write!(f, "epoch-{number}"),
+            Self::Repair(writer) => write!(f, "repair-{writer}"),
+            Self::Fork(writer) => write!(f, "fork-{writer}"),
+        }
+    }
+}
+
+impl FromStr for Author {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        match name.split_once('-').map(|(kind, number)| (kind, number.parse())) {
+            Some(("epoch", Ok(number))) => Ok(Self::Epoch(number)),
+            Some(("repair", Ok(writer))) => Ok(Self::Repair(writer)),
+            Some(("fork", Ok(writer))) => Ok(Self::Fork(writer)),
+            _ => Err(format!("`{name}` names no author")),
+        }
+    }
+}
+
+impl From<Author> for String {
+    fn from(author: Author) -> Self {
+        author.to_string()
+    }
+}
+
+impl TryFrom<String> for Author {
+    type Error = String;
+
+    fn try_from(name: String) -> Result<Self, String> {
+        name.parse()
+    }
+}
+
+pub fn record_key(number: u64) -> String {
+    format!("{LOG}/{number:010}.json")
+}
+
+pub fn parse_record_name(name: &str) -> Option<u64> {
+    name.strip_suffix(".json")?.parse().ok()
+}
+
+/// `folder` is [`SPIKES`] or [`STATE`].
+pub fn part_key(folder: &str, author: Author, end: Step, share: usize) -> String {
+    format!("{folder}/{author}/{end:010}-{share}.part")
+}
+
+/// The end of the part's window.
+pub fn parse_part_name(name: &str) -> Option<Step> {
+    name.strip_suffix(".part")?.split_once('-')?.0.parse().ok()
+}
+
+pub fn notice_key(machine: &str) -> String {
+    format!("{NOTICES}/{machine}")
+}
+
+/// The name that a draft was meant to take. Any other name is its own.
+pub fn target_of(name: &str) -> &str {
+    name.split_once(DRAFT_MARK).map_or(name, |(target, _)| target)
+}

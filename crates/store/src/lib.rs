@@ -1,0 +1,28 @@
+//! The only durable thing in a run: a numbered log, and the parts of windows that its records make visible.
+//!
+//! A rank encodes its [`RankWindow`]; its machine [saves](Store::save) the ranks' windows as one [`Share`];
+//! the leader [appends](Store::append) a [`Commit`] of all shares. Everyone else folds the log into a
+//! [`History`] and reads only what that names. `docs/store-format.md` describes the bytes.
+//!
+//! Above the [`Backend`] nothing spawns a task or reads the wall clock, so all of it can be simulated.
+//! Nothing retries either: after a [transient](StoreError::is_transient) error, make the same call again.
+
+pub mod backend;
+mod collect;
+mod error;
+mod layout;
+mod log;
+mod notices;
+mod part;
+mod seal;
+mod state;
+mod store;
+mod window;
+
+pub use backend::{Backend, BackendError, Creation};
+pub use error::{Result, StoreError};
+pub use layout::Author;
+pub use log::*;
+pub use state::SavedState;
+pub use store::Store;
+pub use window::{EncodedWindow, RankWindow};

@@ -1,0 +1,188 @@
+//! Reading and appending. A record enters a [`History`] only once it is durable.
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+
+use super::{Commit, FORMAT_VERSION, Genesis, History, Record};
+use crate::layout::{LOG, parse_record_name, record_key};
+use crate::seal::{seal, unseal};
+use crate::store::CALLS_IN_FLIGHT;
+use crate::{Creation, Result, Store, StoreError};
+
+/// Who got the next number of the log. Either way the history now holds the record with that number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[must_use]
+pub enum Appended {
+    /// Our record is in the log.
+    Won,
+    /// Another's is. Look at the history again before offering ours anew.
+    Lost,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Entry<R> {
+    format: u32,
+    number: u64,
+    /// Tells our own record from an equal one, when the answer to a write was lost.
+    writer: String,
+    record: R,
+}
+
+impl Store {
+    /// Begins a run, unless the store holds one. The caller must check whose genesis the history has.
+    pub async fn found(&self, genesis: Genesis) -> Result<History> {
+        if let Some(history) = self.history().await? {
+            return Ok(history);
+        }
+        self.backend.create(&record_key(0), self.encode(0, &Record::Genesis(genesis))).await?;
+        self.existing_history().await
+    }
+
+    /// Reads the whole log. `None` if no run has been founded.
+    pub async fn history(&self) -> Result<Option<History>> {
+        let listed = self.listed_records().await?;
+        if listed == 0 {
+            return Ok(None);
+        }
+        let mut history = History::new(self.genesis().await?);
+        self.read_through(&mut history, listed).await?;
+        Ok(Some(history))
+    }
+
+    /// Reads the whole log of a run that must exist.
+    pub async fn existing_history(&self) -> Result<History> {
+        self.history().await?.ok_or_else(|| StoreError::NoRun(self.to_string()))
+    }
+
+    /// The genesis and the last commit, with its totals, from a few reads however long the log is.
+    pub async fn glance(&self) -> Result<(Genesis, Option<Commit>)> {
+        let listed = self.listed_records().await?;
+        if listed == 0 {
+            return Err(StoreError::NoRun(self.to_string()));
+        }
+        let genesis = self.genesis().await?;
+        for number in (1..listed).rev() {
+            if let Record::Commit(commit) = self.durable_record(number).await? {
+                return Ok((genesis, Some(commit)));
+            }
+        }
+        Ok((genesis, None))
+    }
+
+    /// Takes in the records that are new, and tells whether there were any. Cheap enough to poll.
+    pub async fn refresh(&self, history: &mut History) -> Result<bool> {
+        let before = history.records();
+        // Looking one past the end tells a lost record from the end of the log.
+        let mut reach = 2;
+        loop {
+            let numbers = history.records()..history.records() + reach;
+            let found = try_join_all(numbers.clone().map(|number| self.record(number))).await?;
+            let Some(last) = found.iter().rposition(Option::is_some) else { break };
+            // Whoever wrote a record had made all before it durable.
+            self.backend.make_durable(&record_key(numbers.start + last as u64)).await?;
+            for (number, record) in numbers.zip(found).take(last + 1) {
+                // The reads raced with the writer, so a hole deserves a second look.
+                let record = match record {
+                    Some(record) => record,
+                    None => self.existing_record(number).await?,
+                };
+                believe(history, record)?;
+            }
+            if last as u64 + 1 < reach {
+                break;
+            }
+            reach = (reach * 4).min(CALLS_IN_FLIGHT as u64);
+        }
+        Ok(history.records() > before)
+    }
+
+    /// Offers a record for the next number of the log.
+    ///
+    /// After an error the record may be in the log, or get there later. Offering it again tells.
+    pub async fn append(&self, history: &mut History, record: Record) -> Result<Appended> {
+        history.check(&record)?;
+        let number = history.records();
+        let (key, ours) = (record_key(number), self.encode(number, &record));
+        if self.backend.create(&key, ours.clone()).await? == Creation::Created {
+            history.apply(record)?;
+            return Ok(Appended::Won);
+        }
+        let found = self.read_back(&key).await?;
+        believe(history, decode(number, &found)?)?;
+        Ok(if found == ours { Appended::Won } else { Appended::Lost })
+    }
+
+    /// How many records there are at least, going by the highest name.
+    pub(crate) async fn listed_records(&self) -> Result<u64> {
+        let names = self.backend.list(LOG).await?;
+        let highest = names.iter().filter_map(|name| parse_record_name(name)).max();
+        Ok(highest.map_or(0, |number| number.saturating_add(1)))
+    }
+
+    /// Extends a history to so many records, all of which must exist.
+    pub(crate) async fn read_through(&self, history: &mut History, records: u64) -> Result<()> {
+        while history.records() < records {
+            let numbers = history.records()..records.min(history.records() + CALLS_IN_FLIGHT as u64);
+            let found = try_join_all(numbers.clone().map(|number| self.existing_record(number))).await?;
+            if numbers.end == records {
+                self.backend.make_durable(&record_key(records - 1)).await?;
+            }
+            found.into_iter().try_for_each(|record| believe(history, record))?;
+        }
+        Ok(())
+    }
+
+    async fn genesis(&self) -> Result<Genesis> {
+        match self.durable_record(0).await? {
+            Record::Genesis(genesis) => Ok(genesis),
+            _ => Err(damaged(0, "is not a genesis")),
+        }
+    }
+
+    async fn durable_record(&self, number: u64) -> Result<Record> {
+        let record = self.existing_record(number).await?;
+        self.backend.make_durable(&record_key(number)).await?;
+        Ok(record)
+    }
+
+    /// Reads a record whose name, or whose successor, has been seen.
+    async fn existing_record(&self, number: u64) -> Result<Record> {
+        if let Some(record) = self.record(number).await? {
+            return Ok(record);
+        }
+        // A file server's crash may take back a last record that was seen before it was synced.
+        if self.listed_records().await? <= number {
+            return Err(self.vanished(&record_key(number)));
+        }
+        self.record(number).await?.ok_or_else(|| damaged(number, "is missing"))
+    }
+
+    async fn record(&self, number: u64) -> Result<Option<Record>> {
+        self.backend.get(&record_key(number)).await?.map(|bytes| decode(number, &bytes)).transpose()
+    }
+
+    fn encode(&self, number: u64, record: &Record) -> Bytes {
+        seal(&Entry { format: FORMAT_VERSION, number, writer: format!("{:016x}", self.writer), record })
+    }
+}
+
+fn decode(number: u64, bytes: &[u8]) -> Result<Record> {
+    let entry: Entry<Record> = unseal(bytes).map_err(|why| damaged(number, why))?;
+    if entry.format != FORMAT_VERSION {
+        return Err(damaged(number, format!("has format {}, not {FORMAT_VERSION}", entry.format)));
+    }
+    if entry.number != number {
+        return Err(damaged(number, format!("holds record {}", entry.number)));
+    }
+    Ok(entry.record)
+}
+
+fn believe(history: &mut History, record: Record) -> Result<()> {
+    let number = history.records();
+    history.apply(record).map_err(|violation| damaged(number, format!("breaks a rule: {violation}")))
+}
+
+fn damaged(number: u64, why: impl Into<String>) -> StoreError {
+    StoreError::DamagedLog { key: record_key(number), why: why.into() }
+}

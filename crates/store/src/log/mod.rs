@@ -1,0 +1,9 @@
+//! The commit log: its records, the history that they fold into, and how they are read and appended.
+
+mod access;
+mod history;
+mod record;
+
+pub use access::Appended;
+pub use history::{History, Violation};
+pub use record::*;

@@ -1,0 +1,231 @@
+//! What the log says.
+
+use std::ops::{AddAssign, Range};
+
+use ranvier_model::{Digest, Network, NeuronId, Step};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use crate::Author;
+
+/// The version of `docs/store-format.md` that this code reads and writes.
+pub const FORMAT_VERSION: u32 = 1;
+
+/// One entry of the log.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Record {
+    /// Always and only the first.
+    Genesis(Genesis),
+    /// Ends the epoch before it.
+    Epoch(Epoch),
+    /// Makes one window visible.
+    Commit(Commit),
+    /// Replaces a committed window's parts.
+    Repair(Repair),
+}
+
+/// What is simulated. The results are a function of this record alone.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Genesis {
+    /// The model file, with all overrides applied. The store does not interpret it.
+    pub model: Value,
+    /// Keys every random number.
+    pub seed: u64,
+    /// The engine's numerics version.
+    pub numerics: u32,
+    /// The release that began the run.
+    pub version: String,
+    /// The length of a step.
+    pub dt_ms: f64,
+    /// Enough for a reader to make sense of neuron numbers without resolving the model.
+    pub populations: Vec<Roster>,
+    /// The run that this one continues. [`Store::fork`](crate::Store::fork) sets it.
+    pub parent: Option<Parent>,
+}
+
+impl Genesis {
+    /// A run from time 0, begun by this release.
+    pub fn new(model: Value, network: &Network, seed: u64, numerics: u32) -> Self {
+        let populations = network.populations.iter().map(|population| Roster {
+            name: population.name.clone(),
+            neurons: population.neurons.clone(),
+            recorded: population.record_spikes,
+        });
+        let version = env!("CARGO_PKG_VERSION").into();
+        let populations = populations.collect();
+        Self { model, seed, numerics, version, dt_ms: network.dt_ms, populations, parent: None }
+    }
+
+    /// The step at which the run's first window starts.
+    pub fn start(&self) -> Step {
+        self.parent.as_ref().map_or(0, |parent| parent.state.end)
+    }
+
+    /// How many neurons there are.
+    pub fn neuron_count(&self) -> u32 {
+        self.populations.last().map_or(0, |population| population.neurons.end)
+    }
+}
+
+/// A population, as readers see it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roster {
+    /// Unique in the run.
+    pub name: String,
+    /// Its neurons' numbers.
+    pub neurons: Range<NeuronId>,
+    /// Whether its spikes are kept, or only counted and digested.
+    pub recorded: bool,
+}
+
+/// Where a forked run came from.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Parent {
+    /// Its store, for people: it is never read again.
+    pub location: String,
+    /// The digest of its spikes up to the fork.
+    pub digest: Digest,
+    /// Our copy of its state, kept for ever.
+    pub state: Parts,
+}
+
+/// Who computes, from the last commit on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Epoch {
+    /// Counts from 1, without gaps.
+    pub number: u64,
+    /// The name of the machine that commits.
+    pub leader: String,
+    /// Each saves one [`Share`] of every window.
+    pub members: Vec<Member>,
+    /// The committed step when the epoch began.
+    pub start: Step,
+    /// The step at which the run ends.
+    pub until: Step,
+    /// The length of a window.
+    pub window_steps: Step,
+    /// The store does not interpret it.
+    pub plan: Value,
+}
+
+/// A machine that takes part in an epoch.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Member {
+    /// The name of its notice.
+    pub name: String,
+    /// The store does not interpret it.
+    pub details: Value,
+}
+
+/// A window that is saved for good. [`History::next_commit`](crate::History::next_commit) makes one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Commit {
+    /// The epoch that computed it.
+    pub epoch: u64,
+    /// The window covers the steps after this one, up to and including [`Commit::end`].
+    pub start: Step,
+    /// Its spikes and samples, kept for ever.
+    pub spikes: Parts,
+    /// The state at its end, kept until the next commit.
+    pub state: Parts,
+    /// What happened in the window.
+    pub activity: Activity,
+    /// What has happened from the run's start through this window.
+    pub totals: Activity,
+    /// The store does not interpret it.
+    pub timing: Value,
+}
+
+impl Commit {
+    /// The window's last step.
+    pub fn end(&self) -> Step {
+        self.spikes.end
+    }
+}
+
+/// New parts for a committed window, from a recomputation that gave the same activity.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Repair {
+    /// Replaces [`Commit::spikes`] of the window with the same end.
+    pub spikes: Parts,
+    /// Replaces [`Commit::state`].
+    pub state: Option<Parts>,
+    /// What the recomputation gave.
+    pub activity: Activity,
+}
+
+/// All spikes parts, or all state parts, of one window.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parts {
+    /// Who wrote them.
+    pub author: Author,
+    /// The window's last step.
+    pub end: Step,
+    /// One for each share, in order. A share with nothing to keep has no part.
+    pub shares: Vec<Option<Part>>,
+}
+
+/// What it takes to find and trust the sections of one file. Its size does not grow with theirs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    /// No section holds a neuron outside these.
+    pub neurons: Range<NeuronId>,
+    /// The length of the file.
+    pub bytes: u64,
+    /// The length of the index at its start.
+    pub index_bytes: u32,
+    /// The checksum of the index, which holds those of the sections.
+    pub crc32: u32,
+}
+
+/// One machine's receipt for its durable share of a window.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share {
+    /// For whom it was saved.
+    pub author: Author,
+    /// The machine's place among the epoch's members.
+    pub member: usize,
+    /// The window's last step.
+    pub end: Step,
+    /// Its spikes and samples, if any are kept.
+    pub spikes: Option<Part>,
+    /// Its states and tails, if it owns neurons.
+    pub state: Option<Part>,
+    /// What its neurons did.
+    pub activity: Activity,
+}
+
+/// Counts and fingerprints that add up over neurons and over time.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Activity {
+    /// Spikes by population, recorded or not.
+    pub counts: Vec<u64>,
+    /// The digest of those spikes.
+    pub digest: Digest,
+    /// The digest of what readers can get: the recorded spikes and the samples.
+    pub kept_digest: Digest,
+}
+
+impl Activity {
+    /// Nothing, in each of so many populations.
+    pub fn silence(populations: usize) -> Self {
+        Self { counts: vec![0; populations], ..Self::default() }
+    }
+
+    /// The number of spikes in all populations.
+    pub fn spikes(&self) -> u64 {
+        self.counts.iter().sum()
+    }
+}
+
+impl AddAssign<&Self> for Activity {
+    fn add_assign(&mut self, other: &Self) {
+        self.counts.resize(self.counts.len().max(other.counts.len()), 0);
+        for (count, more) in self.counts.iter_mut().zip(&other.counts) {
+            *count = count.saturating_add(*more);
+        }
+        self.digest = self.digest + other.digest;
+        self.kept_digest = self.kept_digest + other.kept_digest;
+    }
+}

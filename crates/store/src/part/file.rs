@@ -1,0 +1,171 @@
+//! Writing a part in one call, and reading only the sections that are wanted.
+//!
+//! Trust runs down a chain: the log holds the index's checksum, and the index holds each section's.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use ranvier_model::NeuronId;
+
+use super::section::{Header, Kind, Section};
+use crate::layout::part_key;
+use crate::store::CALLS_IN_FLIGHT;
+use crate::{Part, Parts, Result, Store, StoreError};
+
+const MAGIC: &[u8] = b"RNV1";
+
+/// Reading this much costs less than another call.
+const CHEAP_BYTES: u64 = 64 << 10;
+
+/// Which sections to fetch.
+pub struct Selection {
+    kinds: Vec<Kind>,
+    /// Ascending, apart and not empty.
+    neurons: Vec<Range<NeuronId>>,
+}
+
+impl Selection {
+    pub fn new(kinds: &[Kind], neurons: &[Range<NeuronId>]) -> Self {
+        let mut neurons: Vec<_> = neurons.iter().filter(|range| !range.is_empty()).cloned().collect();
+        neurons.sort_by_key(|range| range.start);
+        neurons.dedup_by(|next, kept| {
+            let touching = next.start <= kept.end;
+            if touching {
+                kept.end = kept.end.max(next.end);
+            }
+            touching
+        });
+        Self { kinds: kinds.to_vec(), neurons }
+    }
+
+    pub fn neurons(&self) -> &[Range<NeuronId>] {
+        &self.neurons
+    }
+
+    /// The selected ranges that share a neuron with `neurons`.
+    pub fn overlapping(&self, neurons: &Range<NeuronId>) -> &[Range<NeuronId>] {
+        let rest = &self.neurons[self.neurons.partition_point(|range| range.end <= neurons.start)..];
+        &rest[..rest.partition_point(|range| range.start < neurons.end)]
+    }
+
+    pub fn contains(&self, neuron: NeuronId) -> bool {
+        let after = self.neurons.partition_point(|range| range.end <= neuron);
+        self.neurons.get(after).is_some_and(|range| range.start <= neuron)
+    }
+
+    fn wants(&self, header: &Header) -> bool {
+        self.kinds.contains(&header.kind) && !self.overlapping(&header.neurons()).is_empty()
+    }
+}
+
+impl Parts {
+    /// The parts that exist, with their keys in `folder`.
+    pub(crate) fn files(&self, folder: &str) -> impl Iterator<Item = (String, &Part)> {
+        let shares = self.shares.iter().enumerate();
+        shares.filter_map(move |(share, part)| {
+            Some((part_key(folder, self.author, self.end, share), part.as_ref()?))
+        })
+    }
+}
+
+impl Store {
+    /// Writes nothing if there are no sections. Their bodies are not copied.
+    pub(crate) async fn write_part(&self, key: &str, mut sections: Vec<&Section>) -> Result<Option<Part>> {
+        sections.sort_by_key(|section| (section.header.kind, section.header.first_neuron));
+        let headers: Vec<_> = sections.iter().map(|section| &section.header).collect();
+        let hull = |a: Range<_>, b: Range<NeuronId>| b.start.min(a.start)..b.end.max(a.end);
+        let Some(neurons) = headers.iter().map(|header| header.neurons()).reduce(hull) else {
+            return Ok(None);
+        };
+        let index = postcard::to_extend(&headers, MAGIC.to_vec()).expect("headers are plain numbers");
+        let part = Part {
+            neurons,
+            bytes: index.len() as u64 + headers.iter().map(|header| header.bytes).sum::<u64>(),
+            index_bytes: index.len() as u32,
+            crc32: crc32fast::hash(&index),
+        };
+        let bodies = sections.iter().map(|section| section.body.clone());
+        self.backend.put(key, [index.into()].into_iter().chain(bodies).collect()).await?;
+        Ok(Some(part))
+    }
+
+    /// The selected sections of a window, checked, with the key of the part that each lot came from.
+    pub(crate) async fn read_parts(
+        &self,
+        folder: &str,
+        parts: &Parts,
+        selection: &Selection,
+    ) -> Result<Vec<(String, Vec<Section>)>> {
+        let files = parts.files(folder).filter(|(_, part)| !selection.overlapping(&part.neurons).is_empty());
+        let reads = files.map(|(key, part)| async move {
+            let sections = self.read_part(&key, part, selection).await?;
+            Ok((key, sections))
+        });
+        stream::iter(reads.collect::<Vec<_>>()).buffered(CALLS_IN_FLIGHT).try_collect().await
+    }
+
+    pub(crate) async fn read_part(
+        &self,
+        key: &str,
+        part: &Part,
+        selection: &Selection,
+    ) -> Result<Vec<Section>> {
+        let index_bytes = u64::from(part.index_bytes);
+        let head_bytes = if part.bytes <= CHEAP_BYTES { part.bytes.max(index_bytes) } else { index_bytes };
+        let head = self.read_exactly(key, 0..head_bytes).await?;
+        let headers = parse_index(&head[..index_bytes as usize], part)
+            .ok_or_else(|| damaged(key, "has a damaged index"))?;
+
+        let mut wanted = Vec::new();
+        let mut offset = index_bytes;
+        for header in headers {
+            let span = offset..offset + header.bytes;
+            offset = span.end;
+            if selection.wants(&header) {
+                wanted.push((span, header));
+            }
+        }
+        let head = &head;
+        let runs = wanted.chunk_by(|(a, _), (b, _)| b.start - a.end <= CHEAP_BYTES).map(|run| async move {
+            let whole = run[0].0.start..run[run.len() - 1].0.end;
+            let bytes = if whole.end <= head_bytes {
+                head.slice(whole.start as usize..)
+            } else {
+                self.read_exactly(key, whole.clone()).await?
+            };
+            let cut = |(span, header): &(Range<u64>, Header)| {
+                let body =
+                    bytes.slice((span.start - whole.start) as usize..(span.end - whole.start) as usize);
+                if crc32fast::hash(&body) != header.crc32 {
+                    return Err(damaged(key, format!("fails its checksum in bytes {span:?}")));
+                }
+                Ok(Section { header: header.clone(), body })
+            };
+            run.iter().map(cut).collect::<Result<Vec<_>>>()
+        });
+        Ok(try_join_all(runs.collect::<Vec<_>>()).await?.into_iter().flatten().collect())
+    }
+
+    async fn read_exactly(&self, key: &str, range: Range<u64>) -> Result<Bytes> {
+        if range.is_empty() {
+            return Ok(Bytes::new());
+        }
+        match self.backend.get_range(key, range.clone()).await? {
+            Some(bytes) if bytes.len() as u64 == range.end - range.start => Ok(bytes),
+            Some(_) => Err(damaged(key, "is cut short")),
+            None => Err(damaged(key, "is missing")),
+        }
+    }
+}
+
+fn parse_index(index: &[u8], part: &Part) -> Option<Vec<Header>> {
+    let entries = index.strip_prefix(MAGIC).filter(|_| crc32fast::hash(index) == part.crc32)?;
+    let headers: Vec<Header> = postcard::from_bytes(entries).ok()?;
+    let bytes = headers.iter().try_fold(index.len() as u64, |sum, header| sum.checked_add(header.bytes))?;
+    (bytes == part.bytes).then_some(headers)
+}
+
+pub fn damaged(key: &str, why: impl Into<String>) -> StoreError {
+    StoreError::DamagedPart { key: key.into(), why: why.into() }
+}

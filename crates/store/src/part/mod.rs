@@ -1,0 +1,8 @@
+//! A part is one file: an index, then checksummed sections, each about a range of neurons.
+
+mod file;
+mod rice;
+mod section;
+
+pub use file::{Selection, damaged};
+pub use section::{Event, Events, Kind, Section};

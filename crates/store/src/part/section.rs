@@ -1,0 +1,194 @@
+//! The pieces of a part.
+//!
+//! Spikes and samples are both points on a grid of steps by neurons. Read row by row, the grid is a line,
+//! and the gaps between the points on it are all that is stored: no step or neuron is ever spelled out.
+
+use std::{marker::PhantomData, ops::Range};
+
+use bytes::{Buf, Bytes};
+use ranvier_model::{Digest, NeuronId, NeuronStates, Sample, Spike, Step};
+use serde::{Deserialize, Serialize};
+
+use super::rice::{self, Gaps};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Kind {
+    /// In a state part, these are the tail.
+    Spikes,
+    Samples,
+    States,
+}
+
+/// A section's entry in the index.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    pub kind: Kind,
+    pub first_neuron: NeuronId,
+    pub neuron_count: u32,
+    /// The grid's first row. 0 for states.
+    pub first_step: Step,
+    /// The number of spikes or samples. 0 for states.
+    pub events: u64,
+    pub bytes: u64,
+    #[serde(with = "postcard::fixint::le")]
+    pub crc32: u32,
+}
+
+impl Header {
+    pub fn neurons(&self) -> Range<NeuronId> {
+        self.first_neuron..self.first_neuron.saturating_add(self.neuron_count)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Section {
+    pub header: Header,
+    pub body: Bytes,
+}
+
+/// A spike or a sample: something that happens to a neuron at a step.
+pub trait Event: Copy + Send {
+    #[doc(hidden)]
+    const KIND: Kind;
+    /// How many bytes it carries besides its place.
+    #[doc(hidden)]
+    const VALUE_BYTES: usize;
+    /// Its step and neuron, by which events are ordered.
+    fn place(&self) -> (Step, NeuronId);
+    /// Its share of [`Activity::kept_digest`](crate::Activity::kept_digest).
+    fn digest(&self) -> Digest;
+    #[doc(hidden)]
+    fn put_value(&self, out: &mut Vec<u8>);
+    #[doc(hidden)]
+    fn take(step: Step, neuron: NeuronId, values: &mut Bytes) -> Self;
+}
+
+impl Event for Spike {
+    const KIND: Kind = Kind::Spikes;
+    const VALUE_BYTES: usize = 0;
+
+    fn place(&self) -> (Step, NeuronId) {
+        (self.step, self.neuron)
+    }
+
+    fn digest(&self) -> Digest {
+        Digest::of_spikes([self])
+    }
+
+    fn put_value(&self, _: &mut Vec<u8>) {}
+
+    fn take(step: Step, neuron: NeuronId, _: &mut Bytes) -> Self {
+        Self { step, neuron }
+    }
+}
+
+impl Event for Sample {
+    const KIND: Kind = Kind::Samples;
+    const VALUE_BYTES: usize = size_of::<f64>();
+
+    fn place(&self) -> (Step, NeuronId) {
+        (self.step, self.neuron)
+    }
+
+    fn digest(&self) -> Digest {
+        Digest::of(&[u64::from(self.step) << 32 | u64::from(self.neuron), self.v_m_mv.to_bits()])
+    }
+
+    fn put_value(&self, out: &mut Vec<u8>) {
+        out.extend(self.v_m_mv.to_le_bytes());
+    }
+
+    fn take(step: Step, neuron: NeuronId, values: &mut Bytes) -> Self {
+        Self { step, neuron, v_m_mv: values.get_f64_le() }
+    }
+}
+
+impl Section {
+    fn new(kind: Kind, neurons: Range<NeuronId>, first_step: Step, events: usize, body: Bytes) -> Self {
+        let header = Header {
+            kind,
+            first_neuron: neurons.start,
+            neuron_count: neurons.end - neurons.start,
+            first_step,
+            events: events as u64,
+            bytes: body.len() as u64,
+            crc32: crc32fast::hash(&body),
+        };
+        Self { header, body }
+    }
+
+    pub fn of_states(states: NeuronStates) -> Self {
+        Self::new(Kind::States, states.neurons, 0, 0, states.records)
+    }
+
+    /// Sorts the events, which is quick if they are in order. `None` if there are none.
+    pub fn of_events<E: Event>(events: &mut [E]) -> Option<Self> {
+        events.sort_by_key(E::place);
+        let neurons = events.iter().map(|event| event.place().1);
+        let neurons = neurons.clone().min()?..neurons.max()? + 1;
+        let first_step = events[0].place().0;
+        let position = |event: &E| {
+            let (step, neuron) = event.place();
+            u64::from(step - first_step) * neurons.len() as u64 + u64::from(neuron - neurons.start)
+        };
+        let mut body = Vec::with_capacity(events.len() * (E::VALUE_BYTES + 2));
+        events.iter().for_each(|event| event.put_value(&mut body));
+        let gaps =
+            events.iter().map(position).scan(0, |last, next| Some(next - std::mem::replace(last, next)));
+        rice::encode(gaps, position(events.last()?) / events.len() as u64, &mut body);
+        Some(Self::new(E::KIND, neurons, first_step, events.len(), body.into()))
+    }
+
+    /// `None` if the records cannot be equally long.
+    pub fn into_states(self) -> Option<NeuronStates> {
+        let neurons = self.header.neurons();
+        (self.body.len().checked_rem(neurons.len())? == 0)
+            .then_some(NeuronStates { neurons, records: self.body })
+    }
+
+    pub fn into_events<E: Event>(mut self) -> Events<E> {
+        let value_bytes = (self.header.events as usize).saturating_mul(E::VALUE_BYTES);
+        let values = self.body.split_to(value_bytes.min(self.body.len()));
+        Events {
+            gaps: Gaps::new(self.body),
+            values,
+            neurons: self.header.neurons(),
+            step: self.header.first_step,
+            column: 0,
+            left: self.header.events,
+            event: PhantomData,
+        }
+    }
+}
+
+/// A section's events in order, decoded as they are asked for. A malformed section ends too soon.
+pub struct Events<E> {
+    gaps: Option<Gaps>,
+    values: Bytes,
+    neurons: Range<NeuronId>,
+    step: Step,
+    column: u64,
+    left: u64,
+    event: PhantomData<E>,
+}
+
+impl<E> Events<E> {
+    /// Whether all the events that the index promised have been given.
+    pub fn is_complete(&self) -> bool {
+        self.left == 0
+    }
+}
+
+impl<E: Event> Iterator for Events<E> {
+    type Item = E;
+
+    fn next(&mut self) -> Option<E> {
+        let left = self.left.checked_sub(1)?;
+        let (position, width) =
+            (self.column.checked_add(self.gaps.as_mut()?.next()?)?, self.neurons.len() as u64);
+        self.step = self.step.checked_add(position.checked_div(width)?.try_into().ok()?)?;
+        self.column = position % width;
+        self.left = left;
+        Some(E::take(self.step, self.neurons.start + self.column as u32, &mut self.values))
+    }
+}

@@ -1,0 +1,117 @@
+//! Opening a store, and making sure that it is fit for a run.
+
+use std::{fmt, path::Path, sync::Arc};
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+
+use crate::backend::Directory;
+use crate::layout::{LOG, NOTICES, PROBES, SECRET, SPIKES, STATE, target_of};
+use crate::{Backend, BackendError, Creation, Result, StoreError};
+
+/// How many small calls one operation keeps going at once.
+pub(crate) const CALLS_IN_FLIGHT: usize = 32;
+
+/// A handle on a run's store. It caches nothing, is cheap to clone, and displays as its location.
+#[derive(Clone)]
+pub struct Store {
+    pub(crate) backend: Arc<dyn Backend>,
+    pub(crate) writer: u64,
+}
+
+impl Store {
+    /// The store in a directory, or at an `s3://BUCKET/PREFIX`. Nothing is read or written yet.
+    pub fn open(location: &str) -> Result<Self> {
+        let backend: Arc<dyn Backend> = match location.split_once("://") {
+            None if !location.is_empty() => Arc::new(Directory::new(Path::new(location))),
+            _ => {
+                let why = "give a directory or an s3:// URL".into();
+                return Err(StoreError::Unfit { location: format!("`{location}`"), why });
+            }
+        };
+        Ok(Self::new(backend, fastrand::u64(..)))
+    }
+
+    /// A store on any medium. No other process may use the same `writer` id.
+    pub fn new(backend: Arc<dyn Backend>, writer: u64) -> Self {
+        Self { backend, writer }
+    }
+
+    /// Checks, before a run, that the place is a store or empty, takes writes, and creates atomically.
+    pub async fn probe(&self) -> Result<()> {
+        let outcome = async {
+            self.refuse_strangers().await?;
+            self.race_creations().await
+        };
+        outcome.await.map_err(|error| match error {
+            StoreError::Backend(BackendError::Permanent(why)) => {
+                self.unfit(format!("{why}; choose a place that you can write to"))
+            }
+            other => other,
+        })
+    }
+
+    async fn refuse_strangers(&self) -> Result<()> {
+        let expected = [LOG, SPIKES, STATE, NOTICES, PROBES, SECRET, "lost+found"];
+        let names = self.backend.list("").await?;
+        let strangers =
+            names.iter().filter(|name| !name.starts_with('.') && !expected.contains(&target_of(name)));
+        match strangers.min() {
+            Some(name) if self.listed_records().await? == 0 => {
+                Err(self.unfit(format!("it holds `{name}` and no run; choose a new or empty place")))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// A race exposes a medium that looks before it writes; a latecomer, one that does not look at all.
+    async fn race_creations(&self) -> Result<()> {
+        let key = format!("{PROBES}/{:016x}", self.writer);
+        let create = |racer: u8| self.backend.create(&key, vec![racer].into());
+        let mut outcomes = try_join_all((0..4).map(create)).await?;
+        outcomes.push(create(4).await?);
+        self.backend.delete(&key).await?;
+        if outcomes.iter().filter(|&&outcome| outcome == Creation::Created).count() > 1 {
+            let why = "it cannot create an object only if absent, so two writers could corrupt a run; \
+                       use a directory, or an S3 service that honours If-None-Match";
+            return Err(self.unfit(why.into()));
+        }
+        Ok(())
+    }
+
+    /// The secret by which the run's processes know each other. The first caller's `fresh` one is it.
+    pub async fn secret(&self, fresh: [u8; 32]) -> Result<[u8; 32]> {
+        if self.backend.create(SECRET, fresh.to_vec().into()).await? == Creation::Created {
+            return Ok(fresh);
+        }
+        let found = self.read_back(SECRET).await?;
+        found[..].try_into().map_err(|_| self.unfit(format!("its `{SECRET}` is damaged; delete that file")))
+    }
+
+    /// Reads the winner of a creation that we lost, and makes it durable.
+    pub(crate) async fn read_back(&self, key: &str) -> Result<Bytes> {
+        let bytes = self.backend.get(key).await?.ok_or_else(|| self.vanished(key))?;
+        self.backend.make_durable(key).await?;
+        Ok(bytes)
+    }
+
+    pub(crate) fn vanished(&self, key: &str) -> StoreError {
+        BackendError::Transient(format!("{key} in {self} was there, but cannot be read yet")).into()
+    }
+
+    fn unfit(&self, why: String) -> StoreError {
+        StoreError::Unfit { location: self.to_string(), why }
+    }
+}
+
+impl fmt::Display for Store {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.backend.fmt(f)
+    }
+}
+
+impl fmt::Debug for Store {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Store({self})")
+    }
+}
