@@ -1,11 +1,28 @@
 //! What is simulated, and what comes out. Nothing here knows how or where.
+//!
+//! A [`Model`] is a model file as it was written, which can be edited and compared.
+//! [`Model::check`] turns it into a [`Network`], which the rest of Ranvier may trust.
 
 mod activity;
+#[cfg(feature = "arbitrary-models")]
+pub mod arbitrary;
+mod check;
+mod compare;
 mod digest;
+mod edit;
+mod error;
+mod list;
+mod model;
 mod network;
+mod node;
+mod schema;
+mod syntax;
 mod value;
 
 pub use activity::{NeuronId, NeuronStates, Sample, Spike, Step};
 pub use digest::Digest;
+pub use error::{ErrorKind, Key, ModelError, Place, nearest_name};
+pub use list::ListColumns;
+pub use model::Model;
 pub use network::*;
 pub use value::Value;

@@ -18,6 +18,8 @@ pub struct Network {
     pub populations: Vec<Population>,
     /// In the model's order, which keys their random numbers.
     pub projections: Vec<Projection>,
+    /// A population whose mean rate over a window passes this stops the run. It changes no spike.
+    pub rate_limit_hz: Option<f64>,
 }
 
 /// Consecutive neurons of one kind.

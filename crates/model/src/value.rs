@@ -1,6 +1,7 @@
 //! Numbers that may be drawn from a distribution.
 
 use std::f64::consts::{FRAC_1_SQRT_2, TAU};
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +55,25 @@ impl Value {
         const POINTS: u32 = 32;
         let points = (0..POINTS).map(|i| f(self.quantile((f64::from(i) + 0.5) / f64::from(POINTS))));
         points.sum::<f64>() / f64::from(POINTS)
+    }
+}
+
+/// Exact: values that read the same are the same.
+impl fmt::Display for Value {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (name, mean, std, min, max) = match *self {
+            Self::Constant(x) => return x.fmt(f),
+            Self::Uniform { min, max } => return write!(f, "uniform(min {min}, max {max})"),
+            Self::Normal { mean, std, min, max } => ("normal", mean, std, min, max),
+            Self::Lognormal { mean, std, min, max, negative } => {
+                (if negative { "-lognormal" } else { "lognormal" }, mean, std, min, max)
+            }
+        };
+        write!(f, "{name}(mean {mean}, std {std}")?;
+        for (key, bound) in [("min", min), ("max", max)].iter().filter(|(_, bound)| bound.is_finite()) {
+            write!(f, ", {key} {bound}")?;
+        }
+        f.write_str(")")
     }
 }
 

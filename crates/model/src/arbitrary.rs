@@ -1,0 +1,238 @@
+//! Random models for property tests: small, valid, and active within their first 50 ms.
+//!
+//! The first population is always driven above threshold. The rest may be anything that the format allows,
+//! except for connection lists, which need files. Strengths are chosen in mV, so that input matters.
+
+use proptest::collection::vec;
+use proptest::option::weighted;
+use proptest::prelude::*;
+use proptest::sample::{Index, select};
+use serde_json::{Value as Json, json};
+
+use crate::Model;
+
+/// Up to some thousands of neurons and a million synapses. Whole ms are whole steps.
+pub fn model() -> impl Strategy<Value = Model> {
+    select(&[0.1, 0.05, 0.125, 0.25, 0.5, 1.0][..]).prop_flat_map(|dt| {
+        let others =
+            vec(prop_oneof![4 => neurons(dt, false), 1 => poisson_source(dt), 1 => spike_source(dt)], 0..8);
+        (neurons(dt, true), others, 0..4usize, vec(wire(dt), 0..20)).prop_map(
+            move |(first, others, areas, wires)| assemble(dt, [vec![first], others].concat(), areas, &wires),
+        )
+    })
+}
+
+fn assemble(dt: f64, mut populations: Vec<Json>, areas: usize, wires: &[Wire]) -> Model {
+    let count = populations.len();
+    let area_of = |index: usize| index * areas / count;
+    for (index, population) in populations.iter_mut().enumerate() {
+        let area = if areas == 0 { String::new() } else { format!("A{}/", area_of(index)) };
+        population["name"] = format!("{area}P{index}").into();
+    }
+    let targets: Vec<_> = (0..count).filter(|&index| populations[index].get("initial").is_some()).collect();
+    let projections = wires.iter().map(|wire| {
+        let (source, target) = (wire.source.index(count), *wire.target.get(&targets));
+        let is_distant = area_of(source) != area_of(target);
+        wire.projection(&populations[source], &populations[target], if is_distant { 2.0 } else { 0.0 })
+    });
+    let projections: Json = projections.collect();
+    let tree = json!({"name": "arbitrary", "dt": dt, "populations": populations, "projections": projections});
+    Model { tree, file: None }
+}
+
+fn size() -> impl Strategy<Value = u64> {
+    prop_oneof![2 => Just(1), 2 => 2..20u64, 3 => Just(64), 4 => 20..300u64, 1 => 300..1500u64]
+}
+
+/// The form of a value, before its range is known.
+#[derive(Clone, Copy, Debug)]
+enum Spread {
+    Constant,
+    Uniform,
+    Normal,
+    Lognormal,
+}
+
+impl Spread {
+    fn any() -> impl Strategy<Value = Self> {
+        select(&[Self::Constant, Self::Uniform, Self::Normal, Self::Lognormal][..])
+    }
+
+    fn seldom() -> impl Strategy<Value = Self> {
+        prop_oneof![5 => Just(Self::Constant), 1 => Self::any()]
+    }
+
+    /// A value that lies between `near` and `far`. A constant is `near`.
+    fn between(self, near: f64, far: f64) -> Json {
+        let (min, max, mean) = (near.min(far), near.max(far), (near + far) / 2.0);
+        match self {
+            _ if min == max => json!(near),
+            Self::Constant => json!(near),
+            Self::Uniform => json!({"uniform": {"min": min, "max": max}}),
+            Self::Lognormal if min * max > 0.0 => json!({"lognormal":
+                {"mean": libm::log(mean.abs()), "std": 0.6, "min": min, "max": max, "negative": mean < 0.0}}),
+            _ => json!({"normal": {"mean": mean, "std": (max - min) / 3.0, "min": min, "max": max}}),
+        }
+    }
+}
+
+/// The weight that moves a neuron's voltage by roughly 1 mV.
+fn weight_per_mv(model: &str) -> f64 {
+    match model {
+        "iaf_psc_delta" => 1.0,
+        "iaf_psc_alpha" => 80.0,
+        _ => 200.0,
+    }
+}
+
+/// A table with a constant or piecewise `rate`, and perhaps a `start` and a `stop`.
+fn timed_rate(hz: impl Strategy<Value = f64>) -> impl Strategy<Value = Json> {
+    (hz, weighted(0.3, 1.0..60.0), weighted(0.3, (0.0..20.0, 5.0..200.0))).prop_map(
+        |(hz, change_ms, span)| {
+            let rate = change_ms.map_or(
+                json!(hz),
+                |ms: f64| json!({"times": [0, ms, 2.0 * ms], "values": [hz, 0, hz / 2.0]}),
+            );
+            match span {
+                Some((start, length)) => json!({"rate": rate, "start": start, "stop": start + length}),
+                None => json!({"rate": rate}),
+            }
+        },
+    )
+}
+
+fn iaf_params(model: &'static str, i_e_pa: f64) -> impl Strategy<Value = Json> {
+    let (t_ref, tau_syn) = (select(&[2.0, 0.0, 0.33, 5.0][..]), select(&[2.0, 0.5, 10.0][..]));
+    (vec(Spread::seldom(), 8), t_ref, tau_syn, any::<[bool; 2]>()).prop_map(
+        move |(spread, t_ref, tau_syn, flags)| {
+            let mut params = json!({
+                "C_m": spread[0].between(250.0, 200.0),
+                "tau_m": spread[1].between(10.0, 20.0),
+                "t_ref": spread[2].between(t_ref, t_ref + 1.0),
+                "E_L": spread[3].between(-70.0, -67.0),
+                "V_reset": spread[4].between(-70.0, -62.0),
+                "V_th": spread[5].between(-55.0, -58.0),
+                "I_e": spread[6].between(i_e_pa, 1.3 * i_e_pa),
+            });
+            if model == "iaf_psc_delta" {
+                params["refractory_input"] = flags[0].into();
+            } else {
+                params["tau_syn_ex"] = spread[7].between(2.0, 1.0);
+                params["tau_syn_in"] = json!(tau_syn);
+            }
+            if model != "iaf_psc_exp" && flags[1] {
+                params["V_min"] = json!(-72);
+            }
+            params
+        },
+    )
+}
+
+/// 375 pA bring a neuron to threshold. Those that `must_fire` get more, and no inhibitory drive.
+fn neurons(dt: f64, must_fire: bool) -> impl Strategy<Value = Json> {
+    let models = select(&["iaf_psc_exp", "iaf_psc_alpha", "iaf_psc_delta"][..]);
+    let i_e_pa = if must_fire { 500.0..700.0 } else { 250.0..450.0 };
+    (models, i_e_pa).prop_flat_map(move |(model, i_e_pa)| {
+        let drive_mv = if must_fire { 0.05..0.3 } else { -0.1..0.3 };
+        let drive = (timed_rate(100.0..5000.0), drive_mv, Spread::seldom()).prop_map(|(mut drive, mv, spread)| {
+            let weight: f64 = mv * weight_per_mv(model);
+            drive["weight"] = spread.between(weight, 1.5 * weight);
+            drive
+        });
+        let current = (-100.0..400.0, 10.0..80.0, 0.0..50.0).prop_map(|(pa, start, length): (f64, f64, f64)| {
+            json!({"amplitude": pa, "start": start, "stop": start + length})
+        });
+        let trace = weighted(0.25, (1..4, 1..12));
+        let parts = (size(), iaf_params(model, i_e_pa), Spread::any(), vec(drive, 0..3), vec(current, 0..3));
+        (parts, trace, prop::bool::weighted(0.85)).prop_map(move |(parts, trace, recorded)| {
+            let (size, params, initial, drives, currents) = parts;
+            let mut record = json!({"spikes": recorded || must_fire});
+            if let Some((neurons, steps)) = trace {
+                record["V_m"] = json!({"neurons": neurons, "interval": f64::from(steps) * dt});
+            }
+            json!({"size": size, "model": model, "params": params, "initial": {"V_m": initial.between(-54.0, -72.0)},
+                "poisson": drives, "currents": currents, "record": record})
+        })
+    })
+}
+
+fn poisson_source(dt: f64) -> impl Strategy<Value = Json> {
+    let hz = prop_oneof![9 => 5.0..200.0, 1 => Just(1000.0 / dt)];
+    (size(), timed_rate(hz)).prop_map(
+        |(size, params)| json!({"size": size.min(300), "model": "poisson_source", "params": params}),
+    )
+}
+
+fn spike_source(dt: f64) -> impl Strategy<Value = Json> {
+    let train = prop::collection::btree_set(1..(100.0 / dt) as u32, 0..6);
+    (vec(train, 1..20), select(&[0.0, 0.4][..])).prop_map(move |(trains, early)| {
+        let times = trains.iter().map(|train| train.iter().map(|&step| (f64::from(step) - early) * dt).collect());
+        json!({"size": trains.len(), "model": "spike_source", "params": {"times": times.collect::<Vec<Json>>()}})
+    })
+}
+
+/// A projection, before the populations are known.
+#[derive(Clone, Debug)]
+struct Wire {
+    source: Index,
+    target: Index,
+    rule: &'static str,
+    indegree: u64,
+    allow: [bool; 2],
+    /// What one spike from each of a neuron's sources adds up to, at one end of the range and at the other.
+    volley_mv: (Spread, f64, f64),
+    delay_ms: (Spread, f64, f64),
+}
+
+fn wire(dt: f64) -> impl Strategy<Value = Wire> {
+    let rules = crate::schema::RULES.iter().copied().filter(|rule| *rule != "list").collect::<Vec<_>>();
+    let indegree = prop_oneof![1 => Just(0), 5 => 1..6u64, 6 => 6..60u64];
+    let volley_mv = prop_oneof![4 => 1.0..8.0, 4 => -20.0..-1.0, 1 => Just(0.0)];
+    let shortest_ms =
+        prop_oneof![2 => Just(dt), 1 => Just(dt / 2.0), 5 => dt..4.0, 2 => 4.0..20.0, 1 => 20.0..300.0];
+    let weights = (Spread::any(), volley_mv, select(&[2.0, 2.0, -1.0][..]));
+    let delays = (Spread::any(), shortest_ms, prop_oneof![5 => 0.1..5.0, 1 => 5.0..200.0]);
+    (any::<(Index, Index, [bool; 2])>(), select(rules), indegree, weights, delays).prop_map(
+        |((source, target, allow), rule, indegree, weights, delays)| Wire {
+            source,
+            target,
+            rule,
+            indegree,
+            allow,
+            volley_mv: (weights.0, weights.1, weights.1 * weights.2),
+            delay_ms: (delays.0, delays.1, delays.1 + delays.2),
+        },
+    )
+}
+
+impl Wire {
+    fn projection(&self, source: &Json, target: &Json, extra_delay_ms: f64) -> Json {
+        let [sources, targets] = [source, target].map(|end| end["size"].as_u64().unwrap_or(1));
+        let [autapses, multapses] = self.allow;
+        let itself = u64::from(!autapses && source["name"] == target["name"]);
+        let fit = |wanted: u64, distinct: u64| {
+            if multapses && distinct > 0 { wanted } else { wanted.min(distinct) }
+        };
+        let (rule, indegree) = match (self.rule, self.indegree) {
+            ("one_to_one", _) if sources == targets => (json!(self.rule), 1),
+            ("all_to_all", _) if sources * targets <= 50_000 => (json!(self.rule), sources),
+            ("fixed_indegree", k) => (json!({self.rule: fit(k, sources - itself)}), k),
+            ("fixed_outdegree", k) => {
+                (json!({self.rule: fit((k * targets).div_ceil(sources), targets - itself)}), k)
+            }
+            ("pairwise_bernoulli", k) => (json!({self.rule: (k as f64 / sources as f64).min(1.0)}), k),
+            (_, k) => {
+                (json!({"fixed_total_number": fit(k * targets + k / 2, (sources - itself) * targets)}), k)
+            }
+        };
+        let scale = weight_per_mv(target["model"].as_str().unwrap_or_default()) / indegree.max(1) as f64;
+        let (spread, near, far) = self.volley_mv;
+        let (delay, shortest, longest) = self.delay_ms;
+        json!({
+            "source": source["name"], "target": target["name"], "rule": rule,
+            "allow_autapses": autapses, "allow_multapses": multapses,
+            "weight": spread.between(near * scale, far * scale),
+            "delay": delay.between(shortest + extra_delay_ms, longest + extra_delay_ms),
+        })
+    }
+}

@@ -1,0 +1,45 @@
+//! From a model's tree to a [`Network`], refusing all that could not be simulated as written.
+
+mod population;
+mod projection;
+mod time;
+mod value;
+
+use std::collections::HashMap;
+
+use crate::error::Result;
+use crate::node::Node;
+use crate::{Network, schema};
+
+/// NEST's resolution.
+const DEFAULT_DT_MS: f64 = 0.1;
+
+pub(crate) fn network(model: Node) -> Result<Network> {
+    model.table(schema::MODEL)?;
+    let dt = |dt: Node| dt.number_that(|ms| (1e-9..=1e9).contains(&ms), "a step in ms above 0, such as 0.1");
+    let limit = |limit: Node| limit.number_that(|hz| hz > 0.0, "a rate in Hz above 0");
+    let mut network = Network {
+        name: model.optional("name", Node::text)?.unwrap_or("model").to_owned(),
+        dt_ms: model.optional("dt", dt)?.unwrap_or(DEFAULT_DT_MS),
+        populations: Vec::new(),
+        projections: Vec::new(),
+        rate_limit_hz: model.optional("rate_limit", limit)?,
+    };
+
+    let populations = model.require("populations")?;
+    let mut indices = HashMap::new();
+    for (index, node) in populations.each(Ok)?.into_iter().enumerate() {
+        network.populations.push(population::population(node, &network)?);
+        let name = node.require("name")?;
+        if let Some(first) = indices.insert(name.text()?, index) {
+            return name.refuse(format!("population {first} has the same name"), "rename one of them");
+        }
+    }
+    if network.populations.is_empty() {
+        return populations.refuse("there are no populations", "add one");
+    }
+
+    network.projections =
+        model.each_of("projections", |node| projection::projection(node, &network, &indices))?;
+    Ok(network)
+}

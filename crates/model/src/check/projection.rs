@@ -1,0 +1,178 @@
+//! Projections: their ends, their rule, and their weights and delays.
+
+use std::collections::HashMap;
+
+use super::value::{LARGEST, reaches, value};
+use crate::error::{ModelError, Result};
+use crate::list::Summary;
+use crate::node::Node;
+use crate::{ConnectionList, Dynamics, MAX_DELAY_STEPS, Network, Projection, Rule, Value, schema};
+
+/// Whole numbers are exact in JSON up to here.
+const MOST_SYNAPSES: u64 = 1 << 53;
+
+pub(super) fn projection(
+    node: Node,
+    network: &Network,
+    indices: &HashMap<&str, usize>,
+) -> Result<Projection> {
+    node.table(schema::PROJECTION)?;
+    let end = |key| {
+        let end = node.require(key)?;
+        let name = end.text()?;
+        indices.get(name).copied().ok_or_else(|| {
+            let names: Vec<_> = network.populations.iter().map(|all| all.name.as_str()).collect();
+            end.blame(ModelError::unknown("population", name, &names))
+        })
+    };
+    let (source, target) = (end("source")?, end("target")?);
+    if !matches!(network.populations[target].dynamics, Dynamics::Iaf(_)) {
+        let fix = "choose a population of iaf_psc neurons, or swap source and target";
+        return node.require("target")?.refuse("a source of spikes takes no input", fix);
+    }
+    let sizes = [source, target].map(|index| network.populations[index].neurons.len() as u64);
+
+    let (rule, listed) = rule(node.require("rule")?, sizes)?;
+    let allows = |key| match node.optional(key, Node::flag)? {
+        Some(false) if listed.is_some() => node
+            .require(key)?
+            .refuse("a list is taken as it is", "remove this, and the rows that you do not want"),
+        allowed => Ok(allowed.unwrap_or(true)),
+    };
+    let draws_pairs =
+        matches!(rule, Rule::FixedTotalNumber(_) | Rule::FixedIndegree(_) | Rule::FixedOutdegree(_));
+    let (weight, delay_ms) = match &listed {
+        Some(list) => listed_values(node, list, network)?,
+        None => (value(node.require("weight")?)?, delay(node.require("delay")?, network)?),
+    };
+    let projection = Projection {
+        source,
+        target,
+        rule,
+        allow_autapses: allows("allow_autapses")? || source != target,
+        allow_multapses: allows("allow_multapses")? || !draws_pairs,
+        weight,
+        delay_ms,
+    };
+    check_room(node.require("rule")?, &projection, sizes)?;
+    Ok(projection)
+}
+
+fn rule(node: Node, [sources, targets]: [u64; 2]) -> Result<(Rule, Option<Summary>)> {
+    let (name, argument) = match node.json.as_str() {
+        Some(name) => (node.one_of("rule", name, schema::RULES)?, None),
+        None => node.choice("rule", schema::RULES).map(|(name, argument)| (name, Some(argument)))?,
+    };
+    let degree = |degree: Node| Ok(degree.whole(0..=u32::MAX.into())? as u32);
+    let rule = match (name, argument) {
+        ("one_to_one", None) if sources != targets => {
+            let problem = format!("one_to_one cannot join {sources} neurons to {targets}");
+            return node.refuse(problem, "make the populations of one size, or choose another rule");
+        }
+        ("one_to_one", None) => Rule::OneToOne,
+        ("all_to_all", None) => Rule::AllToAll,
+        ("fixed_total_number", Some(total)) => Rule::FixedTotalNumber(total.whole(0..=MOST_SYNAPSES)?),
+        ("fixed_indegree", Some(indegree)) => Rule::FixedIndegree(degree(indegree)?),
+        ("fixed_outdegree", Some(outdegree)) => Rule::FixedOutdegree(degree(outdegree)?),
+        ("pairwise_bernoulli", Some(p)) => {
+            Rule::PairwiseBernoulli(p.number_that(|p| (0.0..=1.0).contains(&p), "a probability from 0 to 1")?)
+        }
+        ("list", Some(argument)) => {
+            let list = Summary::of(argument)?;
+            for (end, needed, size) in [("source", list.sources, sources), ("target", list.targets, targets)]
+            {
+                if needed > size {
+                    return argument.refuse(
+                        format!("the list has {end} {}, but that population has {size} neurons", needed - 1),
+                        "count from 0 within each population",
+                    );
+                }
+            }
+            return Ok((
+                Rule::List(ConnectionList { path: list.file.clone(), synapses: list.rows }),
+                Some(list),
+            ));
+        }
+        (_, Some(_)) => return node.refuse(format!("{name} takes no value"), format!("write just {name:?}")),
+        (_, None) => {
+            return node.refuse(format!("{name} needs a value"), format!("write {{{name:?}: VALUE}}"));
+        }
+    };
+    Ok((rule, None))
+}
+
+/// Refuses a rule that asks for more synapses than the ban on autapses or multapses leaves room for.
+fn check_room(rule: Node, projection: &Projection, sizes: [u64; 2]) -> Result<()> {
+    let Some((wanted, distinct)) = projection.wanted_and_distinct(sizes) else { return Ok(()) };
+    if wanted > 0 && distinct == 0 {
+        return rule
+            .refuse("a lone neuron can only connect to itself", "allow autapses, or ask for 0 synapses");
+    }
+    if wanted > distinct && !projection.allow_multapses {
+        let problem = format!("{wanted} synapses are wanted where only {distinct} distinct ones exist");
+        return rule.refuse(problem, format!("allow multapses, or ask for at most {distinct}"));
+    }
+    Ok(())
+}
+
+impl Projection {
+    /// The number in a `Fixed*` rule, and how many distinct pairs there are to draw it from.
+    pub(crate) fn wanted_and_distinct(&self, [sources, targets]: [u64; 2]) -> Option<(u64, u64)> {
+        let itself = u64::from(!self.allow_autapses);
+        match self.rule {
+            Rule::FixedTotalNumber(total) => Some((total, (sources - itself) * targets)),
+            Rule::FixedIndegree(indegree) => Some((indegree.into(), sources - itself)),
+            Rule::FixedOutdegree(outdegree) => Some((outdegree.into(), targets - itself)),
+            _ => None,
+        }
+    }
+}
+
+fn delay(node: Node, network: &Network) -> Result<Value> {
+    let delay = value(node)?;
+    check_delays(node, &delay, delay.extremes(), network)?;
+    Ok(delay)
+}
+
+fn check_delays(node: Node, delay: &Value, (shortest, longest): (f64, f64), network: &Network) -> Result<()> {
+    let dt = network.dt_ms;
+    let is_drawn = node.json.is_object() && node.get("list").is_none();
+    let [floor, ceiling] = if is_drawn { ["a \"min\" of ", "a \"max\" of "] } else { [""; 2] };
+    if network.round_to_steps(shortest) == 0 {
+        let problem = format!("a delay {} ms, which rounds to 0 steps of {dt} ms", reaches(delay, shortest));
+        return node.refuse(problem, format!("give {floor}at least {} ms, or shorten dt", dt / 2.0));
+    }
+    if network.round_to_steps(longest) > MAX_DELAY_STEPS {
+        let problem = format!("a delay {} ms, more than {MAX_DELAY_STEPS} steps", reaches(delay, longest));
+        let limit_ms = network.time_ms(MAX_DELAY_STEPS);
+        return node.refuse(problem, format!("give {ceiling}at most {limit_ms} ms, or lengthen dt"));
+    }
+    Ok(())
+}
+
+/// The ranges of a list's weights and delays: from its columns, or else the projection's constants.
+fn listed_values(node: Node, list: &Summary, network: &Network) -> Result<(Value, Value)> {
+    let rule = node.require("rule")?;
+    let between = |min, max| if min < max { Value::Uniform { min, max } } else { Value::Constant(min) };
+    let constant = |key, if_empty| match node.get(key) {
+        Some(given) => {
+            given.number_that(|_| true, "a number, or a column in the list").map(|x| (given, [x, x]))
+        }
+        None if list.rows == 0 => Ok((node, [if_empty; 2])),
+        None => node.refuse(format!("{key:?} is missing"), "add it here, or as a column of the list"),
+    };
+
+    let (place, [min, max]) =
+        list.weight.map_or_else(|| constant("weight", 0.0), |range| Ok((rule, range)))?;
+    if min < -LARGEST || max > LARGEST {
+        return place.refuse(format!("a weight is larger than {LARGEST:e}"), "give weights in pA or mV");
+    }
+    let weight = between(min, max);
+
+    let (place, [min, max]) =
+        list.delay.map_or_else(|| constant("delay", network.dt_ms), |range| Ok((rule, range)))?;
+    check_delays(place, &between(min, max), (min, max), network)?;
+    // On the grid, so that the extremes of the range, which lie a hair inside it, round to the same steps.
+    let [min, max] = [min, max].map(|ms| f64::from(network.round_to_steps(ms)) * network.dt_ms);
+    Ok((weight, between(min, max)))
+}

@@ -1,0 +1,120 @@
+//! Times in ms, put on the grid.
+
+use std::ops::Range;
+
+use crate::error::{ModelError, Result};
+use crate::node::Node;
+use crate::{MAX_DELAY_STEPS, Network, RateSpan, Step, schema};
+
+impl Network {
+    /// The longest run. It leaves room to add delays to any step.
+    pub const LAST_STEP: Step = Step::MAX - 4 * MAX_DELAY_STEPS;
+
+    /// A length of time that has to be a whole number of steps, perhaps 0. Errors call it `what`.
+    pub fn whole_steps(&self, what: &str, ms: f64) -> Result<Step> {
+        let (dt, steps) = (self.dt_ms, ms / self.dt_ms);
+        if !(0.0..=f64::from(Self::LAST_STEP)).contains(&steps) {
+            let fix = format!("give from 0 to {} ms", self.time_ms(Self::LAST_STEP));
+            return Err(ModelError::invalid(format!("{what} of {ms} ms is out of range"), fix));
+        }
+        if (steps - steps.round()).abs() > 1e-6 {
+            let [below, above] = [steps.floor(), steps.ceil()].map(|steps| self.time_ms(steps as Step));
+            let problem = format!("{what} of {ms} ms is not a whole number of steps of {dt} ms");
+            return Err(ModelError::invalid(problem, format!("give {below} or {above}")));
+        }
+        Ok(steps.round() as Step)
+    }
+
+    /// The time at which `step` ends, without the stray digits of a product: 0.3, not 0.30000000000000004.
+    pub fn time_ms(&self, step: Step) -> f64 {
+        let ms = f64::from(step) * self.dt_ms;
+        format!("{ms:.14e}").parse().unwrap_or(ms)
+    }
+
+    /// The first step that begins at `ms` or later.
+    fn step_from(&self, ms: f64) -> Step {
+        self.ceil_to_steps(ms).saturating_add(1)
+    }
+}
+
+fn time_ms(node: Node) -> Result<f64> {
+    node.number_that(|ms| ms >= 0.0, "a time in ms of 0 or more")
+}
+
+/// The steps that begin between a table's `start` and `stop`.
+pub(super) fn span(table: Node, network: &Network) -> Result<Range<Step>> {
+    let start = table.optional("start", time_ms)?.unwrap_or(0.0);
+    let stop = table.optional("stop", time_ms)?.unwrap_or(f64::INFINITY);
+    if stop < start {
+        return table.refuse(format!("stop ({stop} ms) is before start ({start} ms)"), "swap them");
+    }
+    Ok(network.step_from(start)..network.step_from(stop))
+}
+
+/// A table's `rate`, constant or piecewise, cut to its `start` and `stop`. Silent spans are left out.
+pub(super) fn rates(table: Node, network: &Network, most_events_a_step: f64) -> Result<Vec<RateSpan>> {
+    let highest_hz = most_events_a_step * 1000.0 / network.dt_ms;
+    let rate_hz = |node: Node| match node.number_that(|hz| hz >= 0.0, "a rate in Hz of 0 or more")? {
+        hz if hz <= highest_hz * (1.0 + 1e-12) => Ok(hz),
+        hz => node.refuse(
+            format!("{hz} Hz is more than {most_events_a_step} per step of {} ms", network.dt_ms),
+            format!("give at most {highest_hz} Hz, or shorten dt"),
+        ),
+    };
+    let rate = table.require("rate")?;
+    let (starts, rates_hz) = if rate.json.is_object() {
+        let starts = schedule_steps(rate.table(schema::SCHEDULE)?.require("times")?, network)?;
+        (starts, rate.require("values")?.each(rate_hz)?)
+    } else {
+        (vec![1], vec![rate_hz(rate)?])
+    };
+    if starts.len() != rates_hz.len() {
+        let problem = format!("there are {} times and {} values", starts.len(), rates_hz.len());
+        return rate.refuse(problem, "give one rate for each time");
+    }
+
+    let active = span(table, network)?;
+    let spans = rates_hz.into_iter().enumerate().map(|(i, rate_hz)| {
+        let end = starts.get(i + 1).copied().unwrap_or(Step::MAX);
+        RateSpan { rate_hz, steps: starts[i].max(active.start)..end.min(active.end) }
+    });
+    Ok(spans.filter(|span| span.rate_hz > 0.0 && !span.steps.is_empty()).collect())
+}
+
+fn schedule_steps(times: Node, network: &Network) -> Result<Vec<Step>> {
+    let mut previous = f64::NEG_INFINITY;
+    times.each(|node| {
+        let ms = time_ms(node)?;
+        if ms <= previous {
+            return node
+                .refuse(format!("{ms} ms is not after {previous} ms"), "give the times in rising order");
+        }
+        previous = ms;
+        Ok(network.step_from(ms))
+    })
+}
+
+/// One neuron's spike times, in any order.
+pub(super) fn spike_steps(times: Node, network: &Network) -> Result<Vec<Step>> {
+    if !times.json.is_array() {
+        return times.expected("a list of times for each neuron, as in [[1.0, 2.5], [4.0]]");
+    }
+    let mut steps = times.each(|node| match network.ceil_to_steps(node.number()?) {
+        0 => node.refuse(
+            format!("no step ends at {} ms", node.json),
+            format!("give a time above 0: the earliest spike is at {} ms", network.dt_ms),
+        ),
+        step if step > Network::LAST_STEP => {
+            node.expected(&format!("a time of at most {} ms", network.time_ms(Network::LAST_STEP)))
+        }
+        step => Ok(step),
+    })?;
+    steps.sort_unstable();
+    match steps.windows(2).find(|pair| pair[0] == pair[1]) {
+        Some(pair) => times.refuse(
+            format!("two spikes fall in the step that ends at {} ms", network.time_ms(pair[0])),
+            "drop one, or shorten dt",
+        ),
+        None => Ok(steps),
+    }
+}

@@ -1,0 +1,203 @@
+//! Whether two models mean the same, however they are written.
+
+use std::fmt::Display;
+use std::ops::Range;
+
+use crate::error::{ModelError, Result};
+use crate::{Digest, Dynamics, Iaf, Model, Network, Population, PscShape, RateSpan, Rule, Step};
+
+impl Model {
+    /// One line for each thing that would make a run of this model differ from a run of `other`, as in
+    /// `populations.E.params.I_e is 5, not 0` (this model first). Empty if both give the same results:
+    /// their names, rate limits, spelling and the whereabouts of their lists do not count.
+    pub fn differences(&self, other: &Self) -> Vec<String> {
+        match changes(self, other) {
+            Ok(changes) => changes.into_iter().map(|(_, change)| change).collect(),
+            Err(_) if self == other => Vec::new(),
+            Err(error) => vec![format!("one of the models is not valid: {error}")],
+        }
+    }
+
+    /// Whether a run of this model can start from the saved state of a run of `parent`. They may differ in
+    /// stimulus (`poisson`, `currents`, `I_e`, the sources' `params`), in `record`, and in `initial`, which
+    /// the saved state replaces.
+    pub fn may_continue(&self, parent: &Self) -> Result<()> {
+        match changes(self, parent)?.into_iter().find(|(aspect, _)| *aspect == Aspect::Circuit) {
+            Some((_, change)) => Err(ModelError::invalid(
+                format!("this model cannot continue the parent run: {change}"),
+                "change only poisson, currents, I_e, the params of sources and record, or start from time 0",
+            )),
+            None => Ok(()),
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Aspect {
+    /// What a saved state belongs to.
+    Circuit,
+    /// What is done to the circuit and recorded of it.
+    Experiment,
+}
+
+/// Something that a model says. The text is exact: equal texts mean equal results.
+struct Fact {
+    aspect: Aspect,
+    place: String,
+    text: String,
+}
+
+fn changes(ours: &Model, theirs: &Model) -> Result<Vec<(Aspect, String)>> {
+    let mut changes = Vec::new();
+    for (ours, theirs) in facts(ours)?.iter().zip(&facts(theirs)?) {
+        // Facts line up until a count, a name or a kind differs, which has then been reported.
+        for (our, their) in ours.iter().zip(theirs).take_while(|(our, their)| our.place == their.place) {
+            if our.text != their.text {
+                changes.push((our.aspect, format!("{} is {}, not {}", our.place, our.text, their.text)));
+            }
+        }
+    }
+    Ok(changes)
+}
+
+/// In sections that are compared apart: the whole, the projections, then each population.
+fn facts(model: &Model) -> Result<Vec<Vec<Fact>>> {
+    let network = model.check()?;
+    let mut whole = Section::default();
+    whole.circuit("dt", network.dt_ms);
+    whole.circuit("the number of populations", network.populations.len());
+    whole.circuit("the number of projections", network.projections.len());
+
+    let mut wiring = Section::default();
+    for (index, projection) in network.projections.iter().enumerate() {
+        let [source, target] =
+            [projection.source, projection.target].map(|end| &network.populations[end].name);
+        wiring.prefix = format!("projections.{index}");
+        wiring.circuit("", format_args!("{source}->{target}"));
+        wiring.prefix = format!("projections.{source}->{target}.");
+        let list_digest = &model.tree["projections"][index]["rule"]["list"]["digest"];
+        wiring.circuit("rule", rule_text(&projection.rule, list_digest));
+        wiring.circuit("allow_autapses", projection.allow_autapses);
+        wiring.circuit("allow_multapses", projection.allow_multapses);
+        wiring.circuit("weight", projection.weight);
+        wiring.circuit("delay", projection.delay_ms);
+    }
+
+    let populations = network.populations.iter().enumerate().map(|(index, population)| {
+        let mut section = Section::default();
+        section.circuit(&format!("populations.{index}.name"), &population.name);
+        section.population(population, &network);
+        section.facts
+    });
+    Ok([whole.facts, wiring.facts].into_iter().chain(populations).collect())
+}
+
+#[derive(Default)]
+struct Section {
+    prefix: String,
+    facts: Vec<Fact>,
+}
+
+impl Section {
+    fn add(&mut self, aspect: Aspect, key: &str, text: impl Display) {
+        self.facts.push(Fact { aspect, place: format!("{}{key}", self.prefix), text: text.to_string() });
+    }
+
+    fn circuit(&mut self, key: &str, text: impl Display) {
+        self.add(Aspect::Circuit, key, text);
+    }
+
+    fn experiment(&mut self, key: &str, text: impl Display) {
+        self.add(Aspect::Experiment, key, text);
+    }
+
+    fn population(&mut self, population: &Population, network: &Network) {
+        self.prefix = format!("populations.{}.", population.name);
+        self.circuit("size", population.neurons.len());
+        self.experiment("record.spikes", population.record_spikes);
+        let trace = population.trace.iter().map(|trace| {
+            let local = trace.neurons.iter().map(|neuron| u64::from(neuron - population.neurons.start));
+            let (count, interval_ms) = (trace.neurons.len(), network.time_ms(trace.interval_steps));
+            format!("{count} neurons (digest {}) every {interval_ms} ms", digest(local))
+        });
+        self.experiment("record.V_m", joined(trace, ""));
+        match &population.dynamics {
+            Dynamics::Iaf(iaf) => self.iaf(iaf, network),
+            Dynamics::PoissonSource(rates) => {
+                self.circuit("model", "poisson_source");
+                self.experiment("params.rate", rates_text(rates, network));
+            }
+            Dynamics::SpikeSource(trains) => {
+                self.circuit("model", "spike_source");
+                let count: usize = trains.iter().map(Vec::len).sum();
+                let spikes = (0..).zip(trains).flat_map(|(neuron, train): (u64, _)| {
+                    train.iter().map(move |&step| neuron << 32 | u64::from(step))
+                });
+                self.experiment("params.times", format_args!("{count} spikes (digest {})", digest(spikes)));
+            }
+        }
+    }
+
+    fn iaf(&mut self, iaf: &Iaf, network: &Network) {
+        let Iaf { shape, params, initial_v_m_mv, drives, currents } = iaf;
+        let model = match shape {
+            PscShape::Exp => "iaf_psc_exp",
+            PscShape::Alpha => "iaf_psc_alpha",
+            PscShape::Delta { .. } => "iaf_psc_delta",
+        };
+        self.circuit("model", model);
+        self.circuit("params.refractory_input", *shape == PscShape::Delta { refractory_input: true });
+        self.circuit("params.C_m", params.c_m_pf);
+        self.circuit("params.tau_m", params.tau_m_ms);
+        self.circuit("params.tau_syn_ex", params.tau_syn_ex_ms);
+        self.circuit("params.tau_syn_in", params.tau_syn_in_ms);
+        self.circuit("params.t_ref", params.t_ref_ms);
+        self.circuit("params.E_L", params.e_l_mv);
+        self.circuit("params.V_reset", params.v_reset_mv);
+        self.circuit("params.V_th", params.v_th_mv);
+        self.circuit("params.V_min", params.v_min_mv);
+        self.experiment("params.I_e", params.i_e_pa);
+        self.experiment("initial.V_m", initial_v_m_mv);
+        let drives = drives
+            .iter()
+            .map(|drive| format!("{} with weight {}", rates_text(&drive.rates, network), drive.weight));
+        self.experiment("poisson", joined(drives, " and "));
+        let currents = currents
+            .iter()
+            .map(|current| format!("{} pA{}", current.amplitude_pa, during(&current.steps, network)));
+        self.experiment("currents", joined(currents, " and "));
+    }
+}
+
+fn rule_text(rule: &Rule, list_digest: impl Display) -> String {
+    match rule {
+        Rule::FixedTotalNumber(total) => format!("fixed_total_number {total}"),
+        Rule::FixedIndegree(indegree) => format!("fixed_indegree {indegree}"),
+        Rule::FixedOutdegree(outdegree) => format!("fixed_outdegree {outdegree}"),
+        Rule::PairwiseBernoulli(p) => format!("pairwise_bernoulli {p}"),
+        Rule::OneToOne => "one_to_one".to_owned(),
+        Rule::AllToAll => "all_to_all".to_owned(),
+        Rule::List(list) => format!("a list of {} synapses (digest {list_digest})", list.synapses),
+    }
+}
+
+fn rates_text(rates: &[RateSpan], network: &Network) -> String {
+    joined(rates.iter().map(|span| format!("{} Hz{}", span.rate_hz, during(&span.steps, network))), " then ")
+}
+
+fn during(steps: &Range<Step>, network: &Network) -> String {
+    let begins_ms = |step: Step| network.time_ms(step - 1);
+    match (steps.start, steps.end) {
+        (1, Step::MAX) => String::new(),
+        (start, Step::MAX) => format!(" from {} ms", begins_ms(start)),
+        (start, end) => format!(" from {} to {} ms", begins_ms(start), begins_ms(end)),
+    }
+}
+
+fn joined(texts: impl Iterator<Item = String>, separator: &str) -> String {
+    texts.reduce(|all, next| all + separator + &next).unwrap_or_else(|| "none".to_owned())
+}
+
+fn digest(words: impl Iterator<Item = u64>) -> Digest {
+    words.map(|word| Digest::of(&[word])).sum()
+}

@@ -1,0 +1,4 @@
+//! Ways to make one model from another.
+
+mod scale;
+mod set;

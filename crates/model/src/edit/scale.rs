@@ -1,0 +1,72 @@
+//! A smaller or larger model for a trial.
+
+use serde_json::Value as Json;
+
+use crate::error::{ModelError, Result};
+use crate::node::Node;
+use crate::{Model, Projection, Rule};
+
+impl Model {
+    /// The model with `factor` times the neurons, each receiving as many synapses as before where it can.
+    ///
+    /// Sizes are rounded, and at least 1. Totals, out-degrees and probabilities change so that the mean
+    /// in-degree stays; it falls only where a probability would pass 1, where multapses or autapses are banned
+    /// and partners run out, and under `all_to_all`. Weights, delays and drives are untouched. So rates stay
+    /// about the same, while correlations grow as neurons share more input. A spike source keeps its first
+    /// trains, or repeats them; traces of neurons that are gone are dropped. A connection list is an error.
+    pub fn scaled(&self, factor: f64) -> Result<Self> {
+        if !(factor > 0.0 && factor.is_finite()) {
+            return Err(ModelError::invalid(format!("cannot scale by {factor}"), "give a factor above 0"));
+        }
+        let network = self.check()?;
+        let old_sizes: Vec<_> = network.populations.iter().map(|all| all.neurons.len() as u64).collect();
+        let sizes: Vec<_> =
+            old_sizes.iter().map(|&size| (size as f64 * factor).round().max(1.0) as u64).collect();
+        if sizes.iter().map(|&size| size as f64).sum::<f64>() > f64::from(u32::MAX) {
+            let problem = format!("scaling by {factor} gives more than {} neurons", u32::MAX);
+            return Err(ModelError::invalid(problem, "give a smaller factor"));
+        }
+
+        let mut scaled = self.clone();
+        for (index, &size) in sizes.iter().enumerate() {
+            resize(&mut scaled.tree["populations"][index], size);
+        }
+        for (index, projection) in network.projections.iter().enumerate() {
+            if let (Rule::List(_), Some(rule)) =
+                (&projection.rule, Node::root(&self.tree).find(&format!("/projections/{index}/rule")))
+            {
+                return rule.refuse("a list of synapses cannot be scaled", "make a list for the new sizes");
+            }
+            let [old, new] = [&old_sizes, &sizes].map(|all| [all[projection.source], all[projection.target]]);
+            let rule = scaled.tree["projections"][index]["rule"].as_object_mut();
+            for argument in rule.into_iter().flat_map(|rule| rule.values_mut()) {
+                *argument = scaled_argument(projection, old, new);
+            }
+        }
+        Ok(scaled)
+    }
+}
+
+fn resize(population: &mut Json, size: u64) {
+    population["size"] = size.into();
+    if let Some(Json::Array(trains)) = population.pointer_mut("/params/times") {
+        *trains = trains.iter().cycle().take(size as usize).cloned().collect();
+    }
+    if let Some(Json::Array(traced)) = population.pointer_mut("/record/V_m/neurons") {
+        traced.retain(|index| index.as_f64() < Some(size as f64));
+    }
+}
+
+/// The number in a rule, when the sizes of source and target go from `old` to `new`.
+fn scaled_argument(projection: &Projection, old: [u64; 2], new: [u64; 2]) -> Json {
+    let [source_factor, target_factor] = [0, 1].map(|end| new[end] as f64 / old[end] as f64);
+    let factor = match projection.rule {
+        Rule::PairwiseBernoulli(p) => return (p / source_factor).min(1.0).into(),
+        Rule::FixedTotalNumber(_) => target_factor,
+        Rule::FixedOutdegree(_) => target_factor / source_factor,
+        _ => 1.0,
+    };
+    let (wanted, distinct) = projection.wanted_and_distinct(new).unwrap_or_default();
+    let room = if projection.allow_multapses && distinct > 0 { u64::MAX } else { distinct };
+    room.min((wanted as f64 * factor).round() as u64).into()
+}

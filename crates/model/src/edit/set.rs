@@ -1,0 +1,134 @@
+//! Overrides: `PATH=VALUE`.
+
+use serde_json::{Map, Value as Json};
+use wildmatch::WildMatch;
+
+use crate::error::{ErrorKind, ModelError, Result};
+use crate::list::Summarise;
+use crate::node::name_of;
+use crate::{Model, schema, syntax};
+
+impl Model {
+    /// Applies an override such as `dt=0.05`, `populations.A07/*.params.I_e=5` or `projections.*->I.weight=2`.
+    ///
+    /// An item of a list is chosen by its name, its index, or a pattern with `*` and `?`. Matches that have
+    /// no place for the rest of the path are passed over, but if all are, that is an error.
+    /// VALUE is JSON or a bare string, and `null` removes a key. After an error the model is as it was.
+    pub fn set(&mut self, assignment: &str) -> Result<()> {
+        let in_override = |error: ModelError| {
+            let problem = format!("in the override {assignment:?}: {}", error.problem);
+            ModelError::new(error.kind, problem, error.fix)
+        };
+        let Some((path, value)) = assignment.split_once('=') else {
+            let fix = "write PATH=VALUE, as in populations.*.params.I_e=5";
+            return Err(in_override(ModelError::new(ErrorKind::Syntax, "there is no \"=\"", fix)));
+        };
+        let value = parse_value(value.trim()).map_err(in_override)?;
+        let path: Vec<_> = path.trim().split('.').collect();
+
+        let mut edited = self.clone();
+        Walk { value: &value, keys: Vec::new(), model: "" }
+            .assign(&mut edited.tree, &path)
+            .map_err(in_override)?;
+        edited.summarise_lists(Summarise::New)?;
+        *self = edited;
+        Ok(())
+    }
+}
+
+fn parse_value(text: &str) -> Result<Json> {
+    match (syntax::parse_json(text), text.parse::<f64>()) {
+        (Ok(json), _) => Ok(json),
+        (Err(error), _) if text.starts_with(['{', '[', '"']) => Err(error),
+        (_, Ok(number)) if number.is_finite() => Ok(number.into()),
+        _ => Ok(text.into()),
+    }
+}
+
+/// An override on its way down the tree.
+#[derive(Clone)]
+struct Walk<'a> {
+    value: &'a Json,
+    /// The keys passed so far.
+    keys: Vec<&'a str>,
+    /// Of the population that was entered.
+    model: &'a str,
+}
+
+impl<'a> Walk<'a> {
+    fn assign(&self, tree: &mut Json, path: &[&'a str]) -> Result<()> {
+        match (tree, path) {
+            (tree, []) => {
+                *tree = self.value.clone();
+                Ok(())
+            }
+            (Json::Object(table), [key, rest @ ..]) => self.assign_in_table(table, key, rest),
+            (Json::Array(items), _) => self.assign_in_list(items, path),
+            (scalar, [key, ..]) => {
+                let problem =
+                    format!("{} is {scalar}, which has no {key:?}", self.keys.last().unwrap_or(&"the model"));
+                Err(ModelError::invalid(problem, "end the path there, and give the whole value"))
+            }
+        }
+    }
+
+    fn assign_in_table(&self, table: &mut Map<String, Json>, key: &'a str, rest: &[&'a str]) -> Result<()> {
+        let allowed = schema::keys_at(&self.keys, self.model);
+        if !table.contains_key(key) && !allowed.contains(&key) {
+            let present: Vec<_> = table.keys().map(String::as_str).collect();
+            return Err(ModelError::unknown("key", key, if allowed.is_empty() { &present } else { allowed }));
+        }
+        if rest.is_empty() && self.value.is_null() {
+            table.shift_remove(key);
+            return Ok(());
+        }
+
+        let mut deeper = self.clone();
+        deeper.keys.push(key);
+        if let Some(child) = table.get_mut(key) {
+            return deeper.assign(child, rest);
+        }
+        let mut child = match key {
+            "params" | "initial" | "record" => Json::Object(Map::new()),
+            "V_m" if self.keys.last() == Some(&"record") => Json::Object(Map::new()),
+            _ if rest.is_empty() => Json::Null,
+            _ => {
+                return Err(ModelError::invalid(
+                    format!("there is no {key:?} to change"),
+                    "set it as a whole",
+                ));
+            }
+        };
+        deeper.assign(&mut child, rest)?;
+        table.insert(key.to_owned(), child);
+        Ok(())
+    }
+
+    fn assign_in_list(&self, items: &mut [Json], path: &[&'a str]) -> Result<()> {
+        let names: Vec<_> =
+            items.iter().enumerate().map(|(i, item)| name_of(item).unwrap_or(i.to_string())).collect();
+        // A name may hold dots, so it runs up to the first key that an item can have.
+        let item_keys = schema::keys_at(&self.keys, "");
+        let next_key = path.iter().skip(1).position(|part| item_keys.contains(part));
+        let (selector, rest) = path.split_at(next_key.filter(|_| self.keys.len() == 1).unwrap_or(0) + 1);
+        let selector = selector.join(".");
+
+        let pattern = WildMatch::new(&selector);
+        let mut chosen: Vec<_> = (0..items.len()).filter(|&i| pattern.matches(&names[i])).collect();
+        if chosen.is_empty() {
+            chosen.extend(selector.parse::<usize>().ok().filter(|&index| index < items.len()));
+        }
+
+        let outcomes = chosen.into_iter().map(|i| {
+            let own_model = schema::POPULATION_MODELS.iter().find(|model| items[i]["model"] == **model);
+            Self { model: own_model.unwrap_or(&self.model), ..self.clone() }.assign(&mut items[i], rest)
+        });
+        outcomes.reduce(|first, next| if next.is_ok() { next } else { first }).unwrap_or_else(|| {
+            let list = self.keys.last().unwrap_or(&"the model");
+            let names: Vec<_> = names.iter().map(String::as_str).collect();
+            let unknown = ModelError::unknown("name", &selector, &names);
+            let fix = if names.is_empty() { "set the list as a whole".to_owned() } else { unknown.fix };
+            Err(ModelError::new(unknown.kind, format!("nothing in {list} matches {selector:?}"), fix))
+        })
+    }
+}

@@ -1,0 +1,71 @@
+//! Synapses given one by one, in a Parquet file.
+
+mod reader;
+mod summary;
+mod writer;
+
+use std::fmt::Display;
+use std::ops::Range;
+use std::path::Path;
+
+pub(crate) use summary::{Summarise, Summary, summarise};
+pub use writer::ListColumns;
+
+use crate::error::{ErrorKind, ModelError, Result};
+use crate::{ConnectionList, Network, NeuronId, Projection, Synapse, Value};
+use reader::ListFile;
+
+impl ConnectionList {
+    /// The synapses onto `targets` (network-wide numbers), in the file's order.
+    /// Row groups whose statistics rule these targets out are not read.
+    pub fn read(
+        &self,
+        network: &Network,
+        projection: &Projection,
+        targets: Range<NeuronId>,
+    ) -> Result<Vec<Synapse>> {
+        let [sources, population] =
+            [projection.source, projection.target].map(|index| &network.populations[index].neurons);
+        let local = |neuron: NeuronId| neuron.clamp(population.start, population.end) - population.start;
+        let wanted = local(targets.start)..local(targets.end);
+        let mut synapses = Vec::new();
+        if wanted.is_empty() {
+            return Ok(synapses);
+        }
+
+        let changed = || {
+            let problem = format!("the list {} has changed since the model was read", self.path.display());
+            ModelError::new(ErrorKind::File, problem, "put the old file back")
+        };
+        let file = ListFile::open(&self.path)?;
+        if file.rows() != self.synapses {
+            return Err(changed());
+        }
+        let (lightest, heaviest) = match projection.weight {
+            Value::Uniform { min, max } => (min, max),
+            constant => constant.extremes(),
+        };
+        let delays = network.delay_steps(projection);
+        file.for_each_row(Some(&wanted), |row| {
+            if wanted.contains(&row.target) {
+                let weight = row.weight.unwrap_or(lightest);
+                let delay_steps = row.delay_ms.map_or(*delays.start(), |ms| network.round_to_steps(ms));
+                let as_checked = (row.source as usize) < sources.len()
+                    && (lightest..=heaviest).contains(&weight)
+                    && delays.contains(&delay_steps);
+                if !as_checked {
+                    return Err(changed());
+                }
+                let (source, target) = (sources.start + row.source, population.start + row.target);
+                synapses.push(Synapse { source, target, weight, delay_steps });
+            }
+            Ok(())
+        })?;
+        Ok(synapses)
+    }
+}
+
+fn unreadable(path: &Path, cause: impl Display) -> ModelError {
+    let fix = "give a Parquet file (plain, snappy or zstd) that every machine can read";
+    ModelError::new(ErrorKind::File, format!("cannot read the list {}: {cause}", path.display()), fix)
+}

@@ -1,0 +1,182 @@
+//! Streams the rows of a list, whichever numeric types its writer chose.
+
+use std::fs::File;
+use std::ops::Range;
+use std::path::Path;
+
+use parquet::basic::{SortOrder, Type};
+use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
+use parquet::data_type::DataType;
+use parquet::errors::ParquetError;
+use parquet::file::reader::{FileReader, RowGroupReader, SerializedFileReader};
+use parquet::file::statistics::Statistics;
+
+use super::unreadable;
+use crate::error::{ModelError, Result};
+
+const COLUMNS: [&str; 4] = ["source", "target", "weight", "delay"];
+const TARGET: usize = 1;
+const BATCH_ROWS: usize = 8192;
+
+/// Neurons count from 0 within their populations. All numbers are finite.
+pub(super) struct Row {
+    pub source: u32,
+    pub target: u32,
+    pub weight: Option<f64>,
+    pub delay_ms: Option<f64>,
+}
+
+pub(super) struct ListFile<'a> {
+    path: &'a Path,
+    reader: SerializedFileReader<File>,
+    /// Where in the file each of [`COLUMNS`] is.
+    positions: [Option<usize>; 4],
+}
+
+impl<'a> ListFile<'a> {
+    pub fn open(path: &'a Path) -> Result<Self> {
+        let file = File::open(path).map_err(|error| unreadable(path, error))?;
+        let reader = SerializedFileReader::new(file).map_err(|error| unreadable(path, error))?;
+        let mut positions = [None; 4];
+        for (position, column) in
+            reader.metadata().file_metadata().schema_descr().columns().iter().enumerate()
+        {
+            let name = column.path().string();
+            let is_number =
+                matches!(column.physical_type(), Type::INT32 | Type::INT64 | Type::FLOAT | Type::DOUBLE)
+                    && column.max_rep_level() == 0
+                    && column.type_scale() <= 0;
+            match COLUMNS.iter().position(|known| *known == name) {
+                Some(known) if is_number => positions[known] = Some(position),
+                Some(_) => {
+                    return Err(flaw(path, &format!("a column {name:?} that is not numbers"), "convert it"));
+                }
+                // pandas saves the index of a frame that was sorted or filtered.
+                None if name.starts_with("__index_level_") => {}
+                None => return Err(ModelError::unknown("column", &name, &COLUMNS)),
+            }
+        }
+        match positions[..=TARGET].iter().position(Option::is_none) {
+            Some(missing) => Err(flaw(path, &format!("no column {:?}", COLUMNS[missing]), "add it")),
+            None => Ok(Self { path, reader, positions }),
+        }
+    }
+
+    pub fn rows(&self) -> u64 {
+        self.reader
+            .metadata()
+            .row_groups()
+            .iter()
+            .fold(0, |sum, group| sum.wrapping_add(group.num_rows() as u64))
+    }
+
+    /// Visits all rows, or those of the row groups that may hold some of `targets`.
+    pub fn for_each_row(
+        &self,
+        targets: Option<&Range<u32>>,
+        mut visit: impl FnMut(Row) -> Result<()>,
+    ) -> Result<()> {
+        let broken = |error| unreadable(self.path, error);
+        for index in 0..self.reader.num_row_groups() {
+            if targets.is_some_and(|targets| !self.may_hold(index, targets)) {
+                continue;
+            }
+            let group = self.reader.get_row_group(index).map_err(broken)?;
+            let columns =
+                self.positions.map(|position| position.map(|at| Column::open(&*group, at)).transpose());
+            let mut columns = columns.into_iter().collect::<Result<Vec<_>, _>>().map_err(broken)?;
+            let rows = group.metadata().num_rows().max(0) as usize;
+            for done in (0..rows).step_by(BATCH_ROWS) {
+                let batch = BATCH_ROWS.min(rows - done);
+                let mut numbers: [Vec<f64>; 4] = Default::default();
+                for (i, column) in columns.iter_mut().enumerate() {
+                    let Some(column) = column else { continue };
+                    numbers[i] = column.read(batch).map_err(broken)?;
+                    self.check(i, &numbers[i], batch)?;
+                }
+                let [source, target, weight, delay] = &numbers;
+                for i in 0..batch {
+                    let (weight, delay_ms) = (weight.get(i).copied(), delay.get(i).copied());
+                    visit(Row { source: source[i] as u32, target: target[i] as u32, weight, delay_ms })?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn check(&self, column: usize, numbers: &[f64], rows: usize) -> Result<()> {
+        let name = COLUMNS[column];
+        if numbers.len() != rows {
+            return Err(flaw(self.path, &format!("rows with no {name}"), "fill them in, or drop them"));
+        }
+        let (is_valid, fix): (fn(f64) -> bool, _) = match column {
+            ..=TARGET => (|x| f64::from(x as u32) == x, "give whole numbers, from 0 within each population"),
+            _ => (f64::is_finite, "give finite numbers"),
+        };
+        match numbers.iter().find(|&&x| !is_valid(x)) {
+            Some(x) => Err(flaw(self.path, &format!("a {name} of {x}"), fix)),
+            None => Ok(()),
+        }
+    }
+
+    fn may_hold(&self, group: usize, targets: &Range<u32>) -> bool {
+        let group = self.reader.metadata().row_group(group);
+        let extremes = match self.positions[TARGET].and_then(|position| group.column(position).statistics()) {
+            Some(Statistics::Int32(of)) => {
+                [of.min_opt(), of.max_opt()].map(|x| x.map(|&x| f64::from(x as u32)))
+            }
+            Some(Statistics::Int64(of)) => [of.min_opt(), of.max_opt()].map(|x| x.map(|&x| x as f64)),
+            Some(Statistics::Double(of)) => [of.min_opt(), of.max_opt()].map(|x| x.copied()),
+            _ => [None; 2],
+        };
+        let [Some(min), Some(max)] = extremes else { return true };
+        !(min >= f64::from(targets.end) || max < f64::from(targets.start))
+    }
+}
+
+fn flaw(path: &Path, what: &str, fix: &str) -> ModelError {
+    ModelError::invalid(format!("the list {} has {what}", path.display()), fix)
+}
+
+/// One column of one row group.
+struct Column {
+    reader: ColumnReader,
+    unsigned: bool,
+}
+
+impl Column {
+    fn open(group: &dyn RowGroupReader, position: usize) -> Result<Self, ParquetError> {
+        let chunk = group.metadata().column(position);
+        // The library asserts this instead of returning an error.
+        if chunk.dictionary_page_offset().unwrap_or(chunk.data_page_offset()) < 0
+            || chunk.compressed_size() < 0
+        {
+            return Err(ParquetError::General("a column lies outside the file".to_owned()));
+        }
+        let unsigned = chunk.column_descr().sort_order() == SortOrder::UNSIGNED;
+        Ok(Self { reader: group.get_column_reader(position)?, unsigned })
+    }
+
+    /// The next `rows` numbers, less those that are null.
+    fn read(&mut self, rows: usize) -> Result<Vec<f64>, ParquetError> {
+        fn read<T: DataType>(
+            reader: &mut ColumnReaderImpl<T>,
+            rows: usize,
+            widen: fn(T::T) -> f64,
+        ) -> Result<Vec<f64>, ParquetError> {
+            let mut values = Vec::with_capacity(rows);
+            reader.read_records(rows, Some(&mut Vec::new()), None, &mut values)?;
+            Ok(values.into_iter().map(widen).collect())
+        }
+        match &mut self.reader {
+            ColumnReader::Int32ColumnReader(reader) if self.unsigned => {
+                read(reader, rows, |x| f64::from(x as u32))
+            }
+            ColumnReader::Int32ColumnReader(reader) => read(reader, rows, f64::from),
+            ColumnReader::Int64ColumnReader(reader) => read(reader, rows, |x| x as f64),
+            ColumnReader::FloatColumnReader(reader) => read(reader, rows, f64::from),
+            ColumnReader::DoubleColumnReader(reader) => read(reader, rows, |x| x),
+            _ => Err(ParquetError::General("a column is not numbers".to_owned())),
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! All that checks and comparisons need to know of a list, found in one pass and kept in the model.
+
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use serde_json::Value as Json;
+
+use super::reader::ListFile;
+use super::unreadable;
+use crate::Digest;
+use crate::error::Result;
+use crate::node::Node;
+
+/// Takes the place of the file's name in `{"list": FILE}`.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Summary {
+    /// Absolute.
+    pub file: PathBuf,
+    pub rows: u64,
+    /// Of the rows, whatever their order and encoding.
+    pub digest: Digest,
+    /// The smallest source population that the list fits.
+    pub sources: u64,
+    /// The same for the target.
+    pub targets: u64,
+    /// The least and the greatest, if there is such a column.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub weight: Option<[f64; 2]>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub delay: Option<[f64; 2]>,
+}
+
+impl Summary {
+    pub fn of(list: Node) -> Result<Self> {
+        Self::deserialize(list.json).or_else(|_| list.expected("the name of a Parquet file"))
+    }
+
+    fn scan(path: &Path) -> Result<Self> {
+        let file = std::path::absolute(path).map_err(|error| unreadable(path, error))?;
+        let mut summary = Self { file, ..Self::default() };
+        let widen =
+            |range: Option<[f64; 2]>, x: f64| range.map_or([x, x], |[min, max]| [min.min(x), max.max(x)]);
+        ListFile::open(path)?.for_each_row(None, |row| {
+            let [weight, delay] = [row.weight, row.delay_ms].map(|x| x.map_or(u64::MAX, f64::to_bits));
+            summary.rows += 1;
+            summary.digest =
+                summary.digest + Digest::of(&[row.source.into(), row.target.into(), weight, delay]);
+            summary.sources = summary.sources.max(u64::from(row.source) + 1);
+            summary.targets = summary.targets.max(u64::from(row.target) + 1);
+            summary.weight = row.weight.map(|x| widen(summary.weight, x));
+            summary.delay = row.delay_ms.map(|x| widen(summary.delay, x));
+            Ok(())
+        })?;
+        Ok(summary)
+    }
+}
+
+/// Which lists to read.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Summarise {
+    New,
+    All,
+}
+
+/// Replaces the names of lists in a model by their summaries. What is malformed is left for the checks.
+pub(crate) fn summarise(model: &mut Json, folder: &Path, which: Summarise) -> Result<()> {
+    for index in 0..model["projections"].as_array().map_or(0, Vec::len) {
+        let pointer = format!("/projections/{index}/rule/list");
+        let Some(list) = Node::root(model).find(&pointer) else { continue };
+        let old_file = list.json["file"].as_str().filter(|_| which == Summarise::All);
+        let Some(file) = list.json.as_str().or(old_file) else { continue };
+        let summary = Summary::scan(&folder.join(file)).and_then(|summary| {
+            serde_json::to_value(&summary).map_err(|error| unreadable(&summary.file, error))
+        });
+        model["projections"][index]["rule"]["list"] = summary.map_err(|error| list.blame(error))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,106 @@
+//! A model as its author wrote it.
+
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_json::Value as Json;
+
+use crate::error::{ErrorKind, ModelError, Result};
+use crate::node::Node;
+use crate::{Network, check, list, syntax};
+
+/// The contents of a model file (see `docs/model-format.md`), right or wrong until [`Model::check`] is called.
+///
+/// A connection list is read once, when it enters the model, and its summary is kept in the model.
+/// So a model that was saved with a run can be checked and compared when the list is gone or has changed.
+#[derive(Clone, Debug)]
+pub struct Model {
+    pub(crate) tree: Json,
+    pub(crate) file: Option<PathBuf>,
+}
+
+impl Model {
+    /// Reads a JSON or TOML file, and the connection lists that it names.
+    pub fn load(path: &Path) -> Result<Self> {
+        let file = Some(path.to_owned());
+        let read = || {
+            let text = std::fs::read_to_string(path).map_err(|error| {
+                let fix = "give the path of a JSON or TOML model file";
+                ModelError::new(ErrorKind::File, format!("cannot read the model: {error}"), fix)
+            })?;
+            let is_json = path.extension().is_some_and(|extension| extension == "json")
+                || text.trim_start_matches('\u{feff}').trim_start().starts_with('{');
+            if is_json { syntax::parse_json(&text) } else { syntax::parse_toml(&text) }
+        };
+        let mut model = Self { tree: read().map_err(|error| error.in_file(file.clone()))?, file };
+        model.reread_lists()?;
+        Ok(model)
+    }
+
+    /// Parses JSON. Only lists that have no summary yet are read, relative to the working directory.
+    pub fn from_json(text: &str) -> Result<Self> {
+        Self::from_tree(syntax::parse_json(text)?)
+    }
+
+    /// As [`Model::from_json`], for TOML.
+    pub fn from_toml(text: &str) -> Result<Self> {
+        Self::from_tree(syntax::parse_toml(text)?)
+    }
+
+    /// As [`Model::from_json`], for JSON that is parsed already.
+    pub fn from_tree(tree: Json) -> Result<Self> {
+        let mut model = Self { tree, file: None };
+        model.summarise_lists(list::Summarise::New)?;
+        Ok(model)
+    }
+
+    /// Brings the summaries of all connection lists up to date with their files.
+    pub fn reread_lists(&mut self) -> Result<()> {
+        self.summarise_lists(list::Summarise::All)
+    }
+
+    pub(crate) fn summarise_lists(&mut self, which: list::Summarise) -> Result<()> {
+        let folder = self.file.as_deref().and_then(Path::parent).unwrap_or(Path::new(""));
+        list::summarise(&mut self.tree, folder, which).map_err(|error| error.in_file(self.file.clone()))
+    }
+
+    /// The model as JSON, with a line for each population and each projection.
+    pub fn to_json(&self) -> String {
+        let Json::Object(table) = &self.tree else { return self.tree.to_string() };
+        let entries = table.iter().map(|(key, value)| {
+            let key = Json::from(key.as_str());
+            match value {
+                Json::Array(items) if !items.is_empty() => {
+                    let lines: Vec<_> = items.iter().map(Json::to_string).collect();
+                    format!("{key}: [\n{}\n]", lines.join(",\n"))
+                }
+                other => format!("{key}: {other}"),
+            }
+        });
+        format!("{{\n{}\n}}\n", entries.collect::<Vec<_>>().join(",\n"))
+    }
+
+    /// Resolves the model, or reports the first thing that is wrong with it. Opens no file.
+    pub fn check(&self) -> Result<Network> {
+        check::network(Node::root(&self.tree)).map_err(|error| error.in_file(self.file.clone()))
+    }
+}
+
+/// Equal as written, wherever they came from. [`Model::differences`] compares what they mean.
+impl PartialEq for Model {
+    fn eq(&self, other: &Self) -> bool {
+        self.tree == other.tree
+    }
+}
+
+impl Serialize for Model {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.tree.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Model {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(Self { tree: Json::deserialize(deserializer)?, file: None })
+    }
+}

@@ -1,0 +1,71 @@
+//! The keys that each table of a model file may hold. Checks refuse others, and overrides add no others.
+
+pub(crate) type Keys = &'static [&'static str];
+
+pub(crate) const MODEL: Keys = &["name", "dt", "populations", "projections", "rate_limit"];
+pub(crate) const NEURONS: Keys =
+    &["name", "size", "model", "params", "record", "initial", "poisson", "currents"];
+pub(crate) const INITIAL: Keys = &["V_m"];
+pub(crate) const DRIVE: Keys = &["rate", "weight", "start", "stop"];
+pub(crate) const SCHEDULE: Keys = &["times", "values"];
+pub(crate) const CURRENT: Keys = &["amplitude", "start", "stop"];
+pub(crate) const RECORD: Keys = &["spikes", "V_m"];
+pub(crate) const TRACE: Keys = &["neurons", "interval"];
+pub(crate) const PROJECTION: Keys =
+    &["source", "target", "rule", "weight", "delay", "allow_autapses", "allow_multapses"];
+
+pub(crate) const DISTRIBUTIONS: Keys = &["uniform", "normal", "lognormal"];
+pub(crate) const UNIFORM: Keys = &["min", "max"];
+pub(crate) const NORMAL: Keys = &["mean", "std", "min", "max"];
+pub(crate) const LOGNORMAL: Keys = &["mean", "std", "min", "max", "negative"];
+
+pub(crate) const RULES: Keys = &[
+    "fixed_total_number",
+    "fixed_indegree",
+    "fixed_outdegree",
+    "pairwise_bernoulli",
+    "one_to_one",
+    "all_to_all",
+    "list",
+];
+
+pub(crate) const POPULATION_MODELS: Keys =
+    &["iaf_psc_exp", "iaf_psc_alpha", "iaf_psc_delta", "poisson_source", "spike_source"];
+
+/// The `params` of one of the [`POPULATION_MODELS`].
+pub(crate) fn params(model: &str) -> Keys {
+    macro_rules! iaf_and {
+        ($($own:literal),*) => { &["C_m", "tau_m", "t_ref", "E_L", "V_reset", "V_th", "I_e", $($own),*] };
+    }
+    match model {
+        "iaf_psc_exp" => iaf_and!("tau_syn_ex", "tau_syn_in"),
+        "iaf_psc_alpha" => iaf_and!("tau_syn_ex", "tau_syn_in", "V_min"),
+        "iaf_psc_delta" => iaf_and!("V_min", "refractory_input"),
+        "poisson_source" => &["rate", "start", "stop"],
+        "spike_source" => &["times"],
+        _ => &[],
+    }
+}
+
+/// The keys that may be added to the table at `path`, which leaves out indices.
+/// `model` is that of the population on the way. A choice, such as a rule, takes no second key.
+pub(crate) fn keys_at(path: &[&str], model: &str) -> Keys {
+    let is_source = model.ends_with("_source");
+    match path {
+        [] => MODEL,
+        ["populations"] if is_source => &["name", "size", "model", "params", "record"],
+        ["populations"] => NEURONS,
+        ["populations", "params"] => params(model),
+        ["populations", "initial"] => INITIAL,
+        ["populations", "poisson"] => DRIVE,
+        ["populations", "currents"] => CURRENT,
+        ["populations", "record"] if is_source => &["spikes"],
+        ["populations", "record"] => RECORD,
+        ["populations", "record", "V_m"] => TRACE,
+        ["projections"] => PROJECTION,
+        [.., "uniform"] => UNIFORM,
+        [.., "normal"] => NORMAL,
+        [.., "lognormal"] => LOGNORMAL,
+        _ => &[],
+    }
+}

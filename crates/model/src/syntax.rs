@@ -1,0 +1,117 @@
+//! JSON and TOML, read into one kind of tree. Unlike the usual reader, this one refuses a repeated key,
+//! and knows how far down it was when it failed.
+
+use std::fmt;
+
+use serde::de::{self, DeserializeSeed, Deserializer, MapAccess, SeqAccess, Visitor};
+use serde_json::{Map, Number, Value as Json};
+
+use crate::error::{ErrorKind, Key, ModelError, Place, Result};
+
+pub(crate) fn parse_json(text: &str) -> Result<Json> {
+    let text = text.trim_start_matches('\u{feff}');
+    let mut path = Vec::new();
+    let mut reader = serde_json::Deserializer::from_str(text);
+    Tree(&mut path).deserialize(&mut reader).and_then(|tree| reader.end().map(|()| tree)).map_err(|error| {
+        let (line, column) = (error.line(), error.column().max(1));
+        let rest = text.lines().nth(line.saturating_sub(1)).and_then(|line| line.get(column - 1..));
+        let message = match rest {
+            Some(rest) if rest.starts_with("NaN") || rest.starts_with("Infinity") => NOT_FINITE.to_owned(),
+            _ => error.to_string().replace(&format!(" at line {line} column {}", error.column()), ""),
+        };
+        syntax_error("JSON", &message, path, Some((line, column)))
+    })
+}
+
+pub(crate) fn parse_toml(text: &str) -> Result<Json> {
+    let mut path = Vec::new();
+    toml::Deserializer::parse(text).and_then(|reader| Tree(&mut path).deserialize(reader)).map_err(|error| {
+        let before = error.span().and_then(|span| text.get(..span.start));
+        let position = before.map(|before| {
+            (before.split('\n').count(), before.chars().rev().take_while(|&c| c != '\n').count() + 1)
+        });
+        syntax_error("TOML", error.message(), path, position)
+    })
+}
+
+const NOT_FINITE: &str = "NaN and infinity are not allowed";
+const REPEATED: &str = "duplicate key";
+
+fn syntax_error(format: &str, message: &str, path: Vec<Key>, position: Option<(usize, usize)>) -> ModelError {
+    let fix = match message {
+        NOT_FINITE => "give a finite number, or leave out a bound that you do not want".to_owned(),
+        REPEATED => "keep only one".to_owned(),
+        _ => format!("make this valid {format}"),
+    };
+    let place = Place { path, line_and_column: position, ..Place::default() };
+    ModelError::new(ErrorKind::Syntax, message, fix).at(place)
+}
+
+/// Builds a tree, and keeps the path to what is being read.
+struct Tree<'a>(&'a mut Vec<Key>);
+
+impl<'de> DeserializeSeed<'de> for Tree<'_> {
+    type Value = Json;
+
+    fn deserialize<D: Deserializer<'de>>(self, reader: D) -> Result<Json, D::Error> {
+        reader.deserialize_any(self)
+    }
+}
+
+impl<'de> Visitor<'de> for Tree<'_> {
+    type Value = Json;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a number, a string, a list or a table")
+    }
+
+    fn visit_unit<E>(self) -> Result<Json, E> {
+        Ok(Json::Null)
+    }
+
+    fn visit_bool<E>(self, flag: bool) -> Result<Json, E> {
+        Ok(flag.into())
+    }
+
+    fn visit_i64<E>(self, number: i64) -> Result<Json, E> {
+        Ok(number.into())
+    }
+
+    fn visit_u64<E>(self, number: u64) -> Result<Json, E> {
+        Ok(number.into())
+    }
+
+    fn visit_f64<E: de::Error>(self, number: f64) -> Result<Json, E> {
+        Number::from_f64(number).map(Json::Number).ok_or_else(|| E::custom(NOT_FINITE))
+    }
+
+    fn visit_str<E>(self, text: &str) -> Result<Json, E> {
+        Ok(text.into())
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut reader: A) -> Result<Json, A::Error> {
+        let mut items = Vec::new();
+        loop {
+            self.0.push(Key::Index(items.len()));
+            let item = reader.next_element_seed(Tree(self.0))?;
+            self.0.pop();
+            match item {
+                Some(item) => items.push(item),
+                None => return Ok(Json::Array(items)),
+            }
+        }
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut reader: A) -> Result<Json, A::Error> {
+        let mut table = Map::new();
+        while let Some(key) = reader.next_key::<String>()? {
+            self.0.push(Key::Name(key.clone()));
+            if table.contains_key(&key) {
+                return Err(de::Error::custom(REPEATED));
+            }
+            table.insert(key, reader.next_value_seed(Tree(self.0))?);
+            self.0.pop();
+        }
+        Ok(Json::Object(table))
+    }
+}

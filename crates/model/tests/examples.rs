@@ -1,0 +1,22 @@
+//! The shipped models are valid, and as large as `examples/README.md` says.
+
+use std::path::Path;
+
+use ranvier_model::Model;
+
+#[test]
+fn examples_have_their_stated_sizes() {
+    let examples = [
+        ("microcircuit.json", 77_169, 298_880_968.0),
+        ("halvard-small.json", 128_000, 256e6),
+        ("halvard-medium.json", 1_000_000, 10e9),
+        ("halvard-full.json", 8_000_000, 80e9),
+    ];
+    for (file, neurons, synapses) in examples {
+        let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples").join(file);
+        let network = Model::load(&path).unwrap().check().unwrap();
+        let total: f64 = network.projections.iter().map(|all| network.expected_synapses(all)).sum();
+        assert_eq!(network.neuron_count(), neurons, "{file}");
+        assert!((total / synapses - 1.0).abs() < 1e-6, "{file} has {total} synapses");
+    }
+}
