@@ -1,0 +1,129 @@
+//! Packets that vanish. Each test runs again as a process in a network namespace of its own.
+
+use std::io::ErrorKind;
+use std::process::Command;
+use std::{env, thread};
+
+use super::*;
+
+const INSIDE: &str = "RANVIER_TEST_IN_NAMESPACE";
+
+fn in_namespace(test: impl FnOnce()) {
+    if env::var_os(INSIDE).is_some() {
+        return test();
+    }
+    let unshare = |then: &str| {
+        let script = format!("PATH=$PATH:/usr/sbin; ip link set lo up && nft add table ip cut && {then}");
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--net", "sh", "-c", &script]);
+        command
+    };
+    if !unshare("true").status().is_ok_and(|status| status.success()) {
+        return eprintln!("skipped: this needs user namespaces, ip and nft");
+    }
+    let name = thread::current().name().unwrap().to_owned();
+    let mut again = unshare(r#"exec "$0" --exact "$1""#);
+    let output = again.arg(env::current_exe().unwrap()).arg(name).env(INSIDE, "1").output().unwrap();
+    let report = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && report.contains("1 passed"), "{report}");
+}
+
+fn nft(script: &str) {
+    assert!(Command::new("nft").arg(script).status().unwrap().success());
+}
+
+/// Drops on arrival all that one rank sends to the other, so that the sender is not told.
+fn cut(from: SocketAddr, to: SocketAddr) {
+    nft("add chain ip cut input { type filter hook input priority 0; }");
+    nft(&format!("add rule ip cut input tcp sport {} drop", from.port()));
+    nft(&format!("add rule ip cut input tcp dport {} drop", to.port()));
+}
+
+#[derive(PartialEq)]
+enum When {
+    Connecting,
+    Idle,
+    Sending,
+}
+
+/// For a cut in either direction, either rank names the other, though the other never looks at its sockets.
+fn each_end_notices_alone(when: When) {
+    let case = |from: usize, observer: usize| {
+        let ([mut a, mut b], addresses) = listeners();
+        let (mut zero, mut one) = (End::new(&mut a, 0, &addresses), End::new(&mut b, 1, &addresses));
+        if when != When::Connecting {
+            assert_linked(&mut zero, &mut one);
+        }
+        cut(addresses[from], addresses[1 - from]);
+        if when == When::Sending {
+            zero.send(1, b"never acknowledged");
+            one.send(0, b"never acknowledged");
+        }
+        let end: &mut End = if observer == 0 { &mut zero } else { &mut one };
+        run_until(&mut [end], |ends| !ends[0].lost.is_empty());
+        assert_eq!((end.lost[0].peer, end.lost[0].cause.kind()), (1 - observer as Rank, ErrorKind::TimedOut));
+    };
+    // One after another: a rule outlives its case, and the next may be given the same port.
+    for (from, observer) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+        case(from, observer);
+        nft("flush table ip cut");
+    }
+}
+
+#[test]
+fn a_one_way_cut_is_found_while_connecting() {
+    in_namespace(|| each_end_notices_alone(When::Connecting));
+}
+
+#[test]
+fn a_one_way_cut_is_found_while_idle() {
+    in_namespace(|| each_end_notices_alone(When::Idle));
+}
+
+#[test]
+fn a_one_way_cut_is_found_while_sending() {
+    in_namespace(|| each_end_notices_alone(When::Sending));
+}
+
+#[test]
+fn a_cut_shorter_than_the_timeout_is_ridden_out() {
+    in_namespace(|| {
+        let ([mut a, mut b], addresses) = listeners();
+        let patient = |port, me: Rank| {
+            let peer = (1 - me, addresses[1 - me as usize]);
+            End {
+                tcp: Tcp::connect(port, me, 1, SECRET, &[peer], PATIENCE, false),
+                frames: vec![],
+                lost: vec![],
+            }
+        };
+        let (mut zero, mut one) = (patient(&mut a, 0), patient(&mut b, 1));
+        for _connecting_then_open in 0..2 {
+            cut(addresses[1], addresses[0]);
+            one.send(0, b"delayed");
+            repeat_for(TIMEOUT, || turn(&mut zero, &mut one));
+            assert!(zero.frames.is_empty());
+            nft("flush table ip cut");
+            run_until(&mut [&mut zero, &mut one], |ends| !ends[0].frames.is_empty());
+            assert_eq!(std::mem::take(&mut zero.frames), [(1, b"delayed".to_vec())]);
+            assert_linked(&mut zero, &mut one);
+        }
+    });
+}
+
+/// Fixed ports are safe only in a namespace.
+#[test]
+fn a_small_range_of_ports_can_be_bound_again_at_once() {
+    in_namespace(|| {
+        let bind = || Listener::bind(Ipv4Addr::LOCALHOST.into(), Some(7000..=7001));
+        let addresses = [7000, 7001].map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
+        for _ in 0..3 {
+            let (mut a, mut b) = (bind().unwrap(), bind().unwrap());
+            assert_eq!(bind().err().unwrap().to_string(), "no port from 7000 to 7001 is free on 127.0.0.1");
+            let (mut one, mut zero) = (End::new(&mut b, 1, &addresses), End::new(&mut a, 0, &addresses));
+            assert_linked(&mut zero, &mut one);
+            // Whoever closes first keeps its port in TIME_WAIT.
+            drop(zero);
+        }
+    });
+}

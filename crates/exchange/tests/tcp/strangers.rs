@@ -1,0 +1,96 @@
+//! Whoever does not know the secret gets nothing in, gets nothing out, and keeps nobody out.
+
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::thread;
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+use super::*;
+
+/// Runs `end` while `stranger` does its work on another thread.
+fn beside<T: Send>(end: &mut End, stranger: impl FnOnce() -> T + Send) -> T {
+    thread::scope(|scope| {
+        let stranger = scope.spawn(stranger);
+        run_until(&mut [end], |_| stranger.is_finished());
+        stranger.join().unwrap()
+    })
+}
+
+/// All that comes until the other end hangs up.
+fn rest_of(mut stream: TcpStream) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    stream.set_read_timeout(Some(PATIENCE)).unwrap();
+    // A reset is as good an end as any.
+    _ = stream.read_to_end(&mut bytes);
+    bytes
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+
+    #[test]
+    fn garbage_gets_only_a_challenge(garbage in vec(any::<u8>(), 0..200), claims_to_be_the_peer: bool) {
+        let ([mut a, mut b], addresses) = listeners();
+        let mut zero = End::new(&mut a, 0, &addresses);
+        zero.send(1, b"private");
+        let answer = beside(&mut zero, || {
+            let mut stream = TcpStream::connect(addresses[0]).unwrap();
+            let rank: &[u8] = if claims_to_be_the_peer { &[1, 0, 0, 0] } else { &[] };
+            stream.write_all(&[rank, &garbage].concat()).unwrap();
+            _ = stream.shutdown(std::net::Shutdown::Write);
+            rest_of(stream)
+        });
+        prop_assert!(answer.len() <= 16);
+        let mut one = End::new(&mut b, 1, &addresses);
+        run_until(&mut [&mut one, &mut zero], |ends| !ends[0].frames.is_empty());
+        prop_assert_eq!(std::mem::take(&mut one.frames), [(0, b"private".to_vec())]);
+        assert_linked(&mut zero, &mut one);
+    }
+}
+
+#[test]
+fn a_rank_of_another_run_is_not_heard() {
+    let ([mut a, mut b], addresses) = listeners();
+    let mut zero = End::new(&mut a, 0, &addresses);
+    let mut impostor = End::with(&mut b, 1, &addresses, 1, [8; 32]);
+    impostor.send(0, b"forged");
+    repeat_for(TIMEOUT / 2, || turn(&mut zero, &mut impostor));
+    drop(impostor);
+    assert_linked(&mut zero, &mut End::new(&mut b, 1, &addresses));
+}
+
+#[test]
+fn a_stranger_on_a_peers_port_is_sent_no_frames() {
+    let stranger = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let ([mut port], [address]) = listeners();
+    let mut one = End::new(&mut port, 1, &[stranger.local_addr().unwrap(), address]);
+    one.send(0, b"private");
+    let after_hello = beside(&mut one, || {
+        let (mut stream, _) = stranger.accept().unwrap();
+        stream.write_all(&[0; 16]).unwrap();
+        let mut hello = [0; 52];
+        stream.read_exact(&mut hello).unwrap();
+        // The caller's own proof, and a frame behind it.
+        stream.write_all(&[&hello[20..], b"\x01\0\0\0x"].concat()).unwrap();
+        rest_of(stream)
+    });
+    assert!(after_hello.is_empty() && one.frames.is_empty());
+    assert_eq!(one.accused(), [0]);
+}
+
+#[test]
+fn a_flood_of_silent_callers_is_bounded_and_starves_no_peer() {
+    let ([mut a, mut b], addresses) = listeners();
+    let mut zero = End::new(&mut a, 0, &addresses);
+    let call = |_| {
+        let mut stream = TcpStream::connect(addresses[0]).unwrap();
+        stream.read_exact(&mut [0; 16]).unwrap();
+        stream
+    };
+    let mut flood: Vec<TcpStream> = beside(&mut zero, || (0..300).map(call).collect());
+    beside(&mut zero, || flood.drain(..150).for_each(|oldest| assert!(rest_of(oldest).is_empty())));
+    assert_linked(&mut zero, &mut End::new(&mut b, 1, &addresses));
+    flood.into_iter().for_each(|stream| assert!(rest_of(stream).is_empty()));
+}
