@@ -1,5 +1,10 @@
 //! One rank's part of the exchange, as a small dataflow.
 
+mod cadence;
+pub(crate) mod direct;
+pub(crate) mod grouped;
+pub(crate) mod tree;
+
 use ranvier_model::Step;
 
 use crate::{PopulationSet, Rank};
@@ -26,8 +31,8 @@ pub struct Inbound {
     pub from: Rank,
     /// Which of the sender's channels to this rank.
     pub channel: ChannelId,
-    /// Whose spikes this rank's engine takes from here, except those of its own neurons, which can come back
-    /// by way of another group. The rest is only forwarded.
+    /// Whose spikes this rank's engine takes from here; the rest is only forwarded. Every remote spike that
+    /// it needs is taken from exactly one channel, and none of its own.
     pub take: PopulationSet,
     /// The engine may run this many steps past the channel's progress. `None` if it takes nothing.
     pub lookahead: Option<Step>,

@@ -1,0 +1,194 @@
+//! Stationary rates in the diffusion approximation (Brunel 2000), with the shift of threshold and reset that
+//! filtered noise causes (Fourcaud and Brunel 2002). Good enough for a first plan, and used for nothing else.
+
+use std::f64::consts::{E, PI};
+use std::ops::Range;
+
+use ranvier_model::{Dynamics, Iaf, Network, PscShape, RateSpan, Step, Value};
+
+/// Input that changes with time is averaged over this much of the run's beginning.
+const HORIZON_MS: f64 = 2000.0;
+const ITERATIONS: u32 = 600;
+/// The greatest part of the way to its transfer function's value that a rate moves in one iteration.
+const MAX_STRIDE: f64 = 0.1;
+/// `|zeta(1/2)| / sqrt(2)`.
+const FILTERED_NOISE_SHIFT: f64 = 1.0326;
+
+/// Relaxes from silence. Where the rates do not settle, it gives their mean over the last iterations.
+pub(super) fn stationary_rates_hz(network: &Network) -> Vec<f64> {
+    let horizon = Horizon(network.ceil_to_steps(HORIZON_MS).clamp(1, Step::MAX - 1));
+    let max_hz = 1000.0 / network.dt_ms;
+    let mut rates_hz = vec![0.0; network.populations.len()];
+    let mut cells = Vec::new();
+    for (index, population) in network.populations.iter().enumerate() {
+        match &population.dynamics {
+            Dynamics::Iaf(iaf) => cells.push(Cell::new(index, iaf, horizon)),
+            Dynamics::PoissonSource(spans) => rates_hz[index] = horizon.mean_hz(spans).min(max_hz),
+            Dynamics::SpikeSource(trains) => {
+                let spikes = trains.iter().flatten().filter(|&&step| step <= horizon.0).count();
+                rates_hz[index] = max_hz * spikes as f64 / trains.len() as f64 / f64::from(horizon.0);
+            }
+        }
+    }
+    for projection in &network.projections {
+        if let Ok(at) = cells.binary_search_by_key(&projection.target, |cell| cell.population) {
+            let targets = network.populations[projection.target].neurons.len() as f64;
+            let input =
+                cells[at].input(&projection.weight) * (network.expected_synapses(projection) / targets);
+            cells[at].recurrent.push((projection.source, input));
+        }
+    }
+
+    let siegert = SiegertIntegral::new();
+    let averaged = ITERATIONS / 6;
+    let mut mean_hz = vec![0.0; rates_hz.len()];
+    for iterations_left in (0..ITERATIONS).rev() {
+        for cell in &mut cells {
+            let error_hz = cell.rate_hz(&rates_hz, &siegert).min(max_hz) - rates_hz[cell.population];
+            // Strong inhibition makes the iteration stiff: overshooting shortens the stride.
+            let overshot = error_hz * cell.last_error_hz < 0.0;
+            cell.stride = (cell.stride * if overshot { 0.6 } else { 1.1 }).min(MAX_STRIDE);
+            cell.last_error_hz = error_hz;
+            rates_hz[cell.population] += cell.stride * error_hz;
+        }
+        if iterations_left < averaged {
+            mean_hz.iter_mut().zip(&rates_hz).for_each(|(mean, rate)| *mean += rate / f64::from(averaged));
+        }
+    }
+    mean_hz
+}
+
+/// The steps `1..=self.0`.
+#[derive(Clone, Copy)]
+struct Horizon(Step);
+
+impl Horizon {
+    fn share(self, steps: &Range<Step>) -> f64 {
+        (steps.start.max(1)..steps.end.min(self.0 + 1)).len() as f64 / f64::from(self.0)
+    }
+
+    fn mean_hz(self, spans: &[RateSpan]) -> f64 {
+        spans.iter().map(|span| span.rate_hz * self.share(&span.steps)).sum()
+    }
+}
+
+/// What input adds to the mean of the free membrane potential, and to twice its variance.
+#[derive(Clone, Copy, Default)]
+struct Input {
+    mean_mv: f64,
+    variance_mv2: f64,
+}
+
+impl std::ops::Mul<f64> for Input {
+    type Output = Self;
+
+    fn mul(self, factor: f64) -> Self {
+        Self { mean_mv: self.mean_mv * factor, variance_mv2: self.variance_mv2 * factor }
+    }
+}
+
+impl std::ops::AddAssign for Input {
+    fn add_assign(&mut self, other: Self) {
+        self.mean_mv += other.mean_mv;
+        self.variance_mv2 += other.variance_mv2;
+    }
+}
+
+/// The average neuron of a population. Potentials are relative to rest.
+struct Cell {
+    population: usize,
+    tau_m_ms: f64,
+    t_ref_ms: f64,
+    reset_mv: f64,
+    threshold_mv: f64,
+    shift: f64,
+    /// The charge of an excitatory and of an inhibitory event of unit weight, as a jump of the potential.
+    jumps_mv: [f64; 2],
+    external: Input,
+    /// For each hertz of the source.
+    recurrent: Vec<(usize, Input)>,
+    stride: f64,
+    last_error_hz: f64,
+}
+
+impl Cell {
+    fn new(population: usize, iaf: &Iaf, horizon: Horizon) -> Self {
+        let mean = |value: Value| value.expectation(|x| x);
+        let params = &iaf.params;
+        let (c_m_pf, tau_m_ms, e_l_mv) = (mean(params.c_m_pf), mean(params.tau_m_ms), mean(params.e_l_mv));
+        let taus_ms = [params.tau_syn_ex_ms, params.tau_syn_in_ms].map(mean);
+        let (jumps_mv, filter_ms) = match iaf.shape {
+            PscShape::Exp => (taus_ms.map(|tau| tau / c_m_pf), taus_ms[0]),
+            PscShape::Alpha => (taus_ms.map(|tau| E * tau / c_m_pf), 2.0 * taus_ms[0]),
+            PscShape::Delta { .. } => ([1.0; 2], 0.0),
+        };
+        let currents =
+            iaf.currents.iter().map(|current| current.amplitude_pa * horizon.share(&current.steps));
+        let current_pa = mean(params.i_e_pa) + currents.sum::<f64>();
+        let mut cell = Self {
+            population,
+            tau_m_ms,
+            t_ref_ms: mean(params.t_ref_ms),
+            reset_mv: mean(params.v_reset_mv) - e_l_mv,
+            threshold_mv: mean(params.v_th_mv) - e_l_mv,
+            shift: FILTERED_NOISE_SHIFT * (filter_ms / tau_m_ms).sqrt(),
+            jumps_mv,
+            external: Input { mean_mv: current_pa * tau_m_ms / c_m_pf, variance_mv2: 0.0 },
+            recurrent: Vec::new(),
+            stride: MAX_STRIDE / 100.0,
+            last_error_hz: 0.0,
+        };
+        for drive in &iaf.drives {
+            cell.external += cell.input(&drive.weight) * horizon.mean_hz(&drive.rates);
+        }
+        cell
+    }
+
+    /// Of one event a second with this weight.
+    fn input(&self, weight: &Value) -> Input {
+        let jump_mv = |weight: f64| weight * self.jumps_mv[usize::from(weight < 0.0)];
+        let variance_mv2 = weight.expectation(|weight| jump_mv(weight).powi(2));
+        Input { mean_mv: weight.expectation(jump_mv), variance_mv2 } * (self.tau_m_ms / 1000.0)
+    }
+
+    /// Siegert's formula. A trace of noise makes it hold for constant input too.
+    fn rate_hz(&self, rates_hz: &[f64], siegert: &SiegertIntegral) -> f64 {
+        let mut input = self.external;
+        self.recurrent.iter().for_each(|&(source, per_hz)| input += per_hz * rates_hz[source]);
+        let sigma_mv = input.variance_mv2.sqrt().max(1e-3);
+        let [low, high] =
+            [self.reset_mv, self.threshold_mv].map(|mv| (mv - input.mean_mv) / sigma_mv + self.shift);
+        if high < SiegertIntegral::TABLE.end {
+            1000.0 / (self.t_ref_ms + self.tau_m_ms * (siegert.up_to(high) - siegert.up_to(low)).max(0.0))
+        } else {
+            0.0
+        }
+    }
+}
+
+/// A table of the integral of `sqrt(pi) exp(u^2) erfc(-u)`.
+struct SiegertIntegral(Vec<f64>);
+
+impl SiegertIntegral {
+    /// Below it the integrand is `-1 / u`; above it a neuron is silent.
+    const TABLE: Range<f64> = -20.0..6.0;
+    const SPACING: f64 = 0.01;
+
+    fn new() -> Self {
+        let mut table = vec![0.0];
+        for cell in 0..=((Self::TABLE.end - Self::TABLE.start) / Self::SPACING) as usize + 1 {
+            let u = Self::TABLE.start + (cell as f64 + 0.5) * Self::SPACING;
+            table.push(table[cell] + Self::SPACING * PI.sqrt() * (u * u).exp() * libm::erfc(-u));
+        }
+        Self(table)
+    }
+
+    fn up_to(&self, u: f64) -> f64 {
+        if u < Self::TABLE.start {
+            return -(u / Self::TABLE.start).ln();
+        }
+        let position = (u.min(Self::TABLE.end) - Self::TABLE.start) / Self::SPACING;
+        let cell = position as usize;
+        self.0[cell] + position.fract() * (self.0[cell + 1] - self.0[cell])
+    }
+}

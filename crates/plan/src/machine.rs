@@ -1,0 +1,37 @@
+//! What a plan may use.
+
+use std::iter::repeat_n;
+
+use serde::{Deserialize, Serialize};
+
+/// A host, with the ranks that it runs.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Machine {
+    /// How many processes.
+    pub ranks: u32,
+    /// The threads of each.
+    pub threads: u32,
+    /// The cores that all of those threads share.
+    pub cores: u32,
+    /// For all of its ranks together.
+    pub memory_bytes: u64,
+    /// Of one core, where 1 is usual.
+    pub speed: f64,
+}
+
+impl Machine {
+    /// How many usual cores each of its ranks is worth.
+    pub(crate) fn rank_power(&self) -> f64 {
+        self.power() / f64::from(self.ranks.max(1))
+    }
+
+    /// How many usual cores its ranks are worth together.
+    pub(crate) fn power(&self) -> f64 {
+        self.speed * f64::from((self.ranks * self.threads.max(1)).min(self.cores.max(1)))
+    }
+}
+
+/// The index of each rank's machine.
+pub(crate) fn hosts(machines: &[Machine]) -> Vec<usize> {
+    machines.iter().enumerate().flat_map(|(index, machine)| repeat_n(index, machine.ranks as usize)).collect()
+}

@@ -1,0 +1,246 @@
+//! Exchange by groups, in three stages that feed only forwards.
+//!
+//! 1. A group's ranks all-gather their own spikes, often.
+//! 2. One of them, which now has them all, ships them to a gateway of each group that they feed, less often.
+//! 3. The gateways' imports are all-gathered over the receiving group's tree.
+
+use std::collections::BTreeMap;
+
+use ranvier_model::Step;
+
+use super::cadence::Cadence;
+use super::tree::{Hop, Shape, Tree};
+use super::{ChannelId, Inbound, Outbound, Routes};
+use crate::placement::Ownership;
+use crate::wiring::{Edge, Wiring};
+use crate::{PopulationSet, Rank};
+
+/// A group that more groups feed gets more gateways.
+const LINKS_PER_GATEWAY: usize = 12;
+
+pub(crate) struct Grouped {
+    pub groups: Vec<Group>,
+    pub links: Vec<Link>,
+    group_of: Vec<usize>,
+}
+
+pub(crate) struct Group {
+    pub tree: Tree,
+    /// Its own populations that feed anything.
+    pub inner: Gather,
+    /// Others' populations that feed it.
+    pub imports: Gather,
+}
+
+/// One all-gather over a group's tree.
+pub(crate) struct Gather {
+    pub populations: PopulationSet,
+    /// How many of the tree's first members add spikes.
+    pub contributors: usize,
+    /// The least of the projections into the group that it serves; `Step::MAX` if there are none.
+    pub lookahead: Step,
+    pub period: Step,
+}
+
+/// The way from one group to another. It needs no channel if the sender is the gateway.
+pub(crate) struct Link {
+    pub source: usize,
+    pub target: usize,
+    pub sender: Rank,
+    pub gateway: Rank,
+    pub populations: PopulationSet,
+}
+
+/// What a rank can pass on.
+#[derive(Clone, Default)]
+struct Supply {
+    own: bool,
+    inbound: Vec<usize>,
+}
+
+impl Grouped {
+    pub fn new(wiring: &Wiring, ownership: &Ownership, hosts: &[usize], shape: Shape, overlap: bool) -> Self {
+        let mut plan =
+            Self { groups: Vec::new(), links: Vec::new(), group_of: vec![0; wiring.populations()] };
+        for (index, populations) in ownership.groups().iter().enumerate() {
+            populations.iter().for_each(|&population| plan.group_of[population] = index);
+            let tree = Tree::new(&ownership.members(index), hosts, shape);
+            plan.groups.push(Group { inner: Gather::new(tree.members.len()), imports: Gather::new(0), tree });
+        }
+
+        let mut feeds = vec![BTreeMap::<usize, PopulationSet>::new(); plan.groups.len()];
+        for edge in &wiring.edges {
+            let (source, target) = (plan.group_of[edge.source], plan.group_of[edge.target]);
+            plan.groups[source].inner.populations.insert(edge.source);
+            let group = &mut plan.groups[target];
+            let gather = if source == target { &mut group.inner } else { &mut group.imports };
+            gather.populations.insert(edge.source);
+            gather.lookahead = gather.lookahead.min(edge.lookahead);
+            if source != target {
+                feeds[target].entry(source).or_default().insert(edge.source);
+            }
+        }
+        plan.lay_links(ownership, feeds);
+        plan.set_periods(overlap);
+        plan
+    }
+
+    fn lay_links(&mut self, ownership: &Ownership, feeds: Vec<BTreeMap<usize, PopulationSet>>) {
+        let mut shipped = vec![0; self.groups.len()];
+        for (target, feeds) in feeds.into_iter().enumerate().filter(|(_, feeds)| !feeds.is_empty()) {
+            let shared_rank = |source| ownership.shared_rank(source, target);
+            let distant = feeds.keys().filter(|&&source| shared_rank(source).is_none()).count();
+            let members = &self.groups[target].tree.members;
+            let gateways = &members[..distant.div_ceil(LINKS_PER_GATEWAY).clamp(1, members.len())];
+            let mut turn = 0;
+            for (source, populations) in feeds {
+                // A gateway that passes on its own spikes must be the one way in for every group it is part of.
+                let (sender, gateway) = match shared_rank(source).filter(|rank| gateways.contains(rank)) {
+                    Some(rank) => (rank, rank),
+                    None => {
+                        // Leaves ship first: they have the least else to do.
+                        let senders = &self.groups[source].tree.members;
+                        let sender = senders[senders.len() - 1 - shipped[source] % senders.len()];
+                        shipped[source] += 1;
+                        turn += 1;
+                        (sender, gateways[(turn - 1) % gateways.len()])
+                    }
+                };
+                self.links.push(Link { source, target, sender, gateway, populations });
+            }
+            self.groups[target].imports.contributors = gateways.len();
+        }
+    }
+
+    fn set_periods(&mut self, overlap: bool) {
+        let spread = self.groups.iter().filter(|group| group.tree.members.len() > 1);
+        let inner = spread.map(|group| group.inner.lookahead);
+        let imports = self.groups.iter().map(|group| group.imports.lookahead);
+        let cadence = Cadence::new(inner.chain(imports), overlap);
+        for Group { inner, imports, .. } in &mut self.groups {
+            inner.period = cadence.period(inner.lookahead);
+            imports.period = cadence.period(imports.lookahead);
+        }
+        // Imports merge into one channel, so each must keep up with the tightest of them, from its origin on.
+        for link in &self.links {
+            let period = self.groups[link.target].imports.period;
+            let origin = &mut self.groups[link.source].inner;
+            origin.period = origin.period.min(period);
+        }
+    }
+
+    pub fn routes(&self, wiring: &Wiring, ownership: &Ownership, rank: Rank) -> Routes {
+        let own = ownership.populations(rank);
+        let own_groups: BTreeMap<usize, &Group> =
+            own.iter().map(|population| self.group_of[population]).map(|at| (at, &self.groups[at])).collect();
+
+        // A source in one of the rank's groups comes by that group's inner gather. Any other comes with the
+        // imports of the group in which it is needed soonest.
+        let mut needs = vec![[Vec::new(), Vec::new()]; self.groups.len()];
+        for edge in wiring.tightest_into(|target| own.contains(target)) {
+            match self.group_of[edge.source] {
+                source if own_groups.contains_key(&source) => needs[source][0].push(edge),
+                _ => needs[self.group_of[edge.target]][1].push(edge),
+            }
+        }
+
+        let mut routes = Routes::default();
+        let mut gathered = BTreeMap::new();
+        for (&index, group) in &own_groups {
+            let stage =
+                Stage { channel: 2 * index as ChannelId, gather: &group.inner, needs: &needs[index][0] };
+            let own = Supply { own: true, inbound: Vec::new() };
+            gathered.insert(index, stage.all_gather(&mut routes, &group.tree, rank, own));
+        }
+
+        let mut imported = vec![Supply::default(); self.groups.len()];
+        for (channel, link) in (2 * self.groups.len() as ChannelId..).zip(&self.links) {
+            let import = &mut imported[link.target];
+            match (link.sender == rank, link.gateway == rank) {
+                (true, true) => {
+                    import.own = true;
+                    import.inbound.extend(&gathered[&link.source].inbound);
+                }
+                (true, false) => routes.outbound.push(Outbound {
+                    to: link.gateway,
+                    channel,
+                    period: self.groups[link.target].imports.period,
+                    populations: link.populations.clone(),
+                    own: true,
+                    merges: gathered[&link.source].inbound.clone(),
+                }),
+                (false, true) => {
+                    let needs =
+                        needs[link.target][1].iter().filter(|edge| link.populations.contains(edge.source));
+                    import.inbound.push(listen(&mut routes, link.sender, channel, needs));
+                }
+                (false, false) => {}
+            }
+        }
+
+        for (&index, group) in &own_groups {
+            let channel = 2 * index as ChannelId + 1;
+            let stage = Stage { channel, gather: &group.imports, needs: &needs[index][1] };
+            stage.all_gather(&mut routes, &group.tree, rank, imported[index].clone());
+        }
+        routes
+    }
+}
+
+impl Gather {
+    fn new(contributors: usize) -> Self {
+        Self { populations: PopulationSet::default(), contributors, lookahead: Step::MAX, period: 1 }
+    }
+}
+
+/// An all-gather as one rank sees it.
+struct Stage<'a> {
+    channel: ChannelId,
+    gather: &'a Gather,
+    needs: &'a [Edge],
+}
+
+impl Stage<'_> {
+    /// Adds the rank's channels, given what it contributes, and returns what it has afterwards.
+    fn all_gather(&self, routes: &mut Routes, tree: &Tree, rank: Rank, mut supply: Supply) -> Supply {
+        if self.gather.populations.is_empty() {
+            return supply;
+        }
+        let member = tree.position(rank).expect("a rank is a member of its populations' groups");
+        for hop in tree.hops(member, self.gather.contributors) {
+            match hop {
+                Hop::Receive(from) => {
+                    supply.inbound.push(listen(routes, from, self.channel, self.needs.iter()))
+                }
+                Hop::Send(to) => {
+                    let is_news = |&index: &usize| {
+                        let Inbound { from, channel, .. } = routes.inbound[index];
+                        (from, channel) != (to, self.channel)
+                    };
+                    let merges = supply.inbound.iter().copied().filter(is_news).collect();
+                    routes.outbound.push(Outbound {
+                        to,
+                        channel: self.channel,
+                        period: self.gather.period,
+                        populations: self.gather.populations.clone(),
+                        own: supply.own,
+                        merges,
+                    });
+                }
+            }
+        }
+        supply
+    }
+}
+
+/// Adds an inbound channel, and returns its index.
+fn listen<'a>(
+    routes: &mut Routes,
+    from: Rank,
+    channel: ChannelId,
+    needs: impl Iterator<Item = &'a Edge> + Clone,
+) -> usize {
+    let lookahead = needs.clone().map(|edge| edge.lookahead).min();
+    routes.inbound.push(Inbound { from, channel, take: needs.map(|edge| edge.source).collect(), lookahead });
+    routes.inbound.len() - 1
+}
