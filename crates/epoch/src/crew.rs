@@ -1,0 +1,143 @@
+//! How a machine commands its ranks: orders go down, reports come up.
+
+use std::net::{IpAddr, SocketAddr};
+use std::ops::Range;
+
+use ranvier_model::{NeuronStates, Spike, Step};
+use ranvier_plan::{Plan, Rank};
+use ranvier_store::EncodedWindow;
+use serde::{Deserialize, Serialize};
+
+use crate::Process;
+
+/// A rank does not begin a window while this many of its finished ones are uncommitted. That bounds every queue.
+pub const WINDOWS_AHEAD: Step = 3;
+
+/// The ranks of one machine. They are already starting when the protocol is handed them, and it never ends them.
+pub trait Crew {
+    /// Never blocks. Orders that a lost crew cannot take are dropped.
+    fn order(&mut self, order: Order);
+
+    /// Waits for the next report. Dropping the future must lose nothing.
+    fn report(&mut self) -> impl Future<Output = Report>;
+
+    /// Whether every rank of `plan` fits into the memory of its machine. If not, says what is lacking.
+    fn fits(&self, plan: &Plan, machines: &[ranvier_plan::Machine]) -> Result<(), String>;
+
+    /// Whether `other` certainly ran on this host and has ended, so that no timeout is needed to tell.
+    fn has_outlived(&self, other: &Process) -> bool;
+}
+
+/// What a machine tells its ranks.
+#[derive(Clone, Debug)]
+pub enum Order {
+    /// Drop whatever is being done, and take part in this epoch.
+    Begin(Box<Assignment>),
+    /// Everything up to this step is committed, so ranks may go on to [`WINDOWS_AHEAD`] windows past it.
+    Committed(Step),
+    /// Drop whatever is being done, and wait.
+    Halt,
+}
+
+/// One machine's share of an epoch.
+#[derive(Clone, Debug)]
+pub struct Assignment {
+    /// Grows with each assignment. Reports name it.
+    pub epoch: u64,
+    /// Who computes what.
+    pub plan: Plan,
+    /// This machine's ranks, as the plan numbers them.
+    pub ranks: Range<Rank>,
+    /// Where each rank of the plan listens.
+    pub addresses: Vec<SocketAddr>,
+    /// What peers prove to each other.
+    pub secret: [u8; 32],
+    /// The step that is committed.
+    pub start: Step,
+    /// The last step to take.
+    pub until: Step,
+    /// Windows end at multiples of this, and at `until`.
+    pub window: Step,
+    /// The states at `start` of at least this machine's neurons, ascending. `None` when `start` is 0.
+    pub states: Option<Vec<NeuronStates>>,
+    /// The spikes of exactly this machine's neurons that may still be on their way at `start`, sorted.
+    pub tail: Vec<Spike>,
+}
+
+/// What ranks tell their machine. Reports from a past epoch are ignored.
+#[derive(Clone, Debug)]
+pub enum Report {
+    /// Every rank listens and waits for orders: the first report, and the next after [`Report::Lost`].
+    Ready(Listeners),
+    /// Every rank of this machine has finished a window. Windows come in order.
+    Window {
+        /// From the assignment.
+        epoch: u64,
+        /// The window's last step.
+        end: Step,
+        /// What each rank produced, in the order of ranks.
+        outputs: Vec<EncodedWindow>,
+        /// What it cost each rank, in the same order.
+        efforts: Vec<Effort>,
+    },
+    /// Where the rank that is furthest behind stands. Sent a few times a second once all ranks are built.
+    Progress {
+        /// From the assignment.
+        epoch: u64,
+        /// The last step that all of this machine's ranks have taken.
+        step: Step,
+        /// The rank that holds this machine up, if any. It may be one of its own.
+        waiting_for: Option<Rank>,
+    },
+    /// A rank cannot reach `peer`. It waits, with its other links open so that nobody blames it in turn.
+    LinkBroken {
+        /// From the assignment.
+        epoch: u64,
+        /// The other end.
+        peer: Rank,
+    },
+    /// A rank died or fell silent. The crew starts afresh by itself, and reports [`Report::Ready`] again.
+    Lost {
+        /// Names the rank and what happened to it.
+        reason: String,
+    },
+    /// Trying again cannot help: the model cannot be built, or a crew that cannot restart has lost a rank.
+    Fatal {
+        /// For the user.
+        reason: String,
+    },
+}
+
+/// Where a machine's ranks take connections.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listeners {
+    /// Loopback for a machine that runs alone.
+    pub ip: IpAddr,
+    /// One for each rank. Any numbers will do for a transport that needs none.
+    pub ports: Vec<u16>,
+}
+
+/// What one window cost one rank.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Effort {
+    /// From the order to begin to the first step. Zero except in an epoch's first window.
+    pub build_s: f64,
+    /// Updating neurons.
+    pub update_s: f64,
+    /// Delivering spikes to synapses.
+    pub deliver_s: f64,
+    /// Encoding, sending and receiving spikes.
+    pub exchange_s: f64,
+    /// Waiting for other ranks.
+    pub wait_s: f64,
+    /// Encoding the window, and waiting for commits.
+    pub commit_s: f64,
+    /// Spikes that reached a synapse in this window.
+    pub synaptic_events: u64,
+    /// Frames sent in this window.
+    pub messages: u64,
+    /// The synapses that the rank owns.
+    pub synapses: u64,
+    /// The most memory that its process has held.
+    pub peak_rss_bytes: u64,
+}

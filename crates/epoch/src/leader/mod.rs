@@ -1,0 +1,213 @@
+//! The leader's decisions. Nothing here touches the store or a clock, and no decision can spoil a result: each
+//! becomes a log record, which counts only if nobody else has written one since the leader last looked.
+
+mod bench;
+mod planner;
+mod staffing;
+mod verdict;
+
+use std::time::Duration;
+
+use ranvier_model::Step;
+use ranvier_plan::Plan;
+
+use self::bench::{Bench, Standing};
+pub(crate) use self::planner::Planner;
+use self::staffing::Staffing;
+use self::verdict::{Inquiry, Verdict};
+use crate::Settings;
+use crate::notice::{Notice, Role, Saved};
+use crate::pace::Pace;
+use crate::term::{Term, names};
+use crate::watch::Watch;
+
+/// How long a new run waits for all of its machines: batch systems and people start them unevenly.
+const FIRST_GATHERING: Duration = Duration::from_secs(60);
+
+/// All that a decision depends on.
+pub(crate) struct View<'a> {
+    pub settings: &'a Settings,
+    pub pace: Pace,
+    /// The leader's own notice, which it need not read.
+    pub me: &'a Notice,
+    pub watch: &'a Watch,
+    pub committed: Step,
+    /// The last epoch that had members.
+    pub term: Option<&'a Term>,
+    pub since_launch: Duration,
+}
+
+impl<'a> View<'a> {
+    fn notice(&self, id: u64) -> Option<&'a Notice> {
+        if id == self.me.id() { Some(self.me) } else { self.watch.notice(id) }
+    }
+
+    fn silence(&self, id: u64) -> Duration {
+        if id == self.me.id() { Duration::ZERO } else { self.watch.silence(id) }
+    }
+
+    fn is_member(&self, id: u64) -> bool {
+        self.term.is_some_and(|term| term.place_of(id).is_some())
+    }
+}
+
+/// What the leader does next.
+#[derive(Debug)]
+pub(crate) enum Decision<'a> {
+    /// Every member has saved the next window.
+    Commit(Vec<&'a Saved>),
+    Regroup {
+        members: Vec<&'a Notice>,
+        plan: Plan,
+        reason: String,
+    },
+    /// Nothing, and if that holds the run up, why.
+    Wait(Option<String>),
+    /// The machines at hand cannot hold the model.
+    TooSmall(String),
+}
+
+/// Gives a plan for some machines, or says why they cannot hold the model.
+pub(crate) type PlanFor<'p> = dyn FnMut(&[&Notice]) -> Result<Plan, String> + 'p;
+
+/// What a leader remembers. Any machine can take over without it.
+#[derive(Debug, Default)]
+pub(crate) struct Leader {
+    /// The first epoch of this leadership.
+    since: u64,
+    bench: Bench,
+    inquiry: Inquiry,
+    /// Why a new epoch is needed, and since when on the watch's clock.
+    vacancy: Option<(String, Duration)>,
+    /// When the epoch in force began, on the same clock.
+    began: Duration,
+    /// Set by a commit, when a new epoch would lose the least. Holds the balancer's proposal, if it made one.
+    opportunity: Option<Option<Plan>>,
+}
+
+impl Leader {
+    /// A leader that has yet to find its members.
+    pub fn new(since: u64, reason: String, now: Duration) -> Self {
+        Self { since, vacancy: Some((reason, now)), ..Self::default() }
+    }
+
+    pub fn epoch_began(&mut self, now: Duration) {
+        (self.inquiry, self.vacancy, self.began, self.opportunity) = (Inquiry::default(), None, now, None);
+    }
+
+    pub fn committed(&mut self, proposal: Option<Plan>) {
+        self.opportunity = Some(proposal);
+    }
+
+    pub fn decide<'a>(&mut self, view: &View<'a>, plan_for: &mut PlanFor) -> Decision<'a> {
+        let now = view.watch.now();
+        if let Some(term) = view.term.filter(|_| self.vacancy.is_none()) {
+            if view.committed >= term.until {
+                self.vacancy = Some(("the machines launched for a shorter run have finished".into(), now));
+                return self.regroup(view, plan_for);
+            }
+            if let Some(better) = self.opportunity.take().and_then(|plan| self.improve(view, term, plan, plan_for)) {
+                return better;
+            }
+            let saved = |id| view.notice(id)?.saved(term.number, term.window_end(view.committed));
+            if let Some(all) = term.ids().map(saved).collect() {
+                return Decision::Commit(all);
+            }
+            match self.inquiry.judge(view, term, &mut self.bench) {
+                Verdict::Sound => return Decision::Wait(None),
+                Verdict::Doubtful(why) => return Decision::Wait(Some(why)),
+                Verdict::Over(why) => self.vacancy = Some((why, now)),
+            }
+        }
+        self.regroup(view, plan_for)
+    }
+
+    /// Whether the epoch is beyond saving.
+    pub fn is_regrouping(&self) -> bool {
+        self.vacancy.is_some()
+    }
+
+    /// Ends a sound epoch to let machines join, or to follow the balancer.
+    fn improve<'a>(
+        &mut self,
+        view: &View<'a>,
+        term: &Term,
+        proposal: Option<Plan>,
+        plan_for: &mut PlanFor,
+    ) -> Option<Decision<'a>> {
+        if view.watch.now() - self.began > 8 * view.pace.timeout {
+            term.ids().for_each(|id| self.bench.pardon(id));
+        }
+        let staying = |id| view.notice(id).filter(|notice| !notice.leaving && notice.listeners.is_some());
+        let members: Vec<_> = term.ids().map(staying).collect::<Option<_>>().filter(|_| !view.me.leaving)?;
+        let standing = |id| if view.is_member(id) { Standing::Welcome } else { self.standing(view, id) };
+        let mut staffing = Staffing::of(view, self.since, standing);
+        let joining: Vec<_> = staffing.chosen.iter().filter(|notice| !view.is_member(notice.id())).collect();
+        if !joining.is_empty() && !staffing.undecided.iter().any(|notice| view.is_member(notice.id())) {
+            let reason = format!("{} joined", names(joining.iter().map(|notice| &notice.process)));
+            if let Ok(plan) = plan_with_reserve(&mut staffing, plan_for) {
+                return Some(Decision::Regroup { members: staffing.chosen, plan, reason });
+            }
+        }
+        let reason = "the measured costs called for a new plan".into();
+        proposal.map(|plan| Decision::Regroup { members, plan, reason })
+    }
+
+    fn regroup<'a>(&self, view: &View<'a>, plan_for: &mut PlanFor) -> Decision<'a> {
+        let Some((reason, since)) = self.vacancy.clone().filter(|_| !view.me.leaving) else {
+            return Decision::Wait(None);
+        };
+        let Settings { machines, min_machines, .. } = *view.settings;
+        let mut staffing = Staffing::of(view, self.since, |id| self.standing(view, id));
+        let present = staffing.chosen.len();
+
+        let before = view.term.map_or(0, |term| term.ids().count());
+        let patient = view.watch.now() - since < view.pace.timeout / 2;
+        if patient && !staffing.undecided.is_empty() && staffing.regulars() < machines.max(before) {
+            return Decision::Wait(None);
+        }
+        let gathering = match view.term {
+            None if present < machines => FIRST_GATHERING.max(view.pace.timeout),
+            Some(term) if term.involves(view.me.id()) => Duration::ZERO,
+            _ => view.pace.timeout,
+        };
+        if view.me.role != Role::Solitary && view.since_launch < gathering && staffing.regulars() < machines {
+            return Decision::Wait(Some(format!("for machines to start: {present} of {machines} are here")));
+        }
+        let missing = missing(view, &staffing);
+        if present < min_machines.max(1) {
+            return Decision::Wait(Some(format!("for machines: {present} here, {min_machines} needed{missing}")));
+        }
+        match plan_with_reserve(&mut staffing, plan_for) {
+            Ok(plan) => Decision::Regroup { members: staffing.chosen, plan, reason },
+            Err(lack) if view.me.role == Role::Solitary => Decision::TooSmall(lack),
+            Err(lack) => Decision::Wait(Some(format!("for machines with more memory: {lack}{missing}"))),
+        }
+    }
+
+    fn standing(&self, view: &View, id: u64) -> Standing {
+        match view.me.role {
+            Role::Solitary => Standing::Welcome,
+            _ => self.bench.standing(id, view.watch.now(), view.committed, view.pace.timeout),
+        }
+    }
+}
+
+fn plan_with_reserve(staffing: &mut Staffing, plan_for: &mut PlanFor) -> Result<Plan, String> {
+    loop {
+        let plan = plan_for(&staffing.chosen);
+        if plan.is_ok() || !staffing.call_up(staffing.chosen.len() + 1) {
+            return plan;
+        }
+    }
+}
+
+/// Names those whose return would help, as the end of a sentence.
+fn missing(view: &View, staffing: &Staffing) -> String {
+    let known = |id| staffing.chosen.iter().chain(&staffing.benched).any(|notice| notice.id() == id);
+    let former = view.term.iter().flat_map(|term| &term.members).map(|member| &member.process);
+    let lost = names(former.filter(|process| !known(process.id)));
+    let benched = names(staffing.benched.iter().map(|notice| &notice.process));
+    let clauses = [("missing", lost), ("to be tried again", benched)];
+    clauses.iter().filter(|(_, who)| !who.is_empty()).map(|(what, who)| format!("; {what}: {who}")).collect()
+}

@@ -1,0 +1,86 @@
+//! Whether an epoch can go on, and if not, whose fault it is.
+
+use std::time::Duration;
+
+use super::View;
+use super::bench::Bench;
+use crate::term::{Member, Term, names};
+
+/// With the reason, for people.
+#[derive(Debug, PartialEq)]
+pub(super) enum Verdict {
+    Sound,
+    Doubtful(String),
+    Over(String),
+}
+
+/// What is remembered between looks at one epoch.
+#[derive(Debug, Default)]
+pub(super) struct Inquiry {
+    /// When the first broken link was seen, on the watch's clock.
+    first_cut: Option<Duration>,
+}
+
+impl Inquiry {
+    /// Benches the culprits when it finds the epoch over.
+    pub fn judge(&mut self, view: &View, term: &Term, bench: &mut Bench) -> Verdict {
+        let (members, now) = (&term.members, view.watch.now());
+        let mut losses = Vec::new();
+        for member in members {
+            if let Some(what) = loss(view, member) {
+                bench.failed(member.process.id, now, view.committed);
+                losses.push(format!("{} {what}", member.process));
+            }
+        }
+        // A loss explains any broken links.
+        match losses.as_slice() {
+            [] => {}
+            [only] => return Verdict::Over(only.clone()),
+            [first, rest @ ..] => return Verdict::Over(format!("{first}, and {} more were lost", rest.len())),
+        }
+
+        let links = broken_links(view, term);
+        let named = |pick: &dyn Fn(u64) -> bool| {
+            names(members.iter().map(|member| &member.process).filter(|process| pick(process.id)))
+        };
+        if links.is_empty() {
+            let silent = named(&|id| view.silence(id) >= view.pace.timeout / 2);
+            let held_up = members.iter().find_map(|member| {
+                let trouble = view.notice(member.process.id)?.store_trouble.as_ref()?;
+                Some(format!("for the store, on {}: {trouble}", member.process))
+            });
+            let why = (!silent.is_empty()).then(|| format!("for a sign of life from {silent}")).or(held_up);
+            return why.map_or(Verdict::Sound, Verdict::Doubtful);
+        }
+
+        // A link to a dead machine breaks long before its silence is conclusive. Blame a link only once both ends
+        // have been heard from again, which also gives other broken links time to be reported.
+        let settled = *self.first_cut.get_or_insert(now) + view.pace.beat;
+        let is_end = |id| links.iter().flatten().any(|&end| end == id);
+        let unheard = named(&|id| is_end(id) && now.saturating_sub(view.silence(id)) < settled);
+        if !unheard.is_empty() {
+            return Verdict::Doubtful(format!("for a sign of life from {unheard}, after a link broke"));
+        }
+        let benched = bench.cut(links, now, view.committed);
+        Verdict::Over(format!("links to {} broke", named(&|id| benched.contains(&id))))
+    }
+}
+
+fn loss(view: &View, member: &Member) -> Option<&'static str> {
+    match view.notice(member.process.id) {
+        _ if view.silence(member.process.id) == Duration::MAX => Some("left or died"),
+        _ if view.silence(member.process.id) >= view.pace.timeout => Some("fell silent"),
+        Some(notice) if notice.crew > member.crew => Some("lost a rank"),
+        _ => None,
+    }
+}
+
+fn broken_links(view: &View, term: &Term) -> Vec<[u64; 2]> {
+    let current = term.ids().filter_map(|id| view.notice(id)).filter(|notice| notice.epoch == term.number);
+    current
+        .flat_map(|notice| {
+            let peers = notice.unreachable.iter().filter_map(|&rank| term.member_with(rank));
+            peers.map(|peer| [notice.id(), peer.process.id])
+        })
+        .collect()
+}

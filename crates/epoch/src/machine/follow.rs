@@ -1,0 +1,146 @@
+//! Taking in the log's new records.
+
+use ranvier_model::{Dynamics, Step};
+use ranvier_store::{Commit, History};
+use tokio::time::Instant;
+
+use super::Machine;
+use crate::leader::Leader;
+use crate::timing::mean_s;
+use crate::{Charter, Cost, Crew, Error, Event, Term, Timing};
+
+/// What a machine keeps at hand while an errand holds the history.
+pub(super) struct Ledger {
+    /// The latest epoch's number.
+    pub epoch: u64,
+    /// The latest epoch's.
+    pub charter: Option<Charter>,
+    /// The last epoch that had members.
+    pub term: Option<Term>,
+    /// When its ranks were told to begin, or else when it was seen.
+    pub term_began: Instant,
+    pub terms_since_commit: u32,
+    pub committed: Step,
+    commits: usize,
+    /// How much of the log all this reflects.
+    pub records: u64,
+    pub cost: Cost,
+}
+
+impl Ledger {
+    /// Commits from before the launch count as seen, and epochs do not.
+    pub fn new(history: &History) -> Self {
+        let synapses = history.commits().last().map_or(0, |commit| Timing::of(commit).synapses);
+        Self {
+            epoch: 0,
+            charter: None,
+            term: None,
+            term_began: Instant::now(),
+            terms_since_commit: 0,
+            committed: history.committed(),
+            commits: history.commits().len(),
+            records: 0,
+            cost: Cost { synapses, ..Cost::default() },
+        }
+    }
+
+    fn account(&mut self, commit: &Commit, timing: &Timing, launched: Instant) {
+        let (cost, since_launch_s) = (&mut self.cost, launched.elapsed().as_secs_f64());
+        if cost.steps == 0 {
+            cost.build_s = ((self.term_began - launched).as_secs_f64() + timing.build_s()).min(since_launch_s);
+        }
+        cost.steps += commit.end() - commit.start;
+        cost.wall_s = since_launch_s - cost.build_s;
+        cost.synapses = timing.synapses;
+        cost.synaptic_events += timing.synaptic_events;
+        cost.messages += timing.messages;
+        cost.peak_rss_bytes = cost.peak_rss_bytes.max(timing.peak_rss_bytes);
+        cost.update_s += mean_s(&timing.update_us);
+        cost.deliver_s += mean_s(&timing.deliver_us);
+        cost.exchange_s += mean_s(&timing.exchange_us);
+        cost.wait_s += mean_s(&timing.wait_us);
+        cost.commit_s += mean_s(&timing.commit_us);
+        (self.committed, self.terms_since_commit) = (commit.end(), 0);
+        self.commits += 1;
+    }
+}
+
+impl<C: Crew> Machine<'_, C> {
+    pub(super) fn follow_log(&mut self) -> Result<(), Error> {
+        let history = self.log.try_lock().expect("no errand is in the log's lane");
+        self.ledger.records = history.records();
+        for commit in &history.commits()[self.ledger.commits..] {
+            self.follow_commit(commit)?;
+        }
+        let new_epochs = &history.epochs()[self.ledger.epoch as usize..];
+        let Some(latest) = new_epochs.last().map(Term::of).transpose()? else { return Ok(()) };
+        if let Some(staffed) = new_epochs.iter().rfind(|epoch| !epoch.members.is_empty()) {
+            self.ledger.term = Some(Term::of(staffed)?);
+            self.ledger.term_began = Instant::now();
+            self.ledger.terms_since_commit += 1;
+        }
+        // What was there at the launch is most often the end of an earlier one, and no news.
+        let is_news = self.is_posted && !latest.members.is_empty();
+        self.enter(&latest, &history);
+        if is_news {
+            (self.on_event)(Event::Epoch {
+                number: latest.number,
+                start: latest.start,
+                machines: latest.members.len(),
+                ranks: latest.ranks(),
+                member: self.duty.is_some(),
+                reason: latest.charter.reason.clone(),
+            });
+        }
+        self.follow_leader(latest);
+        Ok(())
+    }
+
+    fn follow_leader(&mut self, latest: Term) {
+        if latest.charter.leader.id == self.notice.id() {
+            let now = self.watch.now();
+            let first = || Leader::new(latest.number, latest.charter.reason.clone(), now);
+            let leader = self.leader.get_or_insert_with(first);
+            if !latest.members.is_empty() {
+                leader.epoch_began(now);
+                self.chores.epoch_began();
+            }
+        } else {
+            self.leader = None;
+        }
+        (self.ledger.epoch, self.ledger.charter) = (latest.number, Some(latest.charter));
+    }
+
+    fn follow_commit(&mut self, commit: &Commit) -> Result<(), Error> {
+        let timing = Timing::of(commit);
+        self.ledger.account(commit, &timing, self.host.launched);
+        (self.on_event)(Event::Committed { step: commit.end(), spikes: commit.totals.spikes() });
+        self.check_rates(commit)?;
+        self.release();
+        if let (Some(leader), Some(term)) = (&mut self.leader, &self.ledger.term) {
+            let proposal = self.settings.replan.then(|| self.planner.observe(term, commit, &timing)).flatten();
+            leader.committed(proposal.filter(|plan| self.crew.fits(plan, &term.machines()).is_ok()));
+            self.chores.committed();
+        }
+        Ok(())
+    }
+
+    /// Every machine reads the same commit, and so they all stop. Sources fire as they are told, and are exempt.
+    fn check_rates(&self, commit: &Commit) -> Result<(), Error> {
+        let Some(limit_hz) = self.settings.max_rate_hz else { return Ok(()) };
+        let window_s = self.experiment.ms(commit.end() - commit.start) / 1e3;
+        let fastest = (self.experiment.network.populations.iter().zip(&commit.activity.counts))
+            .filter(|(population, _)| matches!(population.dynamics, Dynamics::Iaf(_)))
+            .map(|(population, &count)| (population, count as f64 / population.neurons.len() as f64 / window_s))
+            .max_by(|(_, a), (_, b)| a.total_cmp(b));
+        match fastest {
+            Some((population, rate_hz)) if rate_hz > limit_hz => Err(Error::Runaway {
+                population: population.name.clone(),
+                rate_hz,
+                limit_hz,
+                end_ms: self.experiment.ms(commit.end()),
+            }),
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,197 @@
+//! Turning the leader's decisions into records, and taking over from a leader that is gone.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use ranvier_plan::Plan;
+use ranvier_store::{History, Record, Store, StoreError};
+use tokio::sync::Mutex;
+
+use super::errands::Lane;
+use super::{Done, Machine};
+use crate::leader::{Decision, Leader, View};
+use crate::notice::{Notice, Role, Saved, name_of};
+use crate::{Charter, Crew, Error, Member, Term, Timing};
+
+/// The garbage that a leader has yet to collect.
+pub(super) struct Chores<'a> {
+    /// The collector reads the log for itself, so that it never holds up a commit.
+    log: &'a Mutex<Option<History>>,
+    old_state: bool,
+    /// The uncommitted parts of earlier epochs.
+    orphans: bool,
+}
+
+impl<'a> Chores<'a> {
+    pub fn new(log: &'a Mutex<Option<History>>) -> Self {
+        Self { log, old_state: false, orphans: false }
+    }
+
+    pub fn epoch_began(&mut self) {
+        self.orphans = true;
+    }
+
+    pub fn committed(&mut self) {
+        self.old_state = true;
+    }
+}
+
+/// What is next offered to the log.
+enum Offer {
+    Epoch(Record),
+    Commit(Vec<Saved>),
+}
+
+impl<C: Crew> Machine<'_, C> {
+    /// Appends to the log if there is cause, and otherwise reads it now and then.
+    pub(super) fn tend_log(&mut self) -> Result<(), Error> {
+        if !self.errands.is_due(Lane::Log, Duration::ZERO) {
+            return Ok(());
+        }
+        let (store, log, pace, unix_ms) = (self.store, self.log, self.pace(), self.host.unix_ms());
+        let offer = self.offer()?;
+        // A leader learns soon enough that it was deposed, when its next record loses.
+        let gap = if self.leader.is_some() { pace.beat } else { pace.poll };
+        if offer.is_some() || self.errands.is_due(Lane::Log, gap) {
+            let seen = self.ledger.records;
+            self.errands.start(Lane::Log, pace.timeout / 2, async move {
+                let mut history = log.lock().await;
+                // A read that failed halfway may have brought records that the decision did not know of.
+                let record = match offer.filter(|_| history.records() == seen) {
+                    None => return store.refresh(&mut history).await.map(|_| Done::Logged),
+                    Some(Offer::Epoch(record)) => record,
+                    Some(Offer::Commit(saved)) => commit(&history, saved, unix_ms)?,
+                };
+                store.append(&mut history, record).await.map(|_| Done::Logged)
+            });
+        }
+        Ok(())
+    }
+
+    fn offer(&mut self) -> Result<Option<Offer>, Error> {
+        let (pace, solitary) = (self.pace(), self.notice.role == Role::Solitary);
+        let mut pretender = None;
+        if self.leader.is_none() {
+            // Others take a leader without a notice for one that has left.
+            let Some(reason) = self.vacancy().filter(|_| self.is_posted && !self.notice.leaving) else {
+                self.held_up = self.as_follower();
+                return Ok(None);
+            };
+            if !solitary {
+                self.has_seen_everyone = false;
+                return Ok(Some(self.epoch(&[], None, reason)));
+            }
+            // With nobody to gather, one record both claims the lead and begins the work.
+            pretender = Some(Leader::new(0, reason, self.watch.now()));
+        }
+        let view = View {
+            settings: self.settings,
+            pace,
+            me: &self.notice,
+            watch: &self.watch,
+            committed: self.ledger.committed,
+            term: self.ledger.term.as_ref(),
+            since_launch: self.host.launched.elapsed(),
+        };
+        let leader = self.leader.as_mut().or(pretender.as_mut());
+        let Some(leader) = leader.filter(|_| solitary || self.has_seen_everyone) else { return Ok(None) };
+        let fits = |plan: &Plan, machines: &[_]| self.crew.fits(plan, machines);
+        let (offer, held_up) = match leader.decide(&view, &mut |members| self.planner.plan_for(members, fits)) {
+            Decision::Commit(saved) => (Some(Offer::Commit(saved.into_iter().cloned().collect())), None),
+            Decision::Regroup { members, plan, reason } => (Some(self.epoch(&members, Some(plan), reason)), None),
+            Decision::Wait(why) => (None, why),
+            Decision::TooSmall(lack) => return Err(Error::TooLarge(lack)),
+        };
+        self.held_up = held_up;
+        Ok(offer)
+    }
+
+    /// The next epoch. It ends where the first of its machines does, so that each leaves at its own last step.
+    fn epoch(&self, members: &[&Notice], plan: Option<Plan>, reason: String) -> Offer {
+        let (leader, unix_ms) = (self.host.process.clone(), self.host.unix_ms());
+        let term = Term {
+            number: self.ledger.epoch + 1,
+            start: self.ledger.committed,
+            until: members.iter().map(|notice| notice.until).fold(self.settings.until, Ord::min),
+            window: self.settings.window,
+            members: members.iter().filter_map(|notice| Member::of(notice)).collect(),
+            charter: Charter { leader, reason, unix_ms, timeout: self.settings.timeout, plan },
+        };
+        Offer::Epoch(term.record())
+    }
+
+    /// Why the run needs a new leader, if it does.
+    pub(super) fn vacancy(&self) -> Option<String> {
+        let Some(Charter { leader, .. }) = &self.ledger.charter else { return Some("the run began".into()) };
+        let (timeout, term) = (self.pace().timeout, self.ledger.term.as_ref());
+        let is_gone = |id| self.watch.silence(id) >= timeout;
+        // A machine that can only run alone leaves the first chance to those that were running.
+        let defers = self.notice.role == Role::Solitary && term.is_some_and(|term| !term.ids().all(is_gone));
+        if !is_gone(leader.id) || defers {
+            return None;
+        }
+        Some(match term {
+            None => "the run began".into(),
+            Some(term) if self.ledger.committed >= term.until => "the run was extended".into(),
+            Some(term) if !term.involves(self.notice.id()) => "the run was resumed".into(),
+            _ if self.watch.notice(leader.id).is_some() => format!("{leader}, the leader, fell silent"),
+            _ => format!("{leader}, the leader, left or died"),
+        })
+    }
+
+    /// What holds up a machine that does not lead.
+    fn as_follower(&self) -> Option<String> {
+        let leader = &self.ledger.charter.as_ref()?.leader;
+        let notice = self.watch.notice(leader.id)?;
+        if self.watch.silence(leader.id) >= self.pace().timeout / 2 {
+            return Some(format!("for a sign of life from {leader}, the leader"));
+        }
+        let idle = match self.notice.role {
+            _ if self.duty.is_some() || self.ledger.term.is_none() => None,
+            Role::Spare => Some("to be needed, as a spare".into()),
+            Role::Regular if notice.role != Role::Solitary => Some("to join the next epoch".into()),
+            _ => Some(format!("for {leader}, which also runs in this store, to finish or fail")),
+        };
+        notice.waiting.clone().or(idle)
+    }
+
+    pub(super) fn collect(&mut self) {
+        let pace = self.pace();
+        if self.leader.is_none() || !self.chores.old_state || !self.errands.is_due(Lane::Collect, 5 * pace.poll) {
+            return;
+        }
+        self.chores.old_state = false;
+        let (store, log, orphans) = (self.store, self.chores.log, std::mem::take(&mut self.chores.orphans));
+        let long_gone: Vec<_> = self.watch.silent_for(4 * pace.timeout).map(name_of).collect();
+        let collect = async move {
+            let mut log = log.lock().await;
+            let history = match &mut *log {
+                Some(history) => history,
+                None => log.insert(store.existing_history().await?),
+            };
+            store.refresh(history).await?;
+            if orphans { store.collect(history).await? } else { store.collect_state(history).await? };
+            try_join_all(long_gone.iter().map(|name| store.remove_notice(name))).await
+        };
+        self.errands.start(Lane::Collect, 8 * pace.timeout, async move {
+            let lasting = collect.await.err().filter(|error| !error.is_transient());
+            Ok(Done::Collected(lasting.map(|error| format!("old state is not being deleted: {error}"))))
+        });
+    }
+}
+
+fn commit(history: &History, saved: Vec<Saved>, unix_ms: u64) -> Result<Record, StoreError> {
+    let start = Timing { unix_ms, ..Timing::default() };
+    let timing = saved.iter().map(|saved| &saved.timing).fold(start, Timing::extended);
+    let shares: Vec<_> = saved.into_iter().map(|saved| saved.share).collect();
+    Ok(Record::Commit(history.next_commit(&shares, serde_json::json!(timing))?))
+}
+
+/// Listing the whole store is worth it only if some epoch may have left orphans.
+pub(super) async fn collect_at_last(store: &Store, history: &History) -> Result<(), StoreError> {
+    store.collect_state(history).await?;
+    if history.epochs().iter().filter(|epoch| !epoch.members.is_empty()).count() > 1 {
+        store.collect(history).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,120 @@
+//! Before a machine takes part: founding the run, or making sure that the one in the store is the same.
+
+use std::time::Duration;
+
+use futures::future::try_join;
+use ranvier_model::Model;
+use ranvier_store::{Genesis, History, Store, StoreError};
+
+use super::errands::within;
+use crate::{Error, Event, Experiment, Host, Parent, Settings};
+
+impl Experiment {
+    pub(super) fn genesis(&self) -> Genesis {
+        let model = serde_json::from_str(&self.model.to_json()).expect("a model's JSON is valid");
+        Genesis::new(model, &self.network, self.seed, self.numerics)
+    }
+
+    /// `of_models` lists what stands in the way between the recorded model and ours.
+    fn differences(&self, theirs: &Genesis, of_models: impl FnOnce(&Model) -> Vec<String>) -> Vec<String> {
+        let mut found = Vec::new();
+        if theirs.seed != self.seed {
+            found.push(format!("its seed is {}, not {}", theirs.seed, self.seed));
+        }
+        if theirs.numerics != self.numerics {
+            let Genesis { numerics, version, .. } = theirs;
+            found.push(format!("its numerics version is {numerics} (release {version}), not {}", self.numerics));
+        }
+        match Model::from_json(&theirs.model.to_string()) {
+            Ok(model) => found.extend(of_models(&model)),
+            Err(error) => found.push(format!("its model cannot be read: {error}")),
+        }
+        found
+    }
+
+    fn accept(&self, history: History) -> Result<History, Error> {
+        let mut differences = self.differences(history.genesis(), |theirs| theirs.differences(&self.model));
+        if let (Some(parent), None) = (&self.parent, &history.genesis().parent) {
+            differences.push(format!("it began at time 0, not from {}", parent.location));
+        }
+        if differences.is_empty() { Ok(history) } else { Err(Error::Different(differences)) }
+    }
+}
+
+/// Gives the run's history and secret, waiting for as long as the store is away. Writes nothing to a store that
+/// is refused, or that has nothing left to do.
+pub(super) async fn open(
+    store: &Store,
+    experiment: &Experiment,
+    settings: &Settings,
+    host: &Host,
+    on_event: &mut dyn FnMut(Event),
+) -> Result<(History, [u8; 32]), Error> {
+    let (mut patience, mut pause, mut told) = (2 * settings.timeout, Duration::from_millis(50), false);
+    loop {
+        let attempt = async { Ok(attempt(store, experiment, settings, host).await) };
+        match within(patience, attempt).await.unwrap_or_else(|late| Err(late.into())) {
+            Err(Error::Store(error)) if error.is_transient() || matches!(error, StoreError::Superseded(_)) => {
+                if !std::mem::replace(&mut told, true) {
+                    on_event(Event::Waiting(format!("for the store: {error}")));
+                }
+                tokio::time::sleep(pause).await;
+                patience = (patience * 2).min(256 * settings.timeout);
+                pause = (pause * 2).min(Duration::from_secs(1));
+            }
+            result => {
+                if told && result.is_ok() {
+                    on_event(Event::Resumed);
+                }
+                return result;
+            }
+        }
+    }
+}
+
+async fn attempt(
+    store: &Store,
+    experiment: &Experiment,
+    settings: &Settings,
+    host: &Host,
+) -> Result<(History, [u8; 32]), Error> {
+    if let Some(history) = store.history().await? {
+        let history = experiment.accept(history)?;
+        if history.committed() >= settings.until {
+            return Ok((history, host.secret));
+        }
+        let ((), secret) = try_join(store.probe(), store.secret(host.secret)).await?;
+        return Ok((history, secret));
+    }
+    let lineage = match &experiment.parent {
+        Some(parent) => Some((&parent.store, lineage(experiment, settings, parent).await?)),
+        None => None,
+    };
+    store.probe().await?;
+    let founding = async {
+        match &lineage {
+            Some((parent, lineage)) => store.fork(experiment.genesis(), parent, lineage).await,
+            None => store.found(experiment.genesis()).await,
+        }
+    };
+    let (history, secret) = try_join(founding, store.secret(host.secret)).await?;
+    Ok((experiment.accept(history)?, secret))
+}
+
+async fn lineage(experiment: &Experiment, settings: &Settings, parent: &Parent) -> Result<History, Error> {
+    let refuse = |reason| Err(Error::Parent { location: parent.location.clone(), reason });
+    let Some(history) = parent.store.history().await?.filter(|history| history.state().is_some()) else {
+        return refuse("it holds no committed window".into());
+    };
+    let obstacles = experiment.differences(history.genesis(), |theirs| {
+        experiment.model.may_continue(theirs).err().iter().map(ToString::to_string).collect()
+    });
+    if !obstacles.is_empty() {
+        return refuse(obstacles.join("; "));
+    }
+    if history.committed() >= settings.until {
+        let reached_ms = experiment.ms(history.committed());
+        return refuse(format!("it has reached {reached_ms} ms, and the duration is an end time, so give a later one"));
+    }
+    Ok(history)
+}

@@ -1,0 +1,133 @@
+//! What a machine tells whoever launched it.
+
+use ranvier_model::Step;
+use ranvier_plan::Rank;
+use ranvier_store::{History, StoreError};
+
+/// News for a progress bar or a batch log.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Event {
+    /// An epoch has begun, or was found running.
+    Epoch {
+        /// Counted from 1.
+        number: u64,
+        /// The step that it starts from.
+        start: Step,
+        /// How many machines take part.
+        machines: usize,
+        /// How many ranks they have.
+        ranks: u32,
+        /// Whether this machine is among them.
+        member: bool,
+        /// Why the last one ended, for people.
+        reason: String,
+    },
+    /// This machine's ranks have got this far.
+    Progress {
+        /// The last step that all of them have taken.
+        step: Step,
+        /// Who holds them up.
+        waiting_for: Option<Rank>,
+    },
+    /// The commit point has moved.
+    Committed {
+        /// Where it is.
+        step: Step,
+        /// Spikes of all populations since the run began.
+        spikes: u64,
+    },
+    /// The run cannot go on, and this says whom or what it waits for, as in "for the store". Sent when the reason changes.
+    Waiting(String),
+    /// The wait is over.
+    Resumed,
+    /// Something went wrong that the run deals with by itself.
+    Warning(String),
+}
+
+/// How a machine's part in a run ended, short of an error.
+#[derive(Clone, Debug)]
+pub struct Outcome {
+    /// Why it left.
+    pub ending: Ending,
+    /// The log as it then stood: the commit point, spike counts and digest.
+    pub history: History,
+    /// What the windows cost that were committed since this launch.
+    pub cost: Cost,
+}
+
+/// Why a machine left.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// Its last step is committed.
+    Finished,
+    /// It was asked to stop.
+    Stopped,
+    /// It was asked to leave at once.
+    Aborted,
+}
+
+/// Totals over all machines. Zero where nothing was committed, except `synapses`.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Cost {
+    /// Steps committed.
+    pub steps: Step,
+    /// From this machine's launch to the first step of the slowest rank.
+    pub build_s: f64,
+    /// From then to the last commit, recoveries included.
+    pub wall_s: f64,
+    /// In the network. Known from the last commit, whoever made it.
+    pub synapses: u64,
+    /// Spikes that reached a synapse.
+    pub synaptic_events: u64,
+    /// Frames sent by all ranks.
+    pub messages: u64,
+    /// Of the largest rank.
+    pub peak_rss_bytes: u64,
+    /// Updating neurons: the mean over ranks, like the next four.
+    pub update_s: f64,
+    /// Delivering spikes.
+    pub deliver_s: f64,
+    /// Encoding, sending and receiving spikes.
+    pub exchange_s: f64,
+    /// Waiting for other ranks.
+    pub wait_s: f64,
+    /// Encoding windows, and waiting for commits.
+    pub commit_s: f64,
+}
+
+/// Why a machine gave up. The store is intact, and the same command resumes once the cause is gone.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The store belongs to another experiment.
+    #[error("the store holds a different run: {}. Use another store for this one", .0.join("; "))]
+    Different(Vec<String>),
+    /// The parent run cannot be continued.
+    #[error("cannot start from {location}: {reason}")]
+    Parent {
+        /// The parent's store.
+        location: String,
+        /// What stands in the way.
+        reason: String,
+    },
+    /// The one machine of the run is too small.
+    #[error("{0}")]
+    TooLarge(String),
+    /// The rate limit was passed. The window that passed it is committed.
+    #[error("{population} fired at {rate_hz:.1} Hz in the window ending at {end_ms} ms, above the limit of {limit_hz} Hz")]
+    Runaway {
+        /// The fastest population.
+        population: String,
+        /// Its mean rate over the window.
+        rate_hz: f64,
+        /// The limit.
+        limit_hz: f64,
+        /// The window's end.
+        end_ms: f64,
+    },
+    /// The ranks failed in a way that trying again does not cure.
+    #[error("{0}")]
+    Crew(String),
+    /// The store failed in a way that waiting does not cure.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}

@@ -1,0 +1,135 @@
+//! What a machine is launched with.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ranvier_model::{Model, Network, Step};
+use ranvier_store::Store;
+use serde::{Deserialize, Serialize};
+
+/// Leaves 20 s for the rebuild and the first window, if the next commit is to follow a loss within 30 s.
+pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// What decides the spikes. Every machine of a run, and every later launch, must bring the same.
+#[derive(Clone)]
+pub struct Experiment {
+    /// As the user gave it, with overrides applied.
+    pub model: Model,
+    /// The same, checked.
+    pub network: Arc<Network>,
+    /// Keys every random number.
+    pub seed: u64,
+    /// The engine's numerics version.
+    pub numerics: u32,
+    /// A run whose last commit this one starts from. Read only if the store is new.
+    pub parent: Option<Parent>,
+}
+
+impl Experiment {
+    /// A step's time for messages, without the error of multiplication.
+    pub(crate) fn ms(&self, step: Step) -> f64 {
+        (f64::from(step) * self.network.dt_ms * 1e6).round() / 1e6
+    }
+}
+
+/// Another run.
+#[derive(Clone)]
+pub struct Parent {
+    /// Its store.
+    pub store: Store,
+    /// Its path or URL, for the record.
+    pub location: String,
+}
+
+/// How to run. None of it changes the spikes.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// The last step. The run goes as far as its most ambitious machine, and each leaves at its own end.
+    pub until: Step,
+    /// Steps between commits. The leader's value holds.
+    pub window: Step,
+    /// How many machines to wait for at the start. With 1 and no `spare`, this machine neither joins nor admits others.
+    pub machines: usize,
+    /// The run waits rather than go on with fewer.
+    pub min_machines: usize,
+    /// Take part only if fewer than `machines` others are there, or they cannot hold the model.
+    pub spare: bool,
+    /// How long a machine may be silent before the run goes on without it.
+    pub timeout: Duration,
+    /// How long a stop request waits for the window in progress.
+    pub grace: Duration,
+    /// How plans are made. The leader's options hold.
+    pub plan: ranvier_plan::Options,
+    /// Whether to make a new plan when the measured costs call for one.
+    pub replan: bool,
+    /// Stop when a population fires faster than this over a window.
+    pub max_rate_hz: Option<f64>,
+}
+
+impl Settings {
+    /// The defaults, for one machine.
+    pub fn new(until: Step, window: Step) -> Self {
+        Self {
+            until,
+            window,
+            machines: 1,
+            min_machines: 1,
+            spare: false,
+            timeout: DEFAULT_TIMEOUT,
+            grace: Duration::from_secs(25),
+            plan: ranvier_plan::Options::default(),
+            replan: true,
+            max_rate_hz: None,
+        }
+    }
+}
+
+/// This machine, and all that the protocol needs from its operating system.
+#[derive(Clone, Debug)]
+pub struct Host {
+    /// Who it is.
+    pub process: Process,
+    /// What it offers.
+    pub capacity: ranvier_plan::Machine,
+    /// When the command was launched, on tokio's clock.
+    pub launched: tokio::time::Instant,
+    /// The same moment on the wall clock. Used for the record, never for decisions about silence.
+    pub launched_unix_ms: u64,
+    /// Random bytes, which become the run's secret if it has none yet.
+    pub secret: [u8; 32],
+}
+
+impl Host {
+    pub(crate) fn unix_ms(&self) -> u64 {
+        self.launched_unix_ms + self.launched.elapsed().as_millis() as u64
+    }
+}
+
+/// One launch of the command.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Process {
+    /// Random, and so never used again.
+    pub id: u64,
+    /// The host's name, for people.
+    pub host: String,
+    /// Equal only where process ids mean the same: a boot id and a pid namespace.
+    pub pid_space: String,
+    /// Its process id.
+    pub pid: u32,
+}
+
+impl fmt::Display for Process {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} (pid {})", self.host, self.pid)
+    }
+}
+
+/// A request from outside to leave before the end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Interrupt {
+    /// Commit the window in progress, then leave: SIGTERM and SIGUSR1.
+    Stop,
+    /// Leave at once: Ctrl-C.
+    Abort,
+}

@@ -1,0 +1,157 @@
+//! An epoch record, with the parts that the store leaves uninterpreted.
+
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::time::Duration;
+
+use ranvier_model::Step;
+use ranvier_plan::{Machine, Plan, Rank};
+use ranvier_store::{Epoch, Record, StoreError};
+use serde::{Deserialize, Serialize};
+
+use crate::notice::{Notice, name_of};
+use crate::{Listeners, Process};
+
+/// The terms of one epoch. One without members is a machine's claim to lead; all ranks halt until the next.
+#[derive(Clone, Debug)]
+pub struct Term {
+    /// Counted from 1.
+    pub number: u64,
+    /// The committed step when it began.
+    pub start: Step,
+    /// Its last step.
+    pub until: Step,
+    /// Steps between commits.
+    pub window: Step,
+    /// In the order of their ranks.
+    pub members: Vec<Member>,
+    /// Who leads, why, and with what plan.
+    pub charter: Charter,
+}
+
+/// What an epoch's leader adds to the record.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Charter {
+    /// It need not be a member.
+    pub leader: Process,
+    /// Why the epoch was needed, for people.
+    pub reason: String,
+    /// When it began, by the leader's wall clock.
+    pub unix_ms: u64,
+    /// The leader's, which holds for all.
+    pub timeout: Duration,
+    /// `None` where there are no members.
+    pub plan: Option<Plan>,
+}
+
+/// A machine in an epoch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Member {
+    /// Who it is.
+    pub process: Process,
+    /// What it offers.
+    pub capacity: Machine,
+    /// Where its ranks listen.
+    pub listeners: Listeners,
+    /// How often its crew had started afresh.
+    pub crew: u32,
+}
+
+impl Member {
+    /// `None` while the machine's crew starts.
+    pub(crate) fn of(notice: &Notice) -> Option<Self> {
+        let (process, capacity) = (notice.process.clone(), notice.capacity.clone());
+        Some(Self { process, capacity, listeners: notice.listeners.clone()?, crew: notice.crew })
+    }
+}
+
+impl Term {
+    /// Interprets a record.
+    pub fn of(epoch: &Epoch) -> Result<Self, StoreError> {
+        let damaged = |error: serde_json::Error| StoreError::DamagedLog {
+            key: format!("of epoch {}", epoch.number),
+            why: format!("is not understood by this release: {error}"),
+        };
+        let members = epoch.members.iter().map(|member| Member::deserialize(&member.details));
+        Ok(Self {
+            number: epoch.number,
+            start: epoch.start,
+            until: epoch.until,
+            window: epoch.window_steps,
+            members: members.collect::<Result<_, _>>().map_err(damaged)?,
+            charter: Charter::deserialize(&epoch.plan).map_err(damaged)?,
+        })
+    }
+
+    pub(crate) fn record(&self) -> Record {
+        let members = self.members.iter().map(|member| ranvier_store::Member {
+            name: name_of(member.process.id),
+            details: serde_json::json!(member),
+        });
+        Record::Epoch(Epoch {
+            number: self.number,
+            leader: name_of(self.charter.leader.id),
+            members: members.collect(),
+            start: self.start,
+            until: self.until,
+            window_steps: self.window,
+            plan: serde_json::json!(self.charter),
+        })
+    }
+
+    /// How many ranks take part.
+    pub fn ranks(&self) -> u32 {
+        self.ranks_of(self.members.len()).start
+    }
+
+    /// The ranks of the member at `place`.
+    pub fn ranks_of(&self, place: usize) -> Range<Rank> {
+        let first = self.members.iter().take(place).map(|member| member.capacity.ranks).sum();
+        first..first + self.members.get(place).map_or(0, |member| member.capacity.ranks)
+    }
+
+    /// The member that runs `rank`.
+    pub fn member_with(&self, rank: Rank) -> Option<&Member> {
+        let mut end = 0;
+        self.members.iter().find(|member| {
+            end += member.capacity.ranks;
+            rank < end
+        })
+    }
+
+    pub(crate) fn ids(&self) -> impl Iterator<Item = u64> {
+        self.members.iter().map(|member| member.process.id)
+    }
+
+    pub(crate) fn place_of(&self, id: u64) -> Option<usize> {
+        self.ids().position(|member| member == id)
+    }
+
+    pub(crate) fn involves(&self, id: u64) -> bool {
+        self.charter.leader.id == id || self.place_of(id).is_some()
+    }
+
+    pub(crate) fn machines(&self) -> Vec<Machine> {
+        self.members.iter().map(|member| member.capacity.clone()).collect()
+    }
+
+    pub(crate) fn addresses(&self) -> Vec<SocketAddr> {
+        let listeners = self.members.iter().map(|member| &member.listeners);
+        listeners.flat_map(|at| at.ports.iter().map(|&port| SocketAddr::new(at.ip, port))).collect()
+    }
+
+    /// The last step of the window that follows `step`.
+    pub(crate) fn window_end(&self, step: Step) -> Step {
+        (step / self.window + 1).saturating_mul(self.window).min(self.until)
+    }
+}
+
+/// A list of machines that fits on a line.
+pub(crate) fn names<'a>(processes: impl Iterator<Item = &'a Process>) -> String {
+    const SHOWN: usize = 3;
+    let all: Vec<_> = processes.map(Process::to_string).collect();
+    match all.len().saturating_sub(SHOWN) {
+        0 => all.join(", "),
+        more => format!("{} and {more} more", all[..SHOWN].join(", ")),
+    }
+}
