@@ -113,7 +113,9 @@ pub enum Error {
     #[error("{0}")]
     TooLarge(String),
     /// The rate limit was passed. The window that passed it is committed.
-    #[error("{population} fired at {rate_hz:.1} Hz in the window ending at {end_ms} ms, above the limit of {limit_hz} Hz")]
+    #[error(
+        "{population} fired at {rate_hz:.1} Hz in the window ending at {end_ms} ms, above the limit of {limit_hz} Hz"
+    )]
     Runaway {
         /// The fastest population.
         population: String,

@@ -86,7 +86,9 @@ pub async fn status(
 
     let alive: Vec<_> = notices.iter().filter(|notice| age(notice) < pace.timeout).collect();
     let mut machines = Vec::new();
-    for (term, (place, member)) in term.iter().flat_map(|term| term.members.iter().enumerate().map(move |m| (term, m))) {
+    for (term, (place, member)) in
+        term.iter().flat_map(|term| term.members.iter().enumerate().map(move |m| (term, m)))
+    {
         machines.push(presence(&member.process, term.ranks_of(place)));
     }
     let is_silent = |machine: &&Presence| machine.silence.is_none_or(|silence| silence > 3 * pace.beat);

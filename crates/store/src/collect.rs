@@ -7,9 +7,9 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use ranvier_model::Step;
 
-use crate::layout::{LOG, NOTICES, SPIKES, STATE, parse_part_name, parse_record_name, target_of};
+use crate::layout::{LOG, SPIKES, STATE, parse_part_name, parse_record_name, target_of};
 use crate::store::CALLS_IN_FLIGHT;
-use crate::{Author, Epoch, History, Result, Store};
+use crate::{Author, History, Result, Store};
 
 impl Store {
     /// Deletes old and orphaned state, and gives the number of objects. Cheap enough to follow each commit.
@@ -17,13 +17,12 @@ impl Store {
         self.delete_all(self.dead_parts(STATE, history).await?).await
     }
 
-    /// Also deletes orphaned spikes, unfinished writes and the notices of former members. It lists the
+    /// Also deletes orphaned spikes and unfinished writes. It lists the
     /// whole store, so it suits the start of an epoch or the end of a run.
     pub async fn collect(&self, history: &History) -> Result<usize> {
         let mut dead = self.dead_parts(STATE, history).await?;
         dead.extend(self.dead_parts(SPIKES, history).await?);
         dead.extend(self.keys_where(LOG, |name| is_dead_draft(history, name)).await?);
-        dead.extend(self.keys_where(NOTICES, |name| has_left(history, target_of(name))).await?);
         self.delete_all(dead).await
     }
 
@@ -90,11 +89,4 @@ fn fate(history: &History, folder: &str, author: Author, end: Step) -> Fate {
 fn is_dead_draft(history: &History, name: &str) -> bool {
     let target = target_of(name);
     name != target && parse_record_name(target).is_some_and(|number| number < history.records())
-}
-
-/// If such a machine is alive after all, its next beat brings its notice back.
-fn has_left(history: &History, machine: &str) -> bool {
-    let serves =
-        |epoch: &Epoch| epoch.leader == machine || epoch.members.iter().any(|member| member.name == machine);
-    !history.epoch().is_some_and(serves) && history.epochs().iter().any(serves)
 }

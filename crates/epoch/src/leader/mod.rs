@@ -106,7 +106,9 @@ impl Leader {
                 self.vacancy = Some(("the machines launched for a shorter run have finished".into(), now));
                 return self.regroup(view, plan_for);
             }
-            if let Some(better) = self.opportunity.take().and_then(|plan| self.improve(view, term, plan, plan_for)) {
+            if let Some(better) =
+                self.opportunity.take().and_then(|plan| self.improve(view, term, plan, plan_for))
+            {
                 return better;
             }
             let saved = |id| view.notice(id)?.saved(term.number, term.window_end(view.committed));
@@ -176,7 +178,9 @@ impl Leader {
         }
         let missing = missing(view, &staffing);
         if present < min_machines.max(1) {
-            return Decision::Wait(Some(format!("for machines: {present} here, {min_machines} needed{missing}")));
+            return Decision::Wait(Some(format!(
+                "for machines: {present} here, {min_machines} needed{missing}"
+            )));
         }
         match plan_with_reserve(&mut staffing, plan_for) {
             Ok(plan) => Decision::Regroup { members: staffing.chosen, plan, reason },

@@ -40,12 +40,7 @@ impl<'a> Planner<'a> {
     }
 
     /// Takes in a window, and proposes a plan if one would repay the rebuild.
-    pub fn observe(
-        &mut self,
-        term: &Term,
-        commit: &Commit,
-        timing: &Timing,
-    ) -> Option<Plan> {
+    pub fn observe(&mut self, term: &Term, commit: &Commit, timing: &Timing) -> Option<Plan> {
         if !timing.build_us.is_empty() {
             self.build_s = timing.build_s();
         }

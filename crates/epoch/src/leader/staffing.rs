@@ -30,7 +30,8 @@ impl<'a> Staffing<'a> {
             if notice.leaving || notice.until <= view.committed || silence >= view.pace.timeout {
                 continue;
             }
-            let ready = notice.listeners.is_some() && notice.epoch >= since && silence < view.pace.timeout / 2;
+            let ready =
+                notice.listeners.is_some() && notice.epoch >= since && silence < view.pace.timeout / 2;
             match (standing(notice.id()), ready, notice.role) {
                 (Standing::Benched, ..) | (Standing::LastResort, false, _) => staffing.benched.push(notice),
                 (Standing::LastResort, true, _) => last_resorts.push(notice),

@@ -36,7 +36,9 @@ impl Inquiry {
         match losses.as_slice() {
             [] => {}
             [only] => return Verdict::Over(only.clone()),
-            [first, rest @ ..] => return Verdict::Over(format!("{first}, and {} more were lost", rest.len())),
+            [first, rest @ ..] => {
+                return Verdict::Over(format!("{first}, and {} more were lost", rest.len()));
+            }
         }
 
         let links = broken_links(view, term);

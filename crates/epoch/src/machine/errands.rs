@@ -78,7 +78,8 @@ impl<'a, T: 'a> Errands<'a, T> {
         patience: Duration,
         call: impl Future<Output = Result<T, StoreError>> + 'a,
     ) {
-        let (took, failure) = self.lanes.remove(&lane).map(|last| (last.took, last.failure)).unwrap_or_default();
+        let (took, failure) =
+            self.lanes.remove(&lane).map(|last| (last.took, last.failure)).unwrap_or_default();
         let doublings = failure.as_ref().map_or(0, |failure| failure.in_a_row.min(6));
         let running = Some(within((patience * (1 << doublings)).max(4 * took), call).boxed_local());
         self.lanes.insert(lane, Errand { running, started: Instant::now(), took, failure });

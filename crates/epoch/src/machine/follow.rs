@@ -47,7 +47,8 @@ impl Ledger {
     fn account(&mut self, commit: &Commit, timing: &Timing, launched: Instant) {
         let (cost, since_launch_s) = (&mut self.cost, launched.elapsed().as_secs_f64());
         if cost.steps == 0 {
-            cost.build_s = ((self.term_began - launched).as_secs_f64() + timing.build_s()).min(since_launch_s);
+            cost.build_s =
+                ((self.term_began - launched).as_secs_f64() + timing.build_s()).min(since_launch_s);
         }
         cost.steps += commit.end() - commit.start;
         cost.wall_s = since_launch_s - cost.build_s;
@@ -118,7 +119,8 @@ impl<C: Crew> Machine<'_, C> {
         self.check_rates(commit)?;
         self.release();
         if let (Some(leader), Some(term)) = (&mut self.leader, &self.ledger.term) {
-            let proposal = self.settings.replan.then(|| self.planner.observe(term, commit, &timing)).flatten();
+            let proposal =
+                self.settings.replan.then(|| self.planner.observe(term, commit, &timing)).flatten();
             leader.committed(proposal.filter(|plan| self.crew.fits(plan, &term.machines()).is_ok()));
             self.chores.committed();
         }
@@ -131,7 +133,9 @@ impl<C: Crew> Machine<'_, C> {
         let window_s = self.experiment.ms(commit.end() - commit.start) / 1e3;
         let fastest = (self.experiment.network.populations.iter().zip(&commit.activity.counts))
             .filter(|(population, _)| matches!(population.dynamics, Dynamics::Iaf(_)))
-            .map(|(population, &count)| (population, count as f64 / population.neurons.len() as f64 / window_s))
+            .map(|(population, &count)| {
+                (population, count as f64 / population.neurons.len() as f64 / window_s)
+            })
             .max_by(|(_, a), (_, b)| a.total_cmp(b));
         match fastest {
             Some((population, rate_hz)) if rate_hz > limit_hz => Err(Error::Runaway {

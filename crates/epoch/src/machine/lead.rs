@@ -96,9 +96,12 @@ impl<C: Crew> Machine<'_, C> {
         let leader = self.leader.as_mut().or(pretender.as_mut());
         let Some(leader) = leader.filter(|_| solitary || self.has_seen_everyone) else { return Ok(None) };
         let fits = |plan: &Plan, machines: &[_]| self.crew.fits(plan, machines);
-        let (offer, held_up) = match leader.decide(&view, &mut |members| self.planner.plan_for(members, fits)) {
+        let (offer, held_up) = match leader.decide(&view, &mut |members| self.planner.plan_for(members, fits))
+        {
             Decision::Commit(saved) => (Some(Offer::Commit(saved.into_iter().cloned().collect())), None),
-            Decision::Regroup { members, plan, reason } => (Some(self.epoch(&members, Some(plan), reason)), None),
+            Decision::Regroup { members, plan, reason } => {
+                (Some(self.epoch(&members, Some(plan), reason)), None)
+            }
             Decision::Wait(why) => (None, why),
             Decision::TooSmall(lack) => return Err(Error::TooLarge(lack)),
         };
@@ -157,7 +160,10 @@ impl<C: Crew> Machine<'_, C> {
 
     pub(super) fn collect(&mut self) {
         let pace = self.pace();
-        if self.leader.is_none() || !self.chores.old_state || !self.errands.is_due(Lane::Collect, 5 * pace.poll) {
+        if self.leader.is_none()
+            || !self.chores.old_state
+            || !self.errands.is_due(Lane::Collect, 5 * pace.poll)
+        {
             return;
         }
         self.chores.old_state = false;
@@ -170,7 +176,11 @@ impl<C: Crew> Machine<'_, C> {
                 None => log.insert(store.existing_history().await?),
             };
             store.refresh(history).await?;
-            if orphans { store.collect(history).await? } else { store.collect_state(history).await? };
+            if orphans {
+                store.collect(history).await?
+            } else {
+                store.collect_state(history).await?
+            };
             try_join_all(long_gone.iter().map(|name| store.remove_notice(name))).await
         };
         self.errands.start(Lane::Collect, 8 * pace.timeout, async move {

@@ -34,7 +34,8 @@ impl<C: Crew> Machine<'_, C> {
         let had_duty = self.drop_duty();
         self.notice.enter(term.number);
         self.has_news = true;
-        let place = term.place_of(self.notice.id()).filter(|&place| term.members[place].crew == self.notice.crew);
+        let place =
+            term.place_of(self.notice.id()).filter(|&place| term.members[place].crew == self.notice.crew);
         self.duty = place.map(|place| Duty {
             term: term.clone(),
             place,
@@ -169,6 +170,8 @@ impl<C: Crew> Machine<'_, C> {
         if self.crew_failures < MOST_CREW_FAILURES {
             return Ok(());
         }
-        Err(Error::Crew(format!("the ranks failed {MOST_CREW_FAILURES} times without a commit; last, {reason}")))
+        Err(Error::Crew(format!(
+            "the ranks failed {MOST_CREW_FAILURES} times without a commit; last, {reason}"
+        )))
     }
 }

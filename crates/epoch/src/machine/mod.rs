@@ -121,7 +121,10 @@ enum Done {
     /// The history may have grown.
     Logged,
     Posted,
-    Looked { notices: Vec<(u64, Option<Notice>)>, everyone: bool },
+    Looked {
+        notices: Vec<(u64, Option<Notice>)>,
+        everyone: bool,
+    },
     Loaded(SavedState),
     Saved(Box<Saved>),
     Collected(Option<String>),
@@ -135,7 +138,10 @@ struct Stop {
 }
 
 impl<'a, C: Crew> Machine<'a, C> {
-    async fn serve(&mut self, mut interrupts: impl Stream<Item = Interrupt> + Unpin) -> Result<Ending, Error> {
+    async fn serve(
+        &mut self,
+        mut interrupts: impl Stream<Item = Interrupt> + Unpin,
+    ) -> Result<Ending, Error> {
         self.follow_log()?;
         loop {
             if self.ledger.committed >= self.settings.until {
@@ -190,7 +196,11 @@ impl<'a, C: Crew> Machine<'a, C> {
     fn pace(&self) -> Pace {
         let machines = self.ledger.term.as_ref().map_or(0, |term| term.members.len());
         let timeout = self.ledger.charter.as_ref().map_or(self.settings.timeout, |charter| charter.timeout);
-        Pace::new(timeout, machines.max(self.settings.machines), self.ledger.terms_since_commit.saturating_sub(1))
+        Pace::new(
+            timeout,
+            machines.max(self.settings.machines),
+            self.ledger.terms_since_commit.saturating_sub(1),
+        )
     }
 
     fn post(&mut self) {
@@ -208,7 +218,8 @@ impl<'a, C: Crew> Machine<'a, C> {
 
     /// A follower reads one notice, so the load on the store grows with the machines and not with their square.
     fn look(&mut self) {
-        let (pace, leads, solitary) = (self.pace(), self.leader.is_some(), self.notice.role == Role::Solitary);
+        let (pace, leads, solitary) =
+            (self.pace(), self.leader.is_some(), self.notice.role == Role::Solitary);
         let gap = match (leads, solitary) {
             (true, true) => pace.beat,
             (true, false) => pace.poll,

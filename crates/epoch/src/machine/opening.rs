@@ -23,7 +23,10 @@ impl Experiment {
         }
         if theirs.numerics != self.numerics {
             let Genesis { numerics, version, .. } = theirs;
-            found.push(format!("its numerics version is {numerics} (release {version}), not {}", self.numerics));
+            found.push(format!(
+                "its numerics version is {numerics} (release {version}), not {}",
+                self.numerics
+            ));
         }
         match Model::from_json(&theirs.model.to_string()) {
             Ok(model) => found.extend(of_models(&model)),
@@ -54,7 +57,9 @@ pub(super) async fn open(
     loop {
         let attempt = async { Ok(attempt(store, experiment, settings, host).await) };
         match within(patience, attempt).await.unwrap_or_else(|late| Err(late.into())) {
-            Err(Error::Store(error)) if error.is_transient() || matches!(error, StoreError::Superseded(_)) => {
+            Err(Error::Store(error))
+                if error.is_transient() || matches!(error, StoreError::Superseded(_)) =>
+            {
                 if !std::mem::replace(&mut told, true) {
                     on_event(Event::Waiting(format!("for the store: {error}")));
                 }
@@ -114,7 +119,9 @@ async fn lineage(experiment: &Experiment, settings: &Settings, parent: &Parent) 
     }
     if history.committed() >= settings.until {
         let reached_ms = experiment.ms(history.committed());
-        return refuse(format!("it has reached {reached_ms} ms, and the duration is an end time, so give a later one"));
+        return refuse(format!(
+            "it has reached {reached_ms} ms, and the duration is an end time, so give a later one"
+        ));
     }
     Ok(history)
 }

@@ -143,7 +143,6 @@ impl History {
         require!(start == committed, "epoch {number} starts at step {start}, but {committed} is committed");
         require!(until >= start, "epoch {number} ends before it starts");
         require!(epoch.window_steps > 0, "epoch {number} has empty windows");
-        require!(!epoch.members.is_empty(), "epoch {number} has no members");
         Ok(())
     }
 

@@ -97,7 +97,7 @@ pub struct Epoch {
     pub number: u64,
     /// The name of the machine that commits.
     pub leader: String,
-    /// Each saves one [`Share`] of every window.
+    /// Each saves one [`Share`] of every window. An epoch without any only names a new leader.
     pub members: Vec<Member>,
     /// The committed step when the epoch began.
     pub start: Step,
