@@ -31,7 +31,6 @@ pub struct ProtocolError {
 /// 4. publish what it fired.
 pub struct Exchange {
     populations: Vec<Range<NeuronId>>,
-    owned: Vec<Range<NeuronId>>,
     start: Step,
     inlets: Vec<Inlet>,
     inlet_of: BTreeMap<(Rank, ChannelId), usize>,
@@ -50,9 +49,9 @@ pub struct Exchange {
 }
 
 impl Exchange {
-    /// For the rank that owns the ascending `owned` and stands at step `start`, as all its peers do.
-    pub fn new(network: &Network, routes: Routes, owned: &[Range<NeuronId>], start: Step) -> Self {
-        let Routes { inbound, mut outbound, .. } = routes;
+    /// For a rank that stands at step `start`, as all its peers do.
+    pub fn new(network: &Network, routes: Routes, start: Step) -> Self {
+        let Routes { inbound, mut outbound } = routes;
         outbound.sort_by_key(|route| (route.to, route.channel));
         let own = inbound.len();
         let outlets: Vec<Outlet> = outbound.into_iter().map(|route| Outlet::new(route, own, start)).collect();
@@ -62,7 +61,6 @@ impl Exchange {
         }
         Self {
             populations: network.populations.iter().map(|population| population.neurons.clone()).collect(),
-            owned: owned.to_vec(),
             start,
             inlet_of: inbound.iter().map(|route| (route.from, route.channel)).zip(0..).collect(),
             inlets: inbound.into_iter().map(Inlet::new).collect(),
@@ -93,7 +91,7 @@ impl Exchange {
         while let Some((index, piece)) = self.pieces.pop() {
             self.inlets[index].accept(&piece);
             for volley in &self.parsed.taken[piece.taken] {
-                extend_with_foreign(&mut self.heard, &self.parsed.spikes[volley.clone()], &self.owned);
+                self.heard.extend_from_slice(&self.parsed.spikes[volley.clone()]);
             }
             self.sources[index].gather(&self.parsed.spikes[piece.spikes]);
             if piece.complete {
@@ -197,14 +195,4 @@ impl Exchange {
         source.forget(sent_by_all);
         source.complete(through, &self.populations);
     }
-}
-
-/// Appends an ascending volley, less the rank's own spikes, which can come back by way of another group.
-fn extend_with_foreign(heard: &mut Vec<Spike>, mut volley: &[Spike], owned: &[Range<NeuronId>]) {
-    while let Some(first) = volley.first() {
-        let Some(own) = owned.get(owned.partition_point(|own| own.end <= first.neuron)) else { break };
-        heard.extend_from_slice(&volley[..volley.partition_point(|spike| spike.neuron < own.start)]);
-        volley = &volley[volley.partition_point(|spike| spike.neuron < own.end)..];
-    }
-    heard.extend_from_slice(volley);
 }

@@ -66,7 +66,7 @@ impl Inlet {
                 return Err(Violation::UncoveredStep(volley.step));
             }
             let population = volley.population as usize;
-            let neurons = populations.get(population);
+            let neurons = populations.get(population).filter(|_| self.route.carries.contains(population));
             let neurons = neurons.ok_or(Violation::ForeignPopulation(volley.population))?;
             let start = parsed.spikes.len();
             reader.gaps(&volley, neurons, &mut parsed.spikes)?;

@@ -53,6 +53,8 @@ fn each_end_notices_alone(when: When) {
         let (mut zero, mut one) = (End::new(&mut a, 0, &addresses), End::new(&mut b, 1, &addresses));
         if when != When::Connecting {
             assert_linked(&mut zero, &mut one);
+            // Lets the last acknowledgements through, so that nothing is left to send.
+            repeat_for(TIMEOUT / 8, || turn(&mut zero, &mut one));
         }
         cut(addresses[from], addresses[1 - from]);
         if when == When::Sending {
@@ -61,7 +63,9 @@ fn each_end_notices_alone(when: When) {
         }
         let end: &mut End = if observer == 0 { &mut zero } else { &mut one };
         run_until(&mut [end], |ends| !ends[0].lost.is_empty());
-        assert_eq!((end.lost[0].peer, end.lost[0].cause.kind()), (1 - observer as Rank, ErrorKind::TimedOut));
+        assert_eq!(end.accused(), [1 - observer as Rank]);
+        // The other kernel may give up first, and its reset can pass in the direction that is not cut.
+        assert!(matches!(end.lost[0].cause.kind(), ErrorKind::TimedOut | ErrorKind::ConnectionReset));
     };
     // One after another: a rule outlives its case, and the next may be given the same port.
     for (from, observer) in [(0, 0), (0, 1), (1, 0), (1, 1)] {

@@ -42,6 +42,7 @@ impl<'a> Direct<'a> {
         let inbound = inbound.map(|(from, (take, lookahead))| Inbound {
             from,
             channel: 0,
+            carries: take.clone(),
             take,
             lookahead: Some(lookahead),
         });

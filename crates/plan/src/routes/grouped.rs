@@ -172,7 +172,7 @@ impl Grouped {
                 (false, true) => {
                     let needs =
                         needs[link.target][1].iter().filter(|edge| link.populations.contains(edge.source));
-                    import.inbound.push(listen(&mut routes, link.sender, channel, needs));
+                    import.inbound.push(listen(&mut routes, link.sender, channel, &link.populations, needs));
                 }
                 (false, false) => {}
             }
@@ -209,9 +209,13 @@ impl Stage<'_> {
         let member = tree.position(rank).expect("a rank is a member of its populations' groups");
         for hop in tree.hops(member, self.gather.contributors) {
             match hop {
-                Hop::Receive(from) => {
-                    supply.inbound.push(listen(routes, from, self.channel, self.needs.iter()))
-                }
+                Hop::Receive(from) => supply.inbound.push(listen(
+                    routes,
+                    from,
+                    self.channel,
+                    &self.gather.populations,
+                    self.needs.iter(),
+                )),
                 Hop::Send(to) => {
                     let is_news = |&index: &usize| {
                         let Inbound { from, channel, .. } = routes.inbound[index];
@@ -238,9 +242,11 @@ fn listen<'a>(
     routes: &mut Routes,
     from: Rank,
     channel: ChannelId,
+    carries: &PopulationSet,
     needs: impl Iterator<Item = &'a Edge> + Clone,
 ) -> usize {
     let lookahead = needs.clone().map(|edge| edge.lookahead).min();
-    routes.inbound.push(Inbound { from, channel, take: needs.map(|edge| edge.source).collect(), lookahead });
+    let take = needs.map(|edge| edge.source).collect();
+    routes.inbound.push(Inbound { from, channel, carries: carries.clone(), take, lookahead });
     routes.inbound.len() - 1
 }

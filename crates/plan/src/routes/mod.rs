@@ -31,6 +31,8 @@ pub struct Inbound {
     pub from: Rank,
     /// Which of the sender's channels to this rank.
     pub channel: ChannelId,
+    /// Whose spikes can come: the sender's [`Outbound::populations`].
+    pub carries: PopulationSet,
     /// Whose spikes this rank's engine takes from here; the rest is only forwarded. Every remote spike that
     /// it needs is taken from exactly one channel, and none of its own.
     pub take: PopulationSet,
