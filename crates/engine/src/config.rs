@@ -1,0 +1,131 @@
+//! How an engine is asked for, and why it may refuse.
+
+use std::str::FromStr;
+
+use ranvier_model::{ModelError, Network, Rule, Step, Value};
+use serde::{Deserialize, Serialize};
+
+use crate::Instructions;
+use crate::inbox::Quantum;
+use crate::wiring::{MOST_SYNAPSES, Tiling};
+
+/// Whether synapses are kept in memory or drawn again at each spike.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SynapseMode {
+    /// Stores those that repay it, as far as memory goes.
+    #[default]
+    Auto,
+    /// Six bytes each.
+    Stored,
+    /// Next to no memory. Lists, and rules without autapses or multapses, are stored all the same.
+    Drawn,
+}
+
+impl FromStr for SynapseMode {
+    type Err = &'static str;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        match name {
+            "auto" => Ok(Self::Auto),
+            "stored" => Ok(Self::Stored),
+            "drawn" => Ok(Self::Drawn),
+            _ => Err("choose auto, stored or drawn"),
+        }
+    }
+}
+
+/// Choices that change speed and memory, never results.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The caller's thread is one of them.
+    pub threads: usize,
+    /// Stored or drawn.
+    pub synapses: SynapseMode,
+    /// What this engine may take.
+    pub memory_bytes: u64,
+    /// The rate expected of each population, by which the work is cut for the threads. May be empty.
+    pub rates_hz: Vec<f64>,
+    /// How long the engine will run, which decides whether storing repays its time.
+    pub steps_left: Step,
+    /// Whether each thread has a core to itself, and so may spin while it waits.
+    pub spin: bool,
+    /// The widest vector instructions to use.
+    pub instructions: Instructions,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            threads: 1,
+            synapses: SynapseMode::Auto,
+            memory_bytes: u64::MAX,
+            rates_hz: Vec::new(),
+            steps_left: Step::MAX,
+            spin: false,
+            instructions: Instructions::Best,
+        }
+    }
+}
+
+impl Config {
+    pub(crate) fn spikes_per_step(&self, network: &Network, population: usize) -> f64 {
+        self.rates_hz.get(population).map_or(5.0, |rate| rate.max(0.1)) * network.dt_ms / 1000.0
+    }
+}
+
+/// Why there is no engine.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages say it")]
+pub enum BuildError {
+    #[error(transparent)]
+    List(#[from] ModelError),
+    #[error(
+        "projections[{projection}] gives each target {indegree:.3e} synapses, and the limit is {MOST_SYNAPSES:.3e}: use fewer and heavier ones"
+    )]
+    Indegree { projection: usize, indegree: f64 },
+    #[error(
+        "projections[{projection}].weight: {weight:e} is too small to be summed exactly beside the other input \
+         of {target}: make it 0, or at least {least:.1e}"
+    )]
+    TinyWeight { projection: usize, target: String, weight: f64, least: f64 },
+    #[error("the saved state does not fit neurons {first} to {last} of this model")]
+    State { first: u32, last: u32 },
+    #[error("cannot start a thread ({0}): use fewer --threads or --ranks")]
+    Thread(#[from] std::io::Error),
+}
+
+/// Refuses the few valid models that exceed the engine's number formats.
+pub fn check(network: &Network) -> Result<(), BuildError> {
+    for (target, incoming) in network.populations.iter().zip(incoming(network)) {
+        // Half a quantum is then one part in 10⁷.
+        let least = Quantum::new(network, &incoming).weight(5_000_000);
+        for projection in incoming {
+            let indegree = Tiling::new(network, 0, projection).mean_indegree;
+            match (&network.projections[projection].rule, network.projections[projection].weight) {
+                _ if indegree > MOST_SYNAPSES => return Err(BuildError::Indegree { projection, indegree }),
+                (Rule::List(_), _) => {}
+                (_, Value::Constant(weight)) if weight != 0.0 && weight.abs() < least => {
+                    return Err(BuildError::TinyWeight {
+                        projection,
+                        target: target.name.clone(),
+                        weight,
+                        least,
+                    });
+                }
+                _ => {}
+            }
+        }
+    }
+    Ok(())
+}
+
+/// For each population, the projections that bring it synapses.
+pub(crate) fn incoming(network: &Network) -> Vec<Vec<usize>> {
+    let mut incoming = vec![Vec::new(); network.populations.len()];
+    for (index, projection) in network.projections.iter().enumerate() {
+        if network.expected_synapses(projection) > 0.0 {
+            incoming[projection.target].push(index);
+        }
+    }
+    incoming
+}

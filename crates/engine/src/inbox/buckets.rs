@@ -1,0 +1,88 @@
+//! A list of entries for each coming step. Appending touches one cache line a step, however long the delays.
+
+use ranvier_model::Step;
+
+use crate::simd;
+
+const CHUNK: usize = 256;
+const NONE: u32 = u32::MAX;
+
+/// The lists are chains of chunks from one pool.
+pub struct Buckets {
+    /// Where each list's next entry goes. At the edge of a chunk it needs a new one.
+    ends: Vec<u32>,
+    chunk_counts: Vec<u32>,
+    /// The chunk before each in its list, or after it among the free ones.
+    links: Vec<u32>,
+    pool: Vec<u32>,
+    free: u32,
+    most_chunks: u32,
+    /// The steps whose lists have grown past `most_chunks`.
+    pub overfull: Vec<Step>,
+}
+
+impl Buckets {
+    /// For events up to `reach` steps ahead, in lists that ought to hold at most `most_entries`.
+    pub fn new(reach: Step, most_entries: usize) -> Self {
+        let lists = (reach as usize).next_power_of_two();
+        Self {
+            ends: vec![0; lists],
+            chunk_counts: vec![0; lists],
+            links: Vec::new(),
+            pool: Vec::new(),
+            free: NONE,
+            most_chunks: most_entries.div_ceil(CHUNK) as u32,
+            overfull: Vec::new(),
+        }
+    }
+
+    #[inline(always)]
+    pub fn append(&mut self, entries: &[u32], steps: &[Step]) {
+        let mask = self.ends.len() - 1;
+        let (mut ends, mut pool) = (&mut self.ends[..=mask], &mut self.pool[..]);
+        for (&entry, &step) in entries.iter().zip(steps) {
+            let list = step as usize & mask;
+            let mut end = ends[list] as usize;
+            if end.is_multiple_of(CHUNK) {
+                end = self.grow(step);
+                (ends, pool) = (&mut self.ends[..=mask], &mut self.pool[..]);
+            }
+            pool[end] = entry;
+            ends[list] = end as u32 + 1;
+        }
+    }
+
+    /// Gives a step's list another chunk, and returns where that starts.
+    #[cold]
+    fn grow(&mut self, step: Step) -> usize {
+        let list = step as usize & (self.ends.len() - 1);
+        if self.free == NONE {
+            self.free = self.links.len() as u32;
+            self.links.push(NONE);
+            self.pool.resize(self.pool.len() + CHUNK, 0);
+        }
+        let chunk = self.free as usize;
+        self.free = self.links[chunk];
+        self.links[chunk] = (self.ends[list] / CHUNK as u32).wrapping_sub(1);
+        self.chunk_counts[list] += 1;
+        if self.chunk_counts[list] == self.most_chunks + 1 {
+            self.overfull.push(step);
+        }
+        chunk * CHUNK
+    }
+
+    /// Removes a chunk from a step's list. Returns it whole, with the number of entries in use.
+    #[inline(always)]
+    pub fn pop(&mut self, step: Step) -> Option<(&[u32], usize)> {
+        let list = step as usize & (self.ends.len() - 1);
+        let last = self.ends[list].checked_sub(1)? as usize;
+        let (chunk, before) = (last / CHUNK, self.links[last / CHUNK]);
+        if before != NONE {
+            (0..CHUNK).step_by(16).for_each(|at| simd::prefetch(&self.pool, before as usize * CHUNK + at));
+        }
+        self.ends[list] = before.wrapping_add(1) * CHUNK as u32;
+        self.chunk_counts[list] -= 1;
+        self.links[chunk] = std::mem::replace(&mut self.free, chunk as u32);
+        Some((&self.pool[chunk * CHUNK..][..CHUNK], last % CHUNK + 1))
+    }
+}

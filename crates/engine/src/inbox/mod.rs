@@ -1,0 +1,179 @@
+//! Where a block's input waits for its step.
+//!
+//! An event is either added at once to a ring of sums, one slot for each coming step, or put in a
+//! bucket and added when its step comes. The ring is quicker while it stays in cache. Sums are
+//! integers, so both give the same bits.
+
+mod buckets;
+mod events;
+mod weights;
+
+use std::collections::BTreeMap;
+
+use fearless_simd::prelude::*;
+use fearless_simd::u32x16;
+use ranvier_model::{Step, Value};
+
+use buckets::Buckets;
+pub use events::Events;
+pub use weights::{Quantum, Weights};
+
+use crate::simd::{self, LANES};
+
+/// A bucket that takes this many times the room of its sums is turned into them, which bounds a burst's memory.
+pub const MOST_ENTRIES_PER_SUM: usize = 8;
+
+/// The way in for all projections with one distribution of weights and one route.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Gate {
+    pub weight: Value,
+    pub through_ring: bool,
+    /// How many steps ahead its events can be due.
+    pub reach: Step,
+}
+
+pub struct Inbox {
+    ports: Vec<Port>,
+    layout: Layout,
+    /// A power of two of slots.
+    ring: Vec<i64>,
+    slots: u32,
+    /// Sums for later steps, made of overfull buckets and of listed synapses.
+    spilled: BTreeMap<Step, Vec<i64>>,
+}
+
+struct Port {
+    weights: Weights,
+    buckets: Option<Buckets>,
+}
+
+/// A slot has a sum for each neuron, and then as many for inhibition if that has a channel of its own.
+#[derive(Clone, Copy)]
+struct Layout {
+    size: u32,
+    inhibitory_offset: u32,
+}
+
+impl Layout {
+    fn sums(self) -> u32 {
+        self.size + self.inhibitory_offset
+    }
+}
+
+impl Inbox {
+    /// The ports are numbered like `gates`.
+    pub fn new(size: u32, channels: u32, quantum: Quantum, gates: &[Gate]) -> Self {
+        let layout = Layout { size, inhibitory_offset: size * (channels - 1) };
+        let port = |gate: &Gate| Port {
+            weights: Weights::new(&gate.weight, quantum),
+            buckets: (!gate.through_ring)
+                .then(|| Buckets::new(gate.reach, MOST_ENTRIES_PER_SUM * layout.sums() as usize)),
+        };
+        let slots = Self::ring_slots(gates);
+        let ring = vec![0; slots as usize * layout.sums() as usize];
+        Self { ports: gates.iter().map(port).collect(), layout, ring, slots, spilled: BTreeMap::new() }
+    }
+
+    pub fn ring_slots(gates: &[Gate]) -> u32 {
+        gates
+            .iter()
+            .filter(|gate| gate.through_ring)
+            .map(|gate| gate.reach)
+            .max()
+            .unwrap_or(1)
+            .next_power_of_two()
+    }
+
+    /// The number of neurons.
+    pub fn size(&self) -> u32 {
+        self.layout.size
+    }
+
+    #[inline(always)]
+    pub fn post<S: Simd>(&mut self, simd: S, port: usize, events: &mut Events) {
+        let Port { weights, buckets } = &mut self.ports[port];
+        let Some(buckets) = buckets else {
+            for at in (0..events.len).step_by(LANES) {
+                let (sums, levels) = unpack(weights, self.layout, simd::load(simd, &events.entries[..], at));
+                let slots = simd::load(simd, &events.steps[..], at) & (self.slots - 1);
+                simd::store(slots * self.layout.sums() + sums, &mut events.steps[..], at);
+                simd::store(levels, &mut events.entries[..], at);
+            }
+            return accumulate(
+                &mut self.ring,
+                &events.steps[..events.len],
+                &events.entries[..],
+                weights.quanta,
+            );
+        };
+        buckets.append(&events.entries[..events.len], &events.steps[..]);
+        while let Some(step) = buckets.overfull.pop() {
+            let sums = self.spilled.entry(step).or_insert_with(|| vec![0; self.layout.sums() as usize]);
+            drain(simd, weights, self.layout, buckets, step, sums, events);
+        }
+    }
+
+    /// Posts one event of any weight.
+    pub fn add(&mut self, step: Step, target: u16, amount: i64) {
+        let sums = self.spilled.entry(step).or_insert_with(|| vec![0; self.layout.sums() as usize]);
+        sums[usize::from(target) + if amount < 0 { self.layout.inhibitory_offset as usize } else { 0 }] +=
+            amount;
+    }
+
+    /// All the input for `step`. The caller leaves zeros in its place.
+    #[inline(always)]
+    pub fn collect<S: Simd>(&mut self, simd: S, step: Step, room: &mut Events) -> &mut [i64] {
+        let len = self.layout.sums() as usize;
+        let sums = &mut self.ring[(step & (self.slots - 1)) as usize * len..][..len];
+        if let Some(spilled) = self.spilled.remove(&step) {
+            for (sum, amount) in sums.iter_mut().zip(spilled) {
+                *sum += amount;
+            }
+        }
+        for port in &mut self.ports {
+            if let Some(buckets) = &mut port.buckets {
+                drain(simd, &port.weights, self.layout, buckets, step, sums, room);
+            }
+        }
+        sums
+    }
+}
+
+/// Empties a step's bucket into its sums.
+#[inline(always)]
+fn drain<S: Simd>(
+    simd: S,
+    weights: &Weights,
+    layout: Layout,
+    buckets: &mut Buckets,
+    step: Step,
+    sums: &mut [i64],
+    room: &mut Events,
+) {
+    while let Some((entries, len)) = buckets.pop(step) {
+        for at in (0..len).step_by(LANES) {
+            let (places, levels) = unpack(weights, layout, simd::load(simd, entries, at));
+            simd::store(places, &mut room.steps[..], at);
+            simd::store(levels, &mut room.entries[..], at);
+        }
+        accumulate(sums, &room.steps[..len], &room.entries[..], weights.quanta);
+    }
+}
+
+/// Each entry's sum within a slot, and its level.
+#[inline(always)]
+fn unpack<S: Simd>(weights: &Weights, layout: Layout, entries: u32x16<S>) -> (u32x16<S>, u32x16<S>) {
+    let levels = weights.level(entries);
+    (
+        (entries & Events::NOWHERE) + ((levels >> 31).cast_unsigned() & layout.inhibitory_offset),
+        levels.cast_unsigned(),
+    )
+}
+
+/// Kept out of line: scalar code is quickest here, and inside a kernel it might be vectorised.
+#[inline(never)]
+fn accumulate(sums: &mut [i64], places: &[u32], levels: &[u32], quanta: i64) {
+    for (&place, &level) in places.iter().zip(levels) {
+        sums[place as usize] += i64::from(level.cast_signed()) * quanta;
+    }
+}

@@ -1,0 +1,111 @@
+//! What a layout will take, and which synapses are worth their memory.
+
+use std::ops::Range;
+
+use ranvier_model::{Dynamics, Network, NeuronId, Rule};
+
+use super::{BlockLayout, Input};
+use crate::inbox::{Inbox, MOST_ENTRIES_PER_SUM};
+use crate::neurons::IafNeurons;
+use crate::wiring::{Listed, Rows, Stored, Tiling};
+use crate::{Config, SynapseMode};
+
+/// Nanoseconds to draw a synapse, to read a stored one, and to write one to fresh memory.
+const DRAW_NS: f64 = 1.5;
+const READ_NS: f64 = 1.0;
+const STORE_NS: f64 = 8.0;
+/// The rest is left for bursts and for windows on their way to the store.
+const SHARE_OF_MEMORY: f64 = 0.7;
+
+/// The memory that an engine is expected to take.
+#[derive(Clone, Copy, Debug)]
+pub struct Footprint {
+    /// With every synapse drawn that can be.
+    pub drawn_bytes: u64,
+    /// With every synapse stored.
+    pub stored_bytes: u64,
+    /// With the mix that [`SynapseMode::Auto`] picks.
+    pub auto_bytes: u64,
+    /// The share of the synapses that this mix stores.
+    pub auto_stored_share: f64,
+}
+
+/// Predicts an engine's memory without building it.
+pub fn footprint(network: &Network, owned: &[Range<NeuronId>], config: &Config) -> Footprint {
+    let mut blocks = super::all_drawn(network, owned, config);
+    let drawn_bytes = bytes(network, &blocks) as u64;
+    choose_stored(network, &mut blocks, config, SynapseMode::Auto);
+    let auto_bytes = bytes(network, &blocks) as u64;
+    let inputs = || blocks.iter().flat_map(|block| &block.inputs);
+    let stored: f64 = inputs().filter(|input| input.stored).map(|input| input.synapses).sum();
+    let auto_stored_share = stored / inputs().map(|input| input.synapses).sum::<f64>().max(1.0);
+    choose_stored(network, &mut blocks, config, SynapseMode::Stored);
+    Footprint { drawn_bytes, stored_bytes: bytes(network, &blocks) as u64, auto_bytes, auto_stored_share }
+}
+
+/// Marks inputs as stored: all, none, or those that save the most time for a byte.
+pub fn choose_stored(network: &Network, blocks: &mut [BlockLayout], config: &Config, mode: SynapseMode) {
+    let mut room = config.memory_bytes as f64 * SHARE_OF_MEMORY - bytes(network, blocks);
+    let saved_ns_each = |input: &Input| {
+        let draw_ns = DRAW_NS * input.synapses_drawn / input.synapses;
+        let uses = input.events_per_step / input.synapses * f64::from(config.steps_left);
+        uses * (draw_ns - READ_NS) - draw_ns - STORE_NS
+    };
+    let mut inputs: Vec<&mut Input> =
+        blocks.iter_mut().flat_map(|block| &mut block.inputs).filter(|input| !input.stored).collect();
+    inputs.sort_by(|a, b| saved_ns_each(b).total_cmp(&saved_ns_each(a)));
+    for input in inputs {
+        let bytes = input.synapses * Stored::BYTES_EACH;
+        input.stored = match mode {
+            SynapseMode::Auto => saved_ns_each(input) > 0.0 && bytes <= room,
+            mode => mode == SynapseMode::Stored,
+        };
+        room -= if input.stored { bytes } else { 0.0 };
+    }
+}
+
+fn bytes(network: &Network, blocks: &[BlockLayout]) -> f64 {
+    blocks
+        .iter()
+        .map(|block| {
+            block.own_bytes(network)
+                + block.inputs.iter().map(|input| block.input_bytes(network, input)).sum::<f64>()
+        })
+        .sum()
+}
+
+impl BlockLayout {
+    /// Neurons and rings.
+    fn own_bytes(&self, network: &Network) -> f64 {
+        let state = match &network.populations[self.population].dynamics {
+            Dynamics::Iaf(iaf) => IafNeurons::bytes_each(iaf) as f64,
+            _ => 0.0,
+        };
+        self.neurons.len() as f64
+            * (state + 8.0 * f64::from(self.channels) * f64::from(Inbox::ring_slots(&self.gates)))
+    }
+
+    /// Rows, stored synapses, and events on their way.
+    fn input_bytes(&self, network: &Network, input: &Input) -> f64 {
+        let (projection, tiling) =
+            (&network.projections[input.projection], Tiling::new(network, 0, input.projection));
+        let slot_bytes = 8.0 * f64::from(self.channels) * self.neurons.len() as f64;
+        if matches!(projection.rule, Rule::List(_)) {
+            let slots = projection.delay_ms.extremes().1 / network.dt_ms;
+            return Rows::expected_bytes(tiling.sources, input.synapses)
+                + input.synapses * Listed::BYTES_EACH
+                + slots * slot_bytes;
+        }
+        let first = network.populations[self.population].neurons.start;
+        let tiles = tiling.covering(&(self.neurons.start - first..self.neurons.end - first)).len() as f64;
+        let (indexed, bytes_each) =
+            if input.stored { (input.synapses, Stored::BYTES_EACH) } else { (input.synapses_drawn, 0.0) };
+        let bucket_bytes = (4.0 * input.events_per_step).min(slot_bytes * MOST_ENTRIES_PER_SUM as f64 / 2.0);
+        let waiting = if self.gates[input.port].through_ring {
+            0.0
+        } else {
+            bucket_bytes * projection.delay_ms.quantile(0.5) / network.dt_ms
+        };
+        tiles * Rows::expected_bytes(tiling.sources, indexed / tiles) + input.synapses * bytes_each + waiting
+    }
+}

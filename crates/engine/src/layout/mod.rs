@@ -1,0 +1,126 @@
+//! The engine's own plan: blocks and their threads, ring or buckets, stored or drawn.
+
+mod cut;
+mod memory;
+
+use std::ops::Range;
+
+use ranvier_model::{Dynamics, Network, NeuronId, Rule};
+
+pub use memory::{Footprint, footprint};
+
+use crate::Config;
+use crate::inbox::{Gate, Quantum};
+use crate::wiring::{self, Tiling};
+
+/// How much of a thread's rings may be in use at once: about a core's second-level cache.
+const RING_CACHE_BYTES: f64 = 1.5e6;
+/// Beyond the cache, a ring still wins when each of its lines takes this many events in a step.
+const DENSE_EVENTS_PER_LINE: f64 = 2.0;
+
+pub struct BlockLayout {
+    pub thread: usize,
+    pub population: usize,
+    pub neurons: Range<NeuronId>,
+    pub channels: u32,
+    pub quantum: Quantum,
+    pub gates: Vec<Gate>,
+    pub inputs: Vec<Input>,
+}
+
+/// One projection onto a block.
+pub struct Input {
+    pub projection: usize,
+    /// An index into the block's gates. A list has none.
+    pub port: usize,
+    pub stored: bool,
+    /// Those that end on the block, and those of all the tiles that it touches.
+    synapses: f64,
+    synapses_drawn: f64,
+    events_per_step: f64,
+}
+
+/// Lays out the `owned` neurons.
+pub fn blocks(network: &Network, owned: &[Range<NeuronId>], config: &Config) -> Vec<BlockLayout> {
+    let mut blocks = all_drawn(network, owned, config);
+    memory::choose_stored(network, &mut blocks, config, config.synapses);
+    blocks
+}
+
+fn all_drawn(network: &Network, owned: &[Range<NeuronId>], config: &Config) -> Vec<BlockLayout> {
+    let incoming = crate::config::incoming(network);
+    let cuts = cut::blocks(network, &incoming, owned, config);
+    let mut blocks = Vec::new();
+    for cuts in cuts.chunk_by(|a, b| a.thread == b.thread) {
+        let neurons_of_thread = cuts.iter().map(|cut| cut.neurons.len()).sum();
+        blocks.extend(
+            cuts.iter().map(|cut| {
+                BlockLayout::new(network, &incoming[cut.population], cut, neurons_of_thread, config)
+            }),
+        );
+    }
+    blocks
+}
+
+impl BlockLayout {
+    fn new(
+        network: &Network,
+        incoming: &[usize],
+        cut: &cut::Cut,
+        neurons_of_thread: usize,
+        config: &Config,
+    ) -> Self {
+        let population = &network.populations[cut.population];
+        let channels = match &population.dynamics {
+            Dynamics::Iaf(iaf) => crate::neurons::channels(iaf) as u32,
+            _ => 1,
+        };
+        let first = population.neurons.start;
+        let (mut gates, mut inputs) = (Vec::<Gate>::new(), Vec::new());
+        for &index in incoming {
+            let (projection, tiling) = (&network.projections[index], Tiling::new(network, 0, index));
+            let tiles = tiling.covering(&(cut.neurons.start - first..cut.neurons.end - first));
+            let synapses = tiling.mean_indegree * cut.neurons.len() as f64;
+            let synapses_drawn = tiling.mean_indegree
+                * f64::from(tiling.targets_before(tiles.end) - tiling.targets_before(tiles.start));
+            let events_per_step = synapses * config.spikes_per_step(network, projection.source);
+
+            let slots_in_use = projection.delay_ms.quantile(0.99) / network.dt_ms + 2.0;
+            let in_cache =
+                slots_in_use * 8.0 * f64::from(channels) * neurons_of_thread as f64 <= RING_CACHE_BYTES;
+            let dense =
+                events_per_step >= DENSE_EVENTS_PER_LINE * slots_in_use * cut.neurons.len() as f64 / 8.0;
+            let reach = wiring::longest_delay(network, projection) + population.input_lag_steps();
+            let through_ring = (in_cache || dense) && f64::from(reach) < 8.0 * slots_in_use;
+            let through_ring = std::env::var("RING").map_or(through_ring, |ring| ring == "1");
+            let gate = Gate { weight: projection.weight, through_ring, reach };
+            let port = if matches!(projection.rule, Rule::List(_)) {
+                usize::MAX
+            } else {
+                port_for(gate, &mut gates)
+            };
+            let stored = !wiring::can_be_drawn(projection);
+            inputs.push(Input { projection: index, port, stored, synapses, synapses_drawn, events_per_step });
+        }
+        let quantum = Quantum::new(network, incoming);
+        Self {
+            thread: cut.thread,
+            population: cut.population,
+            neurons: cut.neurons.clone(),
+            channels,
+            quantum,
+            gates,
+            inputs,
+        }
+    }
+}
+
+fn port_for(wanted: Gate, gates: &mut Vec<Gate>) -> usize {
+    let alike = gates.iter().position(|gate| Gate { reach: wanted.reach, ..*gate } == wanted);
+    let port = alike.unwrap_or_else(|| {
+        gates.push(wanted);
+        gates.len() - 1
+    });
+    gates[port].reach = gates[port].reach.max(wanted.reach);
+    port
+}

@@ -1,0 +1,60 @@
+//! The synapses themselves, for those who want to look. They come from the code that wires an engine.
+
+use std::ops::Range;
+
+use fearless_simd::prelude::*;
+use fearless_simd::{Level, dispatch, u32x16};
+use ranvier_model::{Digest, Network, NeuronId, Rule, Synapse};
+
+use crate::BuildError;
+use crate::inbox::{Events, Quantum, Weights};
+use crate::simd::LANES;
+use crate::wiring::{Bundle, Listed, Tiling, WIDEST};
+
+/// Emits every synapse that ends on `targets`, holding about a tile of them at a time.
+pub fn synapses(
+    network: &Network,
+    seed: u64,
+    targets: Range<NeuronId>,
+    mut emit: impl FnMut(Synapse),
+) -> Result<(), BuildError> {
+    let (level, incoming) = (Level::new(), crate::config::incoming(network));
+    for (population, targets) in network.pieces(targets) {
+        let (first, quantum) =
+            (network.populations[population].neurons.start, Quantum::new(network, &incoming[population]));
+        for &index in &incoming[population] {
+            let (projection, tiling) = (&network.projections[index], Tiling::new(network, seed, index));
+            if let Rule::List(list) = &projection.rule {
+                for start in targets.clone().step_by(WIDEST as usize) {
+                    let block = start..targets.end.min(start.saturating_add(WIDEST));
+                    Listed::read(network, projection, list, &block, quantum)?.each(start, quantum, &mut emit);
+                }
+                continue;
+            }
+            let weights = Weights::new(&projection.weight, quantum);
+            for tile in tiling
+                .covering(&(targets.start - first..targets.end - first))
+                .map(|tile| tiling.targets_of(tile))
+            {
+                let block = targets.start.max(first + tile.start)..targets.end.min(first + tile.end);
+                Bundle::new(level, network, seed, index, &block, true, 0).each_row(|source, entries, delays| {
+                    for (entries, delays) in entries.chunks(LANES).zip(delays.chunks(LANES)) {
+                        let entry = |lane: usize| entries.get(lane).copied().unwrap_or(0);
+                        let levels = dispatch!(level, simd => weights.level(u32x16::from_fn(simd, entry)).to_array());
+                        for ((entry, &delay), level) in entries.iter().zip(delays).zip(levels) {
+                            let weight = quantum.weight(i64::from(level) * weights.quanta);
+                            emit(Synapse { source, target: block.start + (entry & Events::NOWHERE), weight, delay_steps: delay.into() });
+                        }
+                    }
+                });
+            }
+        }
+    }
+    Ok(())
+}
+
+/// One synapse's part in the digest of a network's wiring.
+pub fn synapse_digest(synapse: &Synapse) -> Digest {
+    let pair = u64::from(synapse.source) << 32 | u64::from(synapse.target);
+    Digest::of(&[pair, synapse.weight.to_bits(), synapse.delay_steps.into()])
+}

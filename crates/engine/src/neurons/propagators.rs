@@ -1,0 +1,76 @@
+//! The exact solution of one step of a neuron's linear equations (Rotter and Diesmann 1999).
+
+use ranvier_model::{IafParams, Network, Step};
+
+/// Voltages are relative to the resting potential, as in NEST.
+#[derive(Clone, Copy)]
+pub struct Propagators {
+    pub rest_mv: f64,
+    pub threshold_mv: f64,
+    pub reset_mv: f64,
+    pub floor_mv: f64,
+    pub refractory_steps: Step,
+    /// What is left of the voltage after a step.
+    pub leak: f64,
+    /// What a steady current adds in a step.
+    pub mv_per_pa: f64,
+    pub steady_pa: f64,
+    /// Excitatory, then inhibitory.
+    pub synapses: [Synaptic; 2],
+}
+
+#[derive(Clone, Copy)]
+pub struct Synaptic {
+    /// What is left of the current after a step.
+    pub decay: f64,
+    pub mv_per_pa: f64,
+    /// For alpha currents: the slope that makes a weight the peak, and what a slope adds in a step.
+    pub slope_per_pa: f64,
+    pub pa_per_slope: f64,
+    pub mv_per_slope: f64,
+}
+
+impl Propagators {
+    pub fn new(network: &Network, params: &IafParams<f64>) -> Self {
+        let (dt, tau_m) = (network.dt_ms, params.tau_m_ms);
+        let leak = libm::exp(-dt / tau_m);
+        let synaptic = |tau: f64| {
+            let decay = libm::exp(-dt / tau);
+            let (mean, moment) = integrals(leak, decay, dt / tau_m - dt / tau);
+            Synaptic {
+                decay,
+                mv_per_pa: dt / params.c_m_pf * mean,
+                slope_per_pa: std::f64::consts::E / tau,
+                pa_per_slope: dt * decay,
+                mv_per_slope: dt * dt / params.c_m_pf * moment,
+            }
+        };
+        Self {
+            rest_mv: params.e_l_mv,
+            threshold_mv: params.v_th_mv - params.e_l_mv,
+            reset_mv: params.v_reset_mv - params.e_l_mv,
+            floor_mv: params.v_min_mv - params.e_l_mv,
+            refractory_steps: network.ceil_to_steps(params.t_ref_ms),
+            leak,
+            mv_per_pa: -tau_m / params.c_m_pf * libm::expm1(-dt / tau_m),
+            steady_pa: params.i_e_pa,
+            synapses: [params.tau_syn_ex_ms, params.tau_syn_in_ms].map(synaptic),
+        }
+    }
+}
+
+/// The integrals of `f(u)` and of `u f(u)` over 0..1, where `f` grows at the rate `x` from `start` to `end`.
+/// The closed forms divide by zero when the two time constants meet, so near there a series takes over.
+fn integrals(start: f64, end: f64, x: f64) -> (f64, f64) {
+    if x.abs() > 0.5 {
+        let mean = (end - start) / x;
+        return (mean, (end - mean) / x);
+    }
+    let (mut term, mut mean, mut moment) = (start, 0.0, 0.0);
+    for order in 1..18 {
+        mean += term / f64::from(order);
+        moment += term / f64::from(order + 1);
+        term *= x / f64::from(order);
+    }
+    (mean, moment)
+}

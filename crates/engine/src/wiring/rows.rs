@@ -1,0 +1,110 @@
+//! Which sources feed a tile, and where each one's synapses lie. Its size follows the synapses.
+
+use std::ops::Range;
+
+/// A row is one source's synapses. They are numbered row after row.
+pub struct Rows {
+    sources: Sources,
+    /// Where each indexed row starts, and where the last ends.
+    starts: Vec<u32>,
+}
+
+enum Sources {
+    /// Nearly every source has synapses here, so each has a row.
+    All,
+    /// A bit for each source, with the number of rows before each word.
+    Bitmap(Vec<Word>),
+    /// Ascending.
+    Sorted(Vec<u32>),
+}
+
+#[derive(Clone, Copy)]
+struct Word {
+    present: u32,
+    rows_before: u32,
+}
+
+impl Rows {
+    /// No rows yet, in the form that is smallest for about this many synapses.
+    pub fn new(sources: u32, synapses: f64) -> Self {
+        let (sources, rows) = match Self::occupied(sources, synapses) {
+            rows if rows > f64::from(sources) * 0.7 => (Sources::All, sources as usize),
+            rows if rows > f64::from(sources) / 16.0 => {
+                (Sources::Bitmap(Vec::with_capacity(sources.div_ceil(32) as usize)), (rows * 1.02) as usize)
+            }
+            rows => (Sources::Sorted(Vec::new()), rows as usize),
+        };
+        let mut starts = Vec::with_capacity(rows + 1);
+        starts.push(0);
+        Self { sources, starts }
+    }
+
+    /// What [`Self::new`] grows to.
+    pub fn expected_bytes(sources: u32, synapses: f64) -> f64 {
+        match (Self::occupied(sources, synapses), f64::from(sources)) {
+            (rows, sources) if rows > sources * 0.7 => 4.0 * sources,
+            (rows, sources) => 4.0 * rows + (4.0 * rows).min(sources / 4.0),
+        }
+    }
+
+    fn occupied(sources: u32, synapses: f64) -> f64 {
+        -f64::from(sources) * libm::expm1(-synapses / f64::from(sources))
+    }
+
+    pub fn synapses(&self) -> u32 {
+        self.starts[self.starts.len() - 1]
+    }
+
+    /// Adds the rows of the sources from `first` on, which come after all that are here.
+    #[inline]
+    pub fn extend(&mut self, first: u32, lengths: &[u32]) {
+        let mut end = self.synapses();
+        if let Sources::All = self.sources {
+            self.starts.resize(first as usize + 1, end);
+            return self.starts.extend(lengths.iter().map(|length| {
+                end += length;
+                end
+            }));
+        }
+        for (source, length) in (first..).zip(lengths).filter(|(_, length)| **length > 0) {
+            if let Sources::Sorted(sources) = &mut self.sources {
+                sources.push(source);
+            } else if let Sources::Bitmap(words) = &mut self.sources {
+                words.resize(
+                    source as usize / 32 + 1,
+                    Word { present: 0, rows_before: self.starts.len() as u32 - 1 },
+                );
+                words[source as usize / 32].present |= 1 << (source % 32);
+            }
+            end += length;
+            self.starts.push(end);
+        }
+    }
+
+    /// The numbers of a source's synapses.
+    #[inline(always)]
+    pub fn of(&self, source: u32) -> Range<u32> {
+        let row = match &self.sources {
+            Sources::All => Some(source as usize),
+            Sources::Bitmap(words) => words.get(source as usize / 32).and_then(|word| {
+                let through = word.present << (31 - source % 32);
+                (through >> 31 == 1).then(|| (word.rows_before + through.count_ones() - 1) as usize)
+            }),
+            Sources::Sorted(sources) => sources.binary_search(&source).ok(),
+        };
+        row.and_then(|row| self.starts.get(row..row + 2)).map_or(0..0, |ends| ends[0]..ends[1])
+    }
+
+    /// Every source with its synapses, in order.
+    pub fn iter(&self) -> impl Iterator<Item = (u32, Range<u32>)> {
+        let sources: Box<dyn Iterator<Item = u32>> = match &self.sources {
+            Sources::All => Box::new(0..),
+            Sources::Bitmap(words) => Box::new(
+                (0..words.len() as u32 * 32)
+                    .filter(|at| words[*at as usize / 32].present >> (at % 32) & 1 == 1),
+            ),
+            Sources::Sorted(sources) => Box::new(sources.iter().copied()),
+        };
+        sources.zip(self.starts.windows(2).map(|ends| ends[0]..ends[1]))
+    }
+}
