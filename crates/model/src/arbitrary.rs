@@ -1,7 +1,8 @@
-//! Random models for property tests: small, valid, and active within their first 50 ms.
+//! Random models for property tests: small, valid, and active.
 //!
-//! The first population is always driven above threshold. The rest may be anything that the format allows,
-//! except for connection lists, which need files. Strengths are chosen in mV, so that input matters.
+//! The first population fires in the first step, and goes on unless it is inhibited. The rest may be anything
+//! that the format allows, except for connection lists, which need files. Strengths are chosen in mV, so
+//! that input matters.
 
 use proptest::collection::vec;
 use proptest::option::weighted;
@@ -128,17 +129,18 @@ fn iaf_params(model: &'static str, i_e_pa: f64) -> impl Strategy<Value = Json> {
     )
 }
 
-/// 375 pA bring a neuron to threshold. Those that `must_fire` get more, and no inhibitory drive.
+/// 375 pA bring a neuron to threshold. Those that `must_fire` get more, and start above it.
 fn neurons(dt: f64, must_fire: bool) -> impl Strategy<Value = Json> {
     let models = select(&["iaf_psc_exp", "iaf_psc_alpha", "iaf_psc_delta"][..]);
     let i_e_pa = if must_fire { 500.0..700.0 } else { 250.0..450.0 };
     (models, i_e_pa).prop_flat_map(move |(model, i_e_pa)| {
         let drive_mv = if must_fire { 0.05..0.3 } else { -0.1..0.3 };
-        let drive = (timed_rate(100.0..5000.0), drive_mv, Spread::seldom()).prop_map(|(mut drive, mv, spread)| {
-            let weight: f64 = mv * weight_per_mv(model);
-            drive["weight"] = spread.between(weight, 1.5 * weight);
-            drive
-        });
+        let drive =
+            (timed_rate(100.0..5000.0), drive_mv, Spread::seldom()).prop_map(|(mut drive, mv, spread)| {
+                let weight: f64 = mv * weight_per_mv(model);
+                drive["weight"] = spread.between(weight, 1.5 * weight);
+                drive
+            });
         let current = (-100.0..400.0, 10.0..80.0, 0.0..50.0).prop_map(|(pa, start, length): (f64, f64, f64)| {
             json!({"amplitude": pa, "start": start, "stop": start + length})
         });
@@ -146,11 +148,12 @@ fn neurons(dt: f64, must_fire: bool) -> impl Strategy<Value = Json> {
         let parts = (size(), iaf_params(model, i_e_pa), Spread::any(), vec(drive, 0..3), vec(current, 0..3));
         (parts, trace, prop::bool::weighted(0.85)).prop_map(move |(parts, trace, recorded)| {
             let (size, params, initial, drives, currents) = parts;
+            let initial = initial.between(-54.0, if must_fire { -50.0 } else { -72.0 });
             let mut record = json!({"spikes": recorded || must_fire});
             if let Some((neurons, steps)) = trace {
                 record["V_m"] = json!({"neurons": neurons, "interval": f64::from(steps) * dt});
             }
-            json!({"size": size, "model": model, "params": params, "initial": {"V_m": initial.between(-54.0, -72.0)},
+            json!({"size": size, "model": model, "params": params, "initial": {"V_m": initial},
                 "poisson": drives, "currents": currents, "record": record})
         })
     })

@@ -11,9 +11,11 @@ impl Model {
     /// `populations.E.params.I_e is 5, not 0` (this model first). Empty if both give the same results:
     /// their names, rate limits, spelling and the whereabouts of their lists do not count.
     pub fn differences(&self, other: &Self) -> Vec<String> {
+        if self == other {
+            return Vec::new();
+        }
         match changes(self, other) {
             Ok(changes) => changes.into_iter().map(|(_, change)| change).collect(),
-            Err(_) if self == other => Vec::new(),
             Err(error) => vec![format!("one of the models is not valid: {error}")],
         }
     }

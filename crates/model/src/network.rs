@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NeuronId, Step, Value};
+use crate::{Digest, NeuronId, Step, Value};
 
 /// Populations and the projections between them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -178,6 +178,8 @@ pub struct ConnectionList {
     pub path: PathBuf,
     /// Its number of rows.
     pub synapses: u64,
+    /// Of the file's footer. It tells a rank, which reads only a part, that the file was replaced.
+    pub layout: Digest,
 }
 
 /// One synapse, with network-wide neuron numbers.

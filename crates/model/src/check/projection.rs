@@ -89,7 +89,11 @@ fn rule(node: Node, [sources, targets]: [u64; 2]) -> Result<(Rule, Option<Summar
                 }
             }
             return Ok((
-                Rule::List(ConnectionList { path: list.file.clone(), synapses: list.rows }),
+                Rule::List(ConnectionList {
+                    path: list.file.clone(),
+                    synapses: list.rows,
+                    layout: list.layout,
+                }),
                 Some(list),
             ));
         }

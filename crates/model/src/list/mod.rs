@@ -35,10 +35,10 @@ impl ConnectionList {
 
         let changed = || {
             let problem = format!("the list {} has changed since the model was read", self.path.display());
-            ModelError::new(ErrorKind::File, problem, "put the old file back")
+            ModelError::new(ErrorKind::File, problem, "put the old file back, or load the model again")
         };
         let file = ListFile::open(&self.path)?;
-        if file.rows() != self.synapses {
+        if file.layout() != self.layout {
             return Err(changed());
         }
         let (lightest, heaviest) = match projection.weight {

@@ -12,6 +12,7 @@ use parquet::file::reader::{FileReader, RowGroupReader, SerializedFileReader};
 use parquet::file::statistics::Statistics;
 
 use super::unreadable;
+use crate::Digest;
 use crate::error::{ModelError, Result};
 
 const COLUMNS: [&str; 4] = ["source", "target", "weight", "delay"];
@@ -62,12 +63,17 @@ impl<'a> ListFile<'a> {
         }
     }
 
-    pub fn rows(&self) -> u64 {
-        self.reader
-            .metadata()
-            .row_groups()
-            .iter()
-            .fold(0, |sum, group| sum.wrapping_add(group.num_rows() as u64))
+    /// A digest of the footer: the length, place and extremes of every column of every row group.
+    pub fn layout(&self) -> Digest {
+        let chunks = self.reader.metadata().row_groups().iter().flat_map(|group| group.columns());
+        let digests = chunks.map(|chunk| {
+            let extent = [chunk.num_values(), chunk.data_page_offset(), chunk.compressed_size()];
+            let extremes =
+                chunk.statistics().into_iter().flat_map(|of| [of.min_bytes_opt(), of.max_bytes_opt()]);
+            let bytes = extremes.flatten().flatten().map(|&byte| u64::from(byte));
+            Digest::of(&extent.into_iter().map(|x| x as u64).chain(bytes).collect::<Vec<_>>())
+        });
+        digests.sum()
     }
 
     /// Visits all rows, or those of the row groups that may hold some of `targets`.

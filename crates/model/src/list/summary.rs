@@ -20,6 +20,8 @@ pub(crate) struct Summary {
     pub rows: u64,
     /// Of the rows, whatever their order and encoding.
     pub digest: Digest,
+    /// See [`crate::ConnectionList::layout`].
+    pub layout: Digest,
     /// The smallest source population that the list fits.
     pub sources: u64,
     /// The same for the target.
@@ -38,10 +40,11 @@ impl Summary {
 
     fn scan(path: &Path) -> Result<Self> {
         let file = std::path::absolute(path).map_err(|error| unreadable(path, error))?;
-        let mut summary = Self { file, ..Self::default() };
+        let list = ListFile::open(path)?;
+        let mut summary = Self { file, layout: list.layout(), ..Self::default() };
         let widen =
             |range: Option<[f64; 2]>, x: f64| range.map_or([x, x], |[min, max]| [min.min(x), max.max(x)]);
-        ListFile::open(path)?.for_each_row(None, |row| {
+        list.for_each_row(None, |row| {
             let [weight, delay] = [row.weight, row.delay_ms].map(|x| x.map_or(u64::MAX, f64::to_bits));
             summary.rows += 1;
             summary.digest =

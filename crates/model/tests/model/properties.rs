@@ -5,6 +5,8 @@ use proptest::sample::{Index, select};
 use ranvier_model::{Model, Network, arbitrary};
 use serde_json::{Value as Json, json};
 
+use crate::EVERY_FEATURE;
+
 /// JSON pointers to every part of a tree.
 fn pointers(tree: &Json) -> Vec<String> {
     let children: Vec<(String, &Json)> = match tree {
@@ -93,7 +95,7 @@ proptest! {
 
     #[test]
     fn damaged_text_causes_no_panic(at: Index, cut in 0..6usize, insert in r#"[\[\]{}",.=:#e0-9é\n-]{0,3}"#) {
-        for text in [include_str!("every-feature.toml"), include_str!("../../../examples/microcircuit.json")] {
+        for text in [EVERY_FEATURE, include_str!("../../../../examples/microcircuit.json")] {
             let at = at.index(text.len() - cut);
             let damaged = format!("{}{insert}{}", &text[..at], &text[at + cut..]);
             [Model::from_toml(&damaged), Model::from_json(&damaged)].iter().flatten().for_each(exercise);
@@ -104,7 +106,7 @@ proptest! {
     fn any_override_is_applied_or_refused(
         assignment in r"((populations|projections|params|rule|weight|normal|poisson|record|V_m|[*?0-2E]{0,2})\.){0,5}\w{0,4}=.{0,3}",
     ) {
-        let mut model = Model::from_toml(include_str!("every-feature.toml")).unwrap();
+        let mut model = Model::from_toml(EVERY_FEATURE).unwrap();
         let _ = model.set(&assignment);
         exercise(&model);
     }

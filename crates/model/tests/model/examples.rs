@@ -8,6 +8,9 @@ use ranvier_model::Model;
 fn examples_have_their_stated_sizes() {
     let examples = [
         ("microcircuit.json", 77_169, 298_880_968.0),
+        ("brunel.toml", 12_500, 15_625_000.0),
+        ("bursts.toml", 20_000, 100e6),
+        ("sparse.toml", 100_000, 2e6),
         ("halvard-small.json", 128_000, 256e6),
         ("halvard-medium.json", 1_000_000, 10e9),
         ("halvard-full.json", 8_000_000, 80e9),
@@ -19,4 +22,13 @@ fn examples_have_their_stated_sizes() {
         assert_eq!(network.neuron_count(), neurons, "{file}");
         assert!((total / synapses - 1.0).abs() < 1e-6, "{file} has {total} synapses");
     }
+}
+
+#[test]
+fn the_documented_model_and_its_error_are_real() {
+    let page = include_str!("../../../../docs/model-format.md");
+    let text = page.split("```").find_map(|block| block.strip_prefix("toml")).unwrap();
+    Model::from_toml(text).unwrap().check().unwrap();
+    let misspelt = text.replace("source = \"thalamus\"", "source = \"talamus\"");
+    assert!(page.contains(&Model::from_toml(&misspelt).unwrap().check().unwrap_err().to_string()));
 }

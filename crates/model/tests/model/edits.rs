@@ -1,0 +1,95 @@
+//! Overrides, scaling, and the comparison of their results with the original.
+
+use ranvier_model::{Network, Rule};
+
+use crate::meaning::network;
+use crate::{cases, edited};
+
+const DIFFERENCES: &str = r#"
+populations.*.params.I_e=5
+populations.V1/E.params.I_e is 5, not 100
+populations.V1/I.params.I_e is 5, not 0
+populations.L2.3.params.I_e is 5, not 0
+
+populations.V1/?.params.V_th=-50
+populations.V1/E.params.V_th is -50, not -55
+populations.V1/I.params.V_th is -50, not -55
+
+populations.L2.3.size=2
+populations.L2.3.size is 2, not 1
+
+populations.2.model=iaf_psc_exp
+populations.L2.3.model is iaf_psc_exp, not iaf_psc_alpha
+
+populations.*.poisson.0.rate=7
+populations.V1/E.poisson is 7 Hz from 0 to 300 ms with weight 20, not 8000 Hz from 0 to 100 ms then 9000 Hz from 200 to 300 ms with weight 20
+
+populations.t*.record.spikes=false
+populations.thalamus.record.spikes is false, not true
+
+projections.*->V1/I.weight=.25
+projections.thalamus->V1/I.weight is 0.25, not 0.5
+projections.V1/E->V1/I.weight is 0.25, not 0.1
+
+projections.*.weight.normal.mean=90
+projections.V1/E->V1/E.weight is normal(mean 90, std 8, min 0), not normal(mean 80, std 8, min 0)
+
+projections.*.rule.fixed_outdegree=5
+projections.thalamus->V1/I.rule is fixed_outdegree 5, not fixed_outdegree 4
+
+projections.2.source=cue
+projections.2 is cue->V1/I, not thalamus->V1/I
+
+projections=[]
+the number of projections is 0, not 5
+
+name=other; rate_limit=null; populations.*.params.C_m=2.5e2; projections.1.allow_autapses=true
+"#;
+
+#[test]
+fn overrides_change_what_they_name_and_no_more() {
+    let original = edited("").unwrap();
+    for (overrides, expected) in cases(DIFFERENCES) {
+        assert_eq!(edited(overrides).unwrap().differences(&original).join("\n"), expected, "{overrides}");
+    }
+    assert_eq!(edited("dt=0.05").unwrap().differences(&original)[0], "dt is 0.05, not 0.1");
+}
+
+#[test]
+fn a_continuation_changes_only_stimulus_and_recording() {
+    let table = [
+        ("populations.*.params.I_e=1", true),
+        ("populations.0.poisson=[]; populations.0.currents=[]", true),
+        ("populations.thalamus.params.rate=1; populations.cue.params.times=[[], [5]]", true),
+        ("populations.*.record.spikes=false; populations.*.record.V_m.neurons=1", true),
+        ("dt=0.05", false),
+        ("populations.thalamus.size=11", false),
+        ("populations.*.params.I_e=1; populations.1.params.tau_m=11", false),
+        ("projections.4.weight=1", false),
+        ("projections.0.allow_autapses=true", false),
+    ];
+    for (overrides, allowed) in table {
+        let outcome = edited(overrides).unwrap().may_continue(&edited("").unwrap());
+        assert_eq!(outcome.is_ok(), allowed, "{overrides}: {outcome:?}");
+    }
+}
+
+fn indegrees(network: &Network) -> Vec<f64> {
+    let each = network.projections.iter();
+    each.map(|all| network.expected_synapses(all) / network.populations[all.target].neurons.len() as f64)
+        .collect()
+}
+
+#[test]
+fn scaling_keeps_indegrees_while_there_are_partners() {
+    let scaled = |factor| edited("").unwrap().scaled(factor).and_then(|model| model.check());
+    let half = scaled(0.5).unwrap();
+    let sizes: Vec<_> = half.populations.iter().map(|all| all.neurons.len()).collect();
+    assert_eq!(sizes, [40, 10, 1, 5, 1]);
+    assert_eq!(indegrees(&half)[..4], indegrees(&network(""))[..4]);
+
+    let tenth = scaled(0.1).unwrap();
+    assert_eq!(tenth.projections[0].rule, Rule::FixedIndegree(7));
+    assert_eq!(tenth.projections[1].rule, Rule::PairwiseBernoulli(1.0));
+    assert!([0.0, -1.0, f64::NAN, 1e300].into_iter().all(|factor| scaled(factor).is_err()));
+}

@@ -1,0 +1,135 @@
+//! Connection lists in Parquet files.
+
+use std::fs;
+use std::ops::Range;
+use std::path::Path;
+
+use ranvier_model::{ListColumns, Model, ModelError, Rule, Synapse};
+use tempfile::tempdir;
+
+use crate::EVERY_FEATURE;
+
+/// From pyarrow: columns out of order, nullable, of four types, in two row groups, with pandas' index.
+const FOREIGN: &[u8] = include_bytes!("pyarrow-zstd.parquet");
+const LIST: &str = "list.parquet";
+
+/// Loads a model whose last projection is the list in `folder`, from neurons 0..80 to 80..100.
+fn load(folder: &Path, keys: &str) -> Result<Model, ModelError> {
+    let projection = format!("source = 'V1/E'\ntarget = 'V1/I'\nrule.list = '{LIST}'\n{keys}");
+    let path = folder.join("model.toml");
+    fs::write(&path, format!("{EVERY_FEATURE}\n[[projections]]\n{projection}")).unwrap();
+    Model::load(&path)
+}
+
+fn read(model: &Model, targets: Range<u32>) -> Result<Vec<(u32, u32, f64, u32)>, ModelError> {
+    let network = model.check()?;
+    let projection = network.projections.last().unwrap();
+    let Rule::List(list) = &projection.rule else { panic!("not a list") };
+    let plain = |Synapse { source, target, weight, delay_steps }| (source, target, weight, delay_steps);
+    Ok(list.read(&network, projection, targets)?.into_iter().map(plain).collect())
+}
+
+fn pairs<'a>(source: &'a [u32], target: &'a [u32]) -> ListColumns<'a> {
+    ListColumns { source, target, ..ListColumns::default() }
+}
+
+#[test]
+fn a_list_from_pyarrow_is_read() {
+    let folder = tempdir().unwrap();
+    fs::write(folder.path().join(LIST), FOREIGN).unwrap();
+    let model = load(folder.path(), "").unwrap();
+    assert_eq!(read(&model, 0..113).unwrap(), [(79, 99, 0.5, 10), (1, 80, -2.0, 20), (0, 84, 0.0, 30)]);
+    assert_eq!(read(&model, 81..99).unwrap(), [(0, 84, 0.0, 30)]);
+    assert_eq!(read(&model, 0..80).unwrap(), []);
+    assert!(model.scaled(0.5).is_err());
+}
+
+#[test]
+fn a_missing_column_takes_the_constant_and_halves_round_up() {
+    let folder = tempdir().unwrap();
+    let list = ListColumns { delay_ms: Some(&[500.15, 0.05]), ..pairs(&[3, 4], &[1, 0]) };
+    list.write(&folder.path().join(LIST)).unwrap();
+    let model = load(folder.path(), "weight = -7").unwrap();
+    assert_eq!(read(&model, 80..100).unwrap(), [(4, 80, -7.0, 1), (3, 81, -7.0, 5002)]);
+    assert_eq!(model.check().unwrap().memory_steps(), 5003);
+
+    ListColumns { weight: Some(&[]), ..pairs(&[], &[]) }.write(&folder.path().join(LIST)).unwrap();
+    assert_eq!(read(&load(folder.path(), "").unwrap(), 80..100).unwrap(), []);
+}
+
+#[test]
+fn a_rank_reads_only_its_row_groups() {
+    let folder = tempdir().unwrap();
+    let path = folder.path().join(LIST);
+    let [source, target] = [77, 20].map(|size| (0..200_000).map(|i| i % size).collect::<Vec<u32>>());
+    pairs(&source, &target).write(&path).unwrap();
+    let model = load(folder.path(), "weight = 1\ndelay = 1").unwrap();
+    let pieces = [0..86, 86..87, 87..113].map(|targets| read(&model, targets).unwrap());
+    assert_eq!(pieces.each_ref().map(Vec::len), [60_000, 10_000, 130_000]);
+    assert_eq!(pieces.concat(), read(&model, 80..100).unwrap());
+
+    // The first row group holds targets 80 to 86.
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[4..64].fill(0xff);
+    fs::write(&path, bytes).unwrap();
+    assert_eq!(read(&model, 87..113).unwrap(), pieces[2]);
+    assert!(read(&model, 86..87).is_err());
+}
+
+#[test]
+fn a_changed_list_is_a_difference_and_a_moved_one_is_not() {
+    let [here, there] = [tempdir().unwrap(), tempdir().unwrap()];
+    let with = |folder: &Path, list: ListColumns| {
+        list.write(&folder.join(LIST)).unwrap();
+        load(folder, "weight = 1\ndelay = 1").unwrap()
+    };
+    let saved = with(here.path(), pairs(&[1, 2, 3], &[0, 0, 5])).to_json();
+    let original = || Model::from_json(&saved).unwrap();
+    assert!(with(there.path(), pairs(&[2, 1, 3], &[0, 0, 5])).differences(&original()).is_empty());
+
+    let changed = with(here.path(), pairs(&[1, 2, 4], &[0, 0, 5]));
+    assert!(changed.differences(&original())[0].starts_with("projections.V1/E->V1/I.rule is a list of 3"));
+    assert!(read(&original(), 80..100).unwrap_err().problem.contains("has changed"));
+    drop(here);
+    original().check().unwrap();
+}
+
+#[test]
+fn bad_lists_are_refused() {
+    let folder = tempdir().unwrap();
+    let path = folder.path().join(LIST);
+    let refuses = |keys: &str, expected: &str| {
+        let message = load(folder.path(), keys).and_then(|model| model.check()).unwrap_err().to_string();
+        assert!(message.contains("projections.5") && message.contains(expected), "{message}");
+    };
+    refuses("", "cannot read the list");
+    fs::write(&path, include_bytes!("pyarrow-null.parquet")).unwrap();
+    refuses("", "has rows with no source");
+
+    let one = pairs(&[0], &[0]);
+    let table = [
+        (pairs(&[80], &[0]), "", "has source 80, but that population has 80 neurons"),
+        (pairs(&[0], &[20]), "", "has target 20, but that population has 20 neurons"),
+        (ListColumns { weight: Some(&[f64::NAN]), ..one }, "", "has a weight of NaN"),
+        (ListColumns { delay_ms: Some(&[0.04]), ..one }, "weight = 1", "rounds to 0 steps"),
+        (one, "weight = 1", "\"delay\" is missing; add it here, or as a column"),
+        (one, "delay = 1\nweight.uniform = { min = 0, max = 1 }", "give a number, or a column"),
+        (one, "delay = 1\nweight = 1\nallow_multapses = false", "a list is taken as it is"),
+    ];
+    for (list, keys, expected) in table {
+        list.write(&path).unwrap();
+        refuses(keys, expected);
+    }
+    assert!(pairs(&[0, 1], &[0]).write(&path).is_err());
+}
+
+#[test]
+fn a_damaged_list_causes_no_panic() {
+    let folder = tempdir().unwrap();
+    for (at, flipped) in (0..FOREIGN.len()).flat_map(|at| [0x01, 0x04, 0xff].map(|flipped| (at, flipped))) {
+        let mut bytes = FOREIGN.to_vec();
+        bytes[at] ^= flipped;
+        fs::write(folder.path().join(LIST), bytes).unwrap();
+        let _ = load(folder.path(), "").and_then(|model| read(&model, 80..100));
+    }
+}

@@ -1,0 +1,99 @@
+//! What a valid model resolves to.
+
+use ranvier_model::{Dynamics, Iaf, Model, Network, PscShape, RateSpan, Rule, Trace, Value};
+
+use crate::edited;
+
+pub fn network(overrides: &str) -> Network {
+    edited(overrides).and_then(|model| model.check()).unwrap_or_else(|error| panic!("{overrides}: {error}"))
+}
+
+pub fn iaf(network: &Network, population: usize) -> &Iaf {
+    match &network.populations[population].dynamics {
+        Dynamics::Iaf(iaf) => iaf,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn what_is_left_out_is_as_in_nest() {
+    let text = r#"{"populations": [{"name": "a", "size": 1e6, "model": "iaf_psc_alpha"}]}"#;
+    let network = Model::from_json(text).unwrap().check().unwrap();
+    let Iaf { params: p, initial_v_m_mv, .. } = iaf(&network, 0);
+    let given = [p.c_m_pf, p.tau_m_ms, p.tau_syn_ex_ms, p.tau_syn_in_ms, p.t_ref_ms, p.i_e_pa];
+    assert_eq!(given, [250.0, 10.0, 2.0, 2.0, 2.0, 0.0].map(Value::Constant));
+    let voltages = [p.e_l_mv, p.v_reset_mv, p.v_th_mv, p.v_min_mv, *initial_v_m_mv];
+    assert_eq!(voltages, [-70.0, -70.0, -55.0, f64::NEG_INFINITY, -70.0].map(Value::Constant));
+    assert_eq!((network.dt_ms, network.neuron_count(), network.projections.len()), (0.1, 1_000_000, 0));
+    assert!(network.populations[0].record_spikes);
+}
+
+#[test]
+fn times_fall_on_the_right_steps() {
+    let network = network("");
+    let span = |rate_hz, steps| RateSpan { rate_hz, steps };
+    assert_eq!(iaf(&network, 0).drives[0].rates, [span(8000.0, 1..1001), span(9000.0, 2001..3001)]);
+    assert_eq!(iaf(&network, 0).currents[0].steps, 4..8);
+    assert_eq!(network.populations[3].dynamics, Dynamics::PoissonSource(vec![span(120.0, 7001..7101)]));
+    assert_eq!(network.populations[4].dynamics, Dynamics::SpikeSource(vec![vec![1, 3, 11], vec![]]));
+    let shortest: Vec<_> = network.projections.iter().map(|all| *network.delay_steps(all).start()).collect();
+    assert_eq!(shortest, [1, 2, 3000, 10, 1]);
+}
+
+#[test]
+fn choices_reach_the_network() {
+    let network = network("");
+    assert_eq!(network.rate_limit_hz, Some(300.0));
+    assert_eq!(iaf(&network, 1).shape, PscShape::Delta { refractory_input: true });
+    assert_eq!(network.populations[0].trace, Some(Trace { neurons: vec![2, 7], interval_steps: 5 }));
+    assert_eq!(network.populations[1].trace, Some(Trace { neurons: vec![80, 81], interval_steps: 1 }));
+    assert!(!network.populations[1].record_spikes);
+    assert_eq!(network.projections[3].rule, Rule::FixedTotalNumber(1000));
+    assert!(network.projections[1].weight.extremes().1 < 0.0);
+}
+
+#[test]
+fn bans_are_kept_only_where_they_matter() {
+    let allowed: Vec<_> =
+        network("").projections.iter().map(|all| (all.allow_autapses, all.allow_multapses)).collect();
+    assert_eq!(allowed[..3], [(false, false), (true, true), (true, true)]);
+}
+
+#[test]
+fn a_distribution_without_width_is_a_constant() {
+    let table = [
+        (r#"{"normal": {"mean": 3, "std": 0, "min": 3}}"#, 3.0),
+        (r#"{"uniform": {"min": 2, "max": 2}}"#, 2.0),
+        (r#"{"lognormal": {"mean": 0, "std": 0, "negative": true}}"#, -1.0),
+    ];
+    for (weight, constant) in table {
+        let network = network(&format!("projections.0.weight={weight}"));
+        assert_eq!(network.projections[0].weight, Value::Constant(constant));
+    }
+}
+
+#[test]
+fn edge_cases_are_valid() {
+    let table = [
+        "projections=null",
+        "projections=[]",
+        "projections.*.rule.fixed_indegree=0; projections.*.rule.pairwise_bernoulli=0",
+        "projections.0.rule.fixed_indegree=79",
+        "projections.0.rule=one_to_one",
+        r#"projections.0.rule={"fixed_total_number": 6320}"#,
+        "projections.2.rule.fixed_outdegree=1000",
+        "projections.0.delay=6500",
+        r#"projections.0.delay={"normal": {"mean": 10, "std": 0.5}}"#,
+        r#"projections.0.weight={"normal": {"mean": 0, "std": 1, "min": 6}}"#,
+        r#"projections.0.weight={"lognormal": {"mean": 0, "std": 1, "min": -1}}"#,
+        "populations.0.params.t_ref=0; populations.0.params.tau_m=2",
+        "populations.0.initial.V_m=0",
+        "populations.0.poisson.0.rate=0; populations.0.currents.0.stop=0.3",
+        "populations.0.currents.0.stop=1e30",
+        "populations.thalamus.params.rate=10000",
+        "dt=0.01; populations.thalamus.params.rate=1e5",
+    ];
+    for overrides in table {
+        network(overrides);
+    }
+}
