@@ -5,6 +5,8 @@ use std::{fmt, str::FromStr};
 use ranvier_model::Step;
 use serde::{Deserialize, Serialize};
 
+use crate::Parts;
+
 pub const LOG: &str = "log";
 pub const SPIKES: &str = "spikes";
 pub const STATE: &str = "state";
@@ -73,8 +75,13 @@ pub fn parse_record_name(name: &str) -> Option<u64> {
 }
 
 /// `folder` is [`SPIKES`] or [`STATE`].
-pub fn part_key(folder: &str, author: Author, end: Step, share: usize) -> String {
+pub fn part_key(folder: &str, author: Author, end: Step, share: impl fmt::Display) -> String {
     format!("{folder}/{author}/{end:010}-{share}.part")
+}
+
+/// A pattern for all of a window's parts, for messages.
+pub fn window_glob(folder: &str, parts: &Parts) -> String {
+    part_key(folder, parts.author, parts.end, "*")
 }
 
 /// The end of the part's window.

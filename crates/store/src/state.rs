@@ -5,8 +5,8 @@ use std::ops::Range;
 use ranvier_model::{NeuronId, NeuronStates, Spike, Step};
 use serde::{Deserialize, Serialize};
 
-use crate::layout::{STATE, part_key};
-use crate::part::{Kind, Selection, damaged};
+use crate::layout::{STATE, part_key, window_glob};
+use crate::part::{Kind, Selection, damaged, malformed};
 use crate::{Author, Genesis, History, Parent, Parts, Result, Store, StoreError};
 
 /// All that some neurons need to go on from a step.
@@ -64,7 +64,7 @@ impl Store {
                     tail.is_complete()
                 };
                 if !whole {
-                    return Err(damaged(&key, "has a malformed section"));
+                    return Err(malformed(&key));
                 }
             }
         }
@@ -73,10 +73,7 @@ impl Store {
         let found = found.slice(neurons);
         let held = found.states.iter().flat_map(|states| states.neurons.clone());
         if !held.eq(selection.neurons().iter().cloned().flatten()) {
-            return Err(damaged(
-                &part_key(STATE, parts.author, parts.end, 0),
-                "and its fellows do not hold each neuron once",
-            ));
+            return Err(damaged(&window_glob(STATE, parts), "does not hold each neuron once"));
         }
         Ok(found)
     }
@@ -103,8 +100,7 @@ impl Store {
         }
         if let Some(original) = lineage.state() {
             let author = Author::Fork(self.writer);
-            let everything =
-                Selection::new(&[Kind::States, Kind::Spikes], &[Range { start: 0, end: NeuronId::MAX }]);
+            let everything = Selection::all(&[Kind::States, Kind::Spikes]);
             let mut state = Parts { author, end: original.end, shares: Vec::new() };
             // One part at a time, since all of them need not fit in this machine's memory.
             for (key, part) in original.files(STATE).collect::<Vec<_>>() {

@@ -5,7 +5,7 @@ use std::{fmt, path::Path, sync::Arc};
 use bytes::Bytes;
 use futures::future::try_join_all;
 
-use crate::backend::Directory;
+use crate::backend::{Directory, S3};
 use crate::layout::{LOG, NOTICES, PROBES, SECRET, SPIKES, STATE, target_of};
 use crate::{Backend, BackendError, Creation, Result, StoreError};
 
@@ -22,12 +22,11 @@ pub struct Store {
 impl Store {
     /// The store in a directory, or at an `s3://BUCKET/PREFIX`. Nothing is read or written yet.
     pub fn open(location: &str) -> Result<Self> {
+        let unfit = |why| StoreError::Unfit { location: format!("`{location}`"), why };
         let backend: Arc<dyn Backend> = match location.split_once("://") {
+            Some(("s3", place)) => Arc::new(S3::from_env(place).map_err(unfit)?),
             None if !location.is_empty() => Arc::new(Directory::new(Path::new(location))),
-            _ => {
-                let why = "give a directory or an s3:// URL".into();
-                return Err(StoreError::Unfit { location: format!("`{location}`"), why });
-            }
+            _ => return Err(unfit("give a directory or an s3:// URL".into())),
         };
         Ok(Self::new(backend, fastrand::u64(..)))
     }
@@ -44,9 +43,7 @@ impl Store {
             self.race_creations().await
         };
         outcome.await.map_err(|error| match error {
-            StoreError::Backend(BackendError::Permanent(why)) => {
-                self.unfit(format!("{why}; choose a place that you can write to"))
-            }
+            StoreError::Backend(BackendError::Permanent(why)) => self.unfit(why),
             other => other,
         })
     }

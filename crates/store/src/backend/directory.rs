@@ -53,7 +53,9 @@ impl Directory {
                 BackendError::Transient(format!("the store is full; free some space ({failure})"))
             }
             PermissionDenied | ReadOnlyFilesystem | NotADirectory | IsADirectory | AlreadyExists
-            | InvalidFilename | InvalidInput | FileTooLarge | Unsupported => BackendError::Permanent(failure),
+            | InvalidFilename | InvalidInput | FileTooLarge | Unsupported => {
+                BackendError::Permanent(format!("{failure}; check the path and your rights to it"))
+            }
             _ => BackendError::Transient(failure),
         }
     }

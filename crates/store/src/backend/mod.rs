@@ -1,6 +1,8 @@
 //! The little that a store asks of its medium.
 
 mod directory;
+mod gateways;
+mod s3;
 
 use std::{fmt, ops::Range};
 
@@ -8,6 +10,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 
 pub use directory::Directory;
+pub use s3::S3;
 
 /// Named objects that appear whole or not at all. Keys are paths with `/`. It displays as its location.
 #[async_trait]

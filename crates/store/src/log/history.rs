@@ -170,12 +170,18 @@ impl History {
         Ok(())
     }
 
-    fn check_repair(&self, Repair { spikes, state, activity }: &Repair) -> Result<(), Violation> {
-        let end = spikes.end;
+    /// Whether a window that was computed again came out as it was committed.
+    pub fn check_recomputed(&self, end: Step, activity: &Activity) -> Result<(), Violation> {
         require!(
             self.commit_ending(end).is_some_and(|commit| commit.activity == *activity),
             "what was recomputed for the window that ends at step {end} is not what was committed"
         );
+        Ok(())
+    }
+
+    fn check_repair(&self, Repair { spikes, state, activity }: &Repair) -> Result<(), Violation> {
+        let end = spikes.end;
+        self.check_recomputed(end, activity)?;
         for parts in state.iter().chain([spikes]) {
             let its_own = matches!(parts.author, Author::Repair(_)) && parts.end == end;
             require!(its_own, "the repair at step {end} names parts of another");

@@ -62,6 +62,11 @@ impl Genesis {
         self.parent.as_ref().map_or(0, |parent| parent.state.end)
     }
 
+    /// The population of this name.
+    pub fn population(&self, name: &str) -> Option<&Roster> {
+        self.populations.iter().find(|population| population.name == name)
+    }
+
     /// How many neurons there are.
     pub fn neuron_count(&self) -> u32 {
         self.populations.last().map_or(0, |population| population.neurons.end)

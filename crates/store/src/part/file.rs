@@ -39,6 +39,10 @@ impl Selection {
         Self { kinds: kinds.to_vec(), neurons }
     }
 
+    pub fn all(kinds: &[Kind]) -> Self {
+        Self::new(kinds, &[Range { start: 0, end: NeuronId::MAX }])
+    }
+
     pub fn neurons(&self) -> &[Range<NeuronId>] {
         &self.neurons
     }
@@ -60,6 +64,11 @@ impl Selection {
 }
 
 impl Parts {
+    /// Their length together.
+    pub fn bytes(&self) -> u64 {
+        self.shares.iter().flatten().map(|part| part.bytes).sum()
+    }
+
     /// The parts that exist, with their keys in `folder`.
     pub(crate) fn files(&self, folder: &str) -> impl Iterator<Item = (String, &Part)> {
         let shares = self.shares.iter().enumerate();
@@ -168,4 +177,8 @@ fn parse_index(index: &[u8], part: &Part) -> Option<Vec<Header>> {
 
 pub fn damaged(key: &str, why: impl Into<String>) -> StoreError {
     StoreError::DamagedPart { key: key.into(), why: why.into() }
+}
+
+pub fn malformed(key: &str) -> StoreError {
+    damaged(key, "has a malformed section")
 }

@@ -4,5 +4,5 @@ mod file;
 mod rice;
 mod section;
 
-pub use file::{Selection, damaged};
+pub use file::{Selection, damaged, malformed};
 pub use section::{Event, Events, Kind, Section};

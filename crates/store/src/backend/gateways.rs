@@ -1,0 +1,125 @@
+//! Failing over between the gateways of one S3 service.
+//!
+//! No fixed timeout suits both a heartbeat and 200 MB of state. So a call that takes long is left to run
+//! while its gateway answers pings, and moves on to the next as soon as it does not.
+
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::{pin::pin, time::Duration};
+
+use futures::future::{Either, select};
+use object_store::{Error, ObjectStoreExt, aws::AmazonS3, path::Path};
+use tokio::time::{Instant, sleep, timeout};
+
+const LEAST_PATIENCE_MS: u64 = 1_000;
+const MOST_PATIENCE_MS: u64 = 16_000;
+
+/// One connection can hang on a gateway that is well, so even a call with answered pings has a limit:
+/// this many times the patience, and time for its bytes at the slowest rate.
+const PATIENCES_A_CALL: u32 = 8;
+const SLOWEST_BYTES_PER_S: u64 = 250_000;
+
+#[derive(Debug)]
+pub struct Gateways {
+    clients: Vec<(String, AmazonS3)>,
+    ping: Path,
+    /// The one that is tried first.
+    favourite: AtomicUsize,
+    /// The wait before a ping, and for its answer. It grows while all gateways are slow.
+    patience_ms: AtomicU64,
+}
+
+/// Why a call failed.
+pub enum Failure {
+    NoBucket,
+    Denied(String),
+    Rejected(String),
+    Full,
+    /// Another gateway might do better.
+    Unanswered(String),
+}
+
+impl Failure {
+    /// The client keeps the response to itself, except in the text of its error.
+    pub fn of(error: &Error) -> Self {
+        let text = error.to_string();
+        let between = |open, close| Some(text.split_once(open)?.1.split_once(close)?.0);
+        let status = between("status code: ", ' ').and_then(|status| status.parse::<u16>().ok());
+        let code = between("<Code>", '<');
+        let why = || code.map_or_else(|| root_cause(error), String::from);
+        match (status, code) {
+            (_, Some("NoSuchBucket")) => Self::NoBucket,
+            (Some(507), _) | (_, Some("QuotaExceeded")) => Self::Full,
+            (Some(408 | 409 | 429), _) | (_, Some("RequestTimeout" | "IncompleteBody")) => {
+                Self::Unanswered(why())
+            }
+            (Some(401 | 403), _) => Self::Denied(why()),
+            (Some(300..=499 | 501), _) => Self::Rejected(why()),
+            _ => Self::Unanswered(why()),
+        }
+    }
+}
+
+impl Gateways {
+    /// Each process starts at a gateway of its own choice, which spreads the load.
+    pub fn new(clients: Vec<(String, AmazonS3)>, ping: Path) -> Self {
+        let favourite = fastrand::usize(..clients.len()).into();
+        Self { clients, ping, favourite, patience_ms: LEAST_PATIENCE_MS.into() }
+    }
+
+    /// Tries each gateway at most once.
+    pub async fn call<'a, T, F: Future<Output = Result<T, Error>>>(
+        &'a self,
+        bytes: u64,
+        request: impl Fn(&'a AmazonS3) -> F,
+    ) -> Result<T, Failure> {
+        let (first, patience_ms) = (self.favourite.load(Relaxed), self.patience_ms.load(Relaxed));
+        let patience = Duration::from_millis(patience_ms);
+        let limit = patience * PATIENCES_A_CALL + Duration::from_secs(bytes / SLOWEST_BYTES_PER_S);
+        let (mut reasons, mut timed_out) = (Vec::new(), false);
+        for index in (first..self.clients.len()).chain(0..first) {
+            let (name, client) = &self.clients[index];
+            let began = Instant::now();
+            let (answer, silence) =
+                (pin!(request(client)), pin!(timeout(limit, self.silence(client, patience))));
+            match select(answer, silence).await {
+                Either::Left((Ok(answer), _)) => {
+                    if patience_ms > LEAST_PATIENCE_MS && began.elapsed() < patience / 4 {
+                        self.patience_ms.store(patience_ms / 2, Relaxed);
+                    }
+                    return Ok(answer);
+                }
+                Either::Left((Err(error), _)) => match Failure::of(&error) {
+                    Failure::Unanswered(why) => reasons.push(format!("{name}: {why}")),
+                    verdict => return Err(verdict),
+                },
+                Either::Right(_) => {
+                    timed_out = true;
+                    reasons.push(format!("{name}: no answer in {} s", began.elapsed().as_secs()));
+                }
+            }
+            // Of many calls that fail together, only the first moves the favourite.
+            let _ =
+                self.favourite.compare_exchange(index, (index + 1) % self.clients.len(), Relaxed, Relaxed);
+        }
+        if timed_out {
+            self.patience_ms.store((patience_ms * 2).min(MOST_PATIENCE_MS), Relaxed);
+        }
+        Err(Failure::Unanswered(reasons.join("; ")))
+    }
+
+    /// Ends when the gateway leaves a ping unanswered. "Not found" is an answer.
+    async fn silence(&self, client: &AmazonS3, patience: Duration) {
+        loop {
+            sleep(patience).await;
+            match timeout(patience, client.head(&self.ping)).await {
+                Ok(Err(error)) if matches!(Failure::of(&error), Failure::Unanswered(_)) => return,
+                Ok(_) => {}
+                Err(_) => return,
+            }
+        }
+    }
+}
+
+fn root_cause(error: &dyn std::error::Error) -> String {
+    error.source().map_or_else(|| error.to_string(), root_cause)
+}

@@ -1,0 +1,175 @@
+//! A store in an S3 bucket, behind one or more gateways.
+
+use std::{fmt, ops::Range};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key};
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
+use object_store::path::Path;
+use object_store::{ClientConfigKey, Error, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig};
+
+use super::gateways::{Failure, Gateways};
+use super::{Backend, BackendError, Creation};
+
+/// The objects under a prefix. It needs a runtime with I/O and time enabled.
+#[derive(Debug)]
+pub struct S3 {
+    bucket: String,
+    prefix: Path,
+    gateways: Gateways,
+    has_key: bool,
+}
+
+impl S3 {
+    /// Opens `BUCKET/PREFIX` as the `AWS_*` variables say. `AWS_ENDPOINT_URL` may be a list with commas.
+    pub fn from_env(location: &str) -> Result<Self, String> {
+        let settings = AmazonS3Builder::from_env();
+        let endpoints =
+            [Key::S3Endpoint, Key::Endpoint].iter().find_map(|key| settings.get_config_value(key));
+        Self::at(location, &endpoints.unwrap_or_default())
+    }
+
+    /// The same, but through these endpoints, or Amazon's if there are none.
+    pub fn at(location: &str, endpoints: &str) -> Result<Self, String> {
+        let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
+        let prefix = Path::parse(prefix).ok().filter(|_| !bucket.is_empty());
+        let prefix = prefix.ok_or("write it as s3://BUCKET/PREFIX")?;
+        // Waiting and trying again are decided further up, where the other gateways are known.
+        let settings = AmazonS3Builder::from_env()
+            .with_bucket_name(bucket)
+            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
+            .with_config(Key::Client(ClientConfigKey::Timeout), "1day")
+            .with_config(Key::DisableBulkDelete, "true")
+            .with_allow_http(true);
+        let has_key = settings.get_config_value(&Key::AccessKeyId).is_some();
+        let mut clients = Vec::new();
+        for endpoint in endpoints.split(',').map(str::trim).filter(|endpoint| !endpoint.is_empty()) {
+            if !["http://", "https://"].iter().any(|scheme| endpoint.starts_with(scheme)) {
+                return Err(format!("the endpoint `{endpoint}` must begin with http:// or https://"));
+            }
+            clients.push((endpoint.to_owned(), settings.clone().with_config(Key::S3Endpoint, endpoint)));
+        }
+        if clients.is_empty() {
+            clients.push(("Amazon S3".into(), settings));
+        }
+        let clients = clients.into_iter().map(|(name, settings)| Ok((name, settings.build()?)));
+        let clients = clients.collect::<Result<_, Error>>().map_err(|error| error.to_string())?;
+        let gateways = Gateways::new(clients, prefix.clone().join("ping"));
+        Ok(Self { bucket: bucket.into(), prefix, gateways, has_key })
+    }
+
+    fn path(&self, key: &str) -> Path {
+        // Parsing keeps a name as it is listed, where joining would escape it again.
+        let path = format!("{}/{key}", self.prefix);
+        Path::parse(&path).unwrap_or_else(|_| path.into())
+    }
+
+    /// Makes a call that moves about `bytes`, and says what went wrong in the user's terms.
+    async fn call<'a, T, F: Future<Output = Result<T, Error>>>(
+        &'a self,
+        bytes: u64,
+        request: impl Fn(&'a AmazonS3) -> F,
+    ) -> Result<T, BackendError> {
+        let failure = match self.gateways.call(bytes, request).await {
+            Ok(answer) => return Ok(answer),
+            Err(failure) => failure,
+        };
+        Err(match failure {
+            Failure::NoBucket => BackendError::Permanent(format!(
+                "the bucket `{}` does not exist; create it, or check AWS_ENDPOINT_URL",
+                self.bucket
+            )),
+            Failure::Denied(why) => BackendError::Permanent(format!(
+                "access to {self} is denied ({why}); check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"
+            )),
+            Failure::Rejected(why) => BackendError::Permanent(format!("{self} rejects a request ({why})")),
+            Failure::Full => BackendError::Transient(format!("the store {self} is full; free some space")),
+            Failure::Unanswered(why) => {
+                let hint = if self.has_key { "" } else { "; AWS_ACCESS_KEY_ID is not set" };
+                BackendError::Transient(format!("the store {self} is slow or unreachable ({why}){hint}"))
+            }
+        })
+    }
+}
+
+#[async_trait]
+impl Backend for S3 {
+    async fn put(&self, key: &str, chunks: Vec<Bytes>) -> Result<(), BackendError> {
+        let (path, payload) = (self.path(key), PutPayload::from_iter(chunks));
+        self.call(payload.content_length() as u64, |s3| s3.put(&path, payload.clone())).await.map(drop)
+    }
+
+    async fn create(&self, key: &str, bytes: Bytes) -> Result<Creation, BackendError> {
+        let (path, bytes) = (&self.path(key), &bytes);
+        self.call(bytes.len() as u64, |s3| async move {
+            match s3.put_opts(path, bytes.clone().into(), PutMode::Create.into()).await {
+                Err(Error::AlreadyExists { .. }) => Ok(Creation::Exists),
+                outcome => outcome.map(|_| Creation::Created),
+            }
+        })
+        .await
+    }
+
+    async fn overwrite(&self, key: &str, bytes: Bytes) -> Result<(), BackendError> {
+        self.put(key, vec![bytes]).await
+    }
+
+    /// S3 shows an object only once it is durable.
+    async fn make_durable(&self, _: &str) -> Result<(), BackendError> {
+        Ok(())
+    }
+
+    async fn get(&self, key: &str) -> Result<Option<Bytes>, BackendError> {
+        let path = &self.path(key);
+        self.call(0, |s3| async move { if_found(async { s3.get(path).await?.bytes().await }.await) }).await
+    }
+
+    async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Bytes>, BackendError> {
+        let (path, range) = (&self.path(key), &range);
+        self.call(range.end - range.start, |s3| async move {
+            match s3.get_range(path, range.clone()).await {
+                Err(error) if error.to_string().contains("<Code>InvalidRange<") => Ok(Some(Bytes::new())),
+                outcome => if_found(outcome),
+            }
+        })
+        .await
+    }
+
+    async fn list(&self, folder: &str) -> Result<Vec<String>, BackendError> {
+        let folder = self.path(folder);
+        let prefix = (!folder.as_ref().is_empty()).then(|| format!("{folder}/"));
+        let mut options = PaginatedListOptions { delimiter: Some("/".into()), ..Default::default() };
+        let mut names = Vec::new();
+        loop {
+            let page = self.call(0, |s3| s3.list_paginated(prefix.as_deref(), options.clone())).await?;
+            let objects = page.result.objects.iter().map(|object| &object.location);
+            // Some tools make an empty object to stand for the folder itself.
+            let paths = objects.chain(&page.result.common_prefixes).filter(|&path| *path != folder);
+            names.extend(paths.filter_map(Path::filename).map(String::from));
+            options.page_token = page.page_token;
+            if options.page_token.is_none() {
+                return Ok(names);
+            }
+        }
+    }
+
+    async fn delete(&self, key: &str) -> Result<(), BackendError> {
+        let path = &self.path(key);
+        self.call(0, |s3| async move { if_found(s3.delete(path).await) }).await.map(drop)
+    }
+}
+
+impl fmt::Display for S3 {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "s3://{}/{}", self.bucket, self.prefix)
+    }
+}
+
+/// A missing bucket has the same status as a missing object, and must not pass for an empty store.
+fn if_found<T>(outcome: Result<T, Error>) -> Result<Option<T>, Error> {
+    match outcome {
+        Err(error @ Error::NotFound { .. }) if !matches!(Failure::of(&error), Failure::NoBucket) => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}

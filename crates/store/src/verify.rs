@@ -1,0 +1,161 @@
+//! Reading everything that the log names, and holding it against what the log says.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use ranvier_model::{NeuronId, Sample, Spike, Step};
+use serde::Serialize;
+
+use crate::layout::{SPIKES, STATE, window_glob};
+use crate::part::{Event, Kind, Section, Selection, malformed};
+use crate::{Activity, Commit, Genesis, History, Parts, Result, Store, StoreError};
+
+const WINDOWS_IN_FLIGHT: usize = 8;
+
+/// What [`Store::verify`] found.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Verdict {
+    /// The log that was checked. Every record in it is sound.
+    pub history: History,
+    /// By the step at which their windows end. Empty if all is well.
+    pub damage: Vec<Damage>,
+    /// False if a live run replaced the last state before it could be read.
+    pub state_checked: bool,
+}
+
+/// A part that is not what the log says.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, thiserror::Error)]
+#[error("{key} {why}")]
+pub struct Damage {
+    /// Its name in the store. It has a `*` if a window's parts are wrong only when taken together.
+    pub key: String,
+    /// What is wrong with it.
+    pub why: String,
+    /// The last step of its window.
+    pub end: Step,
+    /// What it held.
+    pub content: Content,
+}
+
+/// What a part holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Content {
+    /// A window's spikes and samples.
+    Spikes,
+    /// The state at the committed step.
+    LastState,
+    /// The state that a forked run began from. This store alone cannot recompute it.
+    FirstState,
+}
+
+impl Store {
+    /// Checks every record and part, and recomputes counts and digests. A damaged log is an error.
+    pub async fn verify(&self) -> Result<Verdict> {
+        let history = self.existing_history().await?;
+        let genesis = history.genesis();
+        // The last state goes first, since a live run soon collects it.
+        let mut damage = match history.commits().last() {
+            Some(last) => self.verify_state(genesis, &last.state, Content::LastState).await?,
+            None => Vec::new(),
+        };
+        if let Some(first) = history.first_state() {
+            damage.extend(self.verify_state(genesis, first, Content::FirstState).await?);
+        }
+        let windows: Vec<_> =
+            history.commits().iter().map(|commit| self.verify_window(genesis, commit)).collect();
+        damage.extend(stream::iter(windows).buffered(WINDOWS_IN_FLIGHT).try_concat().await?);
+
+        // What the log no longer names may have been collected meanwhile, and is no loss.
+        let mut latest = history.clone();
+        self.refresh(&mut latest).await?;
+        let spikes = |history: &History, end| history.commit_ending(end).map(|commit| commit.spikes.author);
+        let superseded = latest.state() != history.state();
+        let state_checked = !superseded || damage.iter().all(|damage| damage.content != Content::LastState);
+        damage.retain(|damage| match damage.content {
+            Content::Spikes => spikes(&latest, damage.end) == spikes(&history, damage.end),
+            Content::LastState => !superseded,
+            Content::FirstState => true,
+        });
+        damage.sort_by_key(|damage| damage.end);
+        Ok(Verdict { history, damage, state_checked })
+    }
+
+    async fn verify_window(&self, genesis: &Genesis, commit: &Commit) -> Result<Vec<Damage>> {
+        let mut found = Activity::silence(genesis.populations.len());
+        let in_window = |step| commit.start < step && step <= commit.end();
+        let inspect = |section: Section| match section.header.kind {
+            Kind::Spikes => all_events(section, |spike: Spike| {
+                let population =
+                    genesis.populations.partition_point(|roster| roster.neurons.end <= spike.neuron);
+                let digest = spike.digest();
+                (found.digest, found.kept_digest) = (found.digest + digest, found.kept_digest + digest);
+                found.counts.get_mut(population).map(|count| *count += 1).is_some() && in_window(spike.step)
+            }),
+            Kind::Samples => all_events(section, |sample: Sample| {
+                found.kept_digest = found.kept_digest + sample.digest();
+                in_window(sample.step)
+            }),
+            Kind::States => false,
+        };
+        let mut damage = self.inspect_parts(&commit.spikes, Content::Spikes, inspect).await?;
+
+        let mut expected = commit.activity.clone();
+        for (count, _) in expected.counts.iter_mut().zip(&genesis.populations).filter(|(_, it)| !it.recorded)
+        {
+            // Spikes that were not kept cannot be digested again.
+            (*count, expected.digest) = (0, found.digest);
+        }
+        if damage.is_empty() && found != expected {
+            let (key, why) =
+                (window_glob(SPIKES, &commit.spikes), "does not give the committed digest".into());
+            damage.push(Damage { key, why, end: commit.end(), content: Content::Spikes });
+        }
+        Ok(damage)
+    }
+
+    async fn verify_state(&self, genesis: &Genesis, parts: &Parts, content: Content) -> Result<Vec<Damage>> {
+        let mut held = Vec::new();
+        let inspect = |section: Section| match section.header.kind {
+            Kind::States => section.into_states().map(|states| held.push(states.neurons)).is_some(),
+            Kind::Spikes => all_events(section, |spike: Spike| spike.step <= parts.end),
+            Kind::Samples => false,
+        };
+        let mut damage = self.inspect_parts(parts, content, inspect).await?;
+        held.sort_by_key(|neurons| neurons.start);
+        let reach =
+            held.iter().try_fold(0, |next: NeuronId, neurons| (neurons.start == next).then_some(neurons.end));
+        if damage.is_empty() && reach != Some(genesis.neuron_count()) {
+            let (key, why) = (window_glob(STATE, parts), "does not hold each neuron once".into());
+            damage.push(Damage { key, why, end: parts.end, content });
+        }
+        Ok(damage)
+    }
+
+    /// Reads one part at a time, and names those that fail their checksums or the inspection.
+    async fn inspect_parts(
+        &self,
+        parts: &Parts,
+        content: Content,
+        mut is_sound: impl FnMut(Section) -> bool,
+    ) -> Result<Vec<Damage>> {
+        let everything = Selection::all(&[Kind::Spikes, Kind::Samples, Kind::States]);
+        let folder = if content == Content::Spikes { SPIKES } else { STATE };
+        let mut damage = Vec::new();
+        for (key, part) in parts.files(folder).collect::<Vec<_>>() {
+            let outcome = self.read_part(&key, part, &everything).await.and_then(|sections| {
+                sections.into_iter().all(&mut is_sound).then_some(()).ok_or_else(|| malformed(&key))
+            });
+            match outcome {
+                Err(StoreError::DamagedPart { key, why }) => {
+                    damage.push(Damage { key, why, end: parts.end, content })
+                }
+                outcome => outcome?,
+            }
+        }
+        Ok(damage)
+    }
+}
+
+fn all_events<E: Event>(section: Section, is_sound: impl FnMut(E) -> bool) -> bool {
+    let mut events = section.into_events();
+    events.all(is_sound) && events.is_complete()
+}
