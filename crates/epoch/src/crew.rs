@@ -29,7 +29,7 @@ pub trait Crew {
 }
 
 /// What a machine tells its ranks.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Order {
     /// Drop whatever is being done, and take part in this epoch.
     Begin(Box<Assignment>),
@@ -40,7 +40,7 @@ pub enum Order {
 }
 
 /// One machine's share of an epoch.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Assignment {
     /// Grows with each assignment. Reports name it.
     pub epoch: u64,
@@ -65,7 +65,7 @@ pub struct Assignment {
 }
 
 /// What ranks tell their machine. Reports from a past epoch are ignored.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Report {
     /// Every rank listens and waits for orders: the first report, and the next after [`Report::Lost`].
     Ready(Listeners),

@@ -1,0 +1,236 @@
+//! The command line. Scripts rely on it.
+
+mod values;
+
+use std::net::IpAddr;
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::{Args, Parser, Subcommand, ValueEnum, value_parser};
+use ranvier_engine::SynapseMode;
+use ranvier_plan::{ExchangeMode, Pattern, Placement};
+
+use self::values::{bytes, not_negative, ports, positive, seconds};
+
+/// Simulates very large spiking networks on one machine or many. Times are in ms.
+#[derive(Debug, Parser)]
+#[command(name = "ranvier", bin_name = "ranvier", version)]
+pub struct Cli {
+    #[command(subcommand)]
+    pub command: Command,
+}
+
+#[derive(Debug, Subcommand)]
+pub enum Command {
+    /// Simulate a model and commit its spikes; the same command again resumes
+    Run(Box<Run>),
+    /// Say how far a run has come, and whom it waits for
+    Status(Status),
+    /// Print committed spikes as CSV, ordered by step and neuron
+    Spikes(Read),
+    /// Print committed voltage traces as CSV, ordered by step and neuron
+    Voltages(Read),
+    /// Print a model's synapses as CSV, or their digest
+    Synapses(Synapses),
+    /// Say what a run would need, before anything is allocated
+    Plan(Plan),
+    /// Check every committed part of a store
+    Verify(Verify),
+    /// Serve the `ranvier run` that started this process
+    #[command(name = ranvier_run::WORKER_COMMAND, hide = true)]
+    Worker,
+}
+
+#[derive(Debug, Args)]
+pub struct ModelArgs {
+    /// A model file, in JSON or TOML
+    #[arg(value_name = "MODEL")]
+    pub path: PathBuf,
+    /// With the model, this decides every synapse and every spike
+    #[arg(long, value_name = "S", default_value_t = 1)]
+    pub seed: u64,
+    /// Override part of the model; names may hold wildcards. Can be repeated
+    #[arg(long, value_name = "PATH=VALUE")]
+    pub set: Vec<String>,
+    /// Multiply the model's size by this, for a trial
+    #[arg(long, value_name = "FACTOR", value_parser = positive)]
+    pub scale: Option<f64>,
+}
+
+#[derive(Debug, Args)]
+#[command(next_help_heading = "Who computes what (none of these changes a spike)")]
+pub struct Layout {
+    /// Processes on this machine
+    #[arg(long, value_name = "P", default_value_t = 1, value_parser = value_parser!(u32).range(1..=1 << 20))]
+    pub ranks: u32,
+    /// Threads in each process [default: the available cores divided by the ranks]
+    #[arg(long, value_name = "T", value_parser = value_parser!(u32).range(1..=1024))]
+    pub threads: Option<u32>,
+    /// Machines that run this same command, and meet through the store
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u32).range(1..=1 << 16))]
+    pub machines: u32,
+    /// Memory to use on this machine, such as 48GiB [default: what is available]
+    #[arg(long, value_name = "SIZE", value_parser = bytes)]
+    pub memory: Option<u64>,
+    /// Keep synapses in memory, or draw them again at each spike
+    #[arg(long, value_name = "auto|stored|drawn", default_value = "auto")]
+    pub synapses: SynapseMode,
+    /// Send spikes from rank to rank, or within groups and through forwarders
+    #[arg(long, value_name = "auto|direct|group", default_value = "auto")]
+    pub exchange: ExchangeMode,
+    /// Keep densely wired populations together, or give each rank a slice of all
+    #[arg(long, value_name = "auto|area|interleaved", default_value = "auto")]
+    pub placement: Placement,
+    /// How the ranks of a group share their spikes
+    #[arg(long, value_name = "auto|hub|mesh|butterfly", default_value = "auto")]
+    pub pattern: Pattern,
+}
+
+#[derive(Debug, Args)]
+pub struct Run {
+    #[command(flatten)]
+    pub model: ModelArgs,
+    /// A directory or an s3:// URL
+    #[arg(long, value_name = "STORE")]
+    pub out: String,
+    /// The end time; a later one extends a finished run
+    #[arg(long, value_name = "MS", value_parser = positive, allow_negative_numbers = true)]
+    pub duration: f64,
+    /// Simulated time between commits [default: 100]
+    #[arg(long, value_name = "MS", value_parser = positive, allow_negative_numbers = true)]
+    pub window: Option<f64>,
+    /// Begin where another run has come to; only stimulus and recording may differ
+    #[arg(long, value_name = "STORE")]
+    pub from: Option<String>,
+    /// Stop with an error when a population fires faster than this over a window
+    #[arg(long, value_name = "HZ", value_parser = positive)]
+    pub max_rate: Option<f64>,
+    /// Print the summary as one JSON object, last on stdout
+    #[arg(long)]
+    pub json: bool,
+    /// How to show progress, on stderr
+    #[arg(long, value_enum, default_value_t)]
+    pub progress: ProgressStyle,
+    #[command(flatten)]
+    pub layout: Layout,
+    /// Keep the first plan, however uneven the load turns out
+    #[arg(long)]
+    pub no_replan: bool,
+    /// What carries the spikes
+    #[arg(long, value_enum, default_value_t)]
+    pub transport: Transport,
+    #[command(flatten)]
+    pub cluster: Cluster,
+}
+
+#[derive(Debug, Args)]
+#[command(next_help_heading = "Several machines")]
+pub struct Cluster {
+    /// Wait rather than go on with fewer machines than this
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
+    pub min_machines: u32,
+    /// Stand by, and take the place of a machine that fails
+    #[arg(long)]
+    pub spare: bool,
+    /// Go on without a machine or a process that has been silent for this long
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    pub timeout: Option<Duration>,
+    /// Listen on this network interface [default: that of the default route]
+    #[arg(long, value_name = "NAME", conflicts_with = "address")]
+    pub interface: Option<String>,
+    /// Listen on this address
+    #[arg(long, value_name = "IP")]
+    pub address: Option<IpAddr>,
+    /// Listen on these ports, one for each rank [default: any]
+    #[arg(long, value_name = "LOW-HIGH", value_parser = ports)]
+    pub ports: Option<RangeInclusive<u16>>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum)]
+pub enum Transport {
+    #[default]
+    Tcp,
+    Mpi,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum)]
+pub enum ProgressStyle {
+    /// A bar on a terminal, and lines elsewhere
+    #[default]
+    Auto,
+    /// A plain line now and then
+    Lines,
+    /// One JSON event a line
+    Json,
+    /// Only warnings
+    None,
+}
+
+#[derive(Debug, Args)]
+pub struct Status {
+    /// A directory or an s3:// URL
+    pub store: String,
+    /// Print one JSON object
+    #[arg(long)]
+    pub json: bool,
+}
+
+#[derive(Debug, Args)]
+pub struct Read {
+    /// A directory or an s3:// URL
+    pub store: String,
+    /// Only what is stamped later than this
+    #[arg(long, value_name = "MS", value_parser = not_negative, allow_negative_numbers = true)]
+    pub from: Option<f64>,
+    /// Only what is stamped at or before this
+    #[arg(long, value_name = "MS", value_parser = not_negative, allow_negative_numbers = true)]
+    pub to: Option<f64>,
+    /// Only this population's. Can be repeated
+    #[arg(long, value_name = "NAME")]
+    pub population: Vec<String>,
+    /// Keep printing as windows are committed, until the run ends
+    #[arg(long)]
+    pub follow: bool,
+}
+
+#[derive(Debug, Args)]
+pub struct Synapses {
+    #[command(flatten)]
+    pub model: ModelArgs,
+    /// Build them in the shares that this many ranks would own
+    #[arg(long, value_name = "P", default_value_t = 1, value_parser = value_parser!(u32).range(1..=1 << 20))]
+    pub ranks: u32,
+    /// Print only their digest, which does not depend on their order
+    #[arg(long)]
+    pub digest: bool,
+}
+
+#[derive(Debug, Args)]
+pub struct Plan {
+    #[command(flatten)]
+    pub model: ModelArgs,
+    /// The run's length, which decides whether storing synapses pays
+    #[arg(long, value_name = "MS", default_value_t = 10_000.0, value_parser = positive)]
+    pub duration: f64,
+    /// Really build this one rank, by itself, and report its build time and peak memory
+    #[arg(long, value_name = "RANK")]
+    pub dry_run: Option<u32>,
+    /// Print one JSON object
+    #[arg(long)]
+    pub json: bool,
+    #[command(flatten)]
+    pub layout: Layout,
+}
+
+#[derive(Debug, Args)]
+pub struct Verify {
+    /// A directory or an s3:// URL
+    pub store: String,
+    /// Compute damaged or missing parts again
+    #[arg(long)]
+    pub repair: bool,
+    /// Print one JSON object
+    #[arg(long)]
+    pub json: bool,
+}

@@ -1,0 +1,60 @@
+//! `ranvier plan`
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use ranvier_plan::ExchangeMode;
+use ranvier_run::{DryRun, Forecast, Rehearsal};
+
+use crate::Exit;
+use crate::args::Plan;
+use crate::output::{count, print_json, print_table, size};
+
+pub fn plan(args: Plan) -> Result<Exit> {
+    let network = Arc::new(args.model.load()?.check()?);
+    let rehearsal = Rehearsal::new(network, &args.layout.into(), args.duration)?;
+    match (args.dry_run, args.json) {
+        (None, true) => print_json(&rehearsal.forecast())?,
+        (None, false) => print_table(forecast_table(rehearsal.forecast()))?,
+        (Some(rank), true) => print_json(&rehearsal.dry_run(args.model.seed, rank)?)?,
+        (Some(rank), false) => print_table(dry_run_table(rehearsal.dry_run(args.model.seed, rank)?))?,
+    }
+    Ok(Exit::Done)
+}
+
+fn forecast_table(forecast: Forecast) -> impl Iterator<Item = (&'static str, String)> {
+    let Forecast { ranks, working_ranks, threads, choices, groups, messages_per_step, largest_rank, .. } =
+        forecast;
+    let (neurons, synapses) = (count(forecast.neurons), count(forecast.synapses));
+    let (mean, largest) = (size(forecast.mean_memory_per_rank_mib), size(forecast.memory_per_rank_mib));
+    let exchange = match choices.exchange {
+        ExchangeMode::Group => format!("group ({})", choices.pattern),
+        other => other.to_string(),
+    };
+    let rows = [
+        ("network", format!("{neurons} neurons, {synapses} synapses, about {:.1} Hz", forecast.mean_rate_hz)),
+        (
+            "ranks",
+            format!(
+                "{ranks} x {threads} threads, {working_ranks} with neurons; placement {}",
+                choices.placement
+            ),
+        ),
+        ("synapses", format!("{} ({:.0}% in memory)", forecast.synapse_mode, 100.0 * forecast.stored_share)),
+        ("memory", format!("{mean} a rank; {largest} in the largest, rank {largest_rank}")),
+        ("groups", groups.to_string()),
+        ("exchange", format!("{exchange}, {messages_per_step:.1} messages a step")),
+        ("time", format!("roughly {:.2} s a biological second", forecast.wall_s_per_bio_s)),
+    ];
+    rows.into_iter().chain(forecast.lack.map(|lack| ("but", lack)))
+}
+
+fn dry_run_table(dry_run: DryRun) -> [(&'static str, String); 4] {
+    let DryRun { rank, neurons, synapses, stored_synapses, peers, build_s, peak_rss_mib } = dry_run;
+    [
+        ("rank", format!("{rank}, with {} neurons and {peers} peers", count(neurons as u64))),
+        ("synapses", format!("{}, of which {} stored", count(synapses), count(stored_synapses))),
+        ("build", format!("{build_s:.2} s")),
+        ("memory", format!("{} at the peak", size(peak_rss_mib))),
+    ]
+}

@@ -1,0 +1,54 @@
+//! `ranvier status`
+
+use anyhow::Result;
+use ranvier_run::{MachineStatus, Status};
+use ranvier_store::Store;
+
+use crate::output::{print_json, print_table, results_table};
+use crate::{Exit, args};
+
+pub async fn status(args: args::Status) -> Result<Exit> {
+    let status = Status::of(&Store::open(&args.store)?).await?;
+    if args.json {
+        print_json(&status)?
+    } else {
+        print_table(table(&status))?
+    }
+    Ok(Exit::Done)
+}
+
+fn table(status: &Status) -> Vec<(&'static str, String)> {
+    let state = match (&status.waiting, status.until_ms) {
+        (Some(why), _) => format!("waiting {why}"),
+        (None, Some(until_ms)) if status.state != "finished" => {
+            format!("{}, on the way to {until_ms} ms", status.state)
+        }
+        _ => status.state.to_owned(),
+    };
+    let mut rows = vec![("state", state)];
+    let culprit = status.waiting_for_rank.zip(status.waiting_for_machine.as_ref());
+    rows.extend(culprit.map(|(rank, machine)| ("held up by", format!("rank {rank} on {machine}"))));
+    rows.extend(results_table(&status.results));
+    rows.push(("epochs", status.results.epochs.to_string()));
+    if status.machines.iter().any(|machine| machine.silence_s.is_some()) {
+        rows.extend(status.machines.iter().map(|machine| ("machine", describe(machine))));
+    }
+    rows
+}
+
+fn describe(
+    &MachineStatus { ref host, pid, first_rank, ranks, leads, silence_s, simulated_ms }: &MachineStatus,
+) -> String {
+    let role = match ranks {
+        0 => "stands by".to_owned(),
+        1 => format!("rank {first_rank}"),
+        _ => format!("ranks {first_rank} to {}", first_rank as usize + ranks - 1),
+    };
+    let facts = [
+        Some(role),
+        leads.then(|| "leads".to_owned()),
+        simulated_ms.map(|ms| format!("at {ms} ms")),
+        Some(silence_s.map_or("gone".to_owned(), |silence_s| format!("heard {silence_s:.1} s ago"))),
+    ];
+    format!("{host} (pid {pid}): {}", facts.into_iter().flatten().collect::<Vec<_>>().join(", "))
+}

@@ -1,0 +1,28 @@
+//! `ranvier synapses`
+
+use std::io::{self, Write};
+
+use anyhow::Result;
+use ranvier_model::{MAX_DELAY_STEPS, Synapse};
+use ranvier_run::{Wiring, step_to_ms};
+
+use crate::Exit;
+use crate::args::Synapses;
+use crate::output::Csv;
+
+pub fn synapses(args: Synapses) -> Result<Exit> {
+    let network = args.model.load()?.check()?;
+    let wiring = Wiring::new(&network, args.model.seed, args.ranks);
+    if args.digest {
+        writeln!(io::stdout(), "{}", wiring.digest()?)?;
+        return Ok(Exit::Done);
+    }
+    let longest = network.memory_steps().min(MAX_DELAY_STEPS);
+    let delays_ms: Vec<_> = (0..=longest).map(|steps| step_to_ms(steps, network.dt_ms)).collect();
+    let mut csv = Csv::new("source,target,weight,delay")?;
+    wiring.try_for_each(|Synapse { source, target, weight, delay_steps }| -> Result<()> {
+        Ok(csv.row([source, target], &[weight, delays_ms[delay_steps as usize]])?)
+    })?;
+    csv.flush()?;
+    Ok(Exit::Done)
+}

@@ -1,0 +1,64 @@
+//! `ranvier verify`
+
+use std::io::{self, IsTerminal};
+
+use anyhow::{Result, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
+use ranvier_run::{Results, repair};
+use ranvier_store::{Damage, Store, Verdict};
+use serde::Serialize;
+
+use crate::Exit;
+use crate::args::Verify;
+use crate::output::{note, print_json, print_table, results_table};
+
+#[derive(Serialize)]
+struct Findings<'a> {
+    #[serde(flatten)]
+    results: Results,
+    windows: usize,
+    damaged: &'a [Damage],
+    repaired: &'a [Damage],
+}
+
+pub async fn verify(args: Verify) -> Result<Exit> {
+    let store = Store::open(&args.store)?;
+    let mut verdict = store.verify().await?;
+    let mut repaired = Vec::new();
+    if args.repair && !verdict.damage.is_empty() {
+        recompute(&store, &verdict).await?;
+        repaired = std::mem::replace(&mut verdict, store.verify().await?).damage;
+    }
+
+    let Verdict { history, damage, .. } = &verdict;
+    let (results, windows) = (Results::of(history), history.commits().len());
+    if args.json {
+        print_json(&Findings { results, windows, damaged: damage, repaired: &repaired })?;
+    } else {
+        let mut rows = results_table(&results);
+        rows.extend(repaired.iter().map(|part| ("repaired", part.key.clone())));
+        rows.extend(damage.iter().map(|part| ("damaged", part.to_string())));
+        rows.extend(damage.is_empty().then(|| ("verified", format!("all {windows} windows are sound"))));
+        print_table(rows)?;
+    }
+    let keys: Vec<_> = damage.iter().map(|part| part.key.as_str()).collect();
+    ensure!(
+        keys.is_empty(),
+        "damaged: {}; `ranvier verify --repair {}` recomputes them",
+        keys.join(", "),
+        args.store
+    );
+    Ok(Exit::Done)
+}
+
+async fn recompute(store: &Store, verdict: &Verdict) -> Result<()> {
+    let last = verdict.damage.iter().map(|part| part.end).max().unwrap_or(0);
+    if !io::stderr().is_terminal() {
+        note(format_args!("simulating again, up to step {last}"));
+    }
+    let style = ProgressStyle::with_template("simulating again {wide_bar} {percent}%, {eta} left")?;
+    let bar = ProgressBar::new(last.into()).with_style(style);
+    let outcome = repair(store, verdict, |end| bar.set_position(end.into())).await;
+    bar.finish_and_clear();
+    Ok(outcome?)
+}

@@ -1,0 +1,79 @@
+//! The `ranvier` command, as a library so that the Python package can carry the same one.
+//!
+//! Results go to stdout, and progress and errors to stderr. `docs/command-line.md` describes both.
+
+mod args;
+mod commands;
+mod output;
+mod progress;
+
+use std::ffi::OsString;
+use std::io::{self, ErrorKind};
+use std::time::Instant;
+
+use anyhow::Result;
+use clap::Parser;
+
+use crate::args::{Cli, Command};
+use crate::output::note;
+
+/// How the command ended.
+#[derive(Clone, Copy)]
+enum Exit {
+    Done = 0,
+    Failed = 1,
+    /// `EX_TEMPFAIL`: the run was told to stop, and should be launched again.
+    Unfinished = 75,
+    /// What a shell makes of death by SIGINT.
+    Interrupted = 130,
+}
+
+/// Carries out a command line, whose first word is ignored, and gives the exit code.
+/// Ranks are started by running the current program again.
+pub fn main(args: impl IntoIterator<Item = OsString>) -> u8 {
+    let program = std::env::current_exe().map_or_else(|_| "ranvier".into(), OsString::from);
+    main_as(vec![program], args)
+}
+
+/// As [`main`], where `command` is what starts this same command again, such as `python -m ranvier`.
+/// The process should end soon after this returns.
+pub fn main_as(command: Vec<OsString>, args: impl IntoIterator<Item = OsString>) -> u8 {
+    let launched = Instant::now();
+    let outcome = match Cli::try_parse_from(args) {
+        Ok(cli) => dispatch(cli.command, command, launched),
+        Err(usage) => {
+            usage.print().ok();
+            return usage.exit_code() as u8;
+        }
+    };
+    let exit = outcome.unwrap_or_else(|error| match error.downcast_ref().map(io::Error::kind) {
+        // The reader has seen enough, as `head` has.
+        Some(ErrorKind::BrokenPipe) => Exit::Done,
+        _ => {
+            note(format_args!("error: {error}"));
+            Exit::Failed
+        }
+    });
+    exit as u8
+}
+
+fn dispatch(subcommand: Command, command: Vec<OsString>, launched: Instant) -> Result<Exit> {
+    match subcommand {
+        Command::Run(args) => block_on(commands::run(*args, command, launched)),
+        Command::Status(args) => block_on(commands::status(args)),
+        Command::Spikes(args) => block_on(commands::spikes(args)),
+        Command::Voltages(args) => block_on(commands::voltages(args)),
+        Command::Synapses(args) => commands::synapses(args),
+        Command::Plan(args) => commands::plan(args),
+        Command::Verify(args) => block_on(commands::verify(args)),
+        Command::Worker => Ok(ranvier_run::work().map(|()| Exit::Done)?),
+    }
+}
+
+fn block_on(command: impl Future<Output = Result<Exit>>) -> Result<Exit> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let outcome = runtime.block_on(command);
+    // A call into a file system that hangs must not keep Ctrl-C waiting.
+    runtime.shutdown_background();
+    outcome
+}

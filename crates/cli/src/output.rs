@@ -1,0 +1,78 @@
+//! Printing that does not panic when nobody listens.
+
+use std::fmt::Display;
+use std::io::{self, BufWriter, StdoutLock, Write};
+
+use ranvier_run::Results;
+use serde::Serialize;
+
+/// A line on stderr, written whole so that those of several machines do not mix.
+pub fn note(line: impl Display) {
+    io::stderr().write_all(format!("{line}\n").as_bytes()).ok();
+}
+
+pub fn print_json(object: &impl Serialize) -> io::Result<()> {
+    writeln!(io::stdout(), "{}", serde_json::to_string(object)?)
+}
+
+/// Labelled lines for people.
+pub fn print_table(rows: impl IntoIterator<Item = (&'static str, String)>) -> io::Result<()> {
+    rows.into_iter().try_for_each(|(label, value)| writeln!(io::stdout(), "{label:<10} {value}"))
+}
+
+pub fn results_table(results: &Results) -> Vec<(&'static str, String)> {
+    const MOST_RATES: usize = 12;
+    let Results { committed_ms, spikes, neurons, synapses, rates_hz, mean_rate_hz, seed, .. } = results;
+    let mut rates: Vec<_> = rates_hz.iter().collect();
+    let label = if rates.len() > MOST_RATES {
+        rates.sort_by(|(_, a), (_, b)| b.total_cmp(a));
+        rates.truncate(4);
+        "fastest"
+    } else {
+        "rates"
+    };
+    let rates: Vec<_> = rates.iter().map(|(name, rate_hz)| format!("{name} {rate_hz:.2}")).collect();
+    vec![
+        ("network", format!("{} neurons, {} synapses, seed {seed}", count(*neurons), count(*synapses))),
+        ("committed", format!("{committed_ms} ms")),
+        ("spikes", format!("{}, a mean of {mean_rate_hz:.2} Hz", count(*spikes))),
+        (label, format!("{} Hz", rates.join(", "))),
+        ("digest", results.spike_digest.to_string()),
+    ]
+}
+
+/// With separators between the thousands.
+pub fn count(count: impl Into<u64>) -> impl Display {
+    indicatif::HumanCount(count.into())
+}
+
+pub fn size(mib: f64) -> impl Display {
+    bytesize::ByteSize((mib * f64::from(1 << 20)) as u64)
+}
+
+/// Rows of numbers on stdout, without the cost of `format!`.
+pub struct Csv(BufWriter<StdoutLock<'static>>);
+
+impl Csv {
+    pub fn new(header: &str) -> io::Result<Self> {
+        let mut out = BufWriter::with_capacity(1 << 16, io::stdout().lock());
+        writeln!(out, "{header}")?;
+        Ok(Self(out))
+    }
+
+    /// Writes two integers and then `reals`, each with the fewest digits that read back as the same number.
+    pub fn row(&mut self, [first, second]: [u32; 2], reals: &[f64]) -> io::Result<()> {
+        self.0.write_all(itoa::Buffer::new().format(first).as_bytes())?;
+        self.0.write_all(b",")?;
+        self.0.write_all(itoa::Buffer::new().format(second).as_bytes())?;
+        for &real in reals {
+            self.0.write_all(b",")?;
+            self.0.write_all(ryu::Buffer::new().format(real).as_bytes())?;
+        }
+        self.0.write_all(b"\n")
+    }
+
+    pub fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
+    }
+}

@@ -1,0 +1,137 @@
+//! Shows a run's progress on stderr: as a bar, as lines for a log, or as JSON for another program.
+
+mod standing;
+
+use std::io::{self, IsTerminal};
+use std::time::{Duration, Instant};
+
+use indicatif::ProgressBar;
+use ranvier_epoch::Event;
+use ranvier_model::Network;
+use serde::Serialize;
+
+use self::standing::{Standing, Tracker};
+use crate::args::ProgressStyle;
+use crate::output::note;
+
+const LINE_EVERY: Duration = Duration::from_secs(10);
+const BAR_LENGTH: u64 = 1000;
+
+pub struct Progress {
+    tracker: Tracker,
+    display: Display,
+}
+
+enum Display {
+    Bar(ProgressBar),
+    Lines { last: Instant },
+    Json,
+    Quiet,
+}
+
+/// One line of `--progress json`.
+#[derive(Serialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+enum News<'a> {
+    Epoch { number: u64, start_ms: f64, machines: usize, ranks: u32, member: bool, reason: &'a str },
+    Progress(&'a Standing),
+    Waiting { reason: &'a str },
+    Resumed,
+    Warning { message: &'a str },
+}
+
+impl Progress {
+    pub fn new(style: ProgressStyle, network: &Network, duration_ms: f64) -> Self {
+        let display = match style {
+            ProgressStyle::Auto if io::stderr().is_terminal() => Display::Bar(bar()),
+            ProgressStyle::Auto | ProgressStyle::Lines => Display::Lines { last: Instant::now() },
+            ProgressStyle::Json => Display::Json,
+            ProgressStyle::None => Display::Quiet,
+        };
+        Self { tracker: Tracker::new(network, duration_ms), display }
+    }
+
+    pub fn show(&mut self, event: Event) {
+        let Self { tracker, display } = self;
+        match event {
+            Event::Epoch { number, start, machines, ranks, member, ref reason } => {
+                tracker.restart(start);
+                let start_ms = tracker.standing.committed_ms;
+                display.show(News::Epoch { number, start_ms, machines, ranks, member, reason });
+            }
+            Event::Progress { step, waiting_for } => {
+                tracker.reach(step, Instant::now());
+                tracker.standing.waiting_for_rank = waiting_for;
+            }
+            Event::Committed { step, spikes } => tracker.commit(step, spikes, Instant::now()),
+            Event::Waiting(reason) => {
+                display.show(News::Waiting { reason: tracker.standing.waiting.insert(reason) })
+            }
+            Event::Resumed => {
+                tracker.standing.waiting = None;
+                display.show(News::Resumed);
+            }
+            Event::Warning(message) => display.show(News::Warning { message: &message }),
+        }
+        display.show(News::Progress(&tracker.standing));
+    }
+}
+
+impl Display {
+    fn show(&mut self, news: News) {
+        match (self, &news) {
+            (Self::Json, _) => note(serde_json::to_string(&news).unwrap_or_default()),
+            (Self::Bar(bar), News::Progress(standing)) => {
+                bar.set_position((standing.simulated_ms / standing.until_ms * BAR_LENGTH as f64) as u64);
+                bar.set_message(standing.to_string());
+            }
+            (Self::Bar(_), News::Waiting { .. } | News::Resumed) => {}
+            (Self::Bar(bar), _) => bar.println(news.sentence()),
+            (Self::Lines { last }, News::Progress(_)) if last.elapsed() < LINE_EVERY => {}
+            (Self::Lines { last }, _) => {
+                *last = Instant::now();
+                note(news.sentence());
+            }
+            (Self::Quiet, News::Warning { .. } | News::Waiting { .. }) => note(news.sentence()),
+            (Self::Quiet, _) => {}
+        }
+    }
+}
+
+impl Drop for Display {
+    fn drop(&mut self) {
+        if let Self::Bar(bar) = self {
+            bar.finish_and_clear();
+        }
+    }
+}
+
+impl News<'_> {
+    fn sentence(&self) -> String {
+        match *self {
+            Self::Epoch { number, start_ms, machines, ranks, member, reason } => {
+                let (ranks, machines) = (several(ranks as usize, "rank"), several(machines, "machine"));
+                let aside = if member { "" } else { ", without this one" };
+                format!("epoch {number}: from {start_ms} ms with {ranks} on {machines}{aside} ({reason})")
+            }
+            Self::Progress(standing) => standing.to_string(),
+            Self::Waiting { reason } => format!("waiting {reason}"),
+            Self::Resumed => "going on".to_owned(),
+            Self::Warning { message } => format!("warning: {message}"),
+        }
+    }
+}
+
+fn several(count: usize, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}
+
+fn bar() -> ProgressBar {
+    let style = indicatif::ProgressStyle::with_template(
+        "{elapsed_precise} {wide_bar:.cyan/blue} {percent:>3}%\n{wide_msg}",
+    );
+    let style = style.expect("the template is constant").progress_chars("━╸─");
+    let bar = ProgressBar::new(BAR_LENGTH).with_style(style).with_message("starting");
+    bar.enable_steady_tick(Duration::from_millis(250));
+    bar
+}

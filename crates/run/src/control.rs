@@ -1,0 +1,87 @@
+//! What a process and its parent say to each other: first a [`Setup`], then orders down and [`News`] up.
+
+use std::ffi::OsString;
+use std::io;
+use std::net::IpAddr;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{SinkExt, StreamExt};
+use ranvier_epoch::{Order, Report};
+use ranvier_model::Network;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
+
+use crate::pulse::Pulse;
+use crate::resources::Resources;
+
+/// What stays the same for as long as a process lives.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Setup {
+    pub network: Arc<Network>,
+    pub seed: u64,
+    pub resources: Resources,
+    pub ip: IpAddr,
+    pub ports: Option<RangeInclusive<u16>>,
+    /// How long a process or a link may be silent.
+    pub timeout: Duration,
+    /// The program and its first arguments, for starting more processes.
+    pub command: Vec<OsString>,
+    /// Which of the machine's ranks this process answers for. With one it is that rank, and with more a relay.
+    pub slots: Range<u32>,
+}
+
+/// What a process tells its parent.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum News {
+    /// On behalf of all the ranks that it answers for.
+    Report(Report),
+    /// That it lives, and how its ranks fare once they are all built.
+    Beat(Option<Pulse>),
+}
+
+/// One rank, or the tree of processes over several. Both take the same orders and give the same news.
+pub trait Team {
+    /// Never blocks.
+    fn order(&mut self, order: Order);
+
+    /// Waits for the next news. Dropping the future loses nothing.
+    async fn news(&mut self) -> News;
+}
+
+/// A machine's window can be larger than four bytes can count.
+fn codec() -> LengthDelimitedCodec {
+    LengthDelimitedCodec::builder().length_field_type::<u64>().max_frame_length(usize::MAX).new_codec()
+}
+
+/// The receiving end of a stream of messages.
+pub struct Inbox<R>(FramedRead<R, LengthDelimitedCodec>);
+
+impl<R: AsyncRead + Unpin> Inbox<R> {
+    pub fn new(reader: R) -> Self {
+        Self(FramedRead::new(reader, codec()))
+    }
+
+    /// The next message, or `None` once the other end is gone. Dropping the future loses nothing.
+    pub async fn receive<T: DeserializeOwned>(&mut self) -> Option<T> {
+        postcard::from_bytes(&self.0.next().await?.ok()?).ok()
+    }
+}
+
+/// The sending end of a stream of messages.
+pub struct Outbox<W>(FramedWrite<W, LengthDelimitedCodec>);
+
+impl<W: AsyncWrite + Unpin> Outbox<W> {
+    pub fn new(writer: W) -> Self {
+        Self(FramedWrite::new(writer, codec()))
+    }
+
+    pub async fn send(&mut self, message: impl Serialize) -> io::Result<()> {
+        let frame = postcard::to_stdvec(&message).map_err(io::Error::other)?;
+        drop(message);
+        self.0.send(bytes::Bytes::from(frame)).await
+    }
+}

@@ -1,0 +1,114 @@
+//! A machine's ranks as child processes, under a tree of relays when there are many.
+
+mod child;
+mod tree;
+mod worker;
+
+use std::sync::Arc;
+use std::{future, io, thread};
+
+use ranvier_epoch::{Crew, Order, Process, Report};
+use ranvier_model::Network;
+use ranvier_plan::{Machine, Plan};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+
+use self::tree::Tree;
+pub use self::worker::{WORKER_COMMAND, work};
+use crate::control::{News, Setup, Team};
+use crate::host;
+use crate::resources::Resources;
+
+/// Dropping the crew ends all its processes, and waits for that.
+pub struct ProcessCrew {
+    network: Arc<Network>,
+    resources: Resources,
+    orders: UnboundedSender<Order>,
+    reports: UnboundedReceiver<Report>,
+    /// Last, so that it is joined after `orders` has closed.
+    _foreman: Joined,
+}
+
+struct Joined(Option<thread::JoinHandle<()>>);
+
+impl Drop for Joined {
+    fn drop(&mut self) {
+        self.0.take().map(thread::JoinHandle::join);
+    }
+}
+
+impl ProcessCrew {
+    /// Returns at once, while the processes start.
+    pub fn start(setup: Setup) -> io::Result<Self> {
+        let (orders, order_queue) = unbounded_channel();
+        let (report_queue, reports) = unbounded_channel();
+        let (network, resources) = (setup.network.clone(), setup.resources.clone());
+        let runtime = worker::runtime()?;
+        // The kernel ties children's lives to the thread that started them, so they get one that lasts.
+        let foreman = thread::Builder::new().name("crew".to_owned()).spawn(move || {
+            worker::leave_signals_to_the_machine();
+            runtime.block_on(oversee(setup, order_queue, &report_queue));
+        })?;
+        Ok(Self { network, resources, orders, reports, _foreman: Joined(Some(foreman)) })
+    }
+}
+
+/// Keeps a tree of processes running until either channel closes or nothing more can be done.
+async fn oversee(
+    mut setup: Setup,
+    mut orders: UnboundedReceiver<Order>,
+    reports: &UnboundedSender<Report>,
+) -> Option<()> {
+    loop {
+        let mut tree = match Tree::spawn(&setup) {
+            Ok(tree) => tree,
+            Err(error) => return reports.send(worker::cannot_start(&error)).ok(),
+        };
+        let mut ready = false;
+        loop {
+            let news = tokio::select! {
+                order = orders.recv() => {
+                    // Until the new ports are known, an order can only be meant for the processes that were lost.
+                    Some(order?).filter(|_| ready).into_iter().for_each(|order| tree.order(order));
+                    continue;
+                }
+                news = tree.news() => news,
+            };
+            let report = match news {
+                News::Report(report) => report,
+                News::Beat(None) => continue,
+                News::Beat(Some(pulse)) => {
+                    Report::Progress { epoch: pulse.epoch, step: pulse.step, waiting_for: pulse.culprit() }
+                }
+            };
+            ready |= matches!(report, Report::Ready(_));
+            let lost = matches!(report, Report::Lost { .. });
+            reports.send(report).ok()?;
+            if lost {
+                break;
+            }
+        }
+        // If the host is only overloaded, starting afresh at the same pace would never end.
+        setup.timeout += setup.timeout / 4;
+    }
+}
+
+impl Crew for ProcessCrew {
+    fn order(&mut self, order: Order) {
+        self.orders.send(order).ok();
+    }
+
+    async fn report(&mut self) -> Report {
+        match self.reports.recv().await {
+            Some(report) => report,
+            None => future::pending().await,
+        }
+    }
+
+    fn fits(&self, plan: &Plan, _: &[Machine]) -> Result<(), String> {
+        self.resources.check_fit(&self.network, plan)
+    }
+
+    fn has_outlived(&self, other: &Process) -> bool {
+        host::has_ended(other)
+    }
+}

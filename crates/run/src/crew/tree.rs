@@ -1,0 +1,215 @@
+//! The processes below one process: orders are split among them, and their news is gathered into one.
+
+use std::collections::VecDeque;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ranvier_epoch::{Assignment, Effort, Listeners, Order, Report};
+use ranvier_model::Network;
+use ranvier_plan::Rank;
+use ranvier_store::{EncodedWindow, SavedState};
+use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+use tokio::time::Interval;
+
+use super::child::Child;
+use crate::control::{News, Setup, Team};
+use crate::pulse::{BEAT, Pulse, metronome};
+
+/// No process has more children than this.
+const FAN_OUT: u32 = 32;
+/// After this much silence a branch is named as the one that others wait for.
+const SUSPECT_AFTER: Duration = Duration::from_secs(1);
+/// A thousand interpreters that load from a shared file system take their time to say a first word.
+const START_ALLOWANCE: Duration = Duration::from_secs(120);
+
+/// Ranks, or relays with ranks below them.
+pub struct Tree {
+    network: Arc<Network>,
+    timeout: Duration,
+    branches: Vec<Branch>,
+    heard: UnboundedReceiver<(usize, Option<News>)>,
+    ticks: Interval,
+    epoch: Option<u64>,
+}
+
+struct Branch {
+    child: Child,
+    /// As the last plan numbered them.
+    ranks: Range<Rank>,
+    listeners: Option<Listeners>,
+    /// Finished here, but not yet in every other branch.
+    windows: VecDeque<(Vec<EncodedWindow>, Vec<Effort>)>,
+    pulse: Option<Pulse>,
+    silence: Duration,
+}
+
+impl Tree {
+    /// Starts the processes for `setup.slots`. They die with the thread that calls this.
+    pub fn spawn(setup: &Setup) -> io::Result<Self> {
+        let (sender, heard) = unbounded_channel();
+        let branches = split(&setup.slots).enumerate().map(|(index, slots)| {
+            let sender = sender.clone();
+            let hear = move |news| drop(sender.send((index, news)));
+            Ok(Branch {
+                child: Child::spawn(Setup { slots: slots.clone(), ..setup.clone() }, hear)?,
+                ranks: slots,
+                listeners: None,
+                windows: VecDeque::new(),
+                pulse: None,
+                silence: Duration::ZERO,
+            })
+        });
+        let branches = branches.collect::<io::Result<_>>()?;
+        let network = setup.network.clone();
+        Ok(Self { network, timeout: setup.timeout, branches, heard, ticks: metronome(), epoch: None })
+    }
+
+    fn begin(&mut self, mut whole: Assignment) {
+        let tail = std::mem::take(&mut whole.tail);
+        let saved = whole.states.take().map(|states| SavedState { step: whole.start, states, tail });
+        let mut next = whole.ranks.start;
+        for branch in &mut self.branches {
+            branch.ranks = next..next + branch.ranks.len() as Rank;
+            next = branch.ranks.end;
+            let mut share = Assignment { ranks: branch.ranks.clone(), ..whole.clone() };
+            if let Some(saved) = &saved {
+                let owned = share.ranks.clone().flat_map(|rank| whole.plan.owned(&self.network, rank));
+                let SavedState { states, tail, .. } = saved.slice(&owned.collect::<Vec<_>>());
+                (share.states, share.tail) = (Some(states), tail);
+            }
+            branch.child.order(Order::Begin(Box::new(share)));
+        }
+    }
+
+    fn enter(&mut self, epoch: Option<u64>) {
+        self.epoch = epoch;
+        for branch in &mut self.branches {
+            branch.windows.clear();
+            branch.pulse = None;
+        }
+    }
+
+    /// Takes in one branch's news, and gives what that completes.
+    fn gather(&mut self, index: usize, news: Option<News>) -> Option<Report> {
+        let branch = &mut self.branches[index];
+        branch.silence = Duration::ZERO;
+        match news {
+            None => {
+                let cause = branch.child.cause_of_death();
+                Some(branch.lost(&cause))
+            }
+            Some(News::Beat(pulse)) => {
+                branch.pulse = pulse.filter(|pulse| Some(pulse.epoch) == self.epoch);
+                None
+            }
+            Some(News::Report(Report::Ready(listeners))) => {
+                let ip = branch.listeners.insert(listeners).ip;
+                let ports = self.branches.iter().map(|branch| Some(&branch.listeners.as_ref()?.ports[..]));
+                Some(Report::Ready(Listeners { ip, ports: ports.collect::<Option<Vec<_>>>()?.concat() }))
+            }
+            Some(News::Report(Report::Window { epoch, end, outputs, efforts })) => {
+                if Some(epoch) != self.epoch {
+                    return None;
+                }
+                branch.windows.push_back((outputs, efforts));
+                if self.branches.iter().any(|branch| branch.windows.is_empty()) {
+                    return None;
+                }
+                let shares = self.branches.iter_mut().filter_map(|branch| branch.windows.pop_front());
+                let (outputs, efforts) =
+                    shares.flat_map(|(outputs, efforts)| std::iter::zip(outputs, efforts)).unzip();
+                Some(Report::Window { epoch, end, outputs, efforts })
+            }
+            Some(News::Report(failure)) => Some(failure),
+        }
+    }
+
+    fn tick(&mut self) -> News {
+        for branch in &mut self.branches {
+            branch.silence += BEAT;
+            let allowed =
+                if branch.listeners.is_some() { self.timeout } else { self.timeout.max(START_ALLOWANCE) };
+            if branch.silence > allowed + BEAT {
+                return News::Report(branch.lost(&format!("was silent for {allowed:.1?}")));
+            }
+            if let Some(pulse) = branch.pulse.as_mut().filter(|_| branch.silence > SUSPECT_AFTER) {
+                pulse.silent = Some(branch.ranks.start);
+            }
+        }
+        let ranks = self.branches[0].ranks.start..self.branches[self.branches.len() - 1].ranks.end;
+        let pulses: Option<Vec<_>> = self.branches.iter().map(|branch| branch.pulse).collect();
+        News::Beat(pulses.and_then(|pulses| Pulse::merge(pulses, &ranks)))
+    }
+}
+
+impl Team for Tree {
+    fn order(&mut self, order: Order) {
+        match order {
+            Order::Begin(assignment) => {
+                self.enter(Some(assignment.epoch));
+                return self.begin(*assignment);
+            }
+            Order::Halt => self.enter(None),
+            Order::Committed(_) => {}
+        }
+        self.branches.iter().for_each(|branch| branch.child.order(order.clone()));
+    }
+
+    async fn news(&mut self) -> News {
+        loop {
+            tokio::select! {
+                Some((index, news)) = self.heard.recv() => {
+                    if let Some(report) = self.gather(index, news) {
+                        return News::Report(report);
+                    }
+                }
+                _ = self.ticks.tick() => return self.tick(),
+            }
+        }
+    }
+}
+
+impl Drop for Tree {
+    /// All are told before the first is waited for, so that they give back their memory side by side.
+    fn drop(&mut self) {
+        self.branches.iter_mut().for_each(|branch| branch.child.dismiss());
+    }
+}
+
+impl Branch {
+    fn lost(&self, cause: &str) -> Report {
+        let who = match (self.ranks.start, self.ranks.end - 1) {
+            (first, last) if first == last => format!("rank {first}"),
+            (first, last) => format!("the relay of ranks {first} to {last}"),
+        };
+        Report::Lost { reason: format!("{who} (pid {}) {cause}", self.child.pid()) }
+    }
+}
+
+/// Cuts `slots` into the fewest even branches that keep the tree as shallow as it can be.
+fn split(slots: &Range<u32>) -> impl Iterator<Item = Range<u32>> {
+    let count = slots.end - slots.start;
+    let branch_capacity = FAN_OUT.pow((count - 1).max(1).ilog(FAN_OUT));
+    let branches = count.div_ceil(branch_capacity);
+    let border = move |branch| slots.start + count * branch / branches;
+    (0..branches).map(move |branch| border(branch)..border(branch + 1))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn depth(slots: Range<u32>) -> u32 {
+        let branches: Vec<_> = split(&slots).collect();
+        assert!(branches.len() <= FAN_OUT as usize);
+        assert!(branches.iter().cloned().flatten().eq(slots));
+        1 + branches.into_iter().filter(|branch| branch.len() > 1).map(depth).max().unwrap_or(0)
+    }
+
+    #[test]
+    fn the_tree_covers_every_slot_and_is_shallow() {
+        assert_eq!([1, 2, 32, 33, 1000, 1024, 1025].map(|count| depth(5..5 + count)), [1, 1, 1, 2, 2, 2, 3]);
+    }
+}

@@ -1,0 +1,75 @@
+//! The life of a child process.
+
+use std::io;
+use std::os::fd::AsFd;
+
+use nix::sys::prctl;
+use nix::sys::signal::{SigSet, Signal};
+use ranvier_epoch::Report;
+use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::runtime::{Builder, Runtime};
+
+use super::tree::Tree;
+use crate::control::{Inbox, News, Outbox, Setup, Team};
+use crate::rank::RankThreads;
+use crate::{Error, host};
+
+/// The argument that must lead the launch's command to [`work`].
+pub const WORKER_COMMAND: &str = "worker";
+
+/// Serves the parent on standard input, as a rank or as a relay, until the parent lets go.
+/// The process must end when this returns: a rank's threads are not waited for.
+pub fn work() -> Result<(), Error> {
+    leave_signals_to_the_machine();
+    host::raise_open_file_limit();
+    // Unlike the closing of the socket, this also reaches a process that is stopped.
+    prctl::set_pdeathsig(Signal::SIGKILL).map_err(io::Error::from)?;
+    let socket = std::os::unix::net::UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+    socket.peer_addr().map_err(|_| Error::Refused("only `ranvier run` can start a worker".to_owned()))?;
+    socket.set_nonblocking(true)?;
+    runtime()?.block_on(async {
+        let (reader, writer) = tokio::net::UnixStream::from_std(socket)?.into_split();
+        let mut parent = Parent { inbox: Inbox::new(reader), outbox: Outbox::new(writer) };
+        match parent.inbox.receive::<Setup>().await {
+            Some(setup) if setup.slots.len() == 1 => parent.serve(RankThreads::over_tcp(setup)).await,
+            Some(setup) => parent.serve(Tree::spawn(&setup)).await,
+            None => None,
+        };
+        Ok(())
+    })
+}
+
+struct Parent {
+    inbox: Inbox<OwnedReadHalf>,
+    outbox: Outbox<OwnedWriteHalf>,
+}
+
+impl Parent {
+    /// Ends when the parent is gone.
+    async fn serve(&mut self, team: io::Result<impl Team>) -> Option<()> {
+        let mut team = match team {
+            Ok(team) => team,
+            Err(error) => return self.outbox.send(News::Report(cannot_start(&error))).await.ok(),
+        };
+        loop {
+            tokio::select! {
+                order = self.inbox.receive() => team.order(order?),
+                news = team.news() => self.outbox.send(news).await.ok()?,
+            }
+        }
+    }
+}
+
+pub fn runtime() -> io::Result<Runtime> {
+    Builder::new_current_thread().enable_all().build()
+}
+
+pub fn cannot_start(error: &io::Error) -> Report {
+    Report::Fatal { reason: format!("cannot start a rank: {error}") }
+}
+
+/// Terminals and schedulers signal every process of a job, but only the machine can commit before it leaves.
+/// Threads and children inherit the mask.
+pub fn leave_signals_to_the_machine() {
+    SigSet::from_iter([Signal::SIGINT, Signal::SIGTERM, Signal::SIGUSR1]).thread_block().ok();
+}

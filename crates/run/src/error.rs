@@ -1,0 +1,30 @@
+//! Why a command could not be carried out, in words for whoever gave it.
+
+use std::io;
+
+use ranvier_engine::BuildError;
+use ranvier_model::ModelError;
+use ranvier_store::StoreError;
+
+/// None of these leaves a store that cannot be resumed.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The request makes no sense, or this machine cannot meet it. Nothing was written.
+    #[error("{0}")]
+    Refused(String),
+    /// The model is wrong.
+    #[error(transparent)]
+    Model(#[from] ModelError),
+    /// The network cannot be built.
+    #[error(transparent)]
+    Build(#[from] BuildError),
+    /// The store cannot be used.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// The run was given up.
+    #[error(transparent)]
+    Run(#[from] ranvier_epoch::Error),
+    /// The operating system refused.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}

@@ -1,0 +1,164 @@
+//! What a run would need: reckoned for all ranks, or measured for one.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use ranvier_engine::Engine;
+use ranvier_model::{Network, Step};
+use ranvier_plan::{Options, Plan, Rank};
+use serde::Serialize;
+
+use crate::launch::{end_step, window_steps};
+use crate::resources::{Layout, Resources};
+use crate::summary::mib;
+use crate::{Error, host};
+
+/// The plan that a run would begin with, if all its machines were like this one.
+pub struct Rehearsal {
+    network: Arc<Network>,
+    resources: Resources,
+    plan: Plan,
+    steps: Step,
+}
+
+/// What to expect of a run.
+#[derive(Clone, Debug, Serialize)]
+pub struct Forecast {
+    /// In the network.
+    pub neurons: u32,
+    /// Exact, except for the Bernoulli rule.
+    pub synapses: u64,
+    /// From mean-field theory.
+    pub mean_rate_hz: f64,
+    /// Of all machines.
+    pub ranks: u32,
+    /// Those that own any neurons.
+    pub working_ranks: u32,
+    /// In each rank.
+    pub threads: u32,
+    /// `stored`, `drawn` or `mixed`.
+    pub synapse_mode: &'static str,
+    /// The share of a rank's synapses that are stored, on average.
+    pub stored_share: f64,
+    /// Of the largest rank.
+    pub memory_per_rank_mib: f64,
+    /// Of the average rank.
+    pub mean_memory_per_rank_mib: f64,
+    /// The rank that needs the most.
+    pub largest_rank: Rank,
+    /// Why the run would be refused, if it would.
+    pub lack: Option<String>,
+    /// The exchange, placement and pattern.
+    #[serde(flatten)]
+    pub choices: Options,
+    /// Sets of ranks that exchange among themselves.
+    pub groups: usize,
+    /// Of all ranks together, at most.
+    pub messages_per_step: f64,
+    /// How long the busiest rank computes, over the mean.
+    pub busiest_over_mean: f64,
+    /// Rough.
+    pub wall_s_per_bio_s: f64,
+}
+
+/// What one rank took when it was really built.
+#[derive(Clone, Debug, Serialize)]
+pub struct DryRun {
+    /// Which one.
+    pub rank: Rank,
+    /// That it owns.
+    pub neurons: usize,
+    /// That it owns.
+    pub synapses: u64,
+    /// Of those.
+    pub stored_synapses: u64,
+    /// The ranks that it would send to or hear from.
+    pub peers: usize,
+    /// For its neurons, synapses and routes.
+    pub build_s: f64,
+    /// Of this process.
+    pub peak_rss_mib: f64,
+}
+
+impl Rehearsal {
+    /// Allocates nothing that grows with the network's neurons or synapses.
+    pub fn new(network: Arc<Network>, layout: &Layout, duration_ms: f64) -> Result<Self, Error> {
+        let steps = end_step(&network, duration_ms)?;
+        let resources = Resources::new(&network, layout, window_steps(&network, None).min(steps))?;
+        let plan = resources.first_plan(&network, layout);
+        Ok(Self { network, resources, plan, steps })
+    }
+
+    /// Reckons all ranks.
+    pub fn forecast(&self) -> Forecast {
+        let Self { network, resources, plan, steps } = self;
+        let summary = plan.summary(network);
+        let needs = resources.needs(network, plan, *steps);
+        let (largest_rank, largest) = (0..).zip(&needs).max_by_key(|(_, need)| need.expected_bytes).unzip();
+        let working = (0..).zip(&needs).filter(|(rank, _)| !plan.owned(network, *rank).is_empty());
+        let stored_share =
+            working.map(|(_, need)| need.stored_share).sum::<f64>() / f64::from(summary.working_ranks);
+        let rates = network.populations.iter().zip(plan.rates_hz());
+        let spikes_hz: f64 =
+            rates.map(|(population, rate_hz)| population.neurons.len() as f64 * rate_hz).sum();
+        let synapses: f64 = network.projections.iter().map(|it| network.expected_synapses(it)).sum();
+        Forecast {
+            neurons: network.neuron_count(),
+            synapses: synapses.round() as u64,
+            mean_rate_hz: spikes_hz / f64::from(network.neuron_count()),
+            ranks: plan.ranks(),
+            working_ranks: summary.working_ranks,
+            threads: resources.machine.threads,
+            synapse_mode: match stored_share {
+                0.999.. => "stored",
+                0.001.. => "mixed",
+                _ => "drawn",
+            },
+            stored_share,
+            memory_per_rank_mib: largest.map_or(0.0, |need| mib(need.expected_bytes)),
+            mean_memory_per_rank_mib: needs.iter().map(|need| mib(need.expected_bytes)).sum::<f64>()
+                / needs.len() as f64,
+            largest_rank: largest_rank.unwrap_or(0),
+            lack: resources.check_fit(network, plan).err(),
+            choices: summary.choices,
+            groups: summary.groups,
+            messages_per_step: summary.messages_per_step,
+            busiest_over_mean: summary.imbalance,
+            wall_s_per_bio_s: summary.wall_s_per_bio_s,
+        }
+    }
+
+    /// Builds one rank in this process, as a run would. No other rank is needed for that.
+    pub fn dry_run(&self, seed: u64, rank: Rank) -> Result<DryRun, Error> {
+        let Self { network, resources, plan, steps } = self;
+        if rank >= plan.ranks() {
+            return Err(Error::Refused(format!(
+                "--dry-run {rank}: give a rank from 0 to {}",
+                plan.ranks() - 1
+            )));
+        }
+        if resources.need(network, plan, *steps, rank).expected_bytes > host::memory_bytes() {
+            return Err(Error::Refused(format!(
+                "rank {rank} alone does not fit in memory here; give more --ranks"
+            )));
+        }
+        let began = Instant::now();
+        let owned = plan.owned(network, rank);
+        let engine = Engine::build(
+            network.clone(),
+            seed,
+            &owned,
+            &resources.engine_config(network, plan, &owned, *steps),
+        )?;
+        let peers = plan.routes(network, rank).peers().len();
+        Ok(DryRun {
+            rank,
+            neurons: owned.iter().map(ExactSizeIterator::len).sum(),
+            synapses: engine.tally().synapses,
+            stored_synapses: engine.tally().stored_synapses,
+            peers,
+            build_s: began.elapsed().as_secs_f64(),
+            peak_rss_mib: mib(host::peak_rss_bytes()),
+        })
+    }
+}

@@ -1,0 +1,138 @@
+//! What this machine offers: cores, memory, an address and an identity.
+
+use std::net::{IpAddr, Ipv4Addr};
+use std::path::Path;
+use std::time::SystemTime;
+use std::{fs, thread};
+
+use nix::errno::Errno;
+use nix::ifaddrs::getifaddrs;
+use nix::net::if_::InterfaceFlags;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use nix::sys::signal::kill;
+use nix::unistd::{Pid, gethostname};
+use procfs::process::Process;
+use procfs::{Current, Meminfo};
+
+use crate::Error;
+
+/// The cores that this process may use, after its affinity mask and its cgroup's quota.
+pub fn cores() -> u32 {
+    thread::available_parallelism().map_or(1, |cores| cores.get() as u32)
+}
+
+/// The memory that a run may count on: what is free or reclaimable, within the limits of its cgroups.
+pub fn memory_bytes() -> u64 {
+    let available = Meminfo::current().map_or(u64::MAX, |info| info.mem_available.unwrap_or(info.mem_total));
+    let groups =
+        Process::myself().and_then(|process| process.cgroups()).map_or(Vec::new(), |groups| groups.0);
+    let limits = groups.iter().filter_map(|group| {
+        let path = group.pathname.trim_start_matches('/');
+        if group.hierarchy == 0 {
+            tightest_limit(Path::new("/sys/fs/cgroup"), path, "memory.max")
+        } else if group.controllers.iter().any(|controller| controller == "memory") {
+            tightest_limit(Path::new("/sys/fs/cgroup/memory"), path, "memory.limit_in_bytes")
+        } else {
+            None
+        }
+    });
+    limits.fold(available, u64::min)
+}
+
+/// Slurm limits the job, a few levels above the cgroup of the task.
+fn tightest_limit(root: &Path, group: &str, file: &str) -> Option<u64> {
+    let limit = |level: &Path| fs::read_to_string(root.join(level).join(file)).ok()?.trim().parse().ok();
+    Path::new(group).ancestors().filter_map(limit).min()
+}
+
+/// The most memory that this process has held since it began to run this program.
+pub fn peak_rss_bytes() -> u64 {
+    Process::myself().and_then(|process| process.status()).ok().and_then(|status| status.vmhwm).unwrap_or(0)
+        << 10
+}
+
+/// A rank that sends directly to a thousand others needs more than the usual soft limit.
+pub fn raise_open_file_limit() {
+    getrlimit(Resource::RLIMIT_NOFILE)
+        .and_then(|(_, hard)| setrlimit(Resource::RLIMIT_NOFILE, hard, hard))
+        .ok();
+}
+
+/// The wall clock, for the record and for outsiders. No decision of a run depends on it.
+pub fn unix_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+/// This launch, as other machines will know it.
+pub fn this_process(id: u64) -> ranvier_epoch::Process {
+    let host = gethostname().unwrap_or_default().to_string_lossy().into_owned();
+    ranvier_epoch::Process { id, host, pid_space: pid_space().unwrap_or_default(), pid: std::process::id() }
+}
+
+/// Whether `other` certainly ran here and has ended. A zombie has: it only waits for its parent to ask.
+pub fn has_ended(other: &ranvier_epoch::Process) -> bool {
+    let pid = other.pid.cast_signed();
+    let is_zombie =
+        || Process::new(pid).and_then(|process| process.stat()).is_ok_and(|stat| stat.state == 'Z');
+    // Machines that were cloned from one snapshot share a boot id, so the name must match too.
+    let me = this_process(0);
+    let is_local = !me.pid_space.is_empty() && (&me.pid_space, &me.host) == (&other.pid_space, &other.host);
+    is_local && (kill(Pid::from_raw(pid), None) == Err(Errno::ESRCH) || is_zombie())
+}
+
+fn pid_space() -> Option<String> {
+    let boot = procfs::sys::kernel::random::boot_id().ok()?;
+    Some(format!("{}/{}", boot.trim(), fs::read_link("/proc/self/ns/pid").ok()?.display()))
+}
+
+/// Where other machines can reach this one: on the named interface, or else on that of the default route.
+pub fn address(interface: Option<&str>) -> Result<IpAddr, Error> {
+    let addresses = addresses();
+    let on = |wanted: &str| addresses.iter().find(|(name, _)| name == wanted).map(|&(_, address)| address);
+    if let Some(wanted) = interface {
+        return on(wanted).ok_or_else(|| {
+            let known: Vec<_> =
+                addresses.iter().map(|(name, address)| format!("{name} ({address})")).collect();
+            Error::Refused(format!(
+                "--interface: {wanted} has no address here; choose from {}",
+                known.join(", ")
+            ))
+        });
+    }
+    let routes = procfs::net::route().unwrap_or_default();
+    let default = routes.iter().filter(|route| route.mask.is_unspecified()).min_by_key(|route| route.metrics);
+    let any = addresses.iter().map(|&(_, address)| address).find(|address| !address.is_loopback());
+    Ok(default.and_then(|route| on(&route.iface)).or(any).unwrap_or(Ipv4Addr::LOCALHOST.into()))
+}
+
+/// The addresses of the interfaces that are up, IPv4 first.
+fn addresses() -> Vec<(String, IpAddr)> {
+    let up = getifaddrs().into_iter().flatten().filter(|entry| entry.flags.contains(InterfaceFlags::IFF_UP));
+    let mut addresses: Vec<_> = up
+        .filter_map(|entry| {
+            let address = entry.address?;
+            let v4 = address.as_sockaddr_in().map(|v4| IpAddr::V4(v4.ip()));
+            let v6 = address.as_sockaddr_in6().map(|v6| v6.ip()).filter(|v6| !v6.is_unicast_link_local());
+            Some((entry.interface_name, v4.or(v6.map(IpAddr::V6))?))
+        })
+        .collect();
+    addresses.sort_by_key(|(_, address)| address.is_ipv6());
+    addresses
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_limit_above_the_task_binds_it() {
+        let root = tempfile::tempdir().unwrap();
+        fs::create_dir_all(root.path().join("job/step/task")).unwrap();
+        for (level, limit) in
+            [("", "4000\n"), ("job", "1000\n"), ("job/step", "2000\n"), ("job/step/task", "max\n")]
+        {
+            fs::write(root.path().join(level).join("memory.max"), limit).unwrap();
+        }
+        assert_eq!(tightest_limit(root.path(), "job/step/task", "memory.max"), Some(1000));
+    }
+}

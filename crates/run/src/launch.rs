@@ -1,0 +1,181 @@
+//! One machine's part in a run: check all that can be checked, start the ranks, and follow the protocol.
+
+use std::ffi::OsString;
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, TcpListener};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::Stream;
+use ranvier_engine::NUMERICS_VERSION;
+use ranvier_epoch::{Event, Experiment, Host, Interrupt, Outcome, Parent, Settings, take_part};
+use ranvier_model::{Model, Network, Step};
+use ranvier_store::Store;
+
+use crate::control::Setup;
+use crate::crew::ProcessCrew;
+use crate::resources::{Layout, Resources};
+use crate::{Error, host};
+
+/// Leaves room to add any delay or lookahead to a step.
+const LAST_STEP: Step = 4_000_000_000;
+const DEFAULT_WINDOW_MS: f64 = 100.0;
+
+/// Everything that `ranvier run` is told, except the model.
+#[derive(Clone, Debug)]
+pub struct Launch {
+    /// Keys every random number.
+    pub seed: u64,
+    /// A directory or an `s3://` URL.
+    pub store: String,
+    /// The store of a run whose last commit this one starts from.
+    pub parent: Option<String>,
+    /// The end time, which is rounded up to the grid.
+    pub duration_ms: f64,
+    /// The time between commits, which is rounded to the grid.
+    pub window_ms: Option<f64>,
+    /// Stops a run in which a population fires faster than this.
+    pub max_rate_hz: Option<f64>,
+    /// Who computes what.
+    pub layout: Layout,
+    /// Whether measured costs may change the plan.
+    pub replan: bool,
+    /// How this machine gets on with others.
+    pub cluster: Cluster,
+    /// A program and its first arguments, which reach [`work`](crate::work) when followed by
+    /// [`WORKER_COMMAND`](crate::WORKER_COMMAND).
+    pub command: Vec<OsString>,
+    /// When the user began to wait.
+    pub launched: Instant,
+}
+
+/// What matters only when several machines meet.
+#[derive(Clone, Debug, Default)]
+pub struct Cluster {
+    /// The run waits rather than go on with fewer.
+    pub min_machines: u32,
+    /// Take part only in place of another.
+    pub spare: bool,
+    /// How long a machine or a process may be silent.
+    pub timeout: Option<Duration>,
+    /// The interface to listen on, if no address is given.
+    pub interface: Option<String>,
+    /// The address to listen on.
+    pub address: Option<IpAddr>,
+    /// The ports to choose from.
+    pub ports: Option<RangeInclusive<u16>>,
+}
+
+impl Launch {
+    /// Runs `network`, which is `model` checked, until the end is committed or `interrupts` says to leave.
+    /// No process is left when this returns, or when the future is dropped.
+    pub async fn run(
+        &self,
+        model: Model,
+        network: Arc<Network>,
+        interrupts: impl Stream<Item = Interrupt>,
+        on_event: impl FnMut(Event),
+    ) -> Result<Outcome, Error> {
+        let settings = self.settings(&network)?;
+        let resources = Resources::new(&network, &self.layout, settings.window.min(settings.until))?;
+        let store = Store::open(&self.store)?;
+        let parent = self
+            .parent
+            .clone()
+            .map(|location| Store::open(&location).map(|store| Parent { store, location }));
+        let parent = parent.transpose()?;
+        let ip = self.ip()?;
+        if self.is_alone() {
+            let plan = resources.first_plan(&network, &self.layout);
+            resources.check_fit(&network, &plan).map_err(Error::Refused)?;
+        }
+
+        let host = self.host(&resources)?;
+        let mut crew = ProcessCrew::start(Setup {
+            network: network.clone(),
+            seed: self.seed,
+            resources,
+            ip,
+            ports: self.cluster.ports.clone(),
+            timeout: settings.timeout,
+            command: self.command.clone(),
+            slots: 0..self.layout.ranks,
+        })?;
+        let experiment = Experiment { model, network, seed: self.seed, numerics: NUMERICS_VERSION, parent };
+        Ok(take_part(&store, &experiment, &settings, &host, &mut crew, interrupts, on_event).await?)
+    }
+
+    fn is_alone(&self) -> bool {
+        self.layout.machines == 1 && !self.cluster.spare
+    }
+
+    fn settings(&self, network: &Network) -> Result<Settings, Error> {
+        let (machines, min_machines) = (self.layout.machines as usize, self.cluster.min_machines as usize);
+        if min_machines > machines {
+            let fix = "lower the one or raise the other";
+            return Err(Error::Refused(format!(
+                "--min-machines {min_machines} exceeds --machines {machines}; {fix}"
+            )));
+        }
+        let defaults =
+            Settings::new(end_step(network, self.duration_ms)?, window_steps(network, self.window_ms));
+        Ok(Settings {
+            machines,
+            min_machines: min_machines.max(1),
+            spare: self.cluster.spare,
+            timeout: self.cluster.timeout.unwrap_or(defaults.timeout),
+            plan: self.layout.plan,
+            replan: self.replan,
+            max_rate_hz: self.max_rate_hz,
+            ..defaults
+        })
+    }
+
+    fn ip(&self) -> Result<IpAddr, Error> {
+        let Cluster { interface, address, ports, .. } = &self.cluster;
+        if let Some(ports) = ports.as_ref().filter(|ports| ports.len() < self.layout.ranks as usize) {
+            let (ports, ranks) = (ports.len(), self.layout.ranks);
+            return Err(Error::Refused(format!(
+                "--ports holds {ports} for {ranks} ranks; give one for each"
+            )));
+        }
+        let ip = match *address {
+            _ if self.is_alone() => Ipv4Addr::LOCALHOST.into(),
+            Some(address) => address,
+            None => host::address(interface.as_deref())?,
+        };
+        if ip.is_unspecified() || TcpListener::bind((ip, 0)).is_err() {
+            return Err(Error::Refused(format!("cannot listen on {ip}; give an --address of this machine")));
+        }
+        Ok(ip)
+    }
+
+    fn host(&self, resources: &Resources) -> io::Result<Host> {
+        let mut secret = [0; 32];
+        getrandom::fill(&mut secret)?;
+        Ok(Host {
+            process: host::this_process(getrandom::u64()?),
+            capacity: resources.machine,
+            launched: self.launched.into(),
+            launched_unix_ms: host::unix_ms().saturating_sub(self.launched.elapsed().as_millis() as u64),
+            secret,
+        })
+    }
+}
+
+/// The last step of a run that ends at `duration_ms`.
+pub fn end_step(network: &Network, duration_ms: f64) -> Result<Step, Error> {
+    let (dt_ms, longest_ms) = (network.dt_ms, f64::from(LAST_STEP) * network.dt_ms);
+    Some(network.ceil_to_steps(duration_ms)).filter(|steps| (1..=LAST_STEP).contains(steps)).ok_or_else(
+        || {
+            Error::Refused(format!(
+                "--duration {duration_ms} is out of range; give {dt_ms} to {longest_ms:.0} ms"
+            ))
+        },
+    )
+}
+
+pub fn window_steps(network: &Network, window_ms: Option<f64>) -> Step {
+    network.round_to_steps(window_ms.unwrap_or(DEFAULT_WINDOW_MS)).clamp(1, LAST_STEP)
+}

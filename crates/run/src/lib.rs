@@ -1,0 +1,29 @@
+//! Puts the parts to work in real processes.
+//!
+//! A [`Launch`] is one machine of a run: it follows the epoch protocol, and commands a crew of child processes
+//! that each [`work`] as a rank, or relay for many. Beside it stand the jobs that need an engine but no run:
+//! [`Rehearsal`], [`Wiring`] and [`repair`]. Nothing here knows of terminals or of Python.
+
+mod control;
+mod crew;
+mod error;
+mod forecast;
+mod host;
+mod launch;
+mod pulse;
+mod rank;
+mod repair;
+mod resources;
+mod status;
+mod summary;
+mod wiring;
+
+pub use crew::{WORKER_COMMAND, work};
+pub use error::Error;
+pub use forecast::{DryRun, Forecast, Rehearsal};
+pub use launch::{Cluster, Launch};
+pub use repair::repair;
+pub use resources::Layout;
+pub use status::{MachineStatus, Status};
+pub use summary::{Results, Summary, step_to_ms};
+pub use wiring::Wiring;

@@ -1,0 +1,96 @@
+//! How ranks fare, summed up in constant space, so that a tree can name the one that holds the others up.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use ranvier_model::Step;
+use ranvier_plan::Rank;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
+
+/// The time between two signs of life.
+pub const BEAT: Duration = Duration::from_millis(250);
+
+/// Ticks once a [`BEAT`] while this process runs. Silence is counted in ticks, so a parent that was itself
+/// paused does not blame its children.
+pub fn metronome() -> Interval {
+    let mut ticks = interval_at(Instant::now() + BEAT, BEAT);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    ticks
+}
+
+/// The last beat of some ranks.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Pulse {
+    pub epoch: u64,
+    /// The last step that all of them have taken.
+    pub step: Step,
+    /// One that has missed its beats.
+    pub silent: Option<Rank>,
+    /// A rank outside these that one of them waits for, and the step at which it waits.
+    pub awaited: Option<(Step, Rank)>,
+    /// The one that spent the least of the last beat waiting for others.
+    pub busiest: Rank,
+    /// That rank's share of waiting.
+    pub least_wait: f64,
+    /// The greatest share of waiting.
+    pub most_wait: f64,
+}
+
+impl Pulse {
+    /// Sums up the pulses of the branches that together hold `ranks`.
+    pub fn merge(pulses: impl IntoIterator<Item = Self>, ranks: &Range<Rank>) -> Option<Self> {
+        let outward = |pulse: Self| Self {
+            awaited: pulse.awaited.filter(|(_, awaited)| !ranks.contains(awaited)),
+            ..pulse
+        };
+        pulses.into_iter().map(outward).reduce(|a, b| Self {
+            step: a.step.min(b.step),
+            silent: a.silent.or(b.silent),
+            awaited: a.awaited.into_iter().chain(b.awaited).min(),
+            most_wait: a.most_wait.max(b.most_wait),
+            ..if a.least_wait <= b.least_wait { a } else { b }
+        })
+    }
+
+    /// The rank that holds these up. In a healthy run all wait a little for each other, and nobody is named.
+    pub fn culprit(&self) -> Option<Rank> {
+        let remote = self.awaited.filter(|_| self.least_wait > 0.9).map(|(_, rank)| rank);
+        let local = (self.most_wait - self.least_wait > 0.5 && self.least_wait < 0.2).then_some(self.busiest);
+        self.silent.or(remote).or(local)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The culprit among ranks 0 and up, each given as its step, its share of waiting and whom it awaits.
+    fn culprit(ranks: &[(Step, f64, Option<Rank>)]) -> Option<Rank> {
+        let pulses = (0..).zip(ranks).map(|(busiest, &(step, wait, awaited))| Pulse {
+            epoch: 1,
+            step,
+            silent: None,
+            awaited: awaited.map(|rank| (step, rank)),
+            busiest,
+            least_wait: wait,
+            most_wait: wait,
+        });
+        Pulse::merge(pulses, &(0..ranks.len() as Rank)).unwrap().culprit()
+    }
+
+    #[test]
+    fn an_even_run_has_no_culprit() {
+        assert_eq!(culprit(&[(10, 0.2, Some(1)), (9, 0.3, Some(7)), (10, 0.1, None)]), None);
+    }
+
+    #[test]
+    fn the_rank_that_computes_while_others_wait_is_named() {
+        assert_eq!(culprit(&[(10, 0.8, Some(2)), (8, 0.0, None), (10, 0.7, Some(1))]), Some(1));
+    }
+
+    #[test]
+    fn a_chain_of_waits_is_followed_out_of_the_machine() {
+        assert_eq!(culprit(&[(8, 1.0, Some(1)), (9, 1.0, Some(7)), (30, 1.0, Some(5))]), Some(7));
+    }
+}

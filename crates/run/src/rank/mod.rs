@@ -1,0 +1,162 @@
+//! One rank: a thread that simulates, a thread that encodes its windows, and a handle that beats for both.
+
+mod effort;
+mod gauge;
+mod leash;
+mod recorder;
+mod stepper;
+
+use std::sync::{Arc, mpsc};
+use std::{io, thread};
+
+use ranvier_engine::Engine;
+use ranvier_epoch::{Assignment, Effort, Listeners, Order, Report};
+use ranvier_exchange::Transport;
+use ranvier_exchange::tcp::{Listener, Tcp};
+use ranvier_model::Step;
+use ranvier_plan::Rank;
+use ranvier_store::RankWindow;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::time::Interval;
+
+use self::gauge::{Gauge, PulseTaker};
+pub use self::recorder::Recorder;
+use self::stepper::{Interruption, Stepper};
+use crate::control::{News, Setup, Team};
+use crate::pulse::metronome;
+
+/// Gives a rank its links, anew for each epoch.
+pub trait Fabric {
+    fn connect(&mut self, setup: &Setup, assignment: &Assignment, peers: &[Rank]) -> impl Transport;
+}
+
+impl Fabric for Listener {
+    fn connect(&mut self, setup: &Setup, assignment: &Assignment, peers: &[Rank]) -> impl Transport {
+        let Assignment { epoch, ranks, addresses, secret, .. } = assignment;
+        let peers: Vec<_> = peers.iter().map(|&peer| (peer, addresses[peer as usize])).collect();
+        Tcp::connect(self, ranks.start, *epoch, *secret, &peers, setup.timeout, setup.resources.own_cores)
+    }
+}
+
+/// The handle. Its threads end by themselves, or with the process.
+pub struct RankThreads {
+    orders: mpsc::Sender<Order>,
+    /// Ends the rank's wait for frames.
+    wake: Box<dyn Fn()>,
+    reports: UnboundedReceiver<Report>,
+    pulse: PulseTaker,
+    ticks: Interval,
+}
+
+impl RankThreads {
+    pub fn over_tcp(setup: Setup) -> io::Result<Self> {
+        let listener = Listener::bind(setup.ip, setup.ports.clone())?;
+        let listeners = Listeners { ip: setup.ip, ports: vec![listener.port()] };
+        let waker = listener.waker();
+        Self::start(setup, listener, listeners, Box::new(move || waker.wake()))
+    }
+
+    fn start(
+        setup: Setup,
+        fabric: impl Fabric + Send + 'static,
+        listeners: Listeners,
+        wake: Box<dyn Fn()>,
+    ) -> io::Result<Self> {
+        let (orders, order_queue) = mpsc::channel();
+        let (finished, window_queue) = mpsc::channel();
+        let (report_queue, reports) = unbounded_channel();
+        report_queue.send(Report::Ready(listeners)).ok();
+
+        let (network, encoded) = (setup.network.clone(), report_queue.clone());
+        thread::Builder::new().name("encode".to_owned()).spawn(move || {
+            for Finished { epoch, end, window, effort } in window_queue {
+                let (outputs, efforts) = (vec![window.encode(&network)], vec![effort]);
+                encoded.send(Report::Window { epoch, end, outputs, efforts }).ok();
+            }
+        })?;
+        let gauge = Arc::new(Gauge::default());
+        let pulse = PulseTaker::new(gauge.clone());
+        let post = Post { setup, orders: order_queue, finished, reports: report_queue, gauge };
+        thread::Builder::new().name("rank".to_owned()).spawn(move || post.serve(fabric))?;
+        Ok(Self { orders, wake, reports, pulse, ticks: metronome() })
+    }
+}
+
+impl Team for RankThreads {
+    fn order(&mut self, order: Order) {
+        self.orders.send(order).ok();
+        (self.wake)();
+    }
+
+    async fn news(&mut self) -> News {
+        tokio::select! {
+            Some(report) = self.reports.recv() => News::Report(report),
+            _ = self.ticks.tick() => match self.reports.is_closed() {
+                true => News::Report(Report::Fatal { reason: "a rank crashed; please report this bug".to_owned() }),
+                false => News::Beat(self.pulse.take()),
+            },
+        }
+    }
+}
+
+/// A window on its way to the thread that encodes it.
+struct Finished {
+    epoch: u64,
+    end: Step,
+    window: RankWindow,
+    effort: Effort,
+}
+
+/// What the simulating thread keeps from one epoch to the next.
+struct Post {
+    setup: Setup,
+    orders: mpsc::Receiver<Order>,
+    finished: mpsc::Sender<Finished>,
+    reports: UnboundedSender<Report>,
+    gauge: Arc<Gauge>,
+}
+
+impl Post {
+    fn serve(self, mut fabric: impl Fabric) -> Option<()> {
+        let mut pending = None;
+        loop {
+            let first = pending.take().or_else(|| self.orders.recv().ok())?;
+            // Building is slow, so assignments that were overtaken meanwhile are skipped.
+            let newer = self.orders.try_iter().filter(|order| !matches!(order, Order::Committed(_)));
+            let Order::Begin(assignment) = newer.last().unwrap_or(first) else { continue };
+            let epoch = assignment.epoch;
+            let Err(interruption) = self.take_part(*assignment, &mut fabric);
+            self.gauge.clear();
+            match interruption {
+                Interruption::Order(order) => pending = Some(order),
+                Interruption::LinkBroken(peer) => {
+                    self.reports.send(Report::LinkBroken { epoch, peer }).ok()?
+                }
+                Interruption::Failed(reason) => self.reports.send(Report::Fatal { reason }).ok()?,
+                Interruption::Dismissed => return None,
+            }
+        }
+    }
+
+    fn take_part(
+        &self,
+        mut assignment: Assignment,
+        fabric: &mut impl Fabric,
+    ) -> Result<std::convert::Infallible, Interruption> {
+        let began = std::time::Instant::now();
+        let Setup { network, seed, resources, .. } = &self.setup;
+        let (rank, plan) = (assignment.ranks.start, &assignment.plan);
+        let failed = |error| Interruption::Failed(format!("rank {rank} cannot be built: {error}"));
+
+        let owned = plan.owned(network, rank);
+        let config = resources.engine_config(network, plan, &owned, assignment.until - assignment.start);
+        let mut engine = Engine::build(network.clone(), *seed, &owned, &config).map_err(failed)?;
+        if let Some(states) = assignment.states.take() {
+            engine.restore(assignment.start, &states).map_err(failed)?;
+        }
+        let routes = plan.routes(network, rank);
+        let peers = routes.peers();
+        let transport = fabric.connect(&self.setup, &assignment, &peers);
+        Stepper::new(self, &assignment, engine, routes, transport, began).run()
+    }
+}

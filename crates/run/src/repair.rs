@@ -1,0 +1,59 @@
+//! Mending a store. Results are a function of the genesis, so what is lost can be computed again.
+
+use std::sync::Arc;
+
+use ranvier_engine::{Engine, NUMERICS_VERSION};
+use ranvier_model::{Model, Step};
+use ranvier_store::{Content, SavedState, Store, Verdict};
+use serde::Deserialize;
+
+use crate::Error;
+use crate::rank::Recorder;
+use crate::resources::{Layout, Resources};
+
+/// Replaces the damaged windows of `verdict`, on all cores of this process.
+///
+/// Old states are not kept, so it simulates from the run's start to the last damaged window, and tells
+/// `on_window` the end of each on the way. The store accepts a window only if it has the committed digest.
+pub async fn repair(store: &Store, verdict: &Verdict, mut on_window: impl FnMut(Step)) -> Result<(), Error> {
+    let Verdict { history, damage, .. } = verdict;
+    let genesis = history.genesis();
+    let Some(last_damaged) = damage.iter().map(|damage| damage.end).max() else { return Ok(()) };
+    if damage.iter().any(|damage| damage.content == Content::FirstState) {
+        let fix = "run again into a new store, with --from";
+        return Err(Error::Refused(format!("the state that this run was started from is damaged; {fix}")));
+    }
+    if genesis.numerics != NUMERICS_VERSION {
+        let (numerics, version) = (genesis.numerics, &genesis.version);
+        return Err(Error::Refused(format!(
+            "the run has numerics version {numerics}, not {NUMERICS_VERSION}; repair it with Ranvier {version}"
+        )));
+    }
+
+    let network = Arc::new(Model::deserialize(&genesis.model).map_err(std::io::Error::from)?.check()?);
+    let layout = Layout::default();
+    let resources = Resources::new(&network, &layout, history.epoch().map_or(1, |epoch| epoch.window_steps))?;
+    let plan = resources.first_plan(&network, &layout);
+    resources.check_fit(&network, &plan).map_err(Error::Refused)?;
+
+    let all = plan.owned(&network, 0);
+    let SavedState { step, states, tail } = store.load_first_state(history, &all).await?;
+    let config = resources.engine_config(&network, &plan, &all, last_damaged - step);
+    let mut engine = Engine::build(network.clone(), genesis.seed, &all, &config)?;
+    if step > 0 {
+        engine.restore(step, &states)?;
+        engine.hear(&tail);
+    }
+
+    let mut recorder = Recorder::new(&network, tail);
+    let mut latest = history.clone();
+    for end in history.commits().iter().map(|commit| commit.end()).take_while(|&end| end <= last_damaged) {
+        engine.advance(end, &mut recorder.spikes);
+        let window = recorder.cut(&mut engine);
+        if damage.iter().any(|damage| damage.end == end) {
+            store.repair(&mut latest, end, &window.encode(&network)).await?;
+        }
+        on_window(end);
+    }
+    Ok(())
+}

@@ -1,0 +1,174 @@
+//! How a machine's cores and memory are shared among its ranks.
+
+use std::ops::Range;
+
+use ranvier_engine::{Config, SynapseMode, footprint};
+use ranvier_model::{Network, NeuronId, Spike, Step};
+use ranvier_plan::{Costs, Machine, Options, Plan, Rank};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, host};
+
+const MOST_RANKS: u32 = 1 << 20;
+/// What a rank's process holds before it builds anything.
+const PROCESS_BYTES: u64 = 7 << 20;
+/// About the saved state of one neuron.
+const STATE_BYTES: f64 = 24.0;
+/// A rank fills one window while it encodes and sends the last.
+const WINDOWS_IN_RANK: f64 = 3.0;
+/// The share of the memory that `auto` may fill with synapses. The rest is for bursts and for saving.
+const AUTO_SHARE: f64 = 0.8;
+/// What a tiny thread has to do costs less than meeting the others.
+const LEAST_NEURONS_A_THREAD: u32 = 256;
+
+/// Who computes what, as the user asked for it. None of it changes a spike.
+#[derive(Clone, Debug)]
+pub struct Layout {
+    /// Processes on this machine.
+    pub ranks: u32,
+    /// In each process. By default the cores are divided among the ranks.
+    pub threads: Option<u32>,
+    /// How many machines like this one are expected.
+    pub machines: u32,
+    /// By default, what is available.
+    pub memory_bytes: Option<u64>,
+    /// Whether synapses are kept or drawn again.
+    pub synapses: SynapseMode,
+    /// What the plan is held to.
+    pub plan: Options,
+}
+
+impl Default for Layout {
+    fn default() -> Self {
+        let (synapses, plan) = (SynapseMode::Auto, Options::default());
+        Self { ranks: 1, threads: None, machines: 1, memory_bytes: None, synapses, plan }
+    }
+}
+
+/// A [`Layout`] applied to this machine.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Resources {
+    pub machine: Machine,
+    pub synapses: SynapseMode,
+    /// Whether every thread has a core to itself, and so may spin while it waits.
+    pub own_cores: bool,
+    pub window_steps: Step,
+}
+
+/// What one rank will hold.
+#[derive(Clone, Copy, Debug)]
+pub struct Need {
+    /// With which it can just run.
+    pub least_bytes: u64,
+    /// With the synapses that it will choose to store.
+    pub expected_bytes: u64,
+    /// The share of its synapses that those are.
+    pub stored_share: f64,
+}
+
+impl Resources {
+    pub fn new(network: &Network, layout: &Layout, window_steps: Step) -> Result<Self, Error> {
+        let Layout { ranks, machines, synapses, .. } = *layout;
+        if !(1..=MOST_RANKS).contains(&ranks.saturating_mul(machines)) {
+            return Err(Error::Refused(format!("--ranks times --machines must be from 1 to {MOST_RANKS}")));
+        }
+        ranvier_engine::check(network)?;
+        let cores = host::cores();
+        let useful = network.neuron_count() / LEAST_NEURONS_A_THREAD;
+        let threads = layout.threads.unwrap_or((cores.min(useful) / ranks).max(1));
+        let memory_bytes = layout.memory_bytes.unwrap_or_else(host::memory_bytes);
+        let machine = Machine { ranks, threads, cores, memory_bytes, speed: 1.0 };
+        Ok(Self { machine, synapses, own_cores: ranks.saturating_mul(threads) <= cores, window_steps })
+    }
+
+    /// The plan that a run begins with on as many machines like this one as `layout` expects.
+    pub fn first_plan(&self, network: &Network, layout: &Layout) -> Plan {
+        let machines = vec![self.machine; layout.machines as usize];
+        Plan::new(network, &machines, &Costs::estimate(network), &layout.plan)
+    }
+
+    /// How to build the rank of this machine that owns `owned`.
+    pub fn engine_config(
+        &self,
+        network: &Network,
+        plan: &Plan,
+        owned: &[Range<NeuronId>],
+        steps_left: Step,
+    ) -> Config {
+        let mut config =
+            self.even_config(&self.machine, plan, steps_left, self.overhead_bytes(network, plan, owned));
+        // The ranks fit together, so one that needs more than an even share may have it.
+        config.memory_bytes = match self.synapses {
+            SynapseMode::Auto => config.memory_bytes.max(footprint(network, owned, &config).drawn_bytes),
+            SynapseMode::Stored | SynapseMode::Drawn => self.machine.memory_bytes,
+        };
+        config
+    }
+
+    pub fn need(&self, network: &Network, plan: &Plan, steps_left: Step, rank: Rank) -> Need {
+        let owned = plan.owned(network, rank);
+        let overhead = self.overhead_bytes(network, plan, &owned);
+        let config = self.even_config(&plan.machines()[plan.machine_of(rank)], plan, steps_left, overhead);
+        let engine = footprint(network, &owned, &config);
+        let (least, expected, stored_share) = match self.synapses {
+            SynapseMode::Auto => (engine.drawn_bytes, engine.auto_bytes, engine.auto_stored_share),
+            SynapseMode::Stored => (engine.stored_bytes, engine.stored_bytes, 1.0),
+            SynapseMode::Drawn => (engine.drawn_bytes, engine.drawn_bytes, 0.0),
+        };
+        let [least_bytes, expected_bytes] = [least, expected].map(|bytes| bytes.saturating_add(overhead));
+        Need { least_bytes, expected_bytes, stored_share }
+    }
+
+    /// What each rank of `plan` will hold.
+    pub fn needs(&self, network: &Network, plan: &Plan, steps_left: Step) -> Vec<Need> {
+        (0..plan.ranks()).into_par_iter().map(|rank| self.need(network, plan, steps_left, rank)).collect()
+    }
+
+    /// Says what is lacking if the ranks of `plan` do not fit their machines.
+    pub fn check_fit(&self, network: &Network, plan: &Plan) -> Result<(), String> {
+        let mut needs = self.needs(network, plan, 0).into_iter();
+        for machine in plan.machines() {
+            let least: f64 =
+                needs.by_ref().take(machine.ranks as usize).map(|need| need.least_bytes as f64).sum();
+            if least > machine.memory_bytes as f64 {
+                let fix = match self.synapses {
+                    SynapseMode::Stored => "use --synapses auto, or more machines",
+                    _ if machine.ranks > 1 => {
+                        "use fewer --ranks, more machines, or a smaller model (--scale)"
+                    }
+                    _ => "use more machines, or a smaller model (--scale)",
+                };
+                let [least, available] = [least as u64, machine.memory_bytes].map(bytesize::ByteSize);
+                return Err(format!(
+                    "the model does not fit in memory: it needs {least} on a machine that has {available}; {fix}"
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    fn even_config(&self, machine: &Machine, plan: &Plan, steps_left: Step, overhead_bytes: u64) -> Config {
+        let even_share = machine.memory_bytes as f64 * AUTO_SHARE / f64::from(machine.ranks);
+        Config {
+            threads: machine.threads as usize,
+            synapses: self.synapses,
+            memory_bytes: (even_share as u64).saturating_sub(overhead_bytes),
+            rates_hz: plan.rates_hz().to_vec(),
+            steps_left,
+            spin: self.own_cores,
+            ..Config::default()
+        }
+    }
+
+    /// What a rank holds beside its engine.
+    fn overhead_bytes(&self, network: &Network, plan: &Plan, owned: &[Range<NeuronId>]) -> u64 {
+        let window_s = f64::from(self.window_steps) * network.dt_ms / 1e3;
+        let pieces = owned.iter().flat_map(|range| network.pieces(range.clone()));
+        let window_bytes = pieces.map(|(population, neurons)| {
+            let spikes = plan.rates_hz()[population] * window_s;
+            neurons.len() as f64 * (STATE_BYTES + spikes * size_of::<Spike>() as f64)
+        });
+        PROCESS_BYTES + (WINDOWS_IN_RANK * window_bytes.sum::<f64>()) as u64
+    }
+}

@@ -1,0 +1,81 @@
+//! How a run stands, seen from outside. Scripts rely on these fields' names.
+
+use ranvier_epoch::{Presence, State};
+use ranvier_plan::Rank;
+use ranvier_store::Store;
+use serde::Serialize;
+
+use crate::{Error, Results, host, step_to_ms};
+
+/// One look at the log and at the machines' notices.
+#[derive(Clone, Debug, Serialize)]
+pub struct Status {
+    /// What is committed.
+    #[serde(flatten)]
+    pub results: Results,
+    /// `running`, `waiting`, `finished` or `stopped`.
+    pub state: &'static str,
+    /// Why the run is waiting.
+    pub waiting: Option<String>,
+    /// The rank that holds the others up.
+    pub waiting_for_rank: Option<Rank>,
+    /// The machine of that rank.
+    pub waiting_for_machine: Option<String>,
+    /// The end that the last launch asked for.
+    pub until_ms: Option<f64>,
+    /// The members of the last epoch, then those that stand by.
+    pub machines: Vec<MachineStatus>,
+}
+
+/// One machine of a run.
+#[derive(Clone, Debug, Serialize)]
+pub struct MachineStatus {
+    /// Its name.
+    pub host: String,
+    /// Of its `ranvier run`.
+    pub pid: u32,
+    /// The number of its first rank.
+    pub first_rank: Rank,
+    /// Zero if it stands by.
+    pub ranks: usize,
+    /// Whether it commits.
+    pub leads: bool,
+    /// The time since its last sign of life. `None` if it has left or died.
+    pub silence_s: Option<f64>,
+    /// How far all its ranks have come, once they are built.
+    pub simulated_ms: Option<f64>,
+}
+
+impl Status {
+    /// Looks once.
+    pub async fn of(store: &Store) -> Result<Self, Error> {
+        let seen = ranvier_epoch::status(store, host::unix_ms(), host::has_ended).await?;
+        let ms = |step| step_to_ms(step, seen.history.genesis().dt_ms);
+        let (state, waiting) = match seen.state {
+            State::Running => ("running", None),
+            State::Waiting(why) => ("waiting", Some(why)),
+            State::Finished => ("finished", None),
+            State::Stopped => ("stopped", None),
+        };
+        let machine = |Presence { process, ranks, leads, silence, step }| MachineStatus {
+            host: process.host,
+            pid: process.pid,
+            first_rank: ranks.start,
+            ranks: ranks.len(),
+            leads,
+            silence_s: silence.map(|silence| silence.as_secs_f64()),
+            simulated_ms: step.map(ms),
+        };
+        let (waiting_for_rank, waiting_for_machine) =
+            seen.waited_for.map(|(rank, on)| (rank, on.to_string())).unzip();
+        Ok(Self {
+            results: Results::of(&seen.history),
+            state,
+            waiting,
+            waiting_for_rank,
+            waiting_for_machine,
+            until_ms: seen.epochs.last().map(|term| ms(term.until)),
+            machines: seen.machines.into_iter().map(machine).collect(),
+        })
+    }
+}

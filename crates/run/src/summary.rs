@@ -1,0 +1,143 @@
+//! What a run has come to, and what a launch cost. Scripts rely on these fields' names.
+
+use indexmap::IndexMap;
+use ranvier_epoch::{Ending, Outcome, Timing};
+use ranvier_model::{Digest, Step};
+use ranvier_store::History;
+use serde::Serialize;
+
+/// The time at which a step ends, without the noise of binary fractions: 0.3 and not 0.30000000000000004.
+pub fn step_to_ms(step: Step, dt_ms: f64) -> f64 {
+    let ms = f64::from(step) * dt_ms;
+    format!("{ms:.13e}").parse().unwrap_or(ms)
+}
+
+/// What is committed. All but `epochs` depends only on the model, the seed and the time.
+#[derive(Clone, Debug, Serialize)]
+pub struct Results {
+    /// The time through which all is saved.
+    pub committed_ms: f64,
+    /// Of all populations, recorded or not.
+    pub spikes: u64,
+    /// Of those spikes.
+    pub spike_digest: Digest,
+    /// In the network.
+    pub neurons: u32,
+    /// In the network, as counted by the ranks. Zero before the first commit.
+    pub synapses: u64,
+    /// Each population's mean over all that is committed.
+    pub rates_hz: IndexMap<String, f64>,
+    /// The mean over all neurons.
+    pub mean_rate_hz: f64,
+    /// Keys every random number.
+    pub seed: u64,
+    /// The length of a step.
+    pub dt_ms: f64,
+    /// How many times the run has been planned: at each launch, recovery and rebalancing.
+    pub epochs: usize,
+}
+
+impl Results {
+    /// Sums up a log.
+    pub fn of(history: &History) -> Self {
+        let (genesis, totals) = (history.genesis(), history.totals());
+        let simulated_s = f64::from(history.committed() - genesis.start()) * genesis.dt_ms / 1e3;
+        let rate_hz = |spikes: u64, neurons: usize| ratio(spikes as f64, neurons as f64 * simulated_s);
+        let rates = genesis.populations.iter().zip(&totals.counts);
+        Self {
+            committed_ms: step_to_ms(history.committed(), genesis.dt_ms),
+            spikes: totals.spikes(),
+            spike_digest: totals.digest,
+            neurons: genesis.neuron_count(),
+            synapses: history.commits().last().map_or(0, |commit| Timing::of(commit).synapses),
+            rates_hz: rates
+                .map(|(it, &spikes)| (it.name.clone(), rate_hz(spikes, it.neurons.len())))
+                .collect(),
+            mean_rate_hz: rate_hz(totals.spikes(), genesis.neuron_count() as usize),
+            seed: genesis.seed,
+            dt_ms: genesis.dt_ms,
+            epochs: history.epochs().len(),
+        }
+    }
+}
+
+/// The results, and the cost of the windows that were committed during one launch: zero if there were none.
+#[derive(Clone, Debug, Serialize)]
+pub struct Summary {
+    /// What is committed.
+    #[serde(flatten)]
+    pub results: Results,
+    /// Whether the end that was asked for is committed.
+    pub finished: bool,
+    /// How far this launch took the run.
+    pub simulated_ms: f64,
+    /// From the launch to the first step.
+    pub build_s: f64,
+    /// From the first step to the last commit.
+    pub wall_s: f64,
+    /// The same, for each simulated second.
+    pub wall_s_per_bio_s: f64,
+    /// Spikes that reached a synapse.
+    pub synaptic_events: u64,
+    /// Of the largest process.
+    pub peak_rss_mib: f64,
+    /// Of all ranks together.
+    pub messages_per_step: f64,
+    /// The share of the ranks' time that went on waiting for each other.
+    pub wait_share: f64,
+    /// Updating neurons: the mean over ranks, like the next four.
+    pub update_s: f64,
+    /// Delivering spikes to synapses.
+    pub deliver_s: f64,
+    /// Encoding, sending and receiving spikes.
+    pub exchange_s: f64,
+    /// Waiting for other ranks.
+    pub wait_s: f64,
+    /// Handing over windows, and waiting for commits.
+    pub commit_s: f64,
+    /// How long the busiest rank computed under the last plan, over the mean.
+    pub busiest_over_mean: f64,
+}
+
+impl Summary {
+    /// Sums up a launch of this process.
+    pub fn of(Outcome { ending, history, cost }: &Outcome) -> Self {
+        let simulated_ms = step_to_ms(cost.steps, history.genesis().dt_ms);
+        let all_s = cost.update_s + cost.deliver_s + cost.exchange_s + cost.wait_s + cost.commit_s;
+        Self {
+            results: Results::of(history),
+            finished: *ending == Ending::Finished,
+            simulated_ms,
+            build_s: cost.build_s,
+            wall_s: cost.wall_s,
+            wall_s_per_bio_s: ratio(cost.wall_s, simulated_ms / 1e3),
+            synaptic_events: cost.synaptic_events,
+            peak_rss_mib: mib(cost.peak_rss_bytes.max(crate::host::peak_rss_bytes())),
+            messages_per_step: ratio(cost.messages as f64, cost.steps.into()),
+            wait_share: ratio(cost.wait_s, all_s),
+            update_s: cost.update_s,
+            deliver_s: cost.deliver_s,
+            exchange_s: cost.exchange_s,
+            wait_s: cost.wait_s,
+            commit_s: cost.commit_s,
+            busiest_over_mean: busiest_over_mean(history),
+        }
+    }
+}
+
+fn busiest_over_mean(history: &History) -> f64 {
+    let last_epoch = history.commits().chunk_by(|a, b| a.epoch == b.epoch).next_back().unwrap_or_default();
+    let windows = last_epoch.iter().map(|commit| Timing::of(commit).busy_s());
+    let busy_s = windows.reduce(|sums, window| sums.iter().zip(window).map(|(a, b)| a + b).collect());
+    let busy_s = busy_s.unwrap_or_default();
+    ratio(busy_s.iter().copied().fold(0.0, f64::max) * busy_s.len() as f64, busy_s.iter().sum())
+}
+
+pub fn mib(bytes: u64) -> f64 {
+    bytes as f64 / f64::from(1 << 20)
+}
+
+/// JSON has no room for the result of dividing by nothing.
+fn ratio(numerator: f64, denominator: f64) -> f64 {
+    if denominator > 0.0 { numerator / denominator } else { 0.0 }
+}
