@@ -1,0 +1,7 @@
+//! What plans promise, seen from outside.
+
+mod balancing;
+mod choices;
+mod estimates;
+mod fixtures;
+mod routing;

@@ -1,0 +1,222 @@
+//! Any plan for any wiring owns each neuron once, and brings each needed spike once and in time.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::select;
+use ranvier_model::{Network, Step};
+use ranvier_plan::{Costs, ExchangeMode, Machine, Options, Pattern, Placement, Plan, Rank, Routes};
+
+use crate::fixtures::{example, machines, ring, wired};
+
+/// The spikes of one population's neurons on one rank.
+type Origin = (Rank, usize);
+
+/// Every rank's routes, joined up.
+struct Dataflow {
+    routes: Vec<Routes>,
+    populations: Vec<BTreeSet<usize>>,
+    /// For each rank's inbound channels, the index of the sender's outbound one.
+    feeds: Vec<Vec<usize>>,
+}
+
+impl Dataflow {
+    fn new(network: &Network, plan: &Plan) -> Self {
+        let routes: Vec<Routes> = (0..plan.ranks()).map(|rank| plan.routes(network, rank)).collect();
+        let mut sent = BTreeMap::new();
+        for (from, routes) in (0..).zip(&routes) {
+            for (index, channel) in routes.outbound.iter().enumerate() {
+                assert_ne!(channel.to, from);
+                assert!(channel.own || !channel.merges.is_empty());
+                assert!(sent.insert((from, channel.to, channel.channel), index).is_none());
+            }
+        }
+        let feeds = (0..).zip(&routes).map(|(to, routes)| {
+            let ends = routes.inbound.iter().map(|channel| (channel.from, to, channel.channel));
+            ends.map(|ends| sent.remove(&ends).expect("the sender knows the channel")).collect()
+        });
+        let feeds = feeds.collect();
+        assert!(sent.is_empty(), "nobody listens to {sent:?}");
+        let owned =
+            |rank| plan.owned(network, rank).iter().map(|it| network.population_of(it.start)).collect();
+        Self { routes, feeds, populations: (0..plan.ranks()).map(owned).collect() }
+    }
+
+    /// What an inbound channel carries, once for each copy. A cycle of merges would overflow the stack.
+    fn carried(&self, rank: usize, inbound: usize) -> Vec<Origin> {
+        let from = self.routes[rank].inbound[inbound].from;
+        let channel = &self.routes[from as usize].outbound[self.feeds[rank][inbound]];
+        let own = self.populations[from as usize].iter().filter(|_| channel.own).map(|&it| (from, it));
+        let merged = channel.merges.iter().flat_map(|&inbound| self.carried(from as usize, inbound));
+        own.chain(merged).filter(|&(_, population)| channel.populations.contains(population)).collect()
+    }
+
+    fn assert_brings_what_is_needed_once(&self, network: &Network) {
+        let projections = network.projections.iter().filter(|it| network.expected_synapses(it) > 0.0);
+        let edges: Vec<_> =
+            projections.map(|it| (it.source, it.target, network.lookahead_steps(it))).collect();
+        for (rank, routes) in self.routes.iter().enumerate() {
+            assert!(!self.populations[rank].is_empty() || routes.peers().is_empty());
+            let mut needed = BTreeMap::new();
+            for &(source, _, lookahead) in edges.iter().filter(|it| self.populations[rank].contains(&it.1)) {
+                let owners = (0..self.routes.len()).filter(|&it| self.populations[it].contains(&source));
+                for owner in owners.filter(|&owner| owner != rank) {
+                    let least = needed.entry((owner as Rank, source)).or_insert(lookahead);
+                    *least = lookahead.min(*least);
+                }
+            }
+            for (index, channel) in routes.inbound.iter().enumerate() {
+                for origin in self.carried(rank, index).iter().filter(|it| channel.take.contains(it.1)) {
+                    let allowed = needed.remove(origin).expect("it is needed, and comes only once");
+                    assert!(channel.lookahead.is_some_and(|lookahead| lookahead <= allowed));
+                }
+            }
+            assert!(needed.is_empty(), "rank {rank} never hears {needed:?}");
+        }
+    }
+
+    /// Runs with the laziest channels allowed, which tell only of whole periods.
+    fn assert_reaches(&self, start: Step, end: Step) {
+        let mut steps = vec![start; self.routes.len()];
+        let mut sent: Vec<_> = self.routes.iter().map(|routes| vec![start; routes.outbound.len()]).collect();
+        let mut moved = true;
+        while std::mem::take(&mut moved) {
+            for (rank, routes) in self.routes.iter().enumerate() {
+                let feeds = routes.inbound.iter().zip(&self.feeds[rank]);
+                let heard: Vec<Step> =
+                    feeds.map(|(channel, &feed)| sent[channel.from as usize][feed]).collect();
+                let limits =
+                    routes.inbound.iter().zip(&heard).filter_map(|(it, heard)| Some(heard + it.lookahead?));
+                steps[rank] = limits.fold(end, Step::min);
+                for (channel, sent) in routes.outbound.iter().zip(&mut sent[rank]) {
+                    let merged = channel.merges.iter().map(|&inbound| heard[inbound]);
+                    let progress = merged.chain(channel.own.then_some(steps[rank])).min().unwrap();
+                    let whole = progress - progress % channel.period;
+                    moved |= whole > *sent;
+                    *sent = whole.max(*sent);
+                }
+            }
+        }
+        assert!(steps.iter().all(|&step| step == end), "stuck at {steps:?}");
+    }
+
+    fn messages_per_step(&self) -> f64 {
+        self.routes.iter().flat_map(|routes| &routes.outbound).map(|it| 1.0 / f64::from(it.period)).sum()
+    }
+}
+
+fn assert_sound(network: &Network, plan: &Plan, start: Step) -> Dataflow {
+    let mut owned: Vec<_> = (0..plan.ranks()).flat_map(|rank| plan.owned(network, rank)).collect();
+    owned.sort_by_key(|neurons| neurons.start);
+    let end = owned.iter().try_fold(0, |end, it| (it.start == end && !it.is_empty()).then_some(it.end));
+    assert_eq!(end, Some(network.neuron_count()), "no partition: {owned:?}");
+
+    let dataflow = Dataflow::new(network, plan);
+    dataflow.assert_brings_what_is_needed_once(network);
+    dataflow.assert_reaches(start, start + 150);
+    dataflow
+}
+
+/// Short delays are likelier among neighbours, so that groups form.
+fn any_network() -> impl Strategy<Value = Network> {
+    let sizes = vec(prop_oneof![1..4u32, 1..300u32, 1..300_000u32], 1..40);
+    let far = (0..40usize, 0..40usize, 0..2000u32, 0..40u32);
+    let near = (0..40usize, 0..2usize, 0..5000u32, 1..4u32);
+    let neuron = select(vec!["iaf_psc_exp", "iaf_psc_delta"]);
+    (neuron, sizes, vec(near, 0..50), vec(far, 0..400), 1..20u32).prop_map(
+        |(neuron, sizes, near, far, gap)| {
+            let near =
+                near.into_iter().map(|(source, side, inputs, delay)| (source, source ^ side, inputs, delay));
+            let far =
+                far.into_iter().map(|(source, target, inputs, delay)| (source, target, inputs, gap + delay));
+            let wrapped = near.chain(far).map(|it| (it.0 % sizes.len(), it.1 % sizes.len(), it.2, it.3));
+            wired(neuron, &sizes, &wrapped.collect::<Vec<_>>())
+        },
+    )
+}
+
+fn any_machines() -> impl Strategy<Value = Vec<Machine>> {
+    let machine = |ranks| {
+        (1..ranks, 1..4u32, 1..9u32, 0.3..2.0).prop_map(|(ranks, threads, cores, speed)| Machine {
+            speed,
+            ..machines(1, ranks, threads, cores)[0]
+        })
+    };
+    prop_oneof![vec(machine(80u32), 1), vec(machine(14), 1..6), vec(machine(3), 1..50)]
+}
+
+fn any_options() -> impl Strategy<Value = Options> {
+    (
+        select(vec![ExchangeMode::Auto, ExchangeMode::Direct, ExchangeMode::Group, ExchangeMode::Group]),
+        select(vec![Placement::Auto, Placement::Area, Placement::Area, Placement::Interleaved]),
+        select(vec![Pattern::Auto, Pattern::Hub, Pattern::Mesh, Pattern::Butterfly]),
+    )
+        .prop_map(|(exchange, placement, pattern)| Options { exchange, placement, pattern })
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(600))]
+
+    #[test]
+    fn every_plan_is_sound(
+        network in any_network(),
+        machines in any_machines(),
+        options in any_options(),
+        rates_hz in vec(prop_oneof![Just(0.0), 0.0..10.0, 0.0..500.0], 40),
+        latency_s in select(vec![1e-6, 1e-4, 1e-3]),
+        message_s in select(vec![3e-7, 1e-5]),
+        start in 0..100u32,
+    ) {
+        let costs = Costs { latency_s, message_s, ..Costs::at_rates(rates_hz[..network.populations.len()].to_vec()) };
+        let plan = Plan::new(&network, &machines, &costs, &options);
+        let counted = assert_sound(&network, &plan, start).messages_per_step();
+
+        let summary = plan.summary(&network);
+        if summary.choices.exchange == ExchangeMode::Group || plan.ranks() <= 48 {
+            prop_assert!((summary.messages_per_step - counted).abs() < 1e-6);
+        }
+        prop_assert!(options.exchange == ExchangeMode::Auto || options.exchange == summary.choices.exchange);
+        prop_assert!(options.placement == Placement::Auto || options.placement == summary.choices.placement);
+        prop_assert_eq!(&postcard::from_bytes::<Plan>(&postcard::to_stdvec(&plan)?)?, &plan);
+        prop_assert_eq!(&serde_json::from_str::<Plan>(&serde_json::to_string(&plan)?)?, &plan);
+    }
+
+    #[test]
+    fn so_is_the_first_plan_for_any_model(model in ranvier_model::arbitrary::model(), machines in any_machines()) {
+        let network = model.check()?;
+        let plan = Plan::new(&network, &machines, &Costs::estimate(&network), &Options::default());
+        assert_sound(&network, &plan, 0);
+        prop_assert!(plan.summary(&network).wall_s_per_bio_s.is_finite());
+    }
+}
+
+#[test]
+fn a_thousand_ranks_send_few_messages_to_few_peers() {
+    let pairs = [(0, 0, 8000, 1), (0, 1, 8000, 1), (1, 0, 2000, 1), (1, 1, 2000, 1)];
+    let dense = wired("iaf_psc_exp", &[80_000, 20_000], &pairs);
+    let dense_delta = wired("iaf_psc_delta", &[80_000, 20_000], &pairs);
+    for network in [example("halvard-medium"), dense, dense_delta] {
+        for machines in [machines(1, 1000, 1, 32), machines(125, 8, 1, 8)] {
+            let options = Options { placement: Placement::Area, ..Options::default() };
+            let plan = Plan::new(&network, &machines, &Costs::estimate(&network), &options);
+            let dataflow = assert_sound(&network, &plan, 7);
+            assert!(dataflow.messages_per_step() <= 3000.0, "{:?}", plan.summary(&network));
+            assert!(dataflow.routes.iter().all(|routes| routes.peers().len() <= 48));
+        }
+    }
+}
+
+#[test]
+fn a_huge_run_has_a_small_plan_and_few_peers() {
+    let network = ring(512, 250_000, 10);
+    let plan = Plan::new(
+        &network,
+        &machines(512, 32, 1, 32),
+        &Costs::at_rates(vec![3.0; 1024]),
+        &Options::default(),
+    );
+    assert!(postcard::to_stdvec(&plan).unwrap().len() < 8 * (16_384 + 4 * 1024));
+    assert!(plan.summary(&network).messages_per_step < 3.0 * 16_384.0);
+    assert!((0..16_384).step_by(127).all(|rank| plan.routes(&network, rank).peers().len() <= 48));
+}
