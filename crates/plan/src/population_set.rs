@@ -16,6 +16,12 @@ impl PopulationSet {
         self.words[population / 64] |= 1 << (population % 64);
     }
 
+    /// Adds all of `other`.
+    pub fn insert_all(&mut self, other: &Self) {
+        self.words.resize(self.words.len().max(other.words.len()), 0);
+        self.words.iter_mut().zip(&other.words).for_each(|(word, other)| *word |= other);
+    }
+
     /// Whether it is a member.
     pub fn contains(&self, population: usize) -> bool {
         self.words.get(population / 64).is_some_and(|word| word >> (population % 64) & 1 == 1)

@@ -2,6 +2,8 @@
 
 use ranvier_model::{Network, Step};
 
+use crate::PopulationSet;
+
 /// A projection that has synapses.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Edge {
@@ -9,6 +11,26 @@ pub(crate) struct Edge {
     pub target: usize,
     pub lookahead: Step,
     pub synapses: f64,
+}
+
+/// Edges that share a channel.
+pub(crate) struct Bundle {
+    pub sources: PopulationSet,
+    /// The least; `Step::MAX` if there is no edge.
+    pub lookahead: Step,
+}
+
+impl Default for Bundle {
+    fn default() -> Self {
+        Self { sources: PopulationSet::default(), lookahead: Step::MAX }
+    }
+}
+
+impl Bundle {
+    pub fn add(&mut self, edge: &Edge) {
+        self.sources.insert(edge.source);
+        self.lookahead = self.lookahead.min(edge.lookahead);
+    }
 }
 
 /// All that a plan needs to know of the projections.
@@ -37,22 +59,11 @@ impl<'a> Wiring<'a> {
     }
 
     /// For each population that feeds one of `targets`, its edge there with the least lookahead.
-    pub fn tightest_into(&self, targets: impl Fn(usize) -> bool) -> Vec<Edge> {
-        self.tightest(|edge| targets(edge.target).then_some(edge.source))
-    }
-
-    /// For each population that one of `sources` feeds, the edge to it with the least lookahead.
-    pub fn tightest_out_of(&self, sources: impl Fn(usize) -> bool) -> Vec<Edge> {
-        self.tightest(|edge| sources(edge.source).then_some(edge.target))
-    }
-
-    fn tightest(&self, far_end: impl Fn(&Edge) -> Option<usize>) -> Vec<Edge> {
+    pub fn tightest_into(&self, targets: &PopulationSet) -> Vec<Edge> {
         let mut tightest: Vec<Option<Edge>> = vec![None; self.populations()];
-        for edge in &self.edges {
-            if let Some(end) = far_end(edge)
-                && tightest[end].is_none_or(|best| edge.lookahead < best.lookahead)
-            {
-                tightest[end] = Some(*edge);
+        for edge in self.edges.iter().filter(|edge| targets.contains(edge.target)) {
+            if tightest[edge.source].is_none_or(|best| edge.lookahead < best.lookahead) {
+                tightest[edge.source] = Some(*edge);
             }
         }
         tightest.into_iter().flatten().collect()

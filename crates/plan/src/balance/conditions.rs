@@ -15,6 +15,9 @@ const SWEEPS: u32 = 12;
 const MACHINE_BLAME: f64 = 0.75;
 /// No measurement, however wild, may take a factor out of this range.
 const FACTORS: RangeInclusive<f64> = 1e-3..=1e3;
+/// Ranks wait for one another even without latency, because their work varies from step to step. Waiting
+/// up to this share of the working time is not blamed on the network.
+const JITTER: f64 = 0.4;
 /// From a fast fabric to a slow cloud.
 const LATENCIES_S: RangeInclusive<f64> = 2e-6..=5e-3;
 
@@ -55,18 +58,13 @@ impl Conditions {
     }
 
     /// Changes as little as it takes to explain `measured`.
-    pub fn fit(&mut self, wiring: &Wiring, plan: &Plan, measured: &Measured, is_first: bool) {
+    pub fn fit(&mut self, wiring: &Wiring, plan: &Plan, measured: &Measured) {
         let duration_s = f64::from(measured.steps) * wiring.network.dt_ms / 1000.0;
         for (population, rate_hz) in self.costs.rates_hz.iter_mut().enumerate() {
             *rate_hz = measured.spikes[population] as f64 / f64::from(wiring.size(population)) / duration_s;
         }
         self.fit_computing(wiring, plan, measured);
-        if let Some(latency_s) =
-            self.latency_behind(wiring, plan, measured.wall_s / f64::from(measured.steps))
-        {
-            // Pauses and a slow store only ever add time, so the plan's best window is the one to believe.
-            self.costs.latency_s = if is_first { latency_s } else { latency_s.min(self.costs.latency_s) };
-        }
+        self.costs.latency_s = self.latency_behind(wiring, plan, measured);
     }
 
     fn fit_computing(&mut self, wiring: &Wiring, plan: &Plan, measured: &Measured) {
@@ -91,7 +89,8 @@ impl Conditions {
             for (host, busy_s, pieces) in &ranks {
                 let corrected_s = |&(at, cost_s): &(usize, f64)| cost_s * self.costs.corrections[at];
                 let cost_s: f64 = pieces.iter().map(corrected_s).sum();
-                let error = (busy_s * self.machines[*host].rank_power() / cost_s).ln();
+                let Machine { speed, threads, .. } = self.machines[*host];
+                let error = (busy_s * speed * f64::from(threads.max(1)) / cost_s).ln();
                 overall.add(error, 1.0);
                 by_machine[*host].add(error, 1.0);
                 pieces
@@ -109,18 +108,26 @@ impl Conditions {
         }
     }
 
-    /// The latency at which a step would take `step_s`, if the plan's speed depends on it.
-    fn latency_behind(&self, wiring: &Wiring, plan: &Plan, step_s: f64) -> Option<f64> {
+    /// The latency that the plan assumes, unless the window's wall time speaks against it.
+    fn latency_behind(&self, wiring: &Wiring, plan: &Plan, measured: &Measured) -> f64 {
         let (mut low_s, mut high_s) = LATENCIES_S.into_inner();
+        let assumed_s = plan.costs().latency_s;
         let time_s = |latency_s| self.step_s(wiring, plan, latency_s);
         if self.machines.len() == 1 || time_s(high_s) <= time_s(low_s) {
-            return None;
+            return assumed_s;
+        }
+        let steps = f64::from(measured.steps);
+        let working_s = measured.busy_s.iter().map(|busy_s| busy_s / steps).fold(time_s(low_s), f64::max);
+        let longest_s = (measured.wall_s / steps).max(working_s);
+        let step_s = time_s(assumed_s).clamp(longest_s - JITTER * working_s, longest_s);
+        if step_s == time_s(assumed_s) {
+            return assumed_s;
         }
         while high_s > 1.05 * low_s {
             let middle_s = (low_s * high_s).sqrt();
-            *(if time_s(middle_s) < step_s { &mut low_s } else { &mut high_s }) = middle_s;
+            *(if time_s(middle_s) <= step_s { &mut low_s } else { &mut high_s }) = middle_s;
         }
-        Some(low_s)
+        low_s
     }
 }
 

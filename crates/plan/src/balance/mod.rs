@@ -19,7 +19,7 @@ const LEAST_PATIENCE: usize = 2;
 const MEMORY: usize = 32;
 /// Conditions are expected to last this many times as long again as they have lasted.
 const PERSISTENCE: f64 = 6.0;
-/// A plan that is replaced within this many times the patience was a mistake.
+/// A plan that is overtaken by events within this many times the patience was a mistake.
 const SHORT_LIFE: usize = 3;
 
 /// What one committed window took.
@@ -27,11 +27,12 @@ const SHORT_LIFE: usize = 3;
 pub struct Measured {
     /// Its length.
     pub steps: Step,
-    /// From its first step to its last, waiting for peers included.
+    /// From its first step to its last, with waiting for peers but without waiting for commits.
     pub wall_s: f64,
     /// By population.
     pub spikes: Vec<u64>,
-    /// By rank: updating and delivering, as the mean over its threads, without waiting or messages.
+    /// By rank: updating and delivering, as the mean over its threads, without messages or waiting for a
+    /// peer or a core.
     pub busy_s: Vec<f64>,
     /// What it took to start on this plan, and so what a new one would cost.
     pub build_s: f64,
@@ -40,15 +41,16 @@ pub struct Measured {
 /// Learns rates, the machines' speeds, the latency and the errors of the cost model from what windows took.
 #[derive(Debug, Default)]
 pub struct Balancer {
-    /// What `conditions` and `windows` were measured on.
+    /// What `windows` were measured on.
     plan: Option<Plan>,
-    conditions: Option<Conditions>,
     /// Under this plan, the newest first, each with its length.
     windows: VecDeque<(Conditions, Step)>,
     /// How many windows this plan has lasted.
     age: usize,
-    /// Whether this balancer asked for it.
-    has_replanned: bool,
+    /// For how many windows nothing has spoken against it.
+    calm: usize,
+    /// The plan that this balancer last gave up.
+    abandoned: Option<Plan>,
     /// How many times patience has been doubled.
     mistakes: u32,
 }
@@ -81,7 +83,7 @@ impl Balancer {
         if self.windows.len() < patience {
             return None;
         }
-        let recent = Conditions::mean(self.windows.iter().take(patience).map(|(conditions, _)| conditions));
+        let recent = self.recent(patience);
         let candidate = Plan::search(&recent.forecaster(&wiring), options);
 
         let (mut evidence, mut steps, mut saving_s) = (0, 0.0, 0.0);
@@ -95,13 +97,24 @@ impl Balancer {
             steps += f64::from(*length);
             saving_s += (now_s - then_s) * f64::from(*length);
         }
+        self.calm = if evidence == 0 { self.calm + 1 } else { 0 };
+        if self.calm > 2 * SHORT_LIFE * patience {
+            (self.calm, self.mistakes) = (0, self.mistakes.saturating_sub(1));
+        }
+
         // The window that is being computed when the plan changes is lost.
         let rebuild_s = measured.build_s + measured.wall_s;
         let lasting = if evidence == MEMORY { f64::INFINITY } else { PERSISTENCE };
         if evidence < patience || saving_s * lasting.min(f64::from(steps_left) / steps) <= rebuild_s {
             return None;
         }
-        if std::mem::replace(&mut self.has_replanned, true) && self.age <= SHORT_LIFE * patience {
+        // Refining a plan is no mistake. Losing all of its lead over the one before, and soon, is.
+        let step_s = |plan: &Plan| plan.forecast(&recent.forecaster(&wiring)).time_s;
+        if let Some(before) = self.abandoned.replace(plan.clone())
+            && are_alike(before.machines(), machines)
+            && self.age <= SHORT_LIFE * patience
+            && step_s(plan) >= (1.0 - LEAST_GAIN) * step_s(&before)
+        {
             self.mistakes += u32::from(patience < MEMORY);
         }
         Some(candidate)
@@ -109,30 +122,38 @@ impl Balancer {
 
     /// A plan for new members, with what has been learnt. Speeds carry over only if the machines look the same.
     pub fn plan_for(&self, network: &Network, machines: &[Machine], options: &Options) -> Plan {
-        match &self.conditions {
-            Some(known) if are_alike(machines, &known.machines) => {
-                Plan::new(network, &known.machines, &known.costs, options)
-            }
-            Some(known) => Plan::new(network, machines, &known.costs, options),
-            None => Plan::new(network, machines, &Costs::estimate(network), options),
+        if self.windows.is_empty() {
+            return Plan::new(network, machines, &Costs::estimate(network), options);
         }
+        let known = self.recent(self.patience());
+        let mut machines = machines.to_vec();
+        if are_alike(&machines, &known.machines) {
+            machines.iter_mut().zip(&known.machines).for_each(|(machine, known)| machine.speed = known.speed);
+        }
+        Plan::new(network, &machines, &known.costs, options)
+    }
+
+    /// The mean of the last `count` windows.
+    fn recent(&self, count: usize) -> Conditions {
+        let windows = || self.windows.iter().map(|(conditions, _)| conditions);
+        let mut recent = Conditions::mean(windows().take(count));
+        // Pauses and a slow store only ever add time, so of the latency the best window tells the truth.
+        recent.costs.latency_s = windows().map(|it| it.costs.latency_s).fold(f64::INFINITY, f64::min);
+        recent
     }
 
     fn learn(&mut self, wiring: &Wiring, plan: &Plan, measured: &Measured) {
         if self.plan.as_ref() != Some(plan) {
             self.plan = Some(plan.clone());
-            self.conditions = None;
             self.windows.clear();
             self.age = 0;
         }
-        let conditions = self.conditions.get_or_insert_with(|| Conditions::assumed_by(plan));
-        conditions.fit(wiring, plan, measured, self.age == 0);
-        self.windows.push_front((conditions.clone(), measured.steps));
+        let last = self.windows.front().map(|(conditions, _)| conditions.clone());
+        let mut conditions = last.unwrap_or_else(|| Conditions::assumed_by(plan));
+        conditions.fit(wiring, plan, measured);
+        self.windows.push_front((conditions, measured.steps));
         self.windows.truncate(MEMORY);
         self.age += 1;
-        if self.age > 2 * SHORT_LIFE * self.patience() {
-            self.mistakes = self.mistakes.saturating_sub(1);
-        }
     }
 
     /// How many windows in a row must speak for a new plan.

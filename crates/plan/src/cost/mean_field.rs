@@ -8,6 +8,8 @@ use ranvier_model::{Dynamics, Iaf, Network, PscShape, RateSpan, Step, Value};
 
 /// Input that changes with time is averaged over this much of the run's beginning.
 const HORIZON_MS: f64 = 2000.0;
+/// Few, because a model can have ten thousand projections.
+const WEIGHT_QUANTILES: u32 = 12;
 const ITERATIONS: u32 = 600;
 /// The greatest part of the way to its transfer function's value that a rate moves in one iteration.
 const MAX_STRIDE: f64 = 0.1;
@@ -147,8 +149,12 @@ impl Cell {
     /// Of one event a second with this weight.
     fn input(&self, weight: &Value) -> Input {
         let jump_mv = |weight: f64| weight * self.jumps_mv[usize::from(weight < 0.0)];
-        let variance_mv2 = weight.expectation(|weight| jump_mv(weight).powi(2));
-        Input { mean_mv: weight.expectation(jump_mv), variance_mv2 } * (self.tau_m_ms / 1000.0)
+        let mut sum = Input::default();
+        for point in 0..WEIGHT_QUANTILES {
+            let jump_mv = jump_mv(weight.quantile((f64::from(point) + 0.5) / f64::from(WEIGHT_QUANTILES)));
+            sum += Input { mean_mv: jump_mv, variance_mv2: jump_mv * jump_mv };
+        }
+        sum * (self.tau_m_ms / 1000.0 / f64::from(WEIGHT_QUANTILES))
     }
 
     /// Siegert's formula. A trace of noise makes it hold for constant input too.

@@ -11,6 +11,9 @@ pub(crate) type Grouping = Vec<Vec<usize>>;
 
 /// How many of the widest gaps between lookaheads are tried as the border between near and far.
 const GAPS_TRIED: usize = 3;
+/// Modularity alone would merge neighbouring areas, ever more as the network grows. So a merge must also
+/// take in this share of all the smaller group's ties.
+const LEAST_SHARE: f64 = 0.15;
 
 /// A few different groupings, for the forecast to choose from. The first is a single group.
 pub(crate) fn candidates(wiring: &Wiring) -> Vec<Grouping> {
@@ -62,7 +65,9 @@ fn by_density(wiring: &Wiring) -> Grouping {
     let mut merged = true;
     while std::mem::take(&mut merged) {
         for group in 0..ties.len() {
-            let others = ties[group].iter().filter(|&(&other, _)| other != group);
+            let is_close =
+                |other: usize, tie| other != group && tie >= LEAST_SHARE * totals[group].min(totals[other]);
+            let others = ties[group].iter().filter(|&(&other, &tie)| is_close(other, tie));
             let gains =
                 others.map(|(&other, tie)| (other, tie - totals[group] * totals[other] / grand_total));
             let best = gains.filter(|&(_, gain)| gain > 0.0).max_by(|a, b| a.1.total_cmp(&b.1));

@@ -6,9 +6,9 @@ use ranvier_model::Step;
 
 use super::cadence::Cadence;
 use super::{Inbound, Outbound, Routes};
+use crate::Rank;
 use crate::placement::Ownership;
-use crate::wiring::{Edge, Wiring};
-use crate::{PopulationSet, Rank};
+use crate::wiring::{Bundle, Edge, Wiring};
 
 pub(crate) struct Direct<'a> {
     wiring: &'a Wiring<'a>,
@@ -37,42 +37,41 @@ impl<'a> Direct<'a> {
 
     pub fn routes(&self, rank: Rank) -> Routes {
         let own = self.ownership.populations(rank);
-        let needs = self.wiring.tightest_into(|target| own.contains(target));
-        let inbound = self.by_peer(rank, needs.iter().map(|edge| (edge.source, edge)));
-        let inbound = inbound.map(|(from, (take, lookahead))| Inbound {
+        let (mut needs, mut supplies) = (BTreeMap::<usize, Bundle>::new(), BTreeMap::<usize, Bundle>::new());
+        for edge in &self.wiring.edges {
+            if own.contains(edge.target) {
+                needs.entry(edge.source).or_default().add(edge);
+            }
+            if own.contains(edge.source) {
+                supplies.entry(edge.target).or_default().add(edge);
+            }
+        }
+        let inbound = self.by_peer(rank, &needs).map(|(from, bundle)| Inbound {
             from,
             channel: 0,
-            carries: take.clone(),
-            take,
-            lookahead: Some(lookahead),
+            carries: bundle.sources.clone(),
+            take: bundle.sources,
+            lookahead: Some(bundle.lookahead),
         });
-
-        let supplies: Vec<Edge> =
-            own.iter().flat_map(|own| self.wiring.tightest_out_of(|source| source == own)).collect();
-        let outbound = self.by_peer(rank, supplies.iter().map(|edge| (edge.target, edge)));
-        let outbound = outbound.map(|(to, (populations, lookahead))| Outbound {
+        let outbound = self.by_peer(rank, &supplies).map(|(to, bundle)| Outbound {
             to,
             channel: 0,
-            period: self.period(lookahead),
-            populations,
+            period: self.period(bundle.lookahead),
+            populations: bundle.sources,
             own: true,
             merges: Vec::new(),
         });
         Routes { inbound: inbound.collect(), outbound: outbound.collect() }
     }
 
-    /// The sources and least lookahead of `edges`, for each other rank that owns some of an edge's far end.
-    fn by_peer<'e>(
-        &self,
-        rank: Rank,
-        edges: impl Iterator<Item = (usize, &'e Edge)>,
-    ) -> impl Iterator<Item = (Rank, (PopulationSet, Step))> {
-        let mut peers = BTreeMap::new();
-        for (far_end, edge) in edges {
+    /// Regroups bundles from the population at their far end to the other ranks that own some of it.
+    fn by_peer(&self, rank: Rank, bundles: &BTreeMap<usize, Bundle>) -> impl Iterator<Item = (Rank, Bundle)> {
+        let mut peers = BTreeMap::<Rank, Bundle>::new();
+        for (&far_end, bundle) in bundles {
             for peer in self.ownership.owners(far_end).filter(|&peer| peer != rank) {
-                let (sources, lookahead) = peers.entry(peer).or_insert((PopulationSet::default(), Step::MAX));
-                sources.insert(edge.source);
-                *lookahead = edge.lookahead.min(*lookahead);
+                let all = peers.entry(peer).or_default();
+                all.sources.insert_all(&bundle.sources);
+                all.lookahead = all.lookahead.min(bundle.lookahead);
             }
         }
         peers.into_iter()

@@ -137,7 +137,7 @@ impl Grouped {
         // A source in one of the rank's groups comes by that group's inner gather. Any other comes with the
         // imports of the group in which it is needed soonest.
         let mut needs = vec![[Vec::new(), Vec::new()]; self.groups.len()];
-        for edge in wiring.tightest_into(|target| own.contains(target)) {
+        for edge in wiring.tightest_into(&own) {
             match self.group_of[edge.source] {
                 source if own_groups.contains_key(&source) => needs[source][0].push(edge),
                 _ => needs[self.group_of[edge.target]][1].push(edge),

@@ -47,6 +47,7 @@ impl Dataflow {
     fn carried(&self, rank: usize, inbound: usize) -> Vec<Origin> {
         let from = self.routes[rank].inbound[inbound].from;
         let channel = &self.routes[from as usize].outbound[self.feeds[rank][inbound]];
+        assert_eq!(channel.populations, self.routes[rank].inbound[inbound].carries);
         let own = self.populations[from as usize].iter().filter(|_| channel.own).map(|&it| (from, it));
         let merged = channel.merges.iter().flat_map(|&inbound| self.carried(from as usize, inbound));
         own.chain(merged).filter(|&(_, population)| channel.populations.contains(population)).collect()
