@@ -81,17 +81,20 @@ impl Outlet {
     }
 }
 
-/// Frames are cut from one buffer, whose memory comes back once they are dropped.
+/// Closed frames are cut from one arena, whose memory comes back once they are dropped.
 #[derive(Default)]
 pub struct Frames {
-    open: BytesMut,
+    open: Vec<u8>,
+    arena: BytesMut,
     pub closed: VecDeque<(Rank, Bytes)>,
 }
 
 impl Frames {
     pub fn close(&mut self, to: Rank) {
         if !self.open.is_empty() {
-            self.closed.push_back((to, self.open.split().freeze()));
+            self.arena.extend_from_slice(&self.open);
+            self.open.clear();
+            self.closed.push_back((to, self.arena.split().freeze()));
         }
     }
 

@@ -1,9 +1,7 @@
 //! Where spikes come from: an inbound channel, or the rank's own engine.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 
-use bytes::{Buf, BytesMut};
 use ranvier_model::{NeuronId, Spike, Step};
 
 use crate::wire::{self, MAX_VOLLEY_SPIKES, Volley};
@@ -19,10 +17,9 @@ pub struct Source {
     pub outlets: Vec<usize>,
     /// The spikes of a batch that is not yet complete.
     gathered: Vec<Spike>,
-    /// Ascending by step, each with the place of its gaps among all that were ever written.
-    volleys: VecDeque<(Volley, Range<usize>)>,
-    gaps: BytesMut,
-    forgotten_bytes: usize,
+    /// Ascending by step, each with the place of its gaps.
+    volleys: Vec<(Volley, Range<usize>)>,
+    gaps: Vec<u8>,
 }
 
 impl Source {
@@ -44,10 +41,10 @@ impl Source {
             let neurons = &populations[population];
             let alike = |spike: &&Spike| spike.step == step && spike.neuron < neurons.end;
             let count = rest.iter().take(MAX_VOLLEY_SPIKES).take_while(alike).count();
-            let start = self.forgotten_bytes + self.gaps.len();
+            let start = self.gaps.len();
             wire::write_gaps(&mut self.gaps, neurons.start, &rest[..count]);
             let volley = Volley { step, population: population as u32, spikes: count as u32 };
-            self.volleys.push_back((volley, start..self.forgotten_bytes + self.gaps.len()));
+            self.volleys.push((volley, start..self.gaps.len()));
             rest = &rest[count..];
         }
         self.gathered.clear();
@@ -55,17 +52,17 @@ impl Source {
 
     /// The volleys later than `after` and no later than `through`, with their gaps.
     pub fn volleys(&self, after: Option<Step>, through: Step) -> impl Iterator<Item = (Volley, &[u8])> {
-        let due = self.volleys.range(self.count_through(after)..);
-        due.take_while(move |(volley, _)| volley.step <= through).map(|(volley, gaps)| {
-            (*volley, &self.gaps[gaps.start - self.forgotten_bytes..gaps.end - self.forgotten_bytes])
-        })
+        let due = self.volleys[self.count_through(after)..].iter();
+        due.take_while(move |(volley, _)| volley.step <= through)
+            .map(|(volley, gaps)| (*volley, &self.gaps[gaps.clone()]))
     }
 
     /// Drops the volleys that every outlet has sent.
     pub fn forget(&mut self, through: Option<Step>) {
-        if let Some((_, last)) = self.volleys.drain(..self.count_through(through)).next_back() {
-            self.gaps.advance(last.end - self.forgotten_bytes);
-            self.forgotten_bytes = last.end;
+        let Some((_, last)) = self.volleys.drain(..self.count_through(through)).next_back() else { return };
+        self.gaps.drain(..last.end);
+        for (_, gaps) in &mut self.volleys {
+            *gaps = gaps.start - last.end..gaps.end - last.end;
         }
     }
 

@@ -1,6 +1,7 @@
 //! The bytes of a frame. A frame holds batches, a batch holds volleys, and a volley holds gaps between neurons.
 
-use bytes::{BufMut, BytesMut};
+use std::ops::Range;
+
 use ranvier_model::{NeuronId, Spike, Step};
 use ranvier_plan::ChannelId;
 
@@ -65,15 +66,15 @@ pub enum Item {
 }
 
 impl Header {
-    pub fn write(&self, out: &mut BytesMut) {
+    pub fn write(&self, out: &mut Vec<u8>) {
         write_number(out, self.channel);
-        out.put_u8(self.sequence);
+        out.push(self.sequence);
         write_number(out, self.through);
     }
 }
 
 impl Item {
-    pub fn write(&self, header: &Header, out: &mut BytesMut) {
+    pub fn write(&self, header: &Header, out: &mut Vec<u8>) {
         match self {
             Self::Complete => write_number(out, 0),
             Self::Continued => write_number(out, 1),
@@ -87,7 +88,7 @@ impl Item {
 }
 
 /// Writes how many neurons are skipped before each of the ascending `spikes`, starting from `first`.
-pub fn write_gaps(out: &mut BytesMut, first: NeuronId, spikes: &[Spike]) {
+pub fn write_gaps(out: &mut Vec<u8>, first: NeuronId, spikes: &[Spike]) {
     let mut next = first;
     for spike in spikes {
         write_number(out, spike.neuron - next);
@@ -97,12 +98,12 @@ pub fn write_gaps(out: &mut BytesMut, first: NeuronId, spikes: &[Spike]) {
 
 /// LEB128.
 #[inline]
-fn write_number(out: &mut BytesMut, mut number: u32) {
+fn write_number(out: &mut Vec<u8>, mut number: u32) {
     while number >= 0x80 {
-        out.extend_from_slice(&[number as u8 | 0x80]);
+        out.push(number as u8 | 0x80);
         number >>= 7;
     }
-    out.extend_from_slice(&[number as u8]);
+    out.push(number as u8);
 }
 
 /// The unread rest of a frame.
@@ -129,7 +130,7 @@ impl Reader<'_> {
     pub fn gaps(
         &mut self,
         volley: &Volley,
-        neurons: &std::ops::Range<NeuronId>,
+        neurons: &Range<NeuronId>,
         out: &mut Vec<Spike>,
     ) -> Result<(), Violation> {
         let mut next = neurons.start;
