@@ -7,7 +7,7 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use ranvier_model::Step;
 
-use crate::layout::{LOG, SPIKES, STATE, parse_part_name, parse_record_name, target_of};
+use crate::layout::{DRAFT_MARK, LOG, NOTICES, SPIKES, STATE, parse_part_name, parse_record_name, target_of};
 use crate::store::CALLS_IN_FLIGHT;
 use crate::{Author, History, Result, Store};
 
@@ -17,12 +17,17 @@ impl Store {
         self.delete_all(self.dead_parts(STATE, history).await?).await
     }
 
-    /// Also deletes orphaned spikes and unfinished writes. It lists the
-    /// whole store, so it suits the start of an epoch or the end of a run.
+    /// Also deletes orphaned spikes and unfinished writes. It lists the whole store, so it suits the start
+    /// of an epoch or the end of a run.
     pub async fn collect(&self, history: &History) -> Result<usize> {
         let mut dead = self.dead_parts(STATE, history).await?;
         dead.extend(self.dead_parts(SPIKES, history).await?);
         dead.extend(self.keys_where(LOG, |name| is_dead_draft(history, name)).await?);
+        // The one guess: if such a machine is alive after all, it loses its first beat and posts another.
+        let machines = self.notice_names().await?;
+        let is_forsaken =
+            |name: &str| name.contains(DRAFT_MARK) && !machines.iter().any(|it| it == target_of(name));
+        dead.extend(self.keys_where(NOTICES, is_forsaken).await?);
         self.delete_all(dead).await
     }
 

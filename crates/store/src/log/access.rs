@@ -89,10 +89,7 @@ impl Store {
                 };
                 believe(history, record)?;
             }
-            if last as u64 + 1 < reach {
-                break;
-            }
-            reach = (reach * 4).min(CALLS_IN_FLIGHT as u64);
+            reach = if last as u64 + 1 == reach { (reach * 4).min(CALLS_IN_FLIGHT as u64) } else { 2 };
         }
         Ok(history.records() > before)
     }
@@ -167,7 +164,7 @@ impl Store {
     }
 }
 
-fn decode(number: u64, bytes: &[u8]) -> Result<Record> {
+pub(super) fn decode(number: u64, bytes: &[u8]) -> Result<Record> {
     let entry: Entry<Record> = unseal(bytes).map_err(|why| damaged(number, why))?;
     if entry.format != FORMAT_VERSION {
         return Err(damaged(number, format!("has format {}, not {FORMAT_VERSION}", entry.format)));
@@ -178,7 +175,7 @@ fn decode(number: u64, bytes: &[u8]) -> Result<Record> {
     Ok(entry.record)
 }
 
-fn believe(history: &mut History, record: Record) -> Result<()> {
+pub(super) fn believe(history: &mut History, record: Record) -> Result<()> {
     let number = history.records();
     history.apply(record).map_err(|violation| damaged(number, format!("breaks a rule: {violation}")))
 }

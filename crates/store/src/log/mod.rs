@@ -7,3 +7,6 @@ mod record;
 pub use access::Appended;
 pub use history::{History, Violation};
 pub use record::*;
+
+#[cfg(test)]
+mod tests;

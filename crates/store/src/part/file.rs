@@ -13,7 +13,7 @@ use crate::layout::part_key;
 use crate::store::CALLS_IN_FLIGHT;
 use crate::{Part, Parts, Result, Store, StoreError};
 
-const MAGIC: &[u8] = b"RNV1";
+pub(super) const MAGIC: &[u8] = b"RNV1";
 
 /// Reading this much costs less than another call.
 const CHEAP_BYTES: u64 = 64 << 10;
@@ -168,7 +168,7 @@ impl Store {
     }
 }
 
-fn parse_index(index: &[u8], part: &Part) -> Option<Vec<Header>> {
+pub(super) fn parse_index(index: &[u8], part: &Part) -> Option<Vec<Header>> {
     let entries = index.strip_prefix(MAGIC).filter(|_| crc32fast::hash(index) == part.crc32)?;
     let headers: Vec<Header> = postcard::from_bytes(entries).ok()?;
     let bytes = headers.iter().try_fold(index.len() as u64, |sum, header| sum.checked_add(header.bytes))?;

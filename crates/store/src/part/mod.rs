@@ -6,3 +6,6 @@ mod section;
 
 pub use file::{Selection, damaged, malformed};
 pub use section::{Event, Events, Kind, Section};
+
+#[cfg(test)]
+mod tests;

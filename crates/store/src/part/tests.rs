@@ -1,0 +1,78 @@
+use proptest::collection::vec;
+use proptest::prelude::*;
+use ranvier_model::{Sample, Spike};
+
+use super::file::{MAGIC, parse_index};
+use super::section::Header;
+use super::{Event, Kind, Section};
+use crate::Part;
+
+/// Numbers of every magnitude, the largest included.
+fn wide() -> impl Strategy<Value = u32> {
+    (prop_oneof![any::<u32>(), Just(u32::MAX)], 0..32u32)
+        .prop_map(|(bits, shift)| (bits >> shift).min(u32::MAX - 1))
+}
+
+fn spikes(places: &[(u32, u32)]) -> Vec<Spike> {
+    places.iter().map(|&(step, neuron)| Spike { step, neuron }).collect()
+}
+
+#[test]
+fn the_example_in_the_format_description_holds() {
+    let section = Section::of_events(&mut spikes(&[(5, 10), (5, 13), (7, 11)])).unwrap();
+    assert_eq!((section.header.neurons(), section.header.first_step), (10..14, 5));
+    assert_eq!(section.body[..], [0x01, 0x19, 0x01]);
+    let header = Header { crc32: 0x0403_0201, first_step: 300, ..section.header };
+    assert_eq!(postcard::to_stdvec(&vec![header]).unwrap(), [1, 0, 10, 4, 0xac, 0x02, 3, 3, 1, 2, 3, 4]);
+}
+
+proptest! {
+    #[test]
+    fn spikes_come_back_in_order(sparse in vec((wide(), wide()), 1..200), burst in 0..2_000u32) {
+        let mut spikes = spikes(&sparse);
+        spikes.extend((0..burst).map(|neuron| Spike { step: sparse[0].0, neuron }));
+        let mut events = Section::of_events(&mut spikes.clone()).unwrap().into_events::<Spike>();
+        spikes.sort();
+        prop_assert_eq!(events.by_ref().collect::<Vec<_>>(), spikes);
+        prop_assert!(events.is_complete());
+    }
+
+    #[test]
+    fn samples_keep_every_bit(points in vec((wide(), wide(), any::<u64>()), 1..100)) {
+        let mut samples: Vec<_> =
+            points.iter().map(|&(step, neuron, bits)| Sample { step, neuron, v_m_mv: f64::from_bits(bits) }).collect();
+        let section = Section::of_events(&mut samples).unwrap();
+        let bits = |sample: Sample| (sample.place(), sample.v_m_mv.to_bits());
+        prop_assert!(section.into_events().map(bits).eq(samples.into_iter().map(bits)));
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(20_000))]
+
+    #[test]
+    fn any_section_decodes_to_ordered_events_in_its_range(
+        (first_neuron, neuron_count, first_step) in (wide(), wide(), wide()),
+        events in prop_oneof![0..20u64, any::<u64>()],
+        body in vec(prop_oneof![Just(0u8), 0..60u8, any::<u8>()], 0..200),
+    ) {
+        let header = Header { kind: Kind::Spikes, first_neuron, neuron_count, first_step, events, bytes: 0, crc32: 0 };
+        let (neurons, section) = (header.neurons(), Section { header, body: body.into() });
+        let spikes: Vec<Spike> = section.clone().into_events().collect();
+        prop_assert!(spikes.is_sorted() && spikes.len() as u64 <= events);
+        prop_assert!(spikes.iter().all(|spike| neurons.contains(&spike.neuron) && spike.step >= first_step));
+        prop_assert!(section.clone().into_events::<Sample>().count() <= section.body.len() / 8);
+        prop_assert!(section.into_states().is_none_or(|states| states.slice(&neurons) == Some(states)));
+    }
+
+    #[test]
+    fn any_index_with_a_good_checksum_stays_inside_its_file(
+        entries in vec(prop_oneof![0..3u8, any::<u8>()], 0..60),
+        body_bytes in 0..4u64,
+    ) {
+        let index = [MAGIC, &entries].concat();
+        let (bytes, crc32) = (index.len() as u64 + body_bytes, crc32fast::hash(&index));
+        let headers = parse_index(&index, &Part { neurons: 0..1, bytes, index_bytes: index.len() as u32, crc32 });
+        prop_assert!(headers.is_none_or(|headers| headers.iter().map(|header| header.bytes).sum::<u64>() == body_bytes));
+    }
+}

@@ -1,0 +1,79 @@
+use std::fs;
+
+use ranvier_store::*;
+
+use crate::fixture::*;
+
+#[tokio::test]
+async fn only_what_the_log_names_remains() {
+    let ((folder, store), script) = (temporary(), Script::small());
+    let mut history = script.run(&store, 2).await;
+    script.save(&store, &history, 1).await.unwrap();
+    begin(&store, &mut history, 1).await;
+    script.commit(&store, &mut history, 1, 1).await;
+    store.post_notice("m0", &1).await.unwrap();
+    let drafts = ["log/0000000005.json~a", "spikes/epoch-2/0000003000-0.part~a", "notices/m2~a"];
+    let others = [
+        "log/0000000006.json~a",
+        "spikes/epoch-2/0000004000-0.part~a",
+        "state/epoch-1/notes.txt",
+        "notices/m0~a",
+    ];
+    drafts.iter().chain(&others).for_each(|key| fs::write(folder.path().join(key), "").unwrap());
+
+    store.collect(&history).await.unwrap();
+    assert!(drafts.iter().all(|key| !folder.path().join(key).exists()));
+    others.iter().for_each(|key| fs::remove_file(folder.path().join(key)).unwrap());
+    assert_eq!(files(&folder.path().join("state")).len(), 1);
+    assert_eq!(files(&folder.path().join("spikes")).len(), 3 + 3 + 1);
+    assert_eq!(store.notice_names().await.unwrap(), ["m0"]);
+    assert_eq!(store.verify().await.unwrap().damage, []);
+}
+
+#[tokio::test]
+async fn collectors_of_any_age_spare_windows_in_flight_and_all_that_came_later() {
+    let ((_folder, store), script) = (temporary(), Script::small());
+    let mut history = store.found(script.genesis()).await.unwrap();
+    let mut past = vec![history.clone()];
+    for window in 0..6 {
+        if window % 2 == 0 {
+            begin(&store, &mut history, 1 + window).await;
+            past.push(history.clone());
+        }
+        let commit = script.save(&store, &history, 1).await.unwrap();
+        for stale in &past {
+            store.collect(stale).await.unwrap();
+        }
+        assert_eq!(store.verify().await.unwrap().damage, []);
+        assert_eq!(store.append(&mut history, commit).await, Ok(Appended::Won));
+        assert_eq!(store.verify().await.unwrap().damage, []);
+        past.push(history.clone());
+    }
+}
+
+#[tokio::test]
+async fn collected_state_is_not_damage() {
+    let ((_folder, store), script) = (temporary(), Script::small());
+    let mut history = script.run(&store, 1).await;
+    let old = history.clone();
+    script.commit(&store, &mut history, 1, 1).await;
+    assert_eq!(store.collect_state(&history).await, Ok(3));
+    assert_eq!(store.load_state(&old, &script.everyone()).await, Err(StoreError::Superseded(WINDOW)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn verify_finds_nothing_wrong_beside_a_live_run() {
+    let ((_folder, store), script) = (temporary(), Script::new(&[200_000], 6, 1e-5));
+    let mut history = script.run(&store, 1).await;
+    let writer = store.clone();
+    let run = tokio::spawn(async move {
+        while !history.is_finished() {
+            script.commit(&writer, &mut history, 1, 1).await;
+            writer.collect(&history).await.unwrap();
+        }
+    });
+    while !run.is_finished() {
+        assert_eq!(store.verify().await.unwrap().damage, []);
+    }
+    run.await.unwrap();
+}

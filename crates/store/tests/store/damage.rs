@@ -1,0 +1,100 @@
+use std::fs;
+
+use ranvier_model::Spike;
+use ranvier_store::*;
+
+use crate::fixture::*;
+
+#[tokio::test]
+async fn no_damage_to_a_part_passes_for_data() {
+    let ((folder, store), script) = (temporary(), Script::small());
+    let history = script.run(&store, 1).await;
+    for (key, content) in [("spikes", Content::Spikes), ("state", Content::LastState)] {
+        let key = format!("{key}/epoch-1/0000001000-2.part");
+        let path = folder.path().join(&key);
+        let sound = fs::read(&path).unwrap();
+        let flipped = (0..sound.len()).filter(|&at| at < 100 || at % 37 == 0).map(|at| {
+            let mut bytes = sound.clone();
+            bytes[at] ^= 1 << (at % 8);
+            Some(bytes)
+        });
+        let neighbour = fs::read(path.with_file_name("0000001000-1.part")).unwrap();
+        for spoilt in
+            flipped.chain([None, Some(Vec::new()), Some(sound[..sound.len() - 1].into()), Some(neighbour)])
+        {
+            spoilt.map_or_else(|| fs::remove_file(&path), |bytes| fs::write(&path, bytes)).unwrap();
+            let damage = store.verify().await.unwrap().damage;
+            assert_eq!(
+                damage.iter().map(|it| (&it.key, it.end, it.content)).collect::<Vec<_>>(),
+                [(&key, WINDOW, content)]
+            );
+            let error = match content {
+                Content::Spikes => spikes(&store)
+                    .await
+                    .and(read::<ranvier_model::Sample>(&store, &Query::default()).await)
+                    .err(),
+                _ => store.load_state(&history, &script.everyone()).await.err(),
+            };
+            assert!(matches!(error, Some(StoreError::DamagedPart { key: named, .. }) if named == key));
+        }
+        fs::write(&path, sound).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn verify_recomputes_the_digest() {
+    let ((_folder, store), script) = (temporary(), Script::new(&[100], 1, 0.01));
+    let mut history = store.found(script.genesis()).await.unwrap();
+    begin(&store, &mut history, 1).await;
+    let mut share = store.save(1, 0, WINDOW, &script.ranks(WINDOW, 1)[0]).await.unwrap();
+    share.activity.digest = share.activity.digest + script.spikes[0].digest();
+    let commit = history.next_commit(&[share], ().into()).unwrap();
+    assert_eq!(store.append(&mut history, Record::Commit(commit)).await, Ok(Appended::Won));
+    assert_eq!(store.verify().await.unwrap().damage[0].key, "spikes/epoch-1/0000001000-*.part");
+}
+
+#[tokio::test]
+async fn a_repair_on_other_ranks_restores_spikes_and_state() {
+    let ((folder, store), script) = (temporary(), Script::small());
+    let mut history = script.run(&store, 3).await;
+    fs::remove_file(folder.path().join("spikes/epoch-1/0000002000-0.part")).unwrap();
+    fs::remove_file(folder.path().join("state/epoch-1/0000003000-1.part")).unwrap();
+
+    // A reader gets all that comes before the damage, and goes on once it is mended.
+    let mut reader = store.read::<Spike>(history.clone(), &Query::default());
+    let mut seen = reader.next_window().await.unwrap().unwrap().events;
+    assert!(reader.next_batch().await.is_err());
+
+    let (mender, mut known) = (open(folder.path()), history.clone());
+    for damage in store.verify().await.unwrap().damage {
+        mender
+            .repair(&mut known, damage.end, &script.ranks(damage.end, 5).into_iter().collect())
+            .await
+            .unwrap();
+    }
+    store.collect(&history).await.unwrap();
+    store.collect(&known).await.unwrap();
+    assert_eq!(store.verify().await.unwrap().damage, []);
+    script.assert_holds(
+        &store.load_state(&known, &script.everyone()).await.unwrap(),
+        3 * WINDOW,
+        &script.everyone(),
+    );
+    seen.extend(reader.to_end().await.unwrap());
+    assert_eq!(seen, script.recorded(3 * WINDOW));
+
+    // The run itself goes on in the same epoch.
+    store.refresh(&mut history).await.unwrap();
+    script.commit(&store, &mut history, 1, 2).await;
+}
+
+#[tokio::test]
+async fn a_repair_that_differs_is_refused() {
+    let ((folder, store), mut script) = (temporary(), Script::small());
+    let mut history = script.run(&store, 1).await;
+    let before = files(folder.path());
+    script.samples[0].v_m_mv += 1e-9;
+    let outcome = store.repair(&mut history, WINDOW, &script.ranks(WINDOW, 1)[0]).await;
+    assert!(matches!(outcome, Err(StoreError::Refused(_))));
+    assert_eq!(files(folder.path()), before);
+}

@@ -1,0 +1,215 @@
+//! A made-up run whose every spike, sample and state is known, and which any number of ranks can save.
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use ranvier_model::{Dynamics, Network, NeuronId, NeuronStates, Population, Sample, Spike, Step};
+use ranvier_store::*;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+pub const WINDOW: Step = 1_000;
+const TAIL_STEPS: Step = 30;
+
+pub struct Script {
+    pub network: Network,
+    pub spikes: Vec<Spike>,
+    pub samples: Vec<Sample>,
+}
+
+impl Script {
+    /// Four populations over six windows. The third is not recorded.
+    pub fn small() -> Self {
+        let mut script = Self::new(&[700, 1, 99, 200], 6, 0.002);
+        script.network.populations[2].record_spikes = false;
+        script
+    }
+
+    /// Each neuron fires in each step with probability `density`.
+    pub fn new(sizes: &[u32], windows: u32, density: f64) -> Self {
+        let mut populations: Vec<Population> = Vec::new();
+        for (index, size) in sizes.iter().enumerate() {
+            let first = populations.last().map_or(0, |last| last.neurons.end);
+            let (neurons, dynamics) = (first..first + size, Dynamics::PoissonSource(Vec::new()));
+            populations.push(Population {
+                name: format!("p{index}"),
+                neurons,
+                dynamics,
+                record_spikes: true,
+                trace: None,
+            });
+        }
+        let network = Network {
+            name: "script".into(),
+            dt_ms: 0.1,
+            populations,
+            projections: Vec::new(),
+            rate_limit_hz: None,
+        };
+        let (neurons, mut rng, mut position) = (network.neuron_count(), fastrand::Rng::with_seed(7), 0);
+        let spikes = std::iter::repeat_with(|| {
+            position += 1 + ((1.0 - rng.f64()).ln() / (1.0 - density).ln()) as u64;
+            Spike {
+                step: 1 + (position / u64::from(neurons)) as Step,
+                neuron: (position % u64::from(neurons)) as u32,
+            }
+        });
+        let spikes = spikes.take_while(|spike| spike.step <= windows * WINDOW).collect();
+        let sample = |step, neuron| Sample { step, neuron, v_m_mv: -70.0 + f64::from(step ^ neuron).sqrt() };
+        let steps = (50..=windows * WINDOW).step_by(50);
+        let samples = steps.flat_map(|step| [3, neurons - 1].map(|neuron| sample(step, neuron))).collect();
+        Self { network, spikes, samples }
+    }
+
+    pub fn genesis(&self) -> Genesis {
+        Genesis::new(json!({"name": "script"}), &self.network, 1, 1)
+    }
+
+    pub fn everyone(&self) -> Vec<Range<NeuronId>> {
+        self.network.populations.iter().map(|population| population.neurons.clone()).collect()
+    }
+
+    /// What a reader should get for the steps through `end`.
+    pub fn recorded(&self, end: Step) -> Vec<Spike> {
+        let is_recorded =
+            |spike: &Spike| self.network.populations[self.network.population_of(spike.neuron)].record_spikes;
+        self.spikes.iter().copied().filter(|spike| spike.step <= end && is_recorded(spike)).collect()
+    }
+
+    pub fn states(&self, end: Step, owned: &[Range<NeuronId>]) -> Vec<NeuronStates> {
+        let records = |neurons: &Range<_>| {
+            neurons.clone().flat_map(|neuron| [neuron, end, 0, 0]).flat_map(u32::to_le_bytes).collect()
+        };
+        let owned = owned.iter().filter(|neurons| !neurons.is_empty());
+        owned.map(|neurons| NeuronStates { records: records(neurons), neurons: neurons.clone() }).collect()
+    }
+
+    /// The window that ends at `end`, from ranks that each own a slice of every population.
+    pub fn ranks(&self, end: Step, ranks: usize) -> Vec<EncodedWindow> {
+        let border =
+            |all: &Range<NeuronId>, rank: usize| all.start + (all.len() * rank).div_ceil(ranks) as u32;
+        let owner = |neuron| {
+            let all = &self.network.populations[self.network.population_of(neuron)].neurons;
+            (neuron - all.start) as usize * ranks / all.len()
+        };
+        let mut windows = vec![RankWindow::default(); ranks];
+        for spike in self.spikes.iter().filter(|spike| end - WINDOW < spike.step && spike.step <= end) {
+            let window = &mut windows[owner(spike.neuron)];
+            window.spikes.push(*spike);
+            window.tail.extend(Some(spike).filter(|spike| spike.step > end - TAIL_STEPS));
+        }
+        for sample in self.samples.iter().filter(|sample| end - WINDOW < sample.step && sample.step <= end) {
+            windows[owner(sample.neuron)].samples.push(*sample);
+        }
+        for (rank, window) in windows.iter_mut().enumerate() {
+            let owned: Vec<_> =
+                self.everyone().iter().map(|all| border(all, rank)..border(all, rank + 1)).collect();
+            window.states = self.states(end, &owned);
+        }
+        windows.iter().map(|window| window.encode(&self.network)).collect()
+    }
+
+    /// Saves the next window for each member of the latest epoch, and gives the record that would commit it.
+    pub async fn save(&self, store: &Store, history: &History, ranks_each: usize) -> Result<Record> {
+        let (epoch, end) = (history.epoch().unwrap(), history.committed() + WINDOW);
+        let mut shares = Vec::new();
+        for (member, ranks) in
+            self.ranks(end, epoch.members.len() * ranks_each).chunks(ranks_each).enumerate()
+        {
+            shares.push(store.save(epoch.number, member, end, &ranks.iter().cloned().collect()).await?);
+        }
+        Ok(Record::Commit(history.next_commit(&shares, Value::Null)?))
+    }
+
+    pub async fn commit(&self, store: &Store, history: &mut History, windows: usize, ranks_each: usize) {
+        for _ in 0..windows {
+            let commit = self.save(store, history, ranks_each).await.unwrap();
+            assert_eq!(store.append(history, commit).await, Ok(Appended::Won));
+        }
+    }
+
+    /// Founds a run of six windows on three machines of two ranks, and commits some.
+    pub async fn run(&self, store: &Store, windows: usize) -> History {
+        let mut history = store.found(self.genesis()).await.unwrap();
+        begin(store, &mut history, 3).await;
+        self.commit(store, &mut history, windows, 2).await;
+        history
+    }
+
+    pub fn assert_holds(&self, state: &SavedState, end: Step, neurons: &[Range<NeuronId>]) {
+        let flat =
+            |states: &[NeuronStates]| states.iter().flat_map(|it| it.records.clone()).collect::<Vec<_>>();
+        let in_tail = |spike: &&Spike| {
+            end - TAIL_STEPS < spike.step
+                && spike.step <= end
+                && neurons.iter().any(|it| it.contains(&spike.neuron))
+        };
+        assert_eq!(state.step, end);
+        assert!(flat(&state.states) == flat(&self.states(end, neurons)));
+        assert_eq!(state.tail, self.spikes.iter().filter(in_tail).copied().collect::<Vec<_>>());
+    }
+}
+
+pub fn epoch(history: &History, machines: usize) -> Epoch {
+    let members = (0..machines).map(|index| Member { name: format!("m{index}"), details: Value::Null });
+    Epoch {
+        number: history.epochs().len() as u64 + 1,
+        leader: "m0".into(),
+        members: members.collect(),
+        start: history.committed(),
+        until: 6 * WINDOW,
+        window_steps: WINDOW,
+        plan: Value::Null,
+    }
+}
+
+pub async fn begin(store: &Store, history: &mut History, machines: usize) {
+    let record = Record::Epoch(epoch(history, machines));
+    assert_eq!(store.append(history, record).await, Ok(Appended::Won));
+}
+
+pub fn temporary() -> (TempDir, Store) {
+    let folder = TempDir::new().unwrap();
+    let store = open(folder.path());
+    (folder, store)
+}
+
+pub fn open(path: &Path) -> Store {
+    Store::open(path.to_str().unwrap()).unwrap()
+}
+
+pub async fn read<E: Event>(store: &Store, query: &Query) -> Result<Vec<E>> {
+    store.read(store.existing_history().await?, query).to_end().await
+}
+
+pub async fn spikes(store: &Store) -> Result<Vec<Spike>> {
+    read(store, &Query::default()).await
+}
+
+/// All files at or below `path`, in order.
+pub fn files(path: &Path) -> Vec<PathBuf> {
+    let Ok(entries) = path.read_dir() else {
+        return path.exists().then(|| path.into()).into_iter().collect();
+    };
+    let mut found: Vec<_> = entries.flat_map(|entry| files(&entry.unwrap().path())).collect();
+    found.sort();
+    found
+}
+
+/// Has many writers offer each number of the log at once, and checks that each time exactly one wins.
+pub async fn race(location: &str, rounds: usize) {
+    let writers: Vec<_> = (0..8).map(|_| Store::open(location).unwrap()).collect();
+    let mut history = writers[0].found(Script::small().genesis()).await.unwrap();
+    for _ in 0..rounds {
+        // The records are equal, so only the writer's id tells who won.
+        let record = Record::Epoch(epoch(&history, 1));
+        let racers = writers.iter().cloned().map(|store| {
+            let (mut history, record) = (history.clone(), record.clone());
+            tokio::spawn(async move { (store.append(&mut history, record).await.unwrap(), history) })
+        });
+        let outcomes = futures::future::try_join_all(racers).await.unwrap();
+        assert_eq!(outcomes.iter().filter(|(outcome, _)| *outcome == Appended::Won).count(), 1);
+        assert!(writers[0].refresh(&mut history).await.unwrap());
+        assert!(outcomes.iter().all(|(_, seen)| *seen == history));
+    }
+}

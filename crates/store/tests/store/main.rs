@@ -1,0 +1,11 @@
+//! The store through its public interface, on real directories and, with `tools/ceph/with-ceph.sh`, on Ceph.
+
+mod collection;
+mod damage;
+mod fixture;
+mod log;
+mod reading;
+mod s3;
+mod state;
+mod suitability;
+mod tap;

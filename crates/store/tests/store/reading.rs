@@ -1,0 +1,124 @@
+use proptest::prelude::*;
+use ranvier_model::{Digest, Sample, Spike};
+use ranvier_store::*;
+
+use crate::fixture::*;
+use crate::tap::Tap;
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(16))]
+
+    #[test]
+    fn any_query_gives_what_it_asks_for_whoever_wrote_it(
+        machines in 1..5usize,
+        ranks_each in 1..30usize,
+        queries in prop::collection::vec((0..4500u32, 0..2500u32, prop::collection::vec((0..1000u32, 0..500u32), 0..4)), 8),
+    ) {
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let ((_folder, store), script) = (temporary(), Script::small());
+            let mut history = script.run(&store, 2).await;
+            begin(&store, &mut history, machines).await;
+            script.commit(&store, &mut history, 2, ranks_each).await;
+            for (first, steps, neurons) in queries {
+                let neurons: Vec<_> = neurons.iter().map(|&(first, count)| first..first + count).collect();
+                let query = Query { steps: first..=first + steps, neurons: Some(neurons.clone()), follow: false };
+                let wanted = |(step, neuron)| {
+                    step <= 4 * WINDOW && query.steps.contains(&step) && neurons.iter().any(|it| it.contains(&neuron))
+                };
+                let (mut spikes, mut samples) = (script.recorded(4 * WINDOW), script.samples.clone());
+                spikes.retain(|spike| wanted(spike.place()));
+                samples.retain(|sample| wanted(sample.place()));
+                assert_eq!(read::<Spike>(&store, &query).await, Ok(spikes));
+                assert_eq!(read::<Sample>(&store, &query).await, Ok(samples));
+            }
+        });
+    }
+}
+
+#[tokio::test]
+async fn unrecorded_spikes_are_counted_but_not_kept() {
+    let ((_folder, store), script) = (temporary(), Script::small());
+    let history = script.run(&store, 6).await;
+    let kept = spikes(&store).await.unwrap();
+    assert_eq!(kept, script.recorded(6 * WINDOW));
+    assert_eq!(history.totals().digest, Digest::of_spikes(&script.spikes));
+    assert_eq!(history.totals().counts[2] as usize, script.spikes.len() - kept.len());
+    assert!(history.totals().counts[2] > 0);
+}
+
+#[tokio::test]
+async fn a_saved_window_is_invisible_until_its_commit() {
+    let ((_folder, store), script) = (temporary(), Script::small());
+    let history = script.run(&store, 1).await;
+    script.save(&store, &history, 1).await.unwrap();
+    assert_eq!(spikes(&store).await, Ok(script.recorded(WINDOW)));
+}
+
+#[tokio::test]
+async fn a_follower_may_come_first_and_ends_with_the_run() {
+    let ((folder, _), script) = (temporary(), Script::small());
+    let store = open(&folder.path().join("not/yet"));
+    let follower = tokio::spawn({
+        let store = store.clone();
+        async move {
+            let history = store.await_history().await?;
+            store.read::<Spike>(history, &Query { follow: true, ..Query::default() }).to_end().await
+        }
+    });
+    tokio::task::yield_now().await;
+    let mut history = script.run(&store, 2).await;
+    script.save(&store, &history, 1).await.unwrap();
+    begin(&store, &mut history, 2).await;
+    for _ in 0..4 {
+        tokio::time::sleep(std::time::Duration::from_millis(60)).await;
+        assert!(!follower.is_finished());
+        script.commit(&store, &mut history, 1, 3).await;
+        store.collect(&history).await.unwrap();
+    }
+    assert_eq!(follower.await.unwrap(), Ok(script.recorded(6 * WINDOW)));
+}
+
+#[tokio::test]
+async fn a_reader_that_tries_again_sees_each_spike_once_in_bounded_batches() {
+    let ((folder, _), script) = (temporary(), Script::new(&[900, 100], 3, 0.3));
+    let (tap, store) = Tap::on(folder.path());
+    let mut reader = store.read::<Spike>(script.run(&store, 3).await, &Query::default());
+    tap.dials().failing_reads = Some(1);
+    assert!(reader.next_batch().await.unwrap_err().is_transient());
+    tap.dials().failing_reads = Some(17);
+    let mut seen = Vec::new();
+    while let Some(batch) = reader.next_batch().await.transpose() {
+        if let Ok(Batch { events, through }) = batch {
+            assert!(events.len() < 70_000);
+            seen.extend(events);
+            assert_eq!(seen.len(), script.spikes.partition_point(|spike| spike.step <= through));
+        }
+    }
+    assert!(seen == script.spikes);
+}
+
+/// A million neurons in 256 populations at 2 Hz, each population spread over all of 1,000 ranks.
+#[tokio::test]
+async fn spikes_stay_compact_however_many_ranks_wrote_them() {
+    let script = Script::new(&[3_900; 256], 1, 2e-4);
+    for (machines, ranks_each, most_bytes_a_spike) in [(1, 1, 1.8), (1, 1_000, 1.8), (8, 125, 2.0)] {
+        let (_folder, store) = temporary();
+        let mut history = store.found(script.genesis()).await.unwrap();
+        begin(&store, &mut history, machines).await;
+        script.commit(&store, &mut history, 1, ranks_each).await;
+        let bytes_a_spike = history.commits()[0].spikes.bytes() as f64 / script.spikes.len() as f64;
+        assert!(bytes_a_spike < most_bytes_a_spike, "{bytes_a_spike} from {machines} x {ranks_each}");
+        assert!(spikes(&store).await.unwrap() == script.spikes);
+    }
+}
+
+#[tokio::test]
+async fn one_population_in_one_window_costs_only_its_own_bytes() {
+    let ((folder, _), script) = (temporary(), Script::new(&[2_000; 50], 3, 2e-3));
+    let (tap, store) = Tap::on(folder.path());
+    let history = script.run(&store, 3).await;
+    let query =
+        Query { steps: 1_001..=2_000, neurons: Some(script.everyone()[20..21].into()), follow: false };
+    let found = store.read::<Spike>(history, &query).to_end().await.unwrap();
+    assert!(found.len() > 3_000 && tap.dials().bytes_read < 3 * found.len());
+}

@@ -1,0 +1,72 @@
+use ranvier_store::*;
+
+use crate::fixture::*;
+use crate::tap::Tap;
+
+#[tokio::test]
+async fn any_neurons_resume_from_any_writers() {
+    let ((_folder, store), script) = (temporary(), Script::small());
+    let mut history = script.run(&store, 0).await;
+    assert_eq!(store.load_state(&history, &script.everyone()).await, Ok(SavedState::default()));
+    script.commit(&store, &mut history, 2, 7).await;
+    let all = store.load_state(&history, &script.everyone()).await.unwrap();
+    script.assert_holds(&all, 2 * WINDOW, &script.everyone());
+    for neurons in [&[][..], &[5..6, 650..851], &[0..333, 333..701, 999..1000]] {
+        script.assert_holds(&store.load_state(&history, neurons).await.unwrap(), 2 * WINDOW, neurons);
+        script.assert_holds(&all.slice(neurons), 2 * WINDOW, neurons);
+    }
+}
+
+#[tokio::test]
+async fn a_resuming_machine_fetches_little_more_than_its_own() {
+    let ((folder, _), script) = (temporary(), Script::new(&[1_000_000], 1, 1e-5));
+    let (tap, store) = Tap::on(folder.path());
+    let history = script.run(&store, 1).await;
+    let neurons = [300_000..350_000, 900_000..950_000];
+    script.assert_holds(&store.load_state(&history, &neurons).await.unwrap(), WINDOW, &neurons);
+    assert!(tap.dials().bytes_read < history.state().unwrap().bytes() as usize / 5);
+}
+
+#[tokio::test]
+async fn state_with_a_hole_is_neither_loaded_nor_verified() {
+    let ((_folder, store), script) = (temporary(), Script::small());
+    let mut history = store.found(script.genesis()).await.unwrap();
+    begin(&store, &mut history, 1).await;
+    let share = store.save(1, 0, WINDOW, &script.ranks(WINDOW, 2)[0]).await.unwrap();
+    let commit = history.next_commit(&[share], ().into()).unwrap();
+    assert_eq!(store.append(&mut history, Record::Commit(commit)).await, Ok(Appended::Won));
+    assert!(matches!(
+        store.load_state(&history, &script.everyone()).await,
+        Err(StoreError::DamagedPart { .. })
+    ));
+    assert_eq!(store.verify().await.unwrap().damage[0].content, Content::LastState);
+}
+
+#[tokio::test]
+async fn a_fork_outlives_its_parent_and_keeps_its_first_state() {
+    let ((parent_folder, parent), (folder, child), script) = (temporary(), temporary(), Script::small());
+    let lineage = script.run(&parent, 2).await;
+    let rival = open(folder.path());
+    let (a, b) = tokio::join!(
+        child.fork(script.genesis(), &parent, &lineage),
+        rival.fork(script.genesis(), &parent, &lineage)
+    );
+    let mut history = a.unwrap();
+    assert_eq!(history, b.unwrap());
+    drop(parent_folder);
+
+    let everyone = script.everyone();
+    script.assert_holds(&child.load_state(&history, &everyone).await.unwrap(), 2 * WINDOW, &everyone);
+    begin(&child, &mut history, 2).await;
+    script.commit(&child, &mut history, 2, 1).await;
+    child.collect(&history).await.unwrap();
+    script.assert_holds(&child.load_first_state(&history, &everyone).await.unwrap(), 2 * WINDOW, &everyone);
+    assert_eq!(files(&folder.path().join("state")).len(), 3 + 2);
+    assert_eq!(
+        spikes(&child).await.unwrap(),
+        script.recorded(4 * WINDOW)[script.recorded(2 * WINDOW).len()..]
+    );
+    assert_eq!(child.verify().await.unwrap().damage, []);
+    let inherited = history.genesis().parent.as_ref().unwrap().digest;
+    assert_eq!(inherited, lineage.totals().digest);
+}

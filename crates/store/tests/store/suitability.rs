@@ -1,0 +1,72 @@
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use ranvier_store::*;
+
+use crate::fixture::*;
+use crate::tap::Tap;
+
+async fn refusal(store: &Store) -> String {
+    let error = store.probe().await.unwrap_err();
+    assert!(matches!(error, StoreError::Unfit { .. }), "{error}");
+    error.to_string()
+}
+
+#[tokio::test]
+async fn a_new_place_or_a_run_passes_and_no_file_is_left() {
+    let (folder, _) = temporary();
+    let store = open(&folder.path().join("a/b"));
+    assert_eq!(store.history().await, Ok(None));
+    assert!(!folder.path().join("a").exists());
+    store.probe().await.unwrap();
+    assert!(files(folder.path()).is_empty());
+    Script::small().run(&store, 1).await;
+    fs::write(folder.path().join("a/b/report.html"), "").unwrap();
+    store.probe().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_folder_of_other_things_is_refused_untouched() {
+    let (folder, store) = temporary();
+    fs::write(folder.path().join("thesis.tex"), "").unwrap();
+    assert!(refusal(&store).await.contains("thesis.tex"));
+    assert_eq!(folder.path().read_dir().unwrap().count(), 1);
+}
+
+#[tokio::test]
+async fn a_place_that_cannot_be_written_is_refused() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    for path in [file.path(), &file.path().join("run"), "/proc/ranvier/run".as_ref(), "/sys/ranvier".as_ref()]
+    {
+        assert!(refusal(&open(path)).await.contains(path.to_str().unwrap()));
+    }
+    assert!(["", "gs://bucket", "s3://"].iter().all(|location| Store::open(location).is_err()));
+}
+
+#[tokio::test]
+async fn a_medium_without_conditional_writes_is_refused() {
+    let (folder, _) = temporary();
+    let (tap, store) = Tap::on(folder.path());
+    tap.dials().ignore_condition = true;
+    assert!(refusal(&store).await.contains("only if absent"));
+}
+
+#[tokio::test]
+async fn the_secret_is_agreed_and_private() {
+    let (folder, store) = temporary();
+    let other = open(folder.path());
+    let (a, b) = tokio::join!(store.secret([1; 32]), other.secret([2; 32]));
+    assert_eq!(a.unwrap(), b.unwrap());
+    assert_eq!(fs::metadata(folder.path().join("secret")).unwrap().permissions().mode() & 0o077, 0);
+}
+
+#[tokio::test]
+async fn a_garbled_notice_is_no_notice() {
+    let (folder, store) = temporary();
+    store.post_notice("m0", &1).await.unwrap();
+    store.post_notice("m0", &2).await.unwrap();
+    assert_eq!(store.notice("m0").await, Ok(Some(2)));
+    let path = folder.path().join("notices/m0");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace(":2}", ":3}")).unwrap();
+    assert_eq!(store.notice::<u32>("m0").await, Ok(None));
+}

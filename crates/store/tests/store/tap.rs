@@ -1,0 +1,96 @@
+//! A real directory behind a tap that counts what passes, and can make it misbehave.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::{fmt, ops::Range, path::Path};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use ranvier_store::backend::Directory;
+use ranvier_store::{Backend, BackendError, Creation, Store};
+
+pub struct Tap {
+    directory: Directory,
+    dials: Mutex<Dials>,
+}
+
+#[derive(Default)]
+pub struct Dials {
+    pub bytes_read: usize,
+    pub made_durable: BTreeSet<String>,
+    /// The next creation takes effect, but reports an error.
+    pub lose_answer: bool,
+    /// Creation overwrites, as on S3 services that ignore the condition.
+    pub ignore_condition: bool,
+    /// Every so many ranged reads fail.
+    pub failing_reads: Option<usize>,
+    reads: usize,
+}
+
+impl Tap {
+    pub fn on(path: &Path) -> (Arc<Self>, Store) {
+        let tap = Arc::new(Self { directory: Directory::new(path), dials: Mutex::default() });
+        (tap.clone(), Store::new(tap, fastrand::u64(..)))
+    }
+
+    pub fn dials(&self) -> MutexGuard<'_, Dials> {
+        self.dials.lock().unwrap()
+    }
+}
+
+#[async_trait]
+impl Backend for Tap {
+    async fn put(&self, key: &str, chunks: Vec<Bytes>) -> Result<(), BackendError> {
+        self.directory.put(key, chunks).await
+    }
+
+    async fn create(&self, key: &str, bytes: Bytes) -> Result<Creation, BackendError> {
+        if self.dials().ignore_condition {
+            return self.put(key, vec![bytes]).await.map(|()| Creation::Created);
+        }
+        let outcome = self.directory.create(key, bytes).await;
+        if std::mem::take(&mut self.dials().lose_answer) {
+            Err(BackendError::Transient("lost".into()))
+        } else {
+            outcome
+        }
+    }
+
+    async fn overwrite(&self, key: &str, bytes: Bytes) -> Result<(), BackendError> {
+        self.directory.overwrite(key, bytes).await
+    }
+
+    async fn make_durable(&self, key: &str) -> Result<(), BackendError> {
+        self.dials().made_durable.insert(key.into());
+        self.directory.make_durable(key).await
+    }
+
+    async fn get(&self, key: &str) -> Result<Option<Bytes>, BackendError> {
+        self.directory.get(key).await
+    }
+
+    async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Bytes>, BackendError> {
+        let bytes = self.directory.get_range(key, range).await?;
+        let mut dials = self.dials();
+        dials.reads += 1;
+        dials.bytes_read += bytes.as_ref().map_or(0, Bytes::len);
+        match dials.failing_reads {
+            Some(period) if dials.reads.is_multiple_of(period) => Err(BackendError::Transient("slow".into())),
+            _ => Ok(bytes),
+        }
+    }
+
+    async fn list(&self, folder: &str) -> Result<Vec<String>, BackendError> {
+        self.directory.list(folder).await
+    }
+
+    async fn delete(&self, key: &str) -> Result<(), BackendError> {
+        self.directory.delete(key).await
+    }
+}
+
+impl fmt::Display for Tap {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.directory.fmt(f)
+    }
+}
