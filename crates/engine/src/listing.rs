@@ -2,14 +2,14 @@
 
 use std::ops::Range;
 
+use fearless_simd::dispatch;
 use fearless_simd::prelude::*;
-use fearless_simd::{Level, dispatch, u32x16};
 use ranvier_model::{Digest, Network, NeuronId, Rule, Synapse};
 
-use crate::BuildError;
 use crate::inbox::{Events, Quantum, Weights};
-use crate::simd::LANES;
+use crate::simd::{self, WIDE};
 use crate::wiring::{Bundle, Listed, Tiling, WIDEST};
+use crate::{BuildError, Instructions};
 
 /// Emits every synapse that ends on `targets`, holding about a tile of them at a time.
 pub fn synapses(
@@ -18,7 +18,7 @@ pub fn synapses(
     targets: Range<NeuronId>,
     mut emit: impl FnMut(Synapse),
 ) -> Result<(), BuildError> {
-    let (level, incoming) = (Level::new(), crate::config::incoming(network));
+    let (level, incoming) = (Instructions::Best.level(), crate::config::incoming(network));
     for (population, targets) in network.pieces(targets) {
         let (first, quantum) =
             (network.populations[population].neurons.start, Quantum::new(network, &incoming[population]));
@@ -38,10 +38,10 @@ pub fn synapses(
             {
                 let block = targets.start.max(first + tile.start)..targets.end.min(first + tile.end);
                 Bundle::new(level, network, seed, index, &block, true, 0).each_row(|source, entries, delays| {
-                    for (entries, delays) in entries.chunks(LANES).zip(delays.chunks(LANES)) {
-                        let entry = |lane: usize| entries.get(lane).copied().unwrap_or(0);
-                        let levels = dispatch!(level, simd => weights.level(u32x16::from_fn(simd, entry)).to_array());
-                        for ((entry, &delay), level) in entries.iter().zip(delays).zip(levels) {
+                    for (entries, delays) in entries.chunks(WIDE).zip(delays.chunks(WIDE)) {
+                        let padded: [u32; WIDE] = std::array::from_fn(|at| entries.get(at).copied().unwrap_or(0));
+let levels = dispatch!(level, simd => weights.levels(simd::load_wide(simd, &padded, 0)).map(|levels| levels.to_array()));
+for ((entry, &delay), &level) in entries.iter().zip(delays).zip(levels.as_flattened()) {
                             let weight = quantum.weight(i64::from(level) * weights.quanta);
                             emit(Synapse { source, target: block.start + (entry & Events::NOWHERE), weight, delay_steps: delay.into() });
                         }

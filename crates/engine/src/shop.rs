@@ -26,8 +26,7 @@ pub struct Shop {
     level: Level,
     pub order: ShardedLock<Order>,
     stations: Vec<CachePadded<Station>>,
-    /// The blocks that each thread starts with.
-    shares: Vec<Range<usize>>,
+    shares: Vec<CachePadded<Share>>,
     pub outputs: Vec<CachePadded<Mutex<Output>>>,
 }
 
@@ -49,10 +48,25 @@ pub enum Task {
     Save,
 }
 
+/// The blocks that a thread starts with. Others only ever take the last of them, so most stay in one core's cache.
+struct Share {
+    stations: Range<usize>,
+    /// How many have been claimed in all rounds so far.
+    claimed: AtomicU64,
+}
+
+impl Share {
+    fn claim(&self, round: u64) -> Option<usize> {
+        let len = self.stations.len() as u64;
+        let claimed = self
+            .claimed
+            .fetch_update(Relaxed, Relaxed, |claimed| (claimed < round * len).then_some(claimed + 1));
+        claimed.ok().map(|claimed| self.stations.start + (claimed % len) as usize)
+    }
+}
+
 struct Station {
     layout: BlockLayout,
-    /// The last round in which a thread claimed it.
-    claimed: AtomicU64,
     block: OnceLock<Mutex<Block>>,
 }
 
@@ -78,8 +92,7 @@ impl Shop {
             shares.push(start..start + share.len());
         }
         shares.resize(shares.len().max(1), 0..0);
-        let station =
-            |layout| CachePadded::new(Station { layout, claimed: AtomicU64::new(0), block: OnceLock::new() });
+        let station = |layout| CachePadded::new(Station { layout, block: OnceLock::new() });
         Self {
             order: ShardedLock::new(Order { round: 0, task: Task::Build, feed: Feed::new(&network) }),
             network,
@@ -87,7 +100,7 @@ impl Shop {
             level,
             stations: layouts.into_iter().map(station).collect(),
             outputs: shares.iter().map(|_| CachePadded::default()).collect(),
-            shares,
+            shares: shares.into_iter().map(|stations| Share { stations, claimed: 0.into() }.into()).collect(),
         }
     }
 
@@ -102,17 +115,11 @@ impl Shop {
         let mut output = locked(&self.outputs[thread]);
         let threads = self.shares.len();
         let steal = self.stations.len() >= BLOCKS_TO_STEAL * threads || matches!(order.task, Task::Build);
-        let claim = |at: &usize| {
-            let claimed = &self.stations[*at].claimed;
-            !steal
-                || (claimed.load(Relaxed) != order.round && claimed.swap(order.round, Relaxed) != order.round)
-        };
-        // Owners start at the front and thieves at the back, so a block mostly stays in one core's cache.
-        let others = (1..if steal { threads } else { 1 })
-            .map(|offset| self.shares[(thread + offset) % threads].clone());
-        let own = self.shares[thread].clone().take_while(claim);
-        for at in own.chain(others.flat_map(|share| share.rev().take_while(claim))) {
-            self.serve(&self.stations[at], &order, scratch, &mut output);
+        for offset in 0..if steal { threads } else { 1 } {
+            let share = &self.shares[(thread + offset) % threads];
+            while let Some(at) = share.claim(order.round) {
+                self.serve(&self.stations[at], &order, scratch, &mut output);
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 //! The few operations that portable vectors lack. Each gives the bits of its plain twin.
 
+use std::ops::{Deref, DerefMut};
 use std::str::FromStr;
 
 use fearless_simd::prelude::*;
@@ -8,6 +9,54 @@ use serde::{Deserialize, Serialize};
 
 /// Kernels work on this many items at a time.
 pub const LANES: usize = 16;
+
+/// Four vectors, worked side by side. The long kernels are chains of dependent operations, and one
+/// chain alone would leave half of a core idle.
+pub type Wide<V> = [V; 4];
+pub const WIDE: usize = 4 * LANES;
+
+/// `[make(0), make(1), make(2), make(3)]`. Unlike `array::from_fn`, it is sure to be inlined.
+macro_rules! wide {
+    (|$i:ident| $make:expr) => {
+        [
+            {
+                let $i = 0;
+                $make
+            },
+            {
+                let $i = 1;
+                $make
+            },
+            {
+                let $i = 2;
+                $make
+            },
+            {
+                let $i = 3;
+                $make
+            },
+        ]
+    };
+}
+pub(crate) use wide;
+
+/// A buffer in which no vector straddles two cache lines.
+#[repr(align(64))]
+pub struct Aligned<T>(pub T);
+
+impl<T> Deref for Aligned<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.0
+    }
+}
+
+impl<T> DerefMut for Aligned<T> {
+    fn deref_mut(&mut self) -> &mut T {
+        &mut self.0
+    }
+}
 
 /// The widest instructions that kernels may use. All give the same results.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +73,9 @@ pub enum Instructions {
 impl Instructions {
     pub(crate) fn level(self) -> Level {
         match self {
+            #[cfg(target_arch = "x86_64")]
+            Self::Best => x86::avx512().map_or(Level::new(), Level::Avx512),
+            #[cfg(not(target_arch = "x86_64"))]
             Self::Best => Level::new(),
             #[cfg(target_arch = "x86_64")]
             Self::Avx2 => Level::new().as_avx2().map_or(Level::baseline(), Level::Avx2),
@@ -91,12 +143,43 @@ pub fn store<S: Simd>(vector: u32x16<S>, items: &mut [u32], at: usize) {
     vector.store_slice(&mut items[at..at + LANES]);
 }
 
+/// The four vectors that start at `items[at]`.
+#[inline(always)]
+pub fn load_wide<S: Simd>(simd: S, items: &[u32], at: usize) -> Wide<u32x16<S>> {
+    let items = &items[at..at + WIDE];
+    wide!(|i| load(simd, items, i * LANES))
+}
+
+/// Writes four vectors from `items[at]` on.
+#[inline(always)]
+pub fn store_wide<S: Simd>(vectors: Wide<u32x16<S>>, items: &mut [u32], at: usize) {
+    let items = &mut items[at..at + WIDE];
+    wide!(|i| store(vectors[i], items, i * LANES));
+}
+
 #[cfg(target_arch = "x86_64")]
 mod x86 {
     use std::arch::x86_64::*;
 
     use fearless_simd::prelude::*;
-    use fearless_simd::{f32x8, kernel, u32x8, u32x16};
+    use fearless_simd::{Avx512, f32x8, kernel, u32x8, u32x16};
+
+    /// The library's own detection also asks for `xsaves`, which many virtual machines hide.
+    pub fn avx512() -> Option<Avx512> {
+        macro_rules! detected {
+            ($($feature:tt)*) => { $(std::arch::is_x86_feature_detected!($feature))&&* };
+        }
+        let present = detected!(
+            "adx" "aes" "avx512bitalg" "avx512bw" "avx512cd" "avx512dq" "avx512f" "avx512ifma" "avx512vbmi"
+            "avx512vbmi2" "avx512vl" "avx512vnni" "avx512vpopcntdq" "bmi1" "bmi2" "cmpxchg16b" "fma" "fxsr"
+            "gfni" "lzcnt" "movbe" "pclmulqdq" "popcnt" "rdrand" "rdseed" "sha" "vaes" "vpclmulqdq" "xsave"
+            "xsavec" "xsaveopt"
+        );
+        #[expect(unsafe_code, reason = "the safe twin, `Level::new`, would fall back to AVX2")]
+        // SAFETY: these are all the features of the token but `xsaves`. Its instructions belong to the
+        // operating system, and a compiler emits them only for their own intrinsics.
+        present.then(|| unsafe { Avx512::assume_supported() })
+    }
 
     kernel!(
         #[inline(always)]

@@ -3,13 +3,13 @@
 use fearless_simd::prelude::*;
 use ranvier_model::Step;
 
-use crate::simd::{self, LANES};
+use crate::simd::{self, Aligned, LANES};
 
 pub struct Events {
     /// The target in the block in the low half, and the place on the curve of weights in the high half.
-    pub entries: Box<[u32; Self::ROOM]>,
+    pub entries: Aligned<[u32; Self::ROOM]>,
     /// The step that takes each in.
-    pub steps: Box<[Step; Self::ROOM]>,
+    pub steps: Aligned<[Step; Self::ROOM]>,
     pub len: usize,
 }
 
@@ -39,6 +39,6 @@ impl Events {
 
 impl Default for Events {
     fn default() -> Self {
-        Self { entries: Box::new([0; Self::ROOM]), steps: Box::new([0; Self::ROOM]), len: 0 }
+        Self { entries: Aligned([0; Self::ROOM]), steps: Aligned([0; Self::ROOM]), len: 0 }
     }
 }

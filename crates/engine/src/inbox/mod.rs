@@ -18,7 +18,7 @@ use buckets::Buckets;
 pub use events::Events;
 pub use weights::{Quantum, Weights};
 
-use crate::simd::{self, LANES};
+use crate::simd::{self, WIDE, Wide, wide};
 
 /// A bucket that takes this many times the room of its sums is turned into them, which bounds a burst's memory.
 pub const MOST_ENTRIES_PER_SUM: usize = 8;
@@ -93,11 +93,17 @@ impl Inbox {
     pub fn post<S: Simd>(&mut self, simd: S, port: usize, events: &mut Events) {
         let Port { weights, buckets } = &mut self.ports[port];
         let Some(buckets) = buckets else {
-            for at in (0..events.len).step_by(LANES) {
-                let (sums, levels) = unpack(weights, self.layout, simd::load(simd, &events.entries[..], at));
-                let slots = simd::load(simd, &events.steps[..], at) & (self.slots - 1);
-                simd::store(slots * self.layout.sums() + sums, &mut events.steps[..], at);
-                simd::store(levels, &mut events.entries[..], at);
+            let (last_slot, slot_len) = (self.slots - 1, self.layout.sums());
+            for at in (0..events.len).step_by(WIDE) {
+                let (sums, levels) =
+                    unpack(weights, self.layout, simd::load_wide(simd, &events.entries[..], at));
+                let steps = simd::load_wide(simd, &events.steps[..], at);
+                simd::store_wide(
+                    wide!(|i| (steps[i] & last_slot) * slot_len + sums[i]),
+                    &mut events.steps[..],
+                    at,
+                );
+                simd::store_wide(levels, &mut events.entries[..], at);
             }
             return accumulate(
                 &mut self.ring,
@@ -151,10 +157,10 @@ fn drain<S: Simd>(
     room: &mut Events,
 ) {
     while let Some((entries, len)) = buckets.pop(step) {
-        for at in (0..len).step_by(LANES) {
-            let (places, levels) = unpack(weights, layout, simd::load(simd, entries, at));
-            simd::store(places, &mut room.steps[..], at);
-            simd::store(levels, &mut room.entries[..], at);
+        for at in (0..len).step_by(WIDE) {
+            let (places, levels) = unpack(weights, layout, simd::load_wide(simd, entries, at));
+            simd::store_wide(places, &mut room.steps[..], at);
+            simd::store_wide(levels, &mut room.entries[..], at);
         }
         accumulate(sums, &room.steps[..len], &room.entries[..], weights.quanta);
     }
@@ -162,12 +168,14 @@ fn drain<S: Simd>(
 
 /// Each entry's sum within a slot, and its level.
 #[inline(always)]
-fn unpack<S: Simd>(weights: &Weights, layout: Layout, entries: u32x16<S>) -> (u32x16<S>, u32x16<S>) {
-    let levels = weights.level(entries);
-    (
-        (entries & Events::NOWHERE) + ((levels >> 31).cast_unsigned() & layout.inhibitory_offset),
-        levels.cast_unsigned(),
-    )
+fn unpack<S: Simd>(
+    weights: &Weights,
+    layout: Layout,
+    entries: Wide<u32x16<S>>,
+) -> (Wide<u32x16<S>>, Wide<u32x16<S>>) {
+    let levels = weights.levels(entries);
+    let channels = wide!(|i| (levels[i] >> 31).cast_unsigned() & layout.inhibitory_offset);
+    (wide!(|i| (entries[i] & Events::NOWHERE) + channels[i]), wide!(|i| levels[i].cast_unsigned()))
 }
 
 /// Kept out of line: scalar code is quickest here, and inside a kernel it might be vectorised.

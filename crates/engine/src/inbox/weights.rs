@@ -5,6 +5,7 @@ use fearless_simd::{i32x16, u32x16};
 use ranvier_model::{Network, Projection, Rule, Value};
 
 use crate::random::{self, Curve};
+use crate::simd::{Wide, wide};
 use crate::wiring::Tiling;
 
 /// The weight that one count of a population's sums stands for: a power of two.
@@ -91,7 +92,7 @@ impl Weights {
     }
 
     #[inline(always)]
-    pub fn level<S: Simd>(&self, entry: u32x16<S>) -> i32x16<S> {
-        self.levels.at(((entry >> 4) & 0x0fff_f000) | 0x800)
+    pub fn levels<S: Simd>(&self, entries: Wide<u32x16<S>>) -> Wide<i32x16<S>> {
+        self.levels.at(wide!(|i| ((entries[i] >> 4) & 0x0fff_f000) | 0x800))
     }
 }

@@ -7,7 +7,6 @@ use ranvier_model::{Drive, Step, Value};
 
 use super::{STRIP, Words};
 use crate::random::{Alias, Key, Pmf, Purpose};
-use crate::simd::LANES;
 
 pub struct Background {
     key: Key,
@@ -55,8 +54,7 @@ impl Background {
         inputs: &mut [[f64; STRIP]],
     ) {
         let Some((_, alias)) = &self.counts else { return };
-        let counts = &mut words.of(self.key, first + strip.start as u32, strip.len(), step)
-            [..strip.len().next_multiple_of(LANES)];
+        let counts = words.of(simd, self.key, first + strip.start as u32, strip.len(), step);
         alias.draw(simd, counts);
         let channel_of = |weight: f64| if weight < 0.0 { inputs.len() - 1 } else { 0 };
         if let Value::Constant(weight) = self.drive.weight {

@@ -13,7 +13,7 @@ pub use iaf::{IafNeurons, channels};
 
 use crate::inbox::Quantum;
 use crate::random::{Key, Purpose};
-use crate::simd::LANES;
+use crate::simd::{Aligned, LANES};
 
 /// Neurons pass through their kernels this many at a time, within the first-level cache.
 const STRIP: usize = 256;
@@ -31,27 +31,26 @@ pub enum Neurons {
 }
 
 /// A thread's working space.
-#[repr(align(64))]
 pub struct Scratch {
-    inputs: [[f64; STRIP]; 2],
+    inputs: Aligned<[[f64; STRIP]; 2]>,
     words: Words,
 }
 
-#[repr(align(64))]
-struct Words([u32; STRIP + 2 * LANES]);
+struct Words(Aligned<[u32; STRIP + Key::FILL]>);
 
 impl Default for Scratch {
     fn default() -> Self {
-        Self { inputs: [[0.0; STRIP]; 2], words: Words([0; STRIP + 2 * LANES]) }
+        Self { inputs: Aligned([[0.0; STRIP]; 2]), words: Words(Aligned([0; _])) }
     }
 }
 
 impl Words {
     /// A random word for each of `count` neurons from `first` on, and more to fill the last vector.
     #[inline(always)]
-    fn of(&mut self, key: Key, first: u32, count: usize, step: Step) -> &mut [u32] {
-        let len = (count.next_multiple_of(LANES) + first as usize % 2).next_multiple_of(2 * LANES);
-        key.fill(first, step, &mut self.0[..len])
+    fn of<S: Simd>(&mut self, simd: S, key: Key, first: u32, count: usize, step: Step) -> &mut [u32] {
+        let (skipped, len) = (first as usize % 2, count.next_multiple_of(LANES));
+        key.fill(simd, first & !1, step, &mut self.0[..(skipped + len).next_multiple_of(Key::FILL)]);
+        &mut self.0[skipped..][..len]
     }
 }
 
@@ -109,7 +108,8 @@ impl Neurons {
                 let chance = (span.rate_hz * *dt_ms / 1000.0 * (1u64 << 32) as f64).round() as u64;
                 for start in (0..neurons.len()).step_by(STRIP) {
                     let count = STRIP.min(neurons.len() - start);
-                    let words = &room.words.of(*key, neurons.start + start as u32, count, step)[..count];
+                    let words =
+                        &room.words.of(simd, *key, neurons.start + start as u32, count, step)[..count];
                     for (start, words) in (start..).step_by(32).zip(words.chunks(32)) {
                         if words.iter().fold(u32::MAX, |least, &word| least.min(word)) as u64 >= chance {
                             continue;

@@ -6,7 +6,7 @@
 use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, i32x16, u32x16};
 
-use crate::simd;
+use crate::simd::{self, Aligned, Wide, wide};
 
 /// The float at which the outermost segment starts; the innermost ends at 2.
 const FLOOR: f32 = 1.0 / 32768.0;
@@ -25,7 +25,7 @@ pub fn position<S: Simd>(word: u32x16<S>) -> u32x16<S> {
 /// A quantile function with whole-number results.
 pub struct Curve {
     /// The bits of the cubics' coefficients, by power and then by segment.
-    coefficients: [[u32; 32]; 4],
+    coefficients: Aligned<[[u32; 32]; 4]>,
     pub least: i32,
     pub most: i32,
 }
@@ -47,21 +47,22 @@ impl Curve {
                 coefficients[power][segment] = (coefficient as f32).to_bits();
             }
         }
-        Self { coefficients, least, most }
+        Self { coefficients: Aligned(coefficients), least, most }
     }
 
     #[inline(always)]
-    pub fn at<S: Simd>(&self, position: u32x16<S>) -> i32x16<S> {
+    pub fn at<S: Simd>(&self, positions: Wide<u32x16<S>>) -> Wide<i32x16<S>> {
         if self.least == self.most {
-            return i32x16::splat(position.simd, self.least);
+            return [i32x16::splat(positions[0].simd, self.least); 4];
         }
-        let segment = position >> 23;
-        let t = f32x16::from_bits((position & 0x007f_ffff) | 0x3f80_0000) - 1.5;
-        let mut height = f32x16::from_bits(simd::lookup(&self.coefficients[3], segment));
+        let segments = wide!(|i| positions[i] >> 23);
+        let t = wide!(|i| f32x16::from_bits((positions[i] & 0x007f_ffff) | 0x3f80_0000) - 1.5);
+        let mut heights = wide!(|i| f32x16::from_bits(simd::lookup(&self.coefficients[3], segments[i])));
         for coefficients in self.coefficients[..3].iter().rev() {
-            height = height * t + f32x16::from_bits(simd::lookup(coefficients, segment));
+            heights =
+                wide!(|i| heights[i] * t[i] + f32x16::from_bits(simd::lookup(coefficients, segments[i])));
         }
-        height.to_int::<i32x16<S>>().max(self.least).min(self.most)
+        wide!(|i| heights[i].to_int::<i32x16<S>>().max(self.least).min(self.most))
     }
 }
 

@@ -1,5 +1,10 @@
 //! Threefry-2x32 with 13 rounds (Salmon et al. 2011). It needs only 32-bit adds, rotations and
-//! exclusive ors, so a loop over counters vectorises on any CPU.
+//! exclusive ors, so it is quick in the vectors of any CPU.
+
+use fearless_simd::prelude::*;
+use fearless_simd::u32x16;
+
+use crate::simd::{self, LANES, WIDE, Wide, wide};
 
 /// Names one independent sequence of random words.
 #[derive(Clone, Copy, Debug)]
@@ -24,7 +29,40 @@ pub enum Purpose {
     Half = 14,
 }
 
+/// What Threefry asks of a number, or of a row of numbers.
+pub trait Word: Copy {
+    fn offset(self, by: u32) -> Self;
+    fn mix(self, other: Self, turn: u32) -> (Self, Self);
+}
+
+impl Word for u32 {
+    #[inline(always)]
+    fn offset(self, by: u32) -> Self {
+        self.wrapping_add(by)
+    }
+
+    #[inline(always)]
+    fn mix(self, other: Self, turn: u32) -> (Self, Self) {
+        (self.wrapping_add(other), other.rotate_left(turn) ^ self.wrapping_add(other))
+    }
+}
+
+impl<S: Simd> Word for Wide<u32x16<S>> {
+    #[inline(always)]
+    fn offset(self, by: u32) -> Self {
+        wide!(|i| self[i] + by)
+    }
+
+    #[inline(always)]
+    fn mix(self, other: Self, turn: u32) -> (Self, Self) {
+        let sum = wide!(|i| self[i] + other[i]);
+        (sum, wide!(|i| ((other[i] << turn) | (other[i] >> (32 - turn))) ^ sum[i]))
+    }
+}
+
 impl Key {
+    pub const FILL: usize = 2 * WIDE;
+
     /// The key from which all of a run's others descend.
     pub fn root(seed: u64) -> Self {
         Self([seed as u32, (seed >> 32) as u32])
@@ -37,28 +75,37 @@ impl Key {
         Self(self.words([!(purpose as u32), index]))
     }
 
-    /// Two random words.
+    /// Two random words for a counter, or for each of many.
     #[inline(always)]
-    pub fn words(self, counter: [u32; 2]) -> [u32; 2] {
+    pub fn words<W: Word>(self, [mut a, mut b]: [W; 2]) -> [W; 2] {
         let [k0, k1] = self.0;
         let k2 = k0 ^ k1 ^ 0x1bd1_1bda;
-        let inject = |[a, b]: [u32; 2], ka: u32, kb: u32| [a.wrapping_add(ka), b.wrapping_add(kb)];
-        let mix = |[a, b]: [u32; 2], turn: u32| [a.wrapping_add(b), b.rotate_left(turn) ^ a.wrapping_add(b)];
-        let x = inject(counter, k0, k1);
-        let x = inject(mix(mix(mix(mix(x, 13), 15), 26), 6), k1, k2.wrapping_add(1));
-        let x = inject(mix(mix(mix(mix(x, 17), 29), 16), 24), k2, k0.wrapping_add(2));
-        let x = inject(mix(mix(mix(mix(x, 13), 15), 26), 6), k0, k1.wrapping_add(3));
-        mix(x, 17)
+        macro_rules! rounds {
+            ($key_a:expr, $key_b:expr; $($turn:literal)*) => {
+                (a, b) = (a.offset($key_a), b.offset($key_b));
+                $((a, b) = a.mix(b, $turn);)*
+            };
+        }
+        rounds!(k0, k1; 13 15 26 6);
+        rounds!(k1, k2.wrapping_add(1); 17 29 16 24);
+        rounds!(k2, k0.wrapping_add(2); 13 15 26 6);
+        rounds!(k0, k1.wrapping_add(3); 17);
+        [a, b]
     }
 
-    /// The words of the items from `first` on at one `time`, two items to a counter.
-    /// `room` is longer than the result by at least two.
+    /// Fills `room` with a word for each item from the even `first` on, at one `time`.
+    /// Two items share a counter, so `room` is a multiple of [`Self::FILL`] long.
     #[inline(always)]
-    pub fn fill(self, first: u32, time: u32, room: &mut [u32]) -> &mut [u32] {
-        for (index, pair) in room.as_chunks_mut().0.iter_mut().enumerate() {
-            *pair = self.words([(first / 2).wrapping_add(index as u32), time]);
+    pub fn fill<S: Simd>(self, simd: S, first: u32, time: u32, room: &mut [u32]) {
+        for (index, room) in room.as_chunks_mut::<{ Self::FILL }>().0.iter_mut().enumerate() {
+            let pairs = wide!(|i| simd::lane_numbers(simd) + (first / 2 + (index * WIDE + i * LANES) as u32));
+            let [even, odd] = self.words([pairs, [u32x16::splat(simd, time); 4]]);
+            wide!(|i| {
+                let (low, high) = even[i].interleave(odd[i]);
+                simd::store(low, room, 2 * i * LANES);
+                simd::store(high, room, (2 * i + 1) * LANES);
+            });
         }
-        &mut room[first as usize % 2..]
     }
 
     /// A number strictly between 0 and 1.
@@ -99,7 +146,7 @@ mod tests {
 
     #[test]
     fn matches_the_published_vectors() {
-        assert_eq!(Key([0, 0]).words([0, 0]), [0x9d1c_5ec6, 0x8bd5_0731]);
+        assert_eq!(Key([0, 0]).words([0u32, 0]), [0x9d1c_5ec6, 0x8bd5_0731]);
         assert_eq!(Key([!0, !0]).words([!0, !0]), [0xfd36_d048, 0x2d17_272c]);
         let pi = Key([0x1319_8a2e, 0x0370_7344]).words([0x243f_6a88, 0x85a3_08d3]);
         assert_eq!(pi, [0xba3e_4725, 0xf27d_669e]);

@@ -7,7 +7,6 @@ use ranvier_model::Rule;
 
 use super::{Rows, Tiling};
 use crate::random::{Alias, Key, Pmf, Purpose, Urn, below};
-use crate::simd::LANES;
 
 /// Sources are dealt their synapses in strips of this many, whose counts stay in cache.
 const STRIP: u32 = 1 << 15;
@@ -101,8 +100,11 @@ impl Lengths<'_> {
     }
 
     fn counts(&mut self, alias: &Alias, key: Key, sources: u32) -> &[u32] {
-        self.room.resize((sources as usize).next_multiple_of(LANES), 0);
-        dispatch!(self.level, simd => alias.draw(simd, key.fill(0, 0, &mut self.room)));
+        self.room.resize((sources as usize).next_multiple_of(Key::FILL), 0);
+        dispatch!(self.level, simd => {
+            key.fill(simd, 0, 0, &mut self.room);
+            alias.draw(simd, &mut self.room);
+        });
         self.room.truncate(sources as usize);
         &self.room
     }

@@ -3,12 +3,13 @@
 use std::ops::Range;
 
 use fearless_simd::prelude::*;
+use fearless_simd::u32x16;
 use ranvier_model::Rule;
 
 use super::Tiling;
 use crate::inbox::{Events, Weights};
-use crate::random::{self, Curve, Key, Purpose, Shuffle, below};
-use crate::simd::{self, LANES};
+use crate::random::{self, Curve, Key, Purpose, Shuffle};
+use crate::simd::{self, Aligned, LANES, WIDE, wide};
 
 /// Everything that a tile's synapses are a function of, besides the distributions.
 pub struct Recipe {
@@ -41,13 +42,13 @@ enum Aim {
 
 /// Synapses waiting to be made. Their place in [`Events`] holds the step that their delay counts from.
 pub struct Wanted {
-    pub numbers: Box<[u32; Events::ROOM]>,
-    pub row_starts: Box<[u32; Events::ROOM]>,
+    pub numbers: Aligned<[u32; Events::ROOM]>,
+    pub row_starts: Aligned<[u32; Events::ROOM]>,
 }
 
 impl Default for Wanted {
     fn default() -> Self {
-        Self { numbers: Box::new([0; Events::ROOM]), row_starts: Box::new([0; Events::ROOM]) }
+        Self { numbers: Aligned([0; Events::ROOM]), row_starts: Aligned([0; Events::ROOM]) }
     }
 }
 
@@ -80,26 +81,26 @@ impl Recipe {
     /// A target outside the block comes out as [`Events::NOWHERE`] or beyond the block's size.
     #[inline(always)]
     pub fn draw<S: Simd>(&self, simd: S, delays: &Curve, wanted: &mut Wanted, events: &mut Events) {
-        let len = events.len.next_multiple_of(LANES);
-        let (numbers, starts) = (&mut wanted.numbers[..len], &mut wanted.row_starts[..len]);
-        self.aim(&numbers[..events.len], starts);
-        let (targets, delay_words) = (starts, numbers);
-        let anywhere = matches!(self.aim, Aim::Anywhere);
-        for ((target, number), weight_word) in
-            targets.iter_mut().zip(&mut *delay_words).zip(&mut events.entries[..len])
-        {
-            let [first, second] = self.key.words([*number, 0]);
-            *target = if anywhere { below(first, self.width) } else { *target };
-            // What picking the target left of the first word, filled up with bits too low to move a delay.
-            *weight_word = first.wrapping_mul(self.width) ^ second & 0x3fff;
-            *number = second;
-        }
-        for at in (0..len).step_by(LANES) {
-            let target = (simd::load(simd, targets, at) + self.offset).min(Events::NOWHERE);
-            let entry = Weights::entry(target, simd::load(simd, &events.entries[..], at));
-            let delay = delays.at(random::position(simd::load(simd, delay_words, at))).cast_unsigned();
-            simd::store(entry, &mut events.entries[..], at);
-            simd::store(simd::load(simd, &events.steps[..], at) + delay, &mut events.steps[..], at);
+        self.aim(&wanted.numbers[..events.len], &mut wanted.row_starts[..]);
+        for at in (0..events.len).step_by(WIDE) {
+            let numbers = simd::load_wide(simd, &wanted.numbers[..], at);
+            let [first, second] = self.key.words([numbers, [u32x16::splat(simd, 0); 4]]);
+            // The first word times the width, in halves. The top of the product is a target. The rest is
+            // still random, and picks the weight along with bits that are too low to move a delay.
+            let (high, low) =
+                (wide!(|i| (first[i] >> 16) * self.width), wide!(|i| (first[i] & 0xffff) * self.width));
+            let targets = match self.aim {
+                Aim::Anywhere => wide!(|i| (high[i] + (low[i] >> 16)) >> 16),
+                _ => simd::load_wide(simd, &wanted.row_starts[..], at),
+            };
+            let targets = wide!(|i| (targets[i] + self.offset).min(Events::NOWHERE));
+            let entries =
+                wide!(|i| Weights::entry(targets[i], ((high[i] << 16) + low[i]) ^ (second[i] & 0x3fff)));
+            simd::store_wide(entries, &mut events.entries[..], at);
+
+            let delays = delays.at(wide!(|i| random::position(second[i])));
+            let steps = simd::load_wide(simd, &events.steps[..], at);
+            simd::store_wide(wide!(|i| steps[i] + delays[i].cast_unsigned()), &mut events.steps[..], at);
         }
     }
 

@@ -10,7 +10,7 @@ use super::pairs::Pair;
 use super::{Recipe, Rows, Wanted};
 use crate::inbox::{Events, Weights};
 use crate::random::{self, Curve};
-use crate::simd::{self, LANES};
+use crate::simd::{self, LANES, WIDE, wide};
 
 pub struct Tile {
     pub rows: Rows,
@@ -137,11 +137,15 @@ impl Tile {
             rows.extend(row[0].source, &[row.len() as u32]);
         }
         let mut stored = Stored::with_capacity(pairs.len());
-        dispatch!(level, simd => for pairs in pairs.chunks(LANES) {
-            let field = |of: fn(&Pair) -> u32| u32x16::from_fn(simd, |lane| of(&pairs[lane.min(pairs.len() - 1)]));
-            let entries = Weights::entry(field(|pair| pair.target) - first_target, field(|pair| pair.words[0]));
-            stored.entries.extend(entries.to_array());
-            stored.delays.extend(delays.at(random::position(field(|pair| pair.words[1]))).to_array().map(|delay| delay as u16));
+        dispatch!(level, simd => for pairs in pairs.chunks(WIDE) {
+            let field = |of: fn(&Pair) -> u32| {
+                simd::load_wide(simd, &std::array::from_fn::<_, WIDE, _>(|at| pairs.get(at).map_or(0, of)), 0)
+            };
+            let (targets, first, second) = (field(|pair| pair.target), field(|pair| pair.words[0]), field(|pair| pair.words[1]));
+            let entries = wide!(|i| Weights::entry(targets[i] - first_target, first[i]).to_array());
+            let delays = delays.at(wide!(|i| random::position(second[i]))).map(|delays| delays.to_array());
+            stored.entries.extend(&entries.as_flattened()[..pairs.len()]);
+            stored.delays.extend(delays.as_flattened()[..pairs.len()].iter().map(|&delay| delay as u16));
         });
         Self { rows, synapses: Synapses::Stored(stored.padded(pairs.len())) }
     }
