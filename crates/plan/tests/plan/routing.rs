@@ -221,3 +221,21 @@ fn a_huge_run_has_a_small_plan_and_few_peers() {
     assert!(plan.summary(&network).messages_per_step < 3.0 * 16_384.0);
     assert!((0..16_384).step_by(127).all(|rank| plan.routes(&network, rank).peers().len() <= 48));
 }
+
+/// Groups of a few ranks, each fed by so many others that ranks on the border of two are gateways.
+#[test]
+fn gateways_that_lie_in_several_groups_pass_each_spike_once() {
+    let sizes: Vec<u32> = (0..40).map(|area| [300, 20_000, 500, 45_000, 9000][area % 5]).collect();
+    let projection =
+        |source, target| if source == target { (source, target, 900, 1) } else { (source, target, 3, 90) };
+    let projections: Vec<_> = (0..40 * 40).map(|pair| projection(pair / 40, pair % 40)).collect();
+    let network = wired("iaf_psc_exp", &sizes, &projections);
+    let costs = Costs { message_s: 1e-7, latency_s: 1e-6, ..Costs::at_rates(vec![20.0; 40]) };
+    let options =
+        Options { exchange: ExchangeMode::Group, placement: Placement::Area, pattern: Pattern::Auto };
+    for count in 16..32 {
+        let plan = Plan::new(&network, &machines(count, 2, 1, 2), &costs, &options);
+        assert!(plan.groups().len() > 14, "too few for a second gateway: {:?}", plan.summary(&network));
+        assert_sound(&network, &plan, 0);
+    }
+}
