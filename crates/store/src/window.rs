@@ -14,6 +14,9 @@ const STATE_SECTION_BYTES: usize = 256 << 10;
 /// A section with fewer spikes than this spends too much on its header.
 const FEW_SPIKES: u64 = 128;
 
+/// For fewer than this, a header costs more than the longer gaps of a section across populations.
+const STRAY_SPIKES: usize = 12;
+
 /// What one rank produces in one window.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct RankWindow {
@@ -79,11 +82,18 @@ impl EncodedWindow {
         let (mut tiny, large): (Vec<_>, Vec<_>) =
             self.spikes.iter().partition(|(_, section)| section.header.events < FEW_SPIKES);
         tiny.sort_by_key(|(population, _)| *population);
-        let recoded = tiny.chunk_by(|(a, _), (b, _)| a == b).filter_map(|sections| {
-            let spikes = sections.iter().flat_map(|(_, section)| section.clone().into_events::<Spike>());
-            Section::of_events(&mut spikes.collect::<Vec<_>>())
-        });
-        large.into_iter().map(|(_, section)| section.clone()).chain(recoded).collect()
+        let mut sections: Vec<_> = large.into_iter().map(|(_, section)| section.clone()).collect();
+        let mut strays = Vec::new();
+        for population in tiny.chunk_by(|(a, _), (b, _)| a == b) {
+            let mut spikes: Vec<Spike> =
+                population.iter().flat_map(|(_, section)| section.clone().into_events()).collect();
+            if spikes.len() < STRAY_SPIKES {
+                strays.append(&mut spikes);
+            }
+            sections.extend(Section::of_events(&mut spikes));
+        }
+        sections.extend(Section::of_events(&mut strays));
+        sections
     }
 
     pub(crate) fn without_state(&self) -> Self {

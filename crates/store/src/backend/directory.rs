@@ -155,7 +155,7 @@ impl Backend for Directory {
 
     async fn list(&self, folder: &str) -> Result<Vec<String>, BackendError> {
         self.at("list", folder, |_, path| {
-            let entries = if_found(fs::read_dir(path))?.into_iter().flatten();
+            let entries = if_found(open_afresh(path).and_then(|_| fs::read_dir(path)))?.into_iter().flatten();
             entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
         })
         .await
@@ -185,7 +185,7 @@ fn read(path: &Path, range: Range<u64>) -> io::Result<Bytes> {
 /// Opening the folder makes it ask the server whether the folder has changed.
 fn open_afresh(path: &Path) -> io::Result<File> {
     let folder = folder_of(path);
-    if if_found(File::open(folder))?.is_none() {
+    if File::open(folder).is_err_and(|error| error.kind() == ErrorKind::NotFound) {
         drop(open_afresh(folder)?);
     }
     File::open(path)

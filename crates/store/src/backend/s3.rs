@@ -9,7 +9,7 @@ use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{ClientConfigKey, Error, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig};
 
-use super::gateways::{Failure, Gateways};
+use super::gateways::{Failure, Gateways, root_cause};
 use super::{Backend, BackendError, Creation};
 
 /// The objects under a prefix. It needs a runtime with I/O and time enabled.
@@ -48,13 +48,19 @@ impl S3 {
             if !["http://", "https://"].iter().any(|scheme| endpoint.starts_with(scheme)) {
                 return Err(format!("the endpoint `{endpoint}` must begin with http:// or https://"));
             }
-            clients.push((endpoint.to_owned(), settings.clone().with_config(Key::S3Endpoint, endpoint)));
+            // A machine without root certificates must still reach a plain gateway.
+            let is_plain = has_key && endpoint.starts_with("http://");
+            let settings = settings
+                .clone()
+                .with_config(Key::S3Endpoint, endpoint)
+                .with_config(Key::Client(ClientConfigKey::NoSystemCertificates), is_plain.to_string());
+            clients.push((endpoint.to_owned(), settings));
         }
         if clients.is_empty() {
             clients.push(("Amazon S3".into(), settings));
         }
         let clients = clients.into_iter().map(|(name, settings)| Ok((name, settings.build()?)));
-        let clients = clients.collect::<Result<_, Error>>().map_err(|error| error.to_string())?;
+        let clients = clients.collect::<Result<_, Error>>().map_err(|error| root_cause(&error))?;
         let gateways = Gateways::new(clients, prefix.clone().join("ping"));
         Ok(Self { bucket: bucket.into(), prefix, gateways, has_key })
     }

@@ -12,14 +12,15 @@ use ranvier_model::{NeuronId, Step};
 use self::merge::Merge;
 use crate::layout::SPIKES;
 use crate::part::{Event, Selection};
+use crate::store::CALLS_IN_FLIGHT;
 use crate::{Commit, History, Result, Store, StoreError};
 
 /// A batch ends with the first step that takes it past this many events.
 const BATCH_EVENTS: usize = 1 << 16;
 
-/// Small windows are fetched together, to hide the store's latency.
-const WINDOWS_AHEAD: usize = 16;
+/// Small windows are fetched together, to hide the store's latency, up to so many bytes or parts.
 const BYTES_AHEAD: u64 = 16 << 20;
+const PARTS_AHEAD: usize = CALLS_IN_FLIGHT;
 
 const POLL: Duration = Duration::from_millis(50);
 
@@ -159,9 +160,10 @@ impl<E: Event> Reader<E> {
     async fn fetch(&mut self) -> Result<()> {
         let commits = self.history.commits();
         let rest = &commits[commits.partition_point(|commit| commit.end() <= self.through)..];
-        let mut bytes = 0;
-        let near = rest.iter().take(WINDOWS_AHEAD).take_while(|commit| {
-            let fits = bytes < BYTES_AHEAD;
+        let (mut bytes, mut parts) = (0, 0);
+        let near = rest.iter().take_while(|commit| {
+            let fits = bytes < BYTES_AHEAD && parts < PARTS_AHEAD;
+            parts += commit.spikes.shares.len();
             bytes += commit.spikes.bytes();
             fits && commit.start < self.last
         });

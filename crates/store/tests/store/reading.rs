@@ -101,7 +101,9 @@ async fn a_reader_that_tries_again_sees_each_spike_once_in_bounded_batches() {
 #[tokio::test]
 async fn spikes_stay_compact_however_many_ranks_wrote_them() {
     let script = Script::new(&[3_900; 256], 1, 2e-4);
-    for (machines, ranks_each, most_bytes_a_spike) in [(1, 1, 1.8), (1, 1_000, 1.8), (8, 125, 2.0)] {
+    for (machines, ranks_each, most_bytes_a_spike) in
+        [(1, 1, 1.8), (1, 1_000, 1.8), (8, 125, 2.0), (128, 8, 2.8)]
+    {
         let (_folder, store) = temporary();
         let mut history = store.found(script.genesis()).await.unwrap();
         begin(&store, &mut history, machines).await;
