@@ -1,0 +1,21 @@
+//! `ranvier._native`: the command, the model's checks and the store's readers, for the package in `python/`.
+//!
+//! Nothing here simulates. Python starts the command for that, so both fronts take one path.
+
+use pyo3::prelude::*;
+
+#[pymodule(name = "_native")]
+mod native {
+    use std::ffi::OsString;
+
+    use pyo3::prelude::*;
+
+    #[pymodule_export]
+    const VERSION: &str = env!("CARGO_PKG_VERSION");
+
+    /// Carries out the command line `args`, where `command` starts this same command again.
+    #[pyfunction]
+    fn main(py: Python, command: Vec<OsString>, args: Vec<OsString>) -> u8 {
+        py.detach(|| ranvier_cli::main_as(command, args))
+    }
+}

@@ -1,0 +1,1 @@
+"""Ranvier simulates very large spiking networks, on one machine or many."""

@@ -1,0 +1,3 @@
+VERSION: str
+
+def main(command: list[str], args: list[str]) -> int: ...
