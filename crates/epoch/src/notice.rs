@@ -65,7 +65,7 @@ impl Notice {
                 Settings { machines: ..=1, .. } => Role::Solitary,
                 _ => Role::Regular,
             },
-            capacity: host.capacity.clone(),
+            capacity: host.capacity,
             until: settings.until,
             leaving: false,
             crew: 0,
@@ -112,6 +112,6 @@ pub(crate) async fn read_notices(
     }
     ids.sort_unstable();
     ids.dedup();
-    let read = async |id| Ok((id, store.notice(&name_of(id)).await?));
-    stream::iter(ids).map(|id| read(id)).buffered(64).try_collect().await
+    let read = |id| async move { Ok((id, store.notice(&name_of(id)).await?)) };
+    stream::iter(ids).map(read).buffered(64).try_collect().await
 }

@@ -60,7 +60,7 @@ pub struct Member {
 impl Member {
     /// `None` while the machine's crew starts.
     pub(crate) fn of(notice: &Notice) -> Option<Self> {
-        let (process, capacity) = (notice.process.clone(), notice.capacity.clone());
+        let (process, capacity) = (notice.process.clone(), notice.capacity);
         Some(Self { process, capacity, listeners: notice.listeners.clone()?, crew: notice.crew })
     }
 }
@@ -132,7 +132,7 @@ impl Term {
     }
 
     pub(crate) fn machines(&self) -> Vec<Machine> {
-        self.members.iter().map(|member| member.capacity.clone()).collect()
+        self.members.iter().map(|member| member.capacity).collect()
     }
 
     pub(crate) fn addresses(&self) -> Vec<SocketAddr> {

@@ -50,7 +50,7 @@ impl Watch {
     pub fn note(&mut self, id: u64, notice: Option<Notice>) {
         let known = self.sightings.get(&id).and_then(|sighting| sighting.notice.as_ref());
         // A write that its author gave up on can still land, after newer ones.
-        if !known.zip(notice.as_ref()).is_some_and(|(known, seen)| seen.beat <= known.beat) {
+        if known.zip(notice.as_ref()).is_none_or(|(known, seen)| seen.beat > known.beat) {
             self.sightings.insert(id, Sighting { notice, heard: self.now });
         }
     }

@@ -34,7 +34,7 @@ impl<'a> Planner<'a> {
         if let Some(lack) = self.refused.get(&ids) {
             return Err(lack.clone());
         }
-        let machines: Vec<_> = members.iter().map(|notice| notice.capacity.clone()).collect();
+        let machines: Vec<_> = members.iter().map(|notice| notice.capacity).collect();
         let plan = self.balancer.plan_for(self.network, &machines, self.options);
         fits(&plan, &machines).map(|()| plan).inspect_err(|lack| _ = self.refused.insert(ids, lack.clone()))
     }

@@ -38,7 +38,7 @@ impl<'a> Chores<'a> {
 
 /// What is next offered to the log.
 enum Offer {
-    Epoch(Record),
+    Epoch(Box<Record>),
     Commit(Vec<Saved>),
 }
 
@@ -54,12 +54,12 @@ impl<C: Crew> Machine<'_, C> {
         let gap = if self.leader.is_some() { pace.beat } else { pace.poll };
         if offer.is_some() || self.errands.is_due(Lane::Log, gap) {
             let seen = self.ledger.records;
-            self.errands.start(Lane::Log, pace.timeout / 2, async move {
+            self.errands.start(Lane::Log, async move {
                 let mut history = log.lock().await;
                 // A read that failed halfway may have brought records that the decision did not know of.
                 let record = match offer.filter(|_| history.records() == seen) {
                     None => return store.refresh(&mut history).await.map(|_| Done::Logged),
-                    Some(Offer::Epoch(record)) => record,
+                    Some(Offer::Epoch(record)) => *record,
                     Some(Offer::Commit(saved)) => commit(&history, saved, unix_ms)?,
                 };
                 store.append(&mut history, record).await.map(|_| Done::Logged)
@@ -120,7 +120,7 @@ impl<C: Crew> Machine<'_, C> {
             members: members.iter().filter_map(|notice| Member::of(notice)).collect(),
             charter: Charter { leader, reason, unix_ms, timeout: self.settings.timeout, plan },
         };
-        Offer::Epoch(term.record())
+        Offer::Epoch(Box::new(term.record()))
     }
 
     /// Why the run needs a new leader, if it does.
@@ -183,7 +183,7 @@ impl<C: Crew> Machine<'_, C> {
             };
             try_join_all(long_gone.iter().map(|name| store.remove_notice(name))).await
         };
-        self.errands.start(Lane::Collect, 8 * pace.timeout, async move {
+        self.errands.start(Lane::Collect, async move {
             let lasting = collect.await.err().filter(|error| !error.is_transient());
             Ok(Done::Collected(lasting.map(|error| format!("old state is not being deleted: {error}"))))
         });

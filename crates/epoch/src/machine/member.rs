@@ -54,7 +54,7 @@ impl<C: Crew> Machine<'_, C> {
     }
 
     pub(super) fn do_duty(&mut self) {
-        let (store, patience) = (self.store, 2 * self.pace().timeout);
+        let store = self.store;
         let Some(Duty { term, place, loading, unsaved, .. }) = &self.duty else { return };
         if let (Some(history), Some(plan)) = (loading.clone(), &term.charter.plan)
             && self.errands.is_due(Lane::Load, Duration::ZERO)
@@ -62,12 +62,12 @@ impl<C: Crew> Machine<'_, C> {
             let network = &self.experiment.network;
             let neurons: Vec<_> = term.ranks_of(*place).flat_map(|rank| plan.owned(network, rank)).collect();
             let load = async move { store.load_state(&history, &neurons).await.map(Done::Loaded) };
-            self.errands.start(Lane::Load, patience, load);
+            self.errands.start(Lane::Load, load);
         }
         for (&end, (window, timing)) in unsaved {
             if self.errands.is_due(Lane::Save(end), Duration::ZERO) {
                 let (epoch, place, window, timing) = (term.number, *place, window.clone(), timing.clone());
-                self.errands.start(Lane::Save(end), patience, async move {
+                self.errands.start(Lane::Save(end), async move {
                     let share = store.save(epoch, place, end, &window).await?;
                     Ok(Done::Saved(Box::new(Saved { share, timing })))
                 });

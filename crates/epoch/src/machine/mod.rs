@@ -176,7 +176,9 @@ impl<'a, C: Crew> Machine<'a, C> {
             Done::Logged => self.follow_log()?,
             Done::Posted => {
                 self.is_posted = true;
-                self.watch.vouch(self.pace());
+                if self.errands.is_settled() {
+                    self.watch.vouch(self.pace());
+                }
             }
             Done::Looked { notices, everyone } => {
                 self.has_seen_everyone = everyone;
@@ -210,7 +212,7 @@ impl<'a, C: Crew> Machine<'a, C> {
             self.notice.beat += 1;
             self.notice.unix_ms = self.host.unix_ms();
             let (store, notice) = (self.store, self.notice.clone());
-            self.errands.start(Lane::Post, pace.timeout / 4, async move {
+            self.errands.start(Lane::Post, async move {
                 store.post_notice(&name_of(notice.id()), &notice).await.map(|()| Done::Posted)
             });
         }
@@ -229,7 +231,7 @@ impl<'a, C: Crew> Machine<'a, C> {
             let (store, everyone) = (self.store, leads || solitary);
             let members = self.ledger.term.iter().filter(|_| everyone).flat_map(|term| term.ids());
             let ids = members.chain(self.ledger.charter.iter().map(|charter| charter.leader.id)).collect();
-            self.errands.start(Lane::Look, pace.timeout / 2, async move {
+            self.errands.start(Lane::Look, async move {
                 Ok(Done::Looked { notices: read_notices(store, ids, everyone).await?, everyone })
             });
         }

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use futures::future::try_join;
 use ranvier_model::Model;
-use ranvier_store::{Genesis, History, Store, StoreError};
+use ranvier_store::{Genesis, History, Store};
 
-use super::errands::within;
+use super::errands::{is_passing, too_slow};
 use crate::{Error, Event, Experiment, Host, Parent, Settings};
 
 impl Experiment {
@@ -53,27 +53,28 @@ pub(super) async fn open(
     host: &Host,
     on_event: &mut dyn FnMut(Event),
 ) -> Result<(History, [u8; 32]), Error> {
-    let (mut patience, mut pause, mut told) = (2 * settings.timeout, Duration::from_millis(50), false);
+    // Copying a parent's state can take any time.
+    let most_patience = settings.timeout * if experiment.parent.is_some() { 256 } else { 8 };
+    let (mut patience, mut pause, mut told) = (settings.timeout, Duration::from_millis(50), false);
     loop {
-        let attempt = async { Ok(attempt(store, experiment, settings, host).await) };
-        match within(patience, attempt).await.unwrap_or_else(|late| Err(late.into())) {
-            Err(Error::Store(error))
-                if error.is_transient() || matches!(error, StoreError::Superseded(_)) =>
-            {
-                if !std::mem::replace(&mut told, true) {
-                    on_event(Event::Waiting(format!("for the store: {error}")));
-                }
-                tokio::time::sleep(pause).await;
-                patience = (patience * 2).min(256 * settings.timeout);
-                pause = (pause * 2).min(Duration::from_secs(1));
-            }
-            result => {
+        let error = match tokio::time::timeout(patience, attempt(store, experiment, settings, host)).await {
+            Ok(Err(Error::Store(error))) if is_passing(&error) => error,
+            Ok(result) => {
                 if told && result.is_ok() {
                     on_event(Event::Resumed);
                 }
                 return result;
             }
+            Err(_) => {
+                patience = (patience * 2).min(most_patience);
+                too_slow()
+            }
+        };
+        if !std::mem::replace(&mut told, true) {
+            on_event(Event::Waiting(format!("for the store: {error}")));
         }
+        tokio::time::sleep(pause).await;
+        pause = (pause * 2).min(Duration::from_secs(1));
     }
 }
 

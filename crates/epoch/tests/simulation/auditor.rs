@@ -1,0 +1,126 @@
+//! The four promises, checked from outside against an undisturbed run.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::executor::block_on;
+use ranvier_model::{Digest, Spike, Step};
+use ranvier_store::{Batch, History, Query, StoreError};
+
+use crate::medium::Medium;
+use crate::neurons::{Neurons, Reference};
+use crate::world::World;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    SameSpikes,
+    Durable,
+    ReadersInOrder,
+    WholeInput,
+    /// Not one of the four, but worthless without.
+    Progress,
+}
+
+pub struct Auditor {
+    reference: Reference,
+    medium: Medium,
+    /// The furthest commit that any machine or reader has been told of.
+    pub acknowledged: Cell<Step>,
+    /// How far the live reader has got.
+    pub read: Cell<Step>,
+    pub breaches: RefCell<Vec<(Promise, String)>>,
+}
+
+impl Auditor {
+    pub fn new(reference: Reference, medium: Medium) -> Self {
+        Self {
+            reference,
+            medium,
+            acknowledged: Cell::new(0),
+            read: Cell::new(0),
+            breaches: RefCell::default(),
+        }
+    }
+
+    pub fn require(&self, holds: bool, promise: Promise, otherwise: impl FnOnce() -> String) {
+        if !holds {
+            self.breaches.borrow_mut().push((promise, otherwise()));
+        }
+    }
+
+    /// Checks every step of every rank, also those that will never be committed.
+    pub fn stepped(&self, neurons: &Neurons) {
+        let expected = &self.reference.states[neurons.step as usize];
+        let is_right = neurons.states.iter().all(|(neuron, state)| expected[neuron] == *state);
+        self.require(is_right, Promise::WholeInput, || {
+            format!("step {} was taken on wrong input", neurons.step)
+        });
+    }
+
+    /// Someone was told that `step` is committed, so it must outlive a power cut from this moment on.
+    pub fn told(&self, step: Step) {
+        if step > self.acknowledged.get() {
+            self.acknowledged.set(step);
+            self.check_store();
+        }
+    }
+
+    pub fn check_store(&self) {
+        let acknowledged = self.acknowledged.get();
+        match block_on(self.medium.after_the_worst().verify()) {
+            Err(StoreError::NoRun(_)) if acknowledged == 0 => {}
+            Err(error) => self.require(false, Promise::Durable, || error.to_string()),
+            Ok(verdict) => {
+                let (kept, damage) = (verdict.history.committed(), verdict.damage);
+                self.require(kept >= acknowledged && damage.is_empty(), Promise::Durable, || {
+                    format!(
+                        "{acknowledged} is acknowledged, but a power cut would leave {kept} and {damage:?}"
+                    )
+                });
+                self.check_history(&verdict.history);
+            }
+        }
+    }
+
+    pub fn check_history(&self, history: &History) {
+        let expected = self.reference.spikes(history.genesis().start(), history.committed());
+        let is_right = history.totals().digest == Digest::of_spikes(expected);
+        self.require(is_right, Promise::SameSpikes, || {
+            format!("the digest at {} is wrong", history.committed())
+        });
+    }
+
+    fn was_read(&self, batch: &Batch<Spike>) {
+        let (from, through) = (self.read.replace(batch.through), batch.through);
+        let is_right = from < through && batch.events == self.reference.spikes(from, through);
+        self.require(is_right, Promise::ReadersInOrder, || {
+            format!("a reader got wrong spikes after step {from}")
+        });
+        self.told(through);
+    }
+}
+
+/// Follows the run through all that befalls the store, and goes on where it was when it is restarted.
+pub async fn read_live(world: Rc<World>) {
+    let (store, auditor) = (world.medium.store(u64::MAX), &world.auditor);
+    let follow = async || {
+        let query = Query { steps: auditor.read.get() + 1..=Step::MAX, neurons: None, follow: true };
+        let mut reader = store.read(store.await_history().await?, &query);
+        loop {
+            match reader.next_batch().await {
+                Ok(Some(batch)) => auditor.was_read(&batch),
+                Err(error) if error.is_transient() => tokio::time::sleep(Duration::from_millis(50)).await,
+                end => return end.map(drop),
+            }
+        }
+    };
+    loop {
+        if let Ok(Err(error)) = tokio::time::timeout(Duration::from_secs(10), follow()).await {
+            auditor.require(error.is_transient(), Promise::ReadersInOrder, || {
+                format!("a reader failed: {error}")
+            });
+        }
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+}

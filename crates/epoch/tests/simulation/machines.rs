@@ -1,0 +1,228 @@
+//! One launch of the command: the real protocol, with a simulated crew, in a process that can be paused or killed.
+
+use std::cell::{Cell, RefCell};
+use std::pin::pin;
+use std::rc::Rc;
+use std::task::Poll;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
+use futures::task::AtomicWaker;
+use ranvier_epoch::{
+    Crew, Error, Event, Experiment, Host, Interrupt, Order, Outcome, Process, Report, Settings,
+};
+use ranvier_plan::Plan;
+use tokio::time::{Instant, sleep};
+
+use crate::crew::{Frame, Shift, listeners};
+use crate::world::World;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    Exited,
+    /// Its kernel lives, and resets its connections.
+    Killed,
+    /// With its host.
+    Vanished,
+}
+
+pub struct Machine {
+    pub index: usize,
+    pub process: Process,
+    pub settings: Settings,
+    pub ranks: u32,
+    /// What it reports as the cost of a neuron's step.
+    pub neuron_step_s: Cell<f64>,
+    pub fate: Cell<Option<Fate>>,
+    pub result: RefCell<Option<Result<Outcome, Error>>>,
+    pub events: RefCell<Vec<Event>>,
+    pub is_interrupted: Cell<bool>,
+    /// How often its ranks have been killed.
+    pub crews: Cell<u16>,
+    pub inbox: RefCell<Vec<Frame>>,
+    is_paused: Cell<bool>,
+    scheduler: AtomicWaker,
+    shift: RefCell<Option<Shift>>,
+    /// When a starting crew will be ready.
+    ready: Cell<Option<Instant>>,
+    reports: UnboundedSender<Report>,
+    interrupts: UnboundedSender<Interrupt>,
+}
+
+impl Machine {
+    pub fn launch(
+        world: &Rc<World>,
+        host: String,
+        ranks: u32,
+        experiment: Experiment,
+        settings: Settings,
+    ) -> Rc<Self> {
+        let index = world.machines.borrow().len();
+        let ((reports, inbound), (interrupts, interrupted)) = (unbounded(), unbounded());
+        let id = world.rng.borrow_mut().u64(1..u64::MAX);
+        let machine = Rc::new(Self {
+            index,
+            process: Process { id, pid_space: host.clone(), host, pid: index as u32 },
+            settings,
+            ranks,
+            neuron_step_s: Cell::new(1e-3),
+            fate: Cell::new(None),
+            result: RefCell::default(),
+            events: RefCell::default(),
+            is_interrupted: Cell::new(false),
+            crews: Cell::new(0),
+            inbox: RefCell::default(),
+            is_paused: Cell::new(false),
+            scheduler: AtomicWaker::new(),
+            shift: RefCell::default(),
+            ready: Cell::new(Some(Instant::now())),
+            reports,
+            interrupts,
+        });
+        world.machines.borrow_mut().push(machine.clone());
+        let crew = Ranks { world: world.clone(), machine: machine.clone(), reports: inbound };
+        let (process, life) = (machine.clone(), live(crew, experiment, interrupted));
+        world.spawn(async move {
+            let mut life = pin!(life);
+            std::future::poll_fn(|context| {
+                process.scheduler.register(context.waker());
+                match (process.fate.get(), process.is_paused.get()) {
+                    (Some(_), _) => Poll::Ready(()),
+                    (None, true) => Poll::Pending,
+                    (None, false) => life.as_mut().poll(context),
+                }
+            })
+            .await;
+        });
+        machine
+    }
+
+    pub fn is_alive(&self) -> bool {
+        self.fate.get().is_none()
+    }
+
+    pub fn end(&self, fate: Fate) {
+        self.fate.set(self.fate.get().or(Some(fate)));
+        self.scheduler.wake();
+    }
+
+    pub fn set_paused(&self, is_paused: bool) {
+        self.is_paused.set(is_paused);
+        self.scheduler.wake();
+    }
+
+    pub fn interrupt(&self, interrupt: Interrupt) {
+        self.is_interrupted.set(true);
+        _ = self.interrupts.unbounded_send(interrupt);
+    }
+
+    pub fn lose_a_rank(&self, restart: Duration) {
+        self.shift.take();
+        self.inbox.take();
+        self.crews.set(self.crews.get() + 1);
+        self.ready.set(Some(Instant::now() + restart));
+        self.report(Report::Lost { reason: "rank 0 was killed".into() });
+    }
+
+    pub fn report(&self, report: Report) {
+        _ = self.reports.unbounded_send(report);
+    }
+
+    pub fn outcome(&self) -> Outcome {
+        self.result.borrow().as_ref().expect("it has exited").as_ref().unwrap().clone()
+    }
+
+    pub fn error(&self) -> String {
+        self.result.borrow().as_ref().expect("it has exited").as_ref().unwrap_err().to_string()
+    }
+
+    pub fn has_waited(&self, words: &str) -> bool {
+        self.events.borrow().iter().any(|event| matches!(event, Event::Waiting(why) if why.contains(words)))
+    }
+}
+
+async fn live(mut crew: Ranks, experiment: Experiment, interrupts: UnboundedReceiver<Interrupt>) {
+    let (world, machine) = (crew.world.clone(), crew.machine.clone());
+    let host = Host {
+        process: machine.process.clone(),
+        capacity: ranvier_plan::Machine {
+            ranks: machine.ranks,
+            threads: 1,
+            cores: 4,
+            memory_bytes: 1 << 30,
+            speed: 1.0,
+        },
+        launched: Instant::now(),
+        launched_unix_ms: world.now().as_millis() as u64,
+        secret: [machine.index as u8; 32],
+    };
+    let on_event = |event| {
+        world.trace(format!("{}: {event:?}", machine.process));
+        if let Event::Committed { step, .. } = event {
+            world.auditor.told(step);
+        }
+        machine.events.borrow_mut().push(event);
+    };
+    let work = async {
+        loop {
+            if machine.ready.get().is_some_and(|ready| ready <= Instant::now()) {
+                machine.ready.set(None);
+                machine.report(Report::Ready(listeners(&machine)));
+            }
+            if let Some(shift) = &mut *machine.shift.borrow_mut() {
+                shift.tick(&world, &machine);
+            }
+            sleep(world.physics.tick).await;
+        }
+    };
+    let store = world.medium.store(machine.process.id);
+    let protocol = ranvier_epoch::take_part(
+        &store,
+        &experiment,
+        &machine.settings,
+        &host,
+        &mut crew,
+        interrupts,
+        on_event,
+    );
+    let result = tokio::select! { biased; result = protocol => result, never = work => never };
+    world.trace(format!("{} exits: {:?}", machine.process, result.as_ref().map(|outcome| outcome.ending)));
+    machine.result.replace(Some(result));
+    machine.end(Fate::Exited);
+}
+
+struct Ranks {
+    world: Rc<World>,
+    machine: Rc<Machine>,
+    reports: UnboundedReceiver<Report>,
+}
+
+impl Crew for Ranks {
+    fn order(&mut self, order: Order) {
+        let mut shift = self.machine.shift.borrow_mut();
+        match order {
+            // Meant for ranks that have since been lost.
+            Order::Begin(assignment)
+                if assignment.addresses[assignment.ranks.start as usize].port()
+                    != self.machine.crews.get() => {}
+            Order::Begin(assignment) => *shift = Some(Shift::begin(&self.world, *assignment)),
+            Order::Committed(step) => shift.iter_mut().for_each(|shift| shift.committed = step),
+            Order::Halt => *shift = None,
+        }
+    }
+
+    async fn report(&mut self) -> Report {
+        self.reports.next().await.expect("the machine holds the sender")
+    }
+
+    fn fits(&self, _: &Plan, machines: &[ranvier_plan::Machine]) -> Result<(), String> {
+        let needed = self.world.physics.machines_for_memory;
+        if machines.len() >= needed { Ok(()) } else { Err(format!("the model needs {needed} GiB")) }
+    }
+
+    fn has_outlived(&self, other: &Process) -> bool {
+        other.pid_space == self.machine.process.pid_space
+            && !self.world.machine(other.pid as usize).is_alive()
+    }
+}

@@ -1,0 +1,16 @@
+//! The real protocol, store, plans and exchange, on a simulated clock, disk and network.
+//!
+//! A seed decides everything. To replay one with its trace:
+//! `SEED=123 cargo test -p ranvier-epoch --test simulation seeded -- --nocapture`.
+//! `SCHEDULES=1000000` runs more of them.
+
+mod auditor;
+mod crew;
+mod machines;
+mod medium;
+mod neurons;
+mod recovery;
+mod schedule;
+mod seeded;
+mod solitary;
+mod world;

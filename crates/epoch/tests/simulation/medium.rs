@@ -1,0 +1,292 @@
+//! A store's medium that keeps the promises of `Backend` and no more.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use fastrand::Rng;
+use ranvier_store::{Backend, BackendError, Creation, Store};
+
+use crate::world::Bug;
+
+#[derive(Clone)]
+pub struct Medium(Arc<Mutex<Disk>>);
+
+pub struct Disk {
+    rng: Rng,
+    /// What a read sees.
+    pub visible: BTreeMap<String, Bytes>,
+    /// What a power cut is sure to leave.
+    synced: BTreeMap<String, Bytes>,
+    power_cuts: u32,
+    writes: u64,
+    /// Of notices and log records.
+    pub small_writes: u64,
+    pub weather: Weather,
+    pub bug: Option<Bug>,
+}
+
+#[derive(Clone, Default)]
+pub struct Weather {
+    /// Each stage of a call takes up to this long.
+    pub latency_ms: u64,
+    /// The share of calls that fail, some of them after taking effect, or before.
+    pub flakiness: f64,
+    pub is_full: bool,
+    pub is_away: bool,
+    /// Clients that cannot reach it.
+    pub cut_off: BTreeSet<u64>,
+    /// Whether calls that cannot reach it hang, or are refused.
+    pub hangs: bool,
+}
+
+impl Medium {
+    pub fn new(seed: u64) -> Self {
+        Self::holding(seed, BTreeMap::new())
+    }
+
+    fn holding(seed: u64, objects: BTreeMap<String, Bytes>) -> Self {
+        let (rng, weather, synced) = (Rng::with_seed(seed), Weather::default(), objects.clone());
+        Self(Arc::new(Mutex::new(Disk {
+            rng,
+            visible: objects,
+            synced,
+            power_cuts: 0,
+            writes: 0,
+            small_writes: 0,
+            weather,
+            bug: None,
+        })))
+    }
+
+    pub fn disk(&self) -> MutexGuard<'_, Disk> {
+        self.0.lock().unwrap()
+    }
+
+    pub fn disk_writes(&self) -> u64 {
+        self.disk().writes
+    }
+
+    /// Takes away all objects.
+    pub fn wipe(&self) -> BTreeMap<String, Bytes> {
+        let mut disk = self.disk();
+        disk.synced.clear();
+        std::mem::take(&mut disk.visible)
+    }
+
+    pub fn store(&self, client: u64) -> Store {
+        Store::new(Arc::new(Client { medium: self.clone(), id: client }), client)
+    }
+
+    /// What the worst power cut would leave now: no write that is not synced, but every deletion. Reads never wait.
+    pub fn after_the_worst(&self) -> Store {
+        let disk = self.disk();
+        let mut left = disk.synced.clone();
+        left.retain(|key, _| disk.visible.contains_key(key));
+        Self::holding(0, left).store(0)
+    }
+
+    /// Each change that was not synced is kept or undone by chance, and notices may be garbled.
+    pub fn cut_power(&self) {
+        let Disk { rng, visible, synced, power_cuts, .. } = &mut *self.disk();
+        synced.retain(|key, _| visible.contains_key(key) || rng.bool());
+        for (key, bytes) in visible.iter() {
+            match rng.u8(..3) {
+                0 => _ = synced.insert(key.clone(), bytes.clone()),
+                1 if key.starts_with("notices/") => {
+                    _ = synced.insert(key.clone(), bytes.slice(..bytes.len() / 2))
+                }
+                _ => {}
+            }
+        }
+        visible.clone_from(synced);
+        *power_cuts += 1;
+    }
+
+    async fn travel(&self) {
+        let ms = {
+            let Disk { rng, weather, .. } = &mut *self.disk();
+            rng.u64(weather.latency_ms / 4..=weather.latency_ms)
+        };
+        if ms > 0 {
+            tokio::time::sleep(Duration::from_millis(ms)).await;
+        }
+    }
+
+    fn mishap(&self) -> bool {
+        let disk = &mut *self.disk();
+        disk.rng.f64() < disk.weather.flakiness
+    }
+
+    /// The disk, unless its power was cut since a call set out.
+    fn since(&self, power_cuts: u32) -> Result<MutexGuard<'_, Disk>, BackendError> {
+        Some(self.disk())
+            .filter(|disk| disk.power_cuts == power_cuts)
+            .ok_or_else(|| failure("the power failed"))
+    }
+}
+
+impl Disk {
+    fn sync(&mut self, key: &str) {
+        if let Some(bytes) = self.visible.get(key) {
+            self.synced.insert(key.into(), bytes.clone());
+        }
+    }
+}
+
+fn failure(why: &str) -> BackendError {
+    BackendError::Transient(why.into())
+}
+
+struct Client {
+    medium: Medium,
+    id: u64,
+}
+
+enum Write {
+    Put(Bytes),
+    Create(Bytes),
+    Overwrite(Bytes),
+    Delete,
+}
+
+impl Client {
+    async fn reach(&self) -> Result<(), BackendError> {
+        let (is_cut, hangs) = {
+            let weather = &self.medium.disk().weather;
+            (weather.is_away || weather.cut_off.contains(&self.id), weather.hangs)
+        };
+        if is_cut && hangs {
+            std::future::pending::<()>().await;
+        }
+        if is_cut || self.medium.mishap() {
+            self.medium.travel().await;
+            return Err(failure("connection refused"));
+        }
+        Ok(())
+    }
+
+    async fn read<T>(&self, read: impl FnOnce(&mut Disk) -> T) -> Result<T, BackendError> {
+        self.reach().await?;
+        // The answer is true of the call's start or of its end.
+        let is_stale = self.medium.disk().rng.bool();
+        if !is_stale {
+            self.medium.travel().await;
+        }
+        let answer = read(&mut self.medium.disk());
+        if is_stale {
+            self.medium.travel().await;
+        }
+        Ok(answer)
+    }
+
+    /// A write is a task of its own, since it lands even if its author has given up or died.
+    async fn write(&self, key: &str, write: Write) -> Result<Creation, BackendError> {
+        self.reach().await?;
+        let (medium, key, power_cuts) = (self.medium.clone(), key.to_owned(), self.medium.disk().power_cuts);
+        let late_ms = medium.mishap().then(|| medium.disk().rng.u64(..3000));
+        let landing = tokio::spawn(async move {
+            if let Some(ms) = late_ms {
+                tokio::time::sleep(Duration::from_millis(ms)).await;
+            }
+            land(medium, key, write, power_cuts).await
+        });
+        if late_ms.is_some() {
+            return Err(failure("the request timed out"));
+        }
+        let answer = landing.await.expect("a write does not panic");
+        if self.medium.mishap() { Err(failure("the answer was lost")) } else { answer }
+    }
+}
+
+async fn land(medium: Medium, key: String, write: Write, power_cuts: u32) -> Result<Creation, BackendError> {
+    medium.travel().await;
+    let bug = {
+        let mut disk = medium.since(power_cuts)?;
+        disk.writes += 1;
+        disk.small_writes += u64::from(matches!(write, Write::Create(_) | Write::Overwrite(_)));
+        let is_fenced = !(disk.bug == Some(Bug::NoFencing) && key.starts_with("log/"));
+        match &write {
+            Write::Delete => _ = disk.visible.remove(&key),
+            Write::Create(_) if is_fenced && disk.visible.contains_key(&key) => return Ok(Creation::Exists),
+            _ if disk.weather.is_full => return Err(failure("no space is left")),
+            Write::Put(bytes) | Write::Create(bytes) | Write::Overwrite(bytes) => {
+                disk.visible.insert(key.clone(), bytes.clone());
+            }
+        }
+        disk.bug
+    };
+    match write {
+        Write::Put(_) if bug == Some(Bug::CommitBeforeSync) => {
+            tokio::spawn(async move {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+                medium.since(power_cuts).map(|mut disk| disk.sync(&key))
+            });
+        }
+        Write::Put(_) | Write::Create(_) => {
+            medium.travel().await;
+            if medium.mishap() {
+                return Err(failure("the sync failed"));
+            }
+            medium.since(power_cuts)?.sync(&key);
+        }
+        Write::Overwrite(_) | Write::Delete => {}
+    }
+    Ok(Creation::Created)
+}
+
+#[async_trait]
+impl Backend for Client {
+    async fn put(&self, key: &str, chunks: Vec<Bytes>) -> Result<(), BackendError> {
+        self.write(key, Write::Put(chunks.concat().into())).await.map(drop)
+    }
+
+    async fn create(&self, key: &str, bytes: Bytes) -> Result<Creation, BackendError> {
+        self.write(key, Write::Create(bytes)).await
+    }
+
+    async fn overwrite(&self, key: &str, bytes: Bytes) -> Result<(), BackendError> {
+        self.write(key, Write::Overwrite(bytes)).await.map(drop)
+    }
+
+    async fn delete(&self, key: &str) -> Result<(), BackendError> {
+        self.write(key, Write::Delete).await.map(drop)
+    }
+
+    async fn make_durable(&self, key: &str) -> Result<(), BackendError> {
+        self.read(|disk| disk.sync(key)).await
+    }
+
+    async fn get(&self, key: &str) -> Result<Option<Bytes>, BackendError> {
+        self.read(|disk| disk.visible.get(key).cloned()).await
+    }
+
+    async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Bytes>, BackendError> {
+        let within = |bytes: Bytes| {
+            bytes.slice(bytes.len().min(range.start as usize)..bytes.len().min(range.end as usize))
+        };
+        Ok(self.get(key).await?.map(within))
+    }
+
+    async fn list(&self, folder: &str) -> Result<Vec<String>, BackendError> {
+        let prefix = if folder.is_empty() { String::new() } else { format!("{folder}/") };
+        self.read(|disk| {
+            let inside = disk.visible.range(prefix.clone()..).map_while(|(key, _)| key.strip_prefix(&prefix));
+            let mut names: Vec<_> =
+                inside.filter_map(|rest| rest.split('/').next()).map(String::from).collect();
+            names.dedup();
+            names
+        })
+        .await
+    }
+}
+
+impl fmt::Display for Client {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("the simulated store")
+    }
+}

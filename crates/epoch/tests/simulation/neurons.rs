@@ -1,0 +1,125 @@
+//! A stand-in for the engine that forgives nothing: a neuron's state is a hash of all that it ever heard, and when.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use fastrand::Rng;
+use ranvier_epoch::Experiment;
+use ranvier_model::{Model, Network, NeuronId, NeuronStates, Spike, Step};
+use serde_json::json;
+
+/// A few small populations, joined at random by short and long delays.
+pub fn experiment(rng: &mut Rng) -> Experiment {
+    let count = rng.usize(2..=4);
+    let populations: Vec<_> = (0..count)
+        .map(|index| {
+            let model = ["iaf_psc_exp", "iaf_psc_delta"][rng.usize(..2)];
+            json!({"name": format!("P{index}"), "size": rng.u32(3..10), "model": model})
+        })
+        .collect();
+    let mut projections = Vec::new();
+    for (source, target) in (0..count).flat_map(|source| (0..count).map(move |target| (source, target))) {
+        if target == (source + 1) % count || rng.bool() {
+            let delay_ms = [0.1, 0.2, 0.5, 1.5][rng.usize(..4)];
+            projections.push(json!({"source": format!("P{source}"), "target": format!("P{target}"),
+                "rule": {"fixed_indegree": 1000}, "weight": 1.0, "delay": delay_ms}));
+        }
+    }
+    let file = json!({"name": "hashes", "dt": 0.1, "populations": populations, "projections": projections});
+    let model = Model::from_json(&file.to_string()).unwrap();
+    Experiment { network: Arc::new(model.check().unwrap()), model, seed: 1, numerics: 1, parent: None }
+}
+
+pub struct Neurons {
+    network: Arc<Network>,
+    pub step: Step,
+    pub states: BTreeMap<NeuronId, u64>,
+    heard: BTreeMap<Step, Vec<NeuronId>>,
+}
+
+impl Neurons {
+    /// `saved` is `None` at step 0.
+    pub fn new(
+        network: &Arc<Network>,
+        owned: &[Range<NeuronId>],
+        step: Step,
+        saved: Option<&[NeuronStates]>,
+    ) -> Self {
+        let state = |neuron| {
+            let Some(saved) = saved else { return u64::from(neuron) };
+            let own =
+                saved.iter().find_map(|states| states.slice(&(neuron..neuron + 1))).expect("a saved state");
+            u64::from_le_bytes(own.records[..].try_into().unwrap())
+        };
+        let states = owned.iter().cloned().flatten().map(|neuron| (neuron, state(neuron))).collect();
+        Self { network: network.clone(), step, states, heard: BTreeMap::new() }
+    }
+
+    pub fn hear(&mut self, spikes: &[Spike]) {
+        spikes.iter().for_each(|spike| self.heard.entry(spike.step).or_default().push(spike.neuron));
+    }
+
+    /// Each spike acts at the earliest step that the lookahead allows, so none can be late unnoticed.
+    pub fn take_step(&mut self) -> Vec<Spike> {
+        self.step += 1;
+        let mut inputs = vec![0u64; self.network.populations.len()];
+        for projection in &self.network.projections {
+            let stamp = self.step.saturating_sub(self.network.lookahead_steps(projection));
+            let sources = &self.network.populations[projection.source].neurons;
+            for &source in
+                self.heard.get(&stamp).into_iter().flatten().filter(|source| sources.contains(source))
+            {
+                inputs[projection.target] = inputs[projection.target].wrapping_add(hash(source.into()));
+            }
+        }
+        let mut fired = Vec::new();
+        for (&neuron, state) in &mut self.states {
+            *state = hash(*state ^ inputs[self.network.population_of(neuron)]);
+            if state.is_multiple_of(5) {
+                fired.push(Spike { step: self.step, neuron });
+            }
+        }
+        self.hear(&fired);
+        fired
+    }
+
+    pub fn saved(&self, owned: &[Range<NeuronId>]) -> Vec<NeuronStates> {
+        let records =
+            |neurons| self.states.range(neurons).flat_map(|(_, state)| state.to_le_bytes()).collect();
+        owned
+            .iter()
+            .map(|neurons| NeuronStates { neurons: neurons.clone(), records: records(neurons.clone()) })
+            .collect()
+    }
+}
+
+fn hash(word: u64) -> u64 {
+    Rng::with_seed(word).u64(..)
+}
+
+/// The run as one undisturbed process computes it, without plan, exchange or store.
+pub struct Reference {
+    spikes: Vec<Spike>,
+    /// By step.
+    pub states: Vec<BTreeMap<NeuronId, u64>>,
+}
+
+impl Reference {
+    pub fn new(network: &Arc<Network>, until: Step) -> Self {
+        let all: Vec<_> = network.populations.iter().map(|population| population.neurons.clone()).collect();
+        let mut neurons = Neurons::new(network, &all, 0, None);
+        let mut reference = Self { spikes: Vec::new(), states: vec![neurons.states.clone()] };
+        while neurons.step < until {
+            reference.spikes.extend(neurons.take_step());
+            reference.states.push(neurons.states.clone());
+        }
+        reference
+    }
+
+    /// Those of the steps in `(start, end]`.
+    pub fn spikes(&self, start: Step, end: Step) -> &[Spike] {
+        let count = |through| self.spikes.partition_point(|spike| spike.step <= through);
+        &self.spikes[count(start)..count(end)]
+    }
+}

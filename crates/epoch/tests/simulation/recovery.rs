@@ -1,0 +1,247 @@
+//! What users rely on when there are several machines, with the default timeout. All times are simulated.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use ranvier_epoch::{Ending, Interrupt, Settings, State};
+use tokio::time::sleep;
+
+use crate::machines::{Fate, Machine};
+use crate::medium::Weather;
+use crate::world::{Physics, World, scenario};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// A window of 20 steps takes a second or two.
+const CLUSTER: Physics = Physics {
+    until: 2000,
+    tick: Duration::from_millis(50),
+    build: Duration::from_secs(2),
+    link_timeout: Duration::from_secs(8),
+    machines_for_memory: 1,
+    store_latency_ms: 20,
+};
+
+fn settings(machines: usize) -> Settings {
+    let plan =
+        ranvier_plan::Options { placement: ranvier_plan::Placement::Interleaved, ..Default::default() };
+    Settings { machines, replan: false, plan, ..Settings::new(CLUSTER.until, 20) }
+}
+
+/// Starts a run and sees it commit. The leader is first.
+async fn running(world: &Rc<World>, settings: &Settings) -> Vec<Rc<Machine>> {
+    let mut machines: Vec<_> = (0..settings.machines).map(|_| world.launch(settings)).collect();
+    world.pass(0).await;
+    let leader = world.status().await.epochs[0].charter.leader.id;
+    machines.sort_by_key(|machine| machine.process.id != leader);
+    machines
+}
+
+async fn sizes(world: &World) -> Vec<usize> {
+    world.status().await.epochs.iter().map(|epoch| epoch.members.len()).collect()
+}
+
+/// The time to a commit that was not already on its way.
+async fn recovery(world: &World) -> Duration {
+    let (began, epochs) = (world.now(), sizes(world).await.len());
+    while sizes(world).await.len() == epochs {
+        assert!(world.now() - began < 600 * SECOND, "no new epoch");
+        sleep(SECOND / 10).await;
+    }
+    world.pass(world.committed()).await;
+    world.now() - began
+}
+
+#[test]
+fn a_commit_follows_the_loss_of_any_machines_within_30_s_though_building_takes_12() {
+    for (machines, lost) in [(8, 1..2), (8, 0..1), (8, 0..4), (128, 1..2), (128, 0..1)] {
+        scenario(Physics { build: 12 * SECOND, ..CLUSTER }, async |world| {
+            running(world, &settings(machines)).await[lost.clone()]
+                .iter()
+                .for_each(|it| it.end(Fate::Vanished));
+            let took = recovery(world).await;
+            println!("{machines} machines, of which {lost:?} are lost, 0 being the leader: {took:.1?}");
+            assert!(took < 30 * SECOND);
+            assert_eq!(sizes(world).await, [machines, machines - lost.len()]);
+        });
+    }
+}
+
+#[test]
+fn beside_their_parts_128_machines_write_at_most_130_objects_a_second() {
+    scenario(CLUSTER, async |world| {
+        running(world, &settings(128)).await;
+        let (began, before) = (world.now(), world.medium.disk().small_writes);
+        world.pass(200).await;
+        let rate = (world.medium.disk().small_writes - before) as f64 / (world.now() - began).as_secs_f64();
+        assert!(rate < 130.0, "{rate}");
+    });
+}
+
+#[test]
+fn a_short_pause_ends_no_epoch_and_status_names_the_rank() {
+    scenario(CLUSTER, async |world| {
+        for paused in running(world, &settings(3)).await {
+            paused.set_paused(true);
+            sleep(5 * SECOND).await;
+            let status = world.status().await;
+            assert!(matches!(status.state, State::Waiting(why) if why.contains(&paused.process.host)));
+            assert_eq!(status.waited_for.unwrap().1, paused.process);
+            paused.set_paused(false);
+            sleep(3 * SECOND).await;
+            assert_eq!(world.status().await.state, State::Running);
+        }
+        world.settle().await;
+        assert_eq!(sizes(world).await, [3]);
+        assert_eq!(world.status().await.state, State::Finished);
+    });
+}
+
+#[test]
+fn a_leader_that_returns_from_a_long_pause_joins_as_a_follower() {
+    scenario(CLUSTER, async |world| {
+        let machines = running(world, &settings(3)).await;
+        machines[0].set_paused(true);
+        recovery(world).await;
+        machines[0].set_paused(false);
+        world.settle().await;
+        assert_eq!(sizes(world).await, [3, 2, 3]);
+        assert_ne!(world.status().await.epochs[2].charter.leader, machines[0].process);
+    });
+}
+
+#[test]
+fn a_store_that_is_away_full_or_slow_is_named_and_evicts_nobody() {
+    let troubles: [fn(&mut Weather); 4] = [
+        |weather| weather.is_away = true,
+        |weather| (weather.is_away, weather.hangs) = (true, true),
+        |weather| weather.is_full = true,
+        |weather| weather.latency_ms = 12_000,
+    ];
+    for (trouble, lasting_s) in troubles.into_iter().flat_map(|it| [20, 33, 47, 61, 600].map(|s| (it, s))) {
+        scenario(CLUSTER, async |world| {
+            let machines = running(world, &settings(4)).await;
+            let usual = world.medium.disk().weather.clone();
+            trouble(&mut world.medium.disk().weather);
+            sleep(lasting_s * SECOND).await;
+            assert!(machines.iter().all(|machine| machine.has_waited("for the store")));
+            world.medium.disk().weather = usual;
+            assert!(world.pass(world.committed()).await < 30 * SECOND);
+            world.settle().await;
+            assert_eq!(sizes(world).await, [4]);
+        });
+    }
+}
+
+#[test]
+fn too_few_machines_wait_and_say_for_whom() {
+    for (min_machines, machines_for_memory, words) in [(3, 1, "2 here, 3 needed"), (1, 3, "needs 3 GiB")] {
+        scenario(Physics { machines_for_memory, ..CLUSTER }, async |world| {
+            let settings = Settings { min_machines, ..settings(3) };
+            let machines = running(world, &settings).await;
+            machines[1].end(Fate::Vanished);
+            sleep(100 * SECOND).await;
+            let State::Waiting(why) = world.status().await.state else { panic!("it does not wait") };
+            assert!(why.contains(words) && why.contains(&machines[1].process.host), "{why}");
+            assert!(machines[2].has_waited(words));
+            world.launch(&settings);
+            world.settle().await;
+            assert_eq!(sizes(world).await, [3, 3]);
+        });
+    }
+}
+
+#[test]
+fn a_new_run_waits_a_minute_for_its_machines_and_a_latecomer_joins() {
+    scenario(CLUSTER, async |world| {
+        world.launch(&settings(2));
+        assert!((60..70).contains(&world.pass(0).await.as_secs()));
+        world.launch(&settings(2));
+        world.settle().await;
+        assert_eq!(sizes(world).await, [1, 2]);
+    });
+}
+
+#[test]
+fn a_spare_takes_part_only_while_it_is_needed() {
+    scenario(CLUSTER, async |world| {
+        let machines = running(world, &settings(2)).await;
+        let spare = world.launch(&Settings { spare: true, ..settings(2) });
+        sleep(10 * SECOND).await;
+        machines[1].end(Fate::Vanished);
+        recovery(world).await;
+        world.launch(&settings(2));
+        world.settle().await;
+        let epochs = world.status().await.epochs;
+        let used =
+            epochs.iter().map(|epoch| epoch.members.iter().any(|member| member.process == spare.process));
+        assert_eq!(used.collect::<Vec<_>>(), [false, true, false]);
+    });
+}
+
+#[test]
+fn a_machine_that_stays_cut_off_is_tried_ever_more_rarely() {
+    scenario(Physics { until: 20_000, ..CLUSTER }, async |world| {
+        let machines = running(world, &Settings { until: 20_000, window: 200, ..settings(4) }).await;
+        let cuts = machines[1..].iter().map(|other| (machines[0].index, other.index));
+        world.cuts.borrow_mut().extend(cuts);
+        world.pass(19_000).await;
+        let epochs = world.status().await.epochs;
+        assert!(epochs.len() < 20, "{} epochs", epochs.len());
+        let at_work = epochs.iter().rfind(|epoch| epoch.members.len() < 4).unwrap();
+        assert_eq!(at_work.members.len(), 3);
+    });
+}
+
+#[test]
+fn a_machine_that_is_asked_to_stop_costs_the_others_no_timeout() {
+    for leaver in [0, 1] {
+        scenario(CLUSTER, async |world| {
+            let (machines, before) = (running(world, &settings(3)).await, world.committed());
+            machines[leaver].interrupt(Interrupt::Stop);
+            assert!(recovery(world).await < 8 * SECOND);
+            assert_eq!(machines[leaver].outcome().ending, Ending::Stopped);
+            assert!(machines[leaver].outcome().history.committed() > before);
+        });
+    }
+}
+
+#[test]
+fn each_machine_leaves_at_its_own_last_step() {
+    scenario(CLUSTER, async |world| {
+        let machines = [(50, 20), (333, 7), (400, 30)]
+            .map(|(until, window)| world.launch(&Settings { until, window, ..settings(3) }));
+        world.settle().await;
+        assert_eq!(machines.map(|machine| machine.outcome().history.committed()), [50, 333, 400]);
+        assert_eq!(sizes(world).await, [3, 2, 1]);
+    });
+}
+
+#[test]
+fn a_slow_machine_gets_less_work_once() {
+    scenario(CLUSTER, async |world| {
+        let machines = running(world, &Settings { replan: true, ..settings(2) }).await;
+        world.pass(400).await;
+        let before = sizes(world).await.len();
+        machines[1].neuron_step_s.set(0.004);
+        world.settle().await;
+        let epochs = world.status().await.epochs;
+        assert!((1..=2).contains(&(epochs.len() - before)), "{} epochs", epochs.len());
+        let last = epochs.last().unwrap();
+        let rank = last.members.iter().position(|member| member.process == machines[1].process).unwrap();
+        let owned = last.charter.plan.as_ref().unwrap().owned(&world.experiment.network, rank as u32);
+        assert!(3 * owned.into_iter().flatten().count() < world.experiment.network.neuron_count() as usize);
+    });
+}
+
+#[test]
+fn only_what_the_log_names_is_left_after_a_recovery() {
+    scenario(CLUSTER, async |world| {
+        running(world, &settings(3)).await[0].end(Fate::Vanished);
+        world.settle().await;
+        let history = world.status().await.history;
+        let count = |folder| world.medium.disk().visible.keys().filter(|key| key.starts_with(folder)).count();
+        let named = history.commits().iter().flat_map(|commit| commit.spikes.shares.iter().flatten()).count();
+        assert_eq!([count("spikes/"), count("state/"), count("notices/")], [named, 2, 0]);
+    });
+}

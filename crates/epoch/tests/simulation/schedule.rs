@@ -1,0 +1,304 @@
+//! One seeded story: a cluster, some faults, and then the demand that the run finishes.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use ranvier_epoch::{Ending, Error, Event, Interrupt, Settings};
+use ranvier_plan::{ExchangeMode, Options, Pattern, Placement};
+use tokio::task::JoinHandle;
+use tokio::time::sleep;
+
+use crate::auditor::{Promise, read_live};
+use crate::machines::{Fate, Machine};
+use crate::medium::Weather;
+use crate::world::{Aftermath, Bug, Physics, World, simulate};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fault {
+    Kill,
+    KillAndRelaunch,
+    Vanish,
+    Pause,
+    LoseRank,
+    Stop,
+    Abort,
+    AddMachine,
+    AddSpare,
+    /// With a shorter duration and another window.
+    AddStranger,
+    /// A one-machine launch on the same store.
+    SecondLaunch,
+    SlowMachine,
+    /// Two sides that hear nothing of each other.
+    Partition,
+    OneWayPartition,
+    /// Between two machines only.
+    PartialPartition,
+    CutFromStore,
+    StoreAway,
+    StoreFull,
+    StoreSlow,
+    StoreFlaky,
+    /// Of the store and all who use it.
+    PowerCut,
+}
+
+pub const FAULTS: [Fault; 21] = {
+    use Fault::*;
+    [
+        Kill,
+        KillAndRelaunch,
+        Vanish,
+        Pause,
+        LoseRank,
+        Stop,
+        Abort,
+        AddMachine,
+        AddSpare,
+        AddStranger,
+        SecondLaunch,
+        SlowMachine,
+        Partition,
+        OneWayPartition,
+        PartialPartition,
+        CutFromStore,
+        StoreAway,
+        StoreFull,
+        StoreSlow,
+        StoreFlaky,
+        PowerCut,
+    ]
+};
+
+/// What a schedule got to exercise.
+#[derive(PartialEq)]
+pub struct Coverage {
+    /// Those that struck before the run had finished.
+    pub faults: Vec<Fault>,
+    /// Of the epochs.
+    pub reasons: Vec<String>,
+}
+
+pub fn play(seed: u64, bug: Option<Bug>) -> Aftermath<Option<Coverage>> {
+    let mut rng = Rng::with_seed(!seed);
+    let ms = Duration::from_millis;
+    let (machines, timeout_ms) = (rng.usize(1..=5), rng.u64(500..1500));
+    let physics = Physics {
+        until: rng.u32(60..120),
+        tick: ms(rng.u64(20..60)),
+        build: ms(rng.u64(1..timeout_ms / 2)),
+        link_timeout: ms(rng.u64(timeout_ms / 4..2 * timeout_ms)),
+        machines_for_memory: if rng.u8(..6) == 0 { rng.usize(1..=machines) } else { 1 },
+        store_latency_ms: rng.u64(1..25),
+    };
+    let settings = Settings {
+        machines,
+        min_machines: if rng.u8(..4) == 0 { rng.usize(1..=machines) } else { 1 },
+        timeout: ms(timeout_ms),
+        grace: ms(2 * timeout_ms),
+        plan: Options {
+            exchange: [ExchangeMode::Direct, ExchangeMode::Group][rng.usize(..2)],
+            placement: [Placement::Auto, Placement::Area, Placement::Interleaved][rng.usize(..3)],
+            pattern: [Pattern::Hub, Pattern::Mesh, Pattern::Butterfly][rng.usize(..3)],
+        },
+        ..Settings::new(physics.until, rng.u32(4..20))
+    };
+    simulate(seed, physics, bug, async |world| {
+        world.trace(format!("{physics:?}\n{settings:?}"));
+        let reader = world.spawn(read_live(world.clone()));
+        Story { world: world.clone(), rng, settings, reader, remedies: Vec::new(), cuts_last: false }
+            .tell()
+            .await
+    })
+}
+
+struct Story {
+    world: Rc<World>,
+    rng: Rng,
+    settings: Settings,
+    reader: JoinHandle<Option<()>>,
+    /// Each ends a fault after a while.
+    remedies: Vec<JoinHandle<Option<()>>>,
+    /// Whether partitions never heal.
+    cuts_last: bool,
+}
+
+impl Story {
+    async fn tell(mut self) -> Coverage {
+        let (world, timeout) = (self.world.clone(), self.settings.timeout);
+        let needed = self.settings.min_machines.max(world.physics.machines_for_memory);
+        self.cuts_last = needed == 1 && self.rng.u8(..3) == 0;
+        for _ in 0..self.settings.machines {
+            self.launch(None, self.settings.clone());
+            sleep(timeout.mul_f64(self.rng.f64().powi(4) / 2.0)).await;
+        }
+        // Few kinds of fault at a time meet each other more often than many do.
+        let kinds: Vec<_> =
+            (0..self.rng.usize(1..8)).map(|_| FAULTS[self.rng.usize(..FAULTS.len())]).collect();
+        let mut faults = Vec::new();
+        for _ in 0..self.rng.usize(1..10) {
+            sleep(timeout.mul_f64(1.5 * self.rng.f64().powi(2))).await;
+            if world.committed() < self.settings.until {
+                faults.push(kinds[self.rng.usize(..kinds.len())]);
+                self.strike(faults[faults.len() - 1]);
+            }
+        }
+        for remedy in std::mem::take(&mut self.remedies) {
+            remedy.await.unwrap();
+        }
+
+        world.trace("the faults are over".into());
+        let is_staying = |machine: &&Rc<Machine>| {
+            let Settings { until, machines, spare, .. } = machine.settings;
+            let is_alike = (until, machines) == (self.settings.until, self.settings.machines) && !spare;
+            is_alike && !machine.is_interrupted.get()
+        };
+        for _ in world.alive().iter().filter(is_staying).count()..needed {
+            self.launch(None, self.settings.clone());
+        }
+        self.demand_progress().await;
+        let events =
+            world.machines.borrow().iter().flat_map(|machine| machine.events.take()).collect::<Vec<_>>();
+        let reason = |event| if let Event::Epoch { reason, .. } = event { Some(reason) } else { None };
+        Coverage { faults, reasons: events.into_iter().filter_map(reason).collect() }
+    }
+
+    async fn demand_progress(&self) {
+        let (world, auditor, until) = (&self.world, &self.world.auditor, self.settings.until);
+        // A run without a commit may still be waiting a minute for its machines.
+        let gathering = Duration::from_secs(if world.committed() == 0 { 60 } else { 0 });
+        let is_over = || world.alive().is_empty() && auditor.read.get() == until;
+        let is_in_time =
+            world.within(gathering + Duration::from_secs(30) + 60 * self.settings.timeout, is_over).await;
+        auditor.require(is_in_time, Promise::Progress, || {
+            format!(
+                "{} of {until} committed, {} read, {} alive",
+                world.committed(),
+                auditor.read.get(),
+                world.alive().len()
+            )
+        });
+        for machine in world.machines.borrow().iter() {
+            let is_right = match &*machine.result.borrow() {
+                None => true,
+                Some(Ok(outcome)) => {
+                    auditor.check_history(&outcome.history);
+                    let is_finished = outcome.history.committed() >= machine.settings.until;
+                    if outcome.ending == Ending::Finished {
+                        is_finished
+                    } else {
+                        machine.is_interrupted.get()
+                    }
+                }
+                Some(Err(Error::Crew(_))) => machine.crews.get() >= 6,
+                Some(Err(Error::TooLarge(_))) => {
+                    machine.settings.machines < world.physics.machines_for_memory
+                }
+                Some(Err(_)) => false,
+            };
+            auditor.require(is_right, Promise::Progress, || {
+                format!("{} should not have left so", machine.process)
+            });
+        }
+    }
+
+    fn launch(&mut self, host: Option<String>, settings: Settings) {
+        let host = host.unwrap_or_else(|| format!("host{}", self.world.machines.borrow().len()));
+        Machine::launch(&self.world, host, self.rng.u32(1..=3), self.world.experiment.clone(), settings);
+    }
+
+    fn strike(&mut self, fault: Fault) {
+        let (world, settings) = (self.world.clone(), self.settings.clone());
+        let mut alive = world.alive();
+        self.rng.shuffle(&mut alive);
+        let victim = alive.first().cloned().unwrap_or_else(|| world.machine(0));
+        let lasting = settings.timeout.mul_f64(0.05 + 4.0 * self.rng.f64().powi(2));
+        world.trace(format!(
+            "FAULT {fault:?}, on {} and for {lasting:.2?} where that applies",
+            victim.process
+        ));
+        let (hangs, id) = (self.rng.bool(), victim.process.id);
+        match fault {
+            Fault::Kill => victim.end(Fate::Killed),
+            Fault::KillAndRelaunch => {
+                victim.end(Fate::Killed);
+                self.launch(Some(victim.process.host.clone()), victim.settings.clone());
+            }
+            Fault::Vanish => victim.end(Fate::Vanished),
+            Fault::Pause => {
+                victim.set_paused(true);
+                self.after(lasting, move |_| victim.set_paused(false));
+            }
+            Fault::LoseRank => {
+                victim.lose_a_rank(lasting / 4);
+                // Time for the machine to give up, should this be once too often.
+                self.after(lasting, |_| {});
+            }
+            Fault::Stop => victim.interrupt(Interrupt::Stop),
+            Fault::Abort => victim.interrupt(Interrupt::Abort),
+            Fault::AddMachine => self.launch(None, settings),
+            Fault::AddSpare => self.launch(None, Settings { spare: true, ..settings }),
+            Fault::AddStranger => {
+                let (until, window) = (self.rng.u32(1..settings.until), self.rng.u32(3..30));
+                self.launch(None, Settings { until, window, ..settings });
+            }
+            Fault::SecondLaunch => self.launch(None, Settings { machines: 1, min_machines: 1, ..settings }),
+            Fault::SlowMachine => victim.neuron_step_s.set(0.02),
+            Fault::Partition | Fault::OneWayPartition | Fault::PartialPartition => {
+                alive.truncate(if fault == Fault::PartialPartition { 2 } else { usize::MAX });
+                let (near, far) = alive.split_at(self.rng.usize(1..alive.len().max(2)).min(alive.len()));
+                let mut cuts: Vec<_> =
+                    near.iter().flat_map(|a| far.iter().map(|b| (a.index, b.index))).collect();
+                if fault != Fault::OneWayPartition {
+                    cuts.extend(cuts.clone().iter().map(|&(a, b)| (b, a)));
+                }
+                world.cuts.borrow_mut().extend(&cuts);
+                if !self.cuts_last {
+                    self.after(lasting, move |world| {
+                        world.cuts.borrow_mut().retain(|cut| !cuts.contains(cut))
+                    });
+                }
+            }
+            Fault::CutFromStore => self.weather(lasting, move |weather, on| {
+                weather.hangs = hangs;
+                _ = if on { weather.cut_off.insert(id) } else { weather.cut_off.remove(&id) };
+            }),
+            Fault::StoreAway => {
+                self.weather(lasting, move |weather, on| (weather.is_away, weather.hangs) = (on, hangs))
+            }
+            Fault::StoreFull => self.weather(lasting, |weather, on| weather.is_full = on),
+            Fault::StoreSlow => {
+                let (slow, usual) = (self.rng.u64(100..2000), world.physics.store_latency_ms);
+                self.weather(lasting, move |weather, on| weather.latency_ms = if on { slow } else { usual });
+            }
+            Fault::StoreFlaky => {
+                let share = self.rng.f64() * 0.2;
+                self.weather(2 * lasting, move |weather, on| {
+                    weather.flakiness = if on { share } else { 0.0 }
+                });
+            }
+            Fault::PowerCut => {
+                alive.iter().for_each(|machine| machine.end(Fate::Vanished));
+                self.reader.abort();
+                world.medium.cut_power();
+                self.reader = world.spawn(read_live(world.clone()));
+                (0..settings.machines).for_each(|_| self.launch(None, settings.clone()));
+            }
+        }
+        world.auditor.check_store();
+    }
+
+    fn weather(&mut self, lasting: Duration, change: impl Fn(&mut Weather, bool) + 'static) {
+        change(&mut self.world.medium.disk().weather, true);
+        self.after(lasting, move |world| change(&mut world.medium.disk().weather, false));
+    }
+
+    fn after(&mut self, lasting: Duration, remedy: impl FnOnce(&World) + 'static) {
+        let world = self.world.clone();
+        self.remedies.push(self.world.spawn(async move {
+            sleep(lasting).await;
+            remedy(&world);
+        }));
+    }
+}

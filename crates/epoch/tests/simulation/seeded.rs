@@ -1,0 +1,89 @@
+//! Many schedules, and proof that they can fail.
+
+use std::collections::BTreeMap;
+
+use rayon::prelude::*;
+
+use crate::auditor::Promise;
+use crate::schedule::{FAULTS, play};
+use crate::world::Bug;
+
+/// Each way in which an epoch can come about.
+const REASONS: [&str; 11] = [
+    "began",
+    "resumed",
+    "joined",
+    ") fell silent",
+    ") left or died",
+    "the leader, fell silent",
+    "the leader, left or died",
+    "lost a rank",
+    "broke",
+    "shorter run",
+    "measured costs",
+];
+
+fn number(variable: &str) -> Option<u64> {
+    std::env::var(variable).ok().map(|text| text.parse().expect("a number"))
+}
+
+#[test]
+fn ten_thousand_fault_schedules_keep_the_promises_and_finish() {
+    if let Some(seed) = number("SEED") {
+        let aftermath = play(seed, None);
+        println!("{}", aftermath.trace);
+        return assert_eq!(aftermath.breaches, []);
+    }
+    let summarise = |seed| {
+        let aftermath = play(seed, None);
+        if let Some(breach) = aftermath.breaches.first() {
+            return Err(format!("SEED={seed}: {breach:?}"));
+        }
+        let coverage = aftermath.value.expect("a panic is a breach");
+        let reasons =
+            REASONS.iter().filter(|words| coverage.reasons.iter().any(|reason| reason.contains(*words)));
+        let faults = FAULTS.iter().filter(|fault| coverage.faults.contains(fault));
+        Ok(reasons.map(|words| words.to_string()).chain(faults.map(|fault| format!("{fault:?}"))).collect())
+    };
+    let results: Vec<Result<Vec<_>, _>> =
+        (0..number("SCHEDULES").unwrap_or(10_000)).into_par_iter().map(summarise).collect();
+    let failures: Vec<_> = results.iter().filter_map(|result| result.as_ref().err()).collect();
+    assert!(
+        failures.is_empty(),
+        "{} schedules failed: {:#?}",
+        failures.len(),
+        &failures[..failures.len().min(20)]
+    );
+
+    let mut seen = BTreeMap::new();
+    results.iter().flatten().flatten().for_each(|what| *seen.entry(what).or_insert(0) += 1);
+    println!("schedules that met each fault, and each reason for an epoch: {seen:#?}");
+    assert_eq!(seen.len(), FAULTS.len() + REASONS.len(), "the schedules no longer reach everything");
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    assert!((0..50).into_par_iter().all(|seed| play(seed, None) == play(seed, None)));
+}
+
+fn assert_caught(bug: Bug, promise: Promise) {
+    let is_caught = |&seed: &u64| play(seed, Some(bug)).breaches.iter().any(|(broken, _)| *broken == promise);
+    let caught = (0..200).into_par_iter().filter(is_caught).count();
+    println!("{bug:?} broke {promise:?} in {caught} of 200 schedules");
+    assert!(caught > 0);
+}
+
+#[test]
+fn committing_before_the_sync_is_caught() {
+    assert_caught(Bug::CommitBeforeSync, Promise::Durable);
+}
+
+#[test]
+fn stepping_on_partial_input_is_caught() {
+    assert_caught(Bug::StepOnPartialInput, Promise::WholeInput);
+}
+
+#[test]
+fn a_log_without_fencing_is_caught() {
+    assert_caught(Bug::NoFencing, Promise::Durable);
+}

@@ -1,0 +1,214 @@
+//! What users rely on when there is one machine. All times are simulated.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use ranvier_epoch::{Ending, Experiment, Interrupt, Parent, Report, Settings, State};
+use ranvier_model::{Digest, Spike};
+use ranvier_store::Query;
+use tokio::time::sleep;
+
+use crate::machines::{Fate, Machine};
+use crate::medium::Medium;
+use crate::world::{Physics, World, scenario};
+
+const MS: Duration = Duration::from_millis(1);
+
+/// Three steps a millisecond, and a store that takes no time, so that any delay is the protocol's.
+const LAPTOP: Physics = Physics {
+    until: 3000,
+    tick: MS,
+    build: Duration::from_millis(100),
+    link_timeout: Duration::from_secs(8),
+    machines_for_memory: 1,
+    store_latency_ms: 0,
+};
+
+fn launch(world: &Rc<World>, experiment: &Experiment, until: u32) -> Rc<Machine> {
+    Machine::launch(world, "laptop".into(), 1, experiment.clone(), Settings::new(until, 30))
+}
+
+#[test]
+fn nothing_waits_for_a_poll() {
+    scenario(LAPTOP, async |world| {
+        let machine = launch(world, &world.experiment, 3000);
+        world.settle().await;
+        assert!(world.now() <= (100 + 1000 + 3) * MS, "{:?}", world.now());
+        let outcome = machine.outcome();
+        assert_eq!((outcome.history.epochs().len(), outcome.history.commits().len()), (1, 100));
+        let cost = outcome.cost;
+        assert_eq!((cost.steps, cost.synapses), (3000, world.experiment.network.neuron_count().into()));
+        assert!((cost.build_s - 0.1).abs() < 0.003 && (cost.wall_s - 1.0).abs() < 0.003, "{cost:?}");
+    });
+}
+
+#[test]
+fn windows_are_saved_side_by_side_when_the_store_is_slower_than_they_are() {
+    // Saving a window and committing it take 12 ms on average, and computing it 10.
+    scenario(Physics { store_latency_ms: 5, ..LAPTOP }, async |world| {
+        launch(world, &world.experiment, 3000);
+        world.pass(0).await;
+        assert!(world.pass(2999).await < 1010 * MS);
+    });
+}
+
+#[test]
+fn a_relaunch_on_the_same_host_needs_no_timeout() {
+    scenario(LAPTOP, async |world| {
+        let first = launch(world, &world.experiment, 3000);
+        world.pass(100).await;
+        first.end(Fate::Killed);
+        launch(world, &world.experiment, 3000);
+        assert!(world.pass(world.committed()).await < 120 * MS);
+    });
+}
+
+#[test]
+fn a_second_launch_stands_by_and_takes_over() {
+    scenario(LAPTOP, async |world| {
+        let first = launch(world, &world.experiment, 3000);
+        world.pass(100).await;
+        let second = launch(world, &world.experiment, 3000);
+        world.pass(2000).await;
+        assert!(second.has_waited("also runs in this store"));
+        assert_eq!(world.status().await.epochs.len(), 1);
+        first.end(Fate::Killed);
+        world.settle().await;
+        assert_eq!(second.outcome().history.committed(), 3000);
+    });
+}
+
+#[test]
+fn a_finished_run_is_left_alone_and_a_longer_one_extends_it() {
+    scenario(LAPTOP, async |world| {
+        launch(world, &world.experiment, 100);
+        world.settle().await;
+        let writes = world.medium.disk_writes();
+        let again = launch(world, &world.experiment, 100);
+        world.settle().await;
+        assert_eq!((again.outcome().ending, again.outcome().cost.steps), (Ending::Finished, 0));
+        assert_eq!(world.medium.disk_writes(), writes);
+        launch(world, &world.experiment, 200);
+        world.settle().await;
+        assert_eq!(world.committed(), 200);
+        assert_eq!(world.status().await.epochs[1].charter.reason, "the run was extended");
+    });
+}
+
+#[test]
+fn another_experiment_is_refused_with_all_that_differs() {
+    scenario(LAPTOP, async |world| {
+        launch(world, &world.experiment, 100);
+        world.settle().await;
+        let writes = world.medium.disk_writes();
+        let mut other = Experiment { seed: 2, numerics: 7, ..world.experiment.clone() };
+        other.model = other.model.scaled(2.0).unwrap();
+        let refused = launch(world, &other, 200);
+        world.settle().await;
+        let error = refused.error();
+        assert!(
+            ["seed is 1, not 2", "numerics", "size"].iter().all(|words| error.contains(words)),
+            "{error}"
+        );
+        assert_eq!(world.medium.disk_writes(), writes);
+    });
+}
+
+#[test]
+fn a_run_starts_from_the_state_of_another() {
+    scenario(LAPTOP, async |world| {
+        launch(world, &world.experiment, 100);
+        world.settle().await;
+        let warm_up = Medium::new(0);
+        warm_up.disk().visible = world.medium.wipe();
+        let parent = Some(Parent { store: warm_up.store(0), location: "warm-up".into() });
+        let child = Experiment { parent, ..world.experiment.clone() };
+
+        let refused =
+            [launch(world, &Experiment { seed: 2, ..child.clone() }, 200), launch(world, &child, 100)];
+        world.settle().await;
+        assert!(refused[0].error().contains("seed") && refused[1].error().contains("end time"));
+        assert!(world.medium.disk().visible.is_empty());
+
+        let machine = launch(world, &child, 200);
+        world.settle().await;
+        let history = machine.outcome().history;
+        world.auditor.check_history(&history);
+        let digest = history.totals().digest;
+        let spikes: Vec<Spike> =
+            world.medium.store(0).read(history, &Query::default()).to_end().await.unwrap();
+        assert!(spikes[0].step > 100 && Digest::of_spikes(&spikes) == digest);
+    });
+}
+
+#[test]
+fn a_stop_commits_the_window_in_progress_and_an_abort_does_not() {
+    for (interrupt, ending, committed) in
+        [(Interrupt::Stop, Ending::Stopped, 60), (Interrupt::Abort, Ending::Aborted, 30)]
+    {
+        scenario(LAPTOP, async |world| {
+            let machine = launch(world, &world.experiment, 3000);
+            world.pass(0).await;
+            machine.interrupt(interrupt);
+            world.settle().await;
+            assert_eq!(
+                (machine.outcome().ending, machine.outcome().history.committed()),
+                (ending, committed)
+            );
+            assert_eq!(world.status().await.state, State::Stopped);
+        });
+    }
+}
+
+#[test]
+fn a_stop_does_not_wait_for_ever_for_a_store_that_is_full() {
+    scenario(Physics { tick: 50 * MS, ..LAPTOP }, async |world| {
+        let machine = launch(world, &world.experiment, 3000);
+        world.pass(0).await;
+        world.medium.disk().weather.is_full = true;
+        machine.interrupt(Interrupt::Stop);
+        assert!(world.within(Duration::from_secs(30), || !machine.is_alive()).await);
+    });
+}
+
+#[test]
+fn ranks_that_keep_dying_end_the_run_unless_it_commits_in_between() {
+    scenario(LAPTOP, async |world| {
+        let machine = launch(world, &world.experiment, 3000);
+        for _ in 0..10 {
+            world.pass(world.committed()).await;
+            machine.lose_a_rank(MS);
+        }
+        for _ in 0..5 {
+            sleep(50 * MS).await;
+            assert!(machine.is_alive());
+            machine.lose_a_rank(MS);
+        }
+        world.settle().await;
+        assert!(machine.error().contains("6 times without a commit; last, rank 0 was killed"));
+    });
+}
+
+#[test]
+fn a_crew_that_cannot_restart_ends_the_run() {
+    scenario(LAPTOP, async |world| {
+        let machine = launch(world, &world.experiment, 3000);
+        world.pass(0).await;
+        machine.report(Report::Fatal { reason: "rank 3 is silent".into() });
+        world.settle().await;
+        assert_eq!(machine.error(), "rank 3 is silent");
+    });
+}
+
+#[test]
+fn the_rate_limit_names_the_population() {
+    // The stand-in fires in one step of five, which is 2,000 Hz.
+    scenario(LAPTOP, async |world| {
+        let machine = world.launch(&Settings { max_rate_hz: Some(1000.0), ..Settings::new(3000, 30) });
+        world.settle().await;
+        assert!(machine.error().starts_with('P') && machine.error().contains("ending at 3 ms"));
+        let machine = world.launch(&Settings { max_rate_hz: Some(5000.0), ..Settings::new(3000, 30) });
+        world.settle().await;
+        assert_eq!(machine.outcome().ending, Ending::Finished);
+    });
+}

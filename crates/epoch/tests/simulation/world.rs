@@ -1,0 +1,167 @@
+//! All that one simulation holds.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::panic::AssertUnwindSafe;
+use std::rc::Rc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use futures::FutureExt;
+use ranvier_epoch::{Experiment, Settings, Status};
+use ranvier_model::Step;
+use tokio::task::{JoinHandle, LocalSet};
+use tokio::time::{Instant, sleep};
+
+use crate::auditor::{Auditor, Promise};
+use crate::machines::Machine;
+use crate::medium::Medium;
+use crate::neurons::{Reference, experiment};
+
+/// Planted beneath the real code, to show that the checks can fail.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bug {
+    /// Writing a part returns before it is synced.
+    CommitBeforeSync,
+    /// A rank that has waited long takes one step past its horizon.
+    StepOnPartialInput,
+    /// Appending to the log replaces whatever has that number.
+    NoFencing,
+}
+
+/// What the protocol has no say in.
+#[derive(Clone, Copy, Debug)]
+pub struct Physics {
+    /// No machine is launched for longer.
+    pub until: Step,
+    /// A rank takes up to three steps in a tick.
+    pub tick: Duration,
+    pub build: Duration,
+    /// How long a kernel takes to give up on a cut connection.
+    pub link_timeout: Duration,
+    pub machines_for_memory: usize,
+    pub store_latency_ms: u64,
+}
+
+pub struct World {
+    pub rng: RefCell<Rng>,
+    pub bug: Option<Bug>,
+    pub physics: Physics,
+    pub experiment: Experiment,
+    pub medium: Medium,
+    pub auditor: Auditor,
+    /// Every launch so far.
+    pub machines: RefCell<Vec<Rc<Machine>>>,
+    /// Pairs of machines where the first one's frames do not reach the second.
+    pub cuts: RefCell<BTreeSet<(usize, usize)>>,
+    began: Instant,
+    trace: RefCell<Vec<String>>,
+}
+
+/// What is left of a world.
+#[derive(PartialEq)]
+pub struct Aftermath<T> {
+    pub value: T,
+    pub breaches: Vec<(Promise, String)>,
+    pub trace: String,
+}
+
+/// Runs `story` in a new world, whose clock jumps whenever everything waits.
+pub fn simulate<T>(
+    seed: u64,
+    physics: Physics,
+    bug: Option<Bug>,
+    story: impl AsyncFnOnce(&Rc<World>) -> T,
+) -> Aftermath<Option<T>> {
+    let runtime =
+        tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
+    LocalSet::new().block_on(&runtime, async {
+        let mut rng = Rng::with_seed(seed);
+        let (experiment, medium) = (experiment(&mut rng), Medium::new(rng.u64(..)));
+        medium.disk().bug = bug;
+        medium.disk().weather.latency_ms = physics.store_latency_ms;
+        let auditor = Auditor::new(Reference::new(&experiment.network, physics.until), medium.clone());
+        let (rng, began) = (RefCell::new(rng), Instant::now());
+        let (machines, cuts, trace) = Default::default();
+        let world =
+            Rc::new(World { rng, bug, physics, experiment, medium, auditor, machines, cuts, began, trace });
+        let value = world.catching(story(&world)).await;
+        world.auditor.check_store();
+        Aftermath { value, breaches: world.auditor.breaches.take(), trace: world.trace.take().join("\n") }
+    })
+}
+
+/// A story with its own assertions, during which the promises must hold too.
+pub fn scenario(physics: Physics, story: impl AsyncFnOnce(&Rc<World>)) {
+    let Aftermath { breaches, trace, .. } = simulate(1, physics, None, story);
+    assert!(breaches.is_empty(), "{trace}\n{breaches:#?}");
+}
+
+impl World {
+    pub fn now(&self) -> Duration {
+        self.began.elapsed()
+    }
+
+    pub fn trace(&self, line: String) {
+        self.trace.borrow_mut().push(format!("{:8.3} {line}", self.now().as_secs_f64()));
+    }
+
+    /// Keeps the trace of a world in which something panics.
+    async fn catching<T>(&self, future: impl Future<Output = T>) -> Option<T> {
+        let value = AssertUnwindSafe(future).catch_unwind().await.ok();
+        self.auditor.require(value.is_some(), Promise::Progress, || format!("a panic at {:?}", self.now()));
+        value
+    }
+
+    pub fn spawn(self: &Rc<Self>, task: impl Future<Output = ()> + 'static) -> JoinHandle<Option<()>> {
+        let world = self.clone();
+        tokio::task::spawn_local(async move { world.catching(task).await })
+    }
+
+    pub fn machine(&self, index: usize) -> Rc<Machine> {
+        self.machines.borrow()[index].clone()
+    }
+
+    pub fn alive(&self) -> Vec<Rc<Machine>> {
+        self.machines.borrow().iter().filter(|machine| machine.is_alive()).cloned().collect()
+    }
+
+    pub fn is_cut(&self, from: usize, to: usize) -> bool {
+        self.cuts.borrow().contains(&(from, to))
+    }
+
+    /// On a host of its own, with one rank.
+    pub fn launch(self: &Rc<Self>, settings: &Settings) -> Rc<Machine> {
+        let host = format!("host{:03}", self.machines.borrow().len());
+        Machine::launch(self, host, 1, self.experiment.clone(), settings.clone())
+    }
+
+    pub fn committed(&self) -> Step {
+        self.auditor.acknowledged.get()
+    }
+
+    /// Whether `condition` came true in time.
+    pub async fn within(&self, limit: Duration, condition: impl Fn() -> bool) -> bool {
+        let deadline = Instant::now() + limit;
+        while !condition() && Instant::now() < deadline {
+            sleep(self.physics.tick).await;
+        }
+        condition()
+    }
+
+    /// How long the commit point took to pass `step`.
+    pub async fn pass(&self, step: Step) -> Duration {
+        let began = Instant::now();
+        assert!(self.within(Duration::from_secs(3600), || self.committed() > step).await, "stuck");
+        began.elapsed()
+    }
+
+    /// Waits for all machines to exit.
+    pub async fn settle(&self) {
+        assert!(self.within(Duration::from_secs(3600), || self.alive().is_empty()).await, "stuck");
+    }
+
+    pub async fn status(&self) -> Status {
+        ranvier_epoch::status(&self.medium.store(0), self.now().as_millis() as u64, |_| false).await.unwrap()
+    }
+}
