@@ -1,0 +1,155 @@
+//! Signals to live runs. Whatever is done to them, no spike is lost, repeated or changed.
+
+use std::time::Duration;
+use std::{fs, thread};
+
+use nix::sys::signal::{Signal, kill};
+use procfs::process::{FDTarget, Process};
+use serde_json::Value;
+
+use crate::lab::{Job, Lab, eventually};
+
+/// Windows this short keep the store busy, so that many signals land in a commit.
+const BUSY: &str = "--window 2 --placement area";
+
+fn live_run(lab: &Lab, options: &str) -> Job {
+    let job = lab.start_run("store", &format!("{BUSY} {options}"));
+    lab.await_commit("store");
+    job
+}
+
+#[test]
+fn kill_9_at_random_moments_loses_and_repeats_nothing() {
+    let seed = fastrand::u64(..);
+    println!("faults are drawn from the seed {seed}");
+    let mut random = fastrand::Rng::with_seed(seed);
+    let lab = Lab::new();
+    let mut follower = lab.start("spikes store --follow", "followed");
+    for round in 0..18 {
+        let mut job = lab.start_run("store", &format!("{BUSY} --ranks {}", random.u32(1..6)));
+        if round % 3 != 0 {
+            lab.await_commit("store");
+        }
+        thread::sleep(Duration::from_micros(random.u64(..30_000)));
+        if random.bool()
+            && let Some(rank) = random.choice(job.workers())
+        {
+            kill(rank, Signal::SIGKILL).unwrap();
+            thread::sleep(Duration::from_micros(random.u64(..60_000)));
+        }
+        if random.bool() { job.signal(Signal::SIGKILL) } else { job.signal_group(Signal::SIGKILL) }
+        assert_eq!(job.exit_code(), None);
+        eventually("the ranks to die", || job.processes().is_empty());
+    }
+    lab.finish_and_compare("store", "--ranks 2");
+    assert_eq!(follower.exit_code(), Some(0));
+    assert!(fs::read_to_string(lab.path("followed")).unwrap() == lab.stdout("spikes reference"));
+}
+
+#[test]
+fn a_run_replaces_a_dead_rank_or_relay_by_itself() {
+    let lab = Lab::new();
+    let job = live_run(&lab, "--ranks 33");
+    for victim in [0, 20] {
+        let before = job.workers();
+        kill(before[victim], Signal::SIGKILL).unwrap();
+        eventually("a new crew", || job.workers().iter().all(|worker| !before.contains(worker)));
+        lab.await_commit("store");
+        eventually("a whole crew", || job.workers().len() == before.len());
+    }
+    drop(job);
+    lab.finish_and_compare("store", "");
+}
+
+#[test]
+fn a_stopped_rank_stops_its_dependants_and_the_commits() {
+    let lab = Lab::new();
+    let job = live_run(&lab, "--ranks 3 --timeout 1000 --no-replan");
+    let [first, stopped, last] = job.workers()[..] else { panic!("there are three ranks") };
+    kill(stopped, Signal::SIGSTOP).unwrap();
+    eventually("status to name the rank", || lab.status("store")["waiting_for_rank"] == 1);
+
+    // What was finished before the signal may still be committed, but nothing that the rank has not computed.
+    let is_asleep = |pid: nix::unistd::Pid| {
+        let mut threads = Process::new(pid.as_raw()).unwrap().tasks().unwrap();
+        threads.all(|thread| thread.unwrap().stat().unwrap().state == 'S')
+    };
+    let standing = || {
+        let status = lab.status("store");
+        [&status["committed_ms"], &status["machines"][0]["simulated_ms"]].map(|ms| ms.as_f64().unwrap())
+    };
+    eventually("a standstill", || {
+        let before = standing();
+        thread::sleep(Duration::from_secs(2));
+        standing() == before && is_asleep(first) && is_asleep(last)
+    });
+    assert_eq!(lab.status("store")["waiting_for_rank"], 1);
+
+    kill(stopped, Signal::SIGCONT).unwrap();
+    lab.await_commit("store");
+    assert_eq!(lab.status("store")["epochs"], 1);
+    drop(job);
+    lab.finish_and_compare("store", "");
+}
+
+#[test]
+fn a_rank_that_stays_stopped_is_replaced() {
+    let lab = Lab::new();
+    let job = live_run(&lab, "--ranks 2 --timeout 2");
+    let stopped = job.workers()[0];
+    kill(stopped, Signal::SIGSTOP).unwrap();
+    eventually("the rank to be killed", || !job.workers().contains(&stopped));
+    lab.await_commit("store");
+    drop(job);
+    lab.finish_and_compare("store", "");
+}
+
+#[test]
+fn ctrl_c_leaves_no_process_and_a_store_that_resumes() {
+    let lab = Lab::new();
+    for ranks in [3, 40] {
+        let mut job = live_run(&lab, &format!("--ranks {ranks}"));
+        kill(job.workers()[0], Signal::SIGSTOP).unwrap();
+        job.signal_group(Signal::SIGINT);
+        assert_eq!(job.exit_code(), Some(130));
+        assert!(job.processes().is_empty());
+        assert_eq!(lab.status("store")["state"], "stopped");
+    }
+    lab.finish_and_compare("store", "");
+}
+
+#[test]
+fn even_stopped_ranks_die_with_their_machine() {
+    let job = live_run(&Lab::new(), "--ranks 40");
+    job.signal_group(Signal::SIGSTOP);
+    job.signal(Signal::SIGKILL);
+    eventually("the ranks to die", || job.processes().is_empty());
+}
+
+#[test]
+fn a_scheduler_s_signal_commits_and_exits() {
+    let lab = Lab::new();
+    for signal in [Signal::SIGTERM, Signal::SIGUSR1] {
+        let mut job = live_run(&lab, "--ranks 3 --no-replan");
+        let before = lab.status("store");
+        job.signal_group(signal);
+        assert_eq!(job.exit_code(), Some(75));
+        assert!(job.processes().is_empty());
+        let summary: Value = serde_json::from_slice(&fs::read(lab.path("summary")).unwrap()).unwrap();
+        assert!(summary["committed_ms"].as_f64() > before["committed_ms"].as_f64());
+        assert_eq!(summary["committed_ms"], lab.committed_ms("store"));
+        assert_eq!(summary["epochs"], before["epochs"], "a rank died of the signal");
+    }
+    lab.finish_and_compare("store", "");
+}
+
+#[test]
+fn one_machine_listens_only_on_loopback() {
+    let lab = Lab::new();
+    let job = live_run(&lab, "--ranks 2");
+    let files = job.processes().into_iter().flat_map(|stat| Process::new(stat.pid).unwrap().fd().unwrap());
+    let targets: Vec<_> = files.filter_map(|file| Some(file.ok()?.target)).collect();
+    let sockets = procfs::net::tcp().unwrap().into_iter().chain(procfs::net::tcp6().unwrap_or_default());
+    let ours: Vec<_> = sockets.filter(|socket| targets.contains(&FDTarget::Socket(socket.inode))).collect();
+    assert!(!ours.is_empty() && ours.iter().all(|socket| socket.local_address.ip().is_loopback()), "{ours:?}");
+}

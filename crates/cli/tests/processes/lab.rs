@@ -1,0 +1,168 @@
+//! A folder with a model in it, and ways to run and watch the command there.
+
+use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Child, Command, Output};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use nix::sys::signal::{Signal, kill, killpg};
+use nix::unistd::Pid;
+use procfs::process::{Stat, all_processes};
+use serde_json::Value;
+use tempfile::TempDir;
+
+/// A duration that no test waits for, so that a run is live however fast the machine is.
+pub const FOR_EVER_MS: f64 = 1e8;
+
+pub struct Lab(TempDir);
+
+impl Lab {
+    /// The model is in the file `model`.
+    pub fn new() -> Self {
+        Self::with_model(include_str!("two-areas.toml"))
+    }
+
+    pub fn with_model(text: &str) -> Self {
+        let lab = Self(TempDir::new().unwrap());
+        fs::write(lab.path("model"), text).unwrap();
+        lab
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    pub fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_ranvier"));
+        command.args(line.split_whitespace()).current_dir(&self.0);
+        command
+    }
+
+    /// The stdout of a command that must succeed.
+    pub fn stdout(&self, line: &str) -> String {
+        let Output { status, stdout, stderr } = self.command(line).output().unwrap();
+        assert!(status.success(), "`{line}` gave {status}: {}", String::from_utf8_lossy(&stderr));
+        String::from_utf8(stdout).unwrap()
+    }
+
+    pub fn json(&self, line: &str) -> Value {
+        serde_json::from_str(&self.stdout(&format!("{line} --json"))).unwrap()
+    }
+
+    /// The stderr of a command that must fail in good order.
+    pub fn refusal(&self, line: &str) -> String {
+        let Output { status, stderr, .. } = self.command(line).output().unwrap();
+        let stderr = String::from_utf8(stderr).unwrap();
+        assert!(matches!(status.code(), Some(1 | 2)), "`{line}` gave {status}: {stderr}");
+        assert_eq!(stderr.matches("error: ").count(), 1, "`{line}` said: {stderr}");
+        stderr
+    }
+
+    pub fn run(&self, store: &str, duration_ms: f64, options: &str) -> Value {
+        self.json(&run_line(store, duration_ms, options))
+    }
+
+    /// Starts a command in a process group of its own, with its stdout in the file `output`.
+    pub fn start(&self, line: &str, output: &str) -> Job {
+        let output = File::create(self.path(output)).unwrap();
+        Job(self.command(line).stdout(output).process_group(0).spawn().unwrap())
+    }
+
+    /// Starts a run into `store` that does not end by itself.
+    pub fn start_run(&self, store: &str, options: &str) -> Job {
+        self.start(&run_line(store, FOR_EVER_MS, &format!("--json --progress none {options}")), "summary")
+    }
+
+    /// Null until the run is founded.
+    pub fn status(&self, store: &str) -> Value {
+        let output = self.command(&format!("status {store} --json")).output().unwrap();
+        serde_json::from_slice(&output.stdout).unwrap_or_default()
+    }
+
+    pub fn committed_ms(&self, store: &str) -> f64 {
+        self.status(store)["committed_ms"].as_f64().unwrap_or(0.0)
+    }
+
+    pub fn await_commit(&self, store: &str) {
+        let before = self.committed_ms(store);
+        eventually("a commit", || self.committed_ms(store) > before);
+    }
+
+    /// Takes `store` a little further, and holds all of it against an undisturbed run in one process.
+    pub fn finish_and_compare(&self, store: &str, options: &str) {
+        let end_ms = self.committed_ms(store) + 40.0;
+        let (finished, reference) = (self.run(store, end_ms, options), self.run("reference", end_ms, ""));
+        assert_eq!(results(&finished), results(&reference));
+        assert!(self.stdout(&format!("spikes {store}")) == self.stdout("spikes reference"), "the spikes differ");
+        self.stdout(&format!("verify {store}"));
+    }
+}
+
+/// Tests share their cores, so a rank has one thread unless it is given more.
+fn run_line(store: &str, duration_ms: f64, options: &str) -> String {
+    let threads = if options.contains("--threads") { "" } else { "--threads 1" };
+    format!("run model --out {store} --duration {duration_ms} {threads} {options}")
+}
+
+/// The fields that depend only on the model, the seed and the time.
+pub fn results(summary: &Value) -> [&Value; 6] {
+    let fields = ["committed_ms", "spikes", "spike_digest", "neurons", "synapses", "rates_hz"];
+    fields.map(|field| summary.get(field).expect(field))
+}
+
+/// Waits for something that must happen. The limit only turns a hang into a failure.
+pub fn eventually(what: &str, mut has_happened: impl FnMut() -> bool) {
+    let began = Instant::now();
+    while !has_happened() {
+        assert!(began.elapsed() < Duration::from_secs(180), "waited in vain for {what}");
+        thread::sleep(Duration::from_millis(5));
+    }
+}
+
+/// A command in the background. Dropping it kills whatever is left of it.
+pub struct Job(Child);
+
+impl Job {
+    pub fn pid(&self) -> Pid {
+        Pid::from_raw(self.0.id().cast_signed())
+    }
+
+    /// The living processes of its group.
+    pub fn processes(&self) -> Vec<Stat> {
+        let all = all_processes().unwrap().filter_map(|process| process.ok()?.stat().ok());
+        all.filter(|stat| stat.pgrp == self.pid().as_raw() && stat.state != 'Z').collect()
+    }
+
+    /// Its ranks and relays, oldest first.
+    pub fn workers(&self) -> Vec<Pid> {
+        let mut processes = self.processes();
+        processes.sort_by_key(|stat| (stat.starttime, stat.pid));
+        processes.iter().map(|stat| Pid::from_raw(stat.pid)).filter(|&pid| pid != self.pid()).collect()
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        kill(self.pid(), signal).unwrap();
+    }
+
+    /// As a terminal or a scheduler does.
+    pub fn signal_group(&self, signal: Signal) {
+        killpg(self.pid(), signal).unwrap();
+    }
+
+    /// Waits for its exit code, which is `None` if a signal killed it.
+    pub fn exit_code(&mut self) -> Option<i32> {
+        eventually("an exit", || self.0.try_wait().unwrap().is_some());
+        self.0.wait().unwrap().code()
+    }
+}
+
+impl Drop for Job {
+    fn drop(&mut self) {
+        if !self.processes().is_empty() {
+            killpg(self.pid(), Signal::SIGKILL).ok();
+        }
+        self.0.wait().ok();
+    }
+}

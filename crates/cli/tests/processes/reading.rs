@@ -1,0 +1,99 @@
+//! What the commands print.
+
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
+use serde_json::Value;
+
+use crate::lab::Lab;
+
+fn spikes(lab: &Lab, options: &str) -> Vec<(u32, u32)> {
+    let csv = lab.stdout(&format!("spikes store {options}"));
+    let rows = csv.strip_prefix("step,neuron\n").unwrap().lines().map(|row| row.split_once(',').unwrap());
+    rows.map(|(step, neuron)| (step.parse().unwrap(), neuron.parse().unwrap())).collect()
+}
+
+#[test]
+fn spikes_are_ordered_and_selected_by_time_and_population() {
+    let lab = Lab::new();
+    let summary = lab.run("store", 100.0, "--ranks 3 --window 15");
+    let all = spikes(&lab, "");
+    assert_eq!(all.len(), summary["spikes"]);
+    assert!(all.is_sorted_by(|a, b| a < b));
+    assert_eq!([spikes(&lab, "--to 43.7"), spikes(&lab, "--from 43.7")].concat(), all);
+    assert_eq!(spikes(&lab, "--population clock --from 10 --to 20.1"), [(200, 851), (201, 851)]);
+    assert_eq!(spikes(&lab, "--from 20 --to 20"), []);
+
+    let inhibitory: Vec<_> = all.iter().copied().filter(|(_, neuron)| (400..500).contains(neuron)).collect();
+    assert_eq!(spikes(&lab, "--population A/I"), inhibitory);
+    assert_eq!(summary["rates_hz"]["A/I"], inhibitory.len() as f64 / 10.0);
+    assert!(lab.refusal("spikes store --population nosie").contains("noise"));
+}
+
+#[test]
+fn voltages_come_at_the_model_s_interval() {
+    let lab = Lab::new();
+    lab.run("store", 5.0, "--ranks 2");
+    let csv = lab.stdout("voltages store --from 3");
+    let places: Vec<_> = csv.lines().map(|row| row.rsplit_once(',').unwrap().0).collect();
+    assert_eq!(places, ["step,neuron", "40,0", "40,399", "50,0", "50,399"]);
+}
+
+#[test]
+fn synapses_are_printed_in_full_precision() {
+    let csv = Lab::new().stdout("synapses model");
+    assert!(csv.starts_with("source,target,weight,delay\n"));
+    let rows = csv.lines().skip(1).map(|row| row.split(',').map(|x| x.parse().unwrap()).collect::<Vec<f64>>());
+    let between: Vec<_> = rows.filter(|row| row[0] < 400.0 && (500.0..800.0).contains(&row[1])).collect();
+    assert_eq!(between.len(), 20 * 300);
+    assert!(between.iter().all(|row| (row[2] / 0.123456789 - 1.0).abs() < 1e-7));
+    assert!(between.iter().all(|row| row[3] == (row[3] * 10.0).round() / 10.0));
+}
+
+#[test]
+fn a_closed_pipe_ends_a_reader_quietly() {
+    let lab = Lab::new();
+    let _run = lab.start_run("store", "");
+    lab.await_commit("store");
+    for line in ["spikes store --follow", "synapses model"] {
+        let mut reader = lab.command(line).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        BufReader::new(reader.stdout.take().unwrap()).lines().next();
+        let output = reader.wait_with_output().unwrap();
+        assert_eq!((output.status.code(), &output.stderr[..]), (Some(0), &[][..]));
+    }
+}
+
+#[test]
+fn progress_and_summary_can_be_read_by_a_program() {
+    let line = "run model --out store --duration 60 --window 20 --ranks 2 --placement area --progress json --json";
+    let output = Lab::new().command(line).output().unwrap();
+    let events: Vec<Value> = output.stderr.lines().map(|line| serde_json::from_str(&line.unwrap()).unwrap()).collect();
+    assert!(events.iter().any(|event| event["event"] == "epoch" && event["ranks"] == 2));
+    let committed: Vec<_> = events.iter().filter_map(|event| event["committed_ms"].as_f64()).collect();
+    assert!(committed.is_sorted() && committed.last() == Some(&60.0), "{committed:?}");
+
+    let summary: Value = serde_json::from_slice(&output.stdout).unwrap();
+    for cost in ["build_s", "wall_s_per_bio_s", "synaptic_events", "peak_rss_mib", "messages_per_step", "wait_share"] {
+        assert!(summary[cost].as_f64().unwrap() > 0.0, "{cost}");
+    }
+}
+
+#[test]
+fn dry_runs_build_what_a_run_builds() {
+    let lab = Lab::new();
+    let shares = [0, 1, 2].map(|rank| lab.json(&format!("plan model --ranks 3 --dry-run {rank}")));
+    let summary = lab.run("store", 1.0, "");
+    for field in ["neurons", "synapses"] {
+        assert_eq!(shares.iter().map(|share| share[field].as_u64().unwrap()).sum::<u64>(), summary[field]);
+    }
+    assert!(lab.refusal("plan model --ranks 3 --dry-run 3").contains("0 to 2"));
+}
+
+#[test]
+fn the_plan_follows_the_memory_at_hand() {
+    let lab = Lab::new();
+    let plan = |options| lab.json(&format!("plan model --scale 10000 --threads 1 --memory 1.2GiB {options}"));
+    assert!(plan("--synapses stored")["lack"].is_string());
+    assert!(plan("--synapses stored --machines 16")["lack"].is_null());
+    assert_eq!(plan("--synapses drawn")["synapse_mode"], "drawn");
+}

@@ -1,0 +1,65 @@
+//! Bad input gets one message that names the place, before anything is written.
+
+use crate::lab::{Lab, results};
+
+#[test]
+fn bad_input_is_refused_before_anything_is_written() {
+    let lab = Lab::new();
+    let cases = [
+        ("--set populations.A/E.params.tau_mm=10", "tau_m"),
+        ("--set projections.0.source=A/X", "A/X"),
+        ("--set populations.A/E.size=-3", "size"),
+        ("--set projections.1.delay=0.01", "delay"),
+        ("--set projections.0.weight.normal.max=-1", "weight"),
+        ("--set populations.A/E.size=4000000000 --memory 24GiB", "memory"),
+        ("--scale 100000 --synapses stored --memory 8GiB", "--synapses auto"),
+        ("--scale 0", "--scale"),
+        ("--ranks 0", "--ranks"),
+        ("--ranks 100000 --machines 1000", "--ranks"),
+        ("--window NaN", "--window"),
+        ("--exchange pigeon", "direct"),
+        ("--ranks 3 --ports 40000-40001", "--ports"),
+        ("--min-machines 2", "--machines"),
+        ("--machines 2 --interface nowhere0", "nowhere0"),
+        ("--machines 2 --address 0.0.0.0", "--address"),
+        ("--from nowhere", "nowhere"),
+    ];
+    for (options, place) in cases {
+        let message = lab.refusal(&format!("run model --out store --duration 10 {options}"));
+        assert!(message.contains(place), "{options} gave: {message}");
+        assert!(!lab.path("store").exists(), "{options} left a store");
+    }
+    for duration in ["-1", "0", "1e-9", "1e30", "inf"] {
+        assert!(lab.refusal(&format!("run model --out store --duration {duration}")).contains("--duration"));
+    }
+    assert!(lab.refusal("run absent.json --out store --duration 10").contains("absent.json"));
+    assert!(!lab.path("store").exists());
+}
+
+#[test]
+fn a_place_that_is_no_store_is_refused() {
+    let lab = Lab::new();
+    for place in ["model/below-a-file", "/proc/store", ".", "ftp://host/store"] {
+        assert!(lab.refusal(&format!("run model --out {place} --duration 10")).contains("store"));
+    }
+    for command in ["status", "spikes", "voltages", "verify"] {
+        assert!(lab.refusal(&format!("{command} absent")).contains("absent"));
+    }
+}
+
+#[test]
+fn a_store_that_holds_another_run_is_refused_with_what_differs() {
+    let lab = Lab::new();
+    let before = lab.run("store", 10.0, "");
+    assert!(lab.refusal("run model --out store --duration 20 --seed 2").contains("seed is 1, not 2"));
+    let heavier = "--duration 20 --set projections.1.weight=31";
+    assert!(lab.refusal(&format!("run model --out store {heavier}")).contains("weight"));
+    assert!(lab.refusal(&format!("run model --out child --from store {heavier}")).contains("weight"));
+    assert_eq!(results(&lab.status("store")), results(&before));
+}
+
+#[test]
+fn a_runaway_population_is_named() {
+    let line = "run model --out store --duration 500 --set rate_limit=100 --set populations.B/E.params.I_e=5000";
+    assert!(Lab::new().refusal(line).contains("B/E"));
+}
