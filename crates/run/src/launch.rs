@@ -35,8 +35,6 @@ pub struct Launch {
     pub duration_ms: f64,
     /// The time between commits, which is rounded to the grid.
     pub window_ms: Option<f64>,
-    /// Stops a run in which a population fires faster than this.
-    pub max_rate_hz: Option<f64>,
     /// Who computes what.
     pub layout: Layout,
     /// Whether measured costs may change the plan.
@@ -127,7 +125,7 @@ impl Launch {
             timeout: self.cluster.timeout.unwrap_or(defaults.timeout),
             plan: self.layout.plan,
             replan: self.replan,
-            max_rate_hz: self.max_rate_hz,
+            max_rate_hz: network.rate_limit_hz,
             ..defaults
         })
     }

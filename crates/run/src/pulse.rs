@@ -38,6 +38,19 @@ pub struct Pulse {
 }
 
 impl Pulse {
+    /// Stands in for the beats that `rank` has missed since it was known to be at `step`.
+    pub fn of_silence(epoch: u64, step: Step, rank: Rank) -> Self {
+        Self {
+            epoch,
+            step,
+            silent: Some(rank),
+            awaited: None,
+            busiest: rank,
+            least_wait: 0.0,
+            most_wait: 0.0,
+        }
+    }
+
     /// Sums up the pulses of the branches that together hold `ranks`.
     pub fn merge(pulses: impl IntoIterator<Item = Self>, ranks: &Range<Rank>) -> Option<Self> {
         let outward = |pulse: Self| Self {

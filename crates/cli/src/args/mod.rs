@@ -103,9 +103,6 @@ pub struct Run {
     /// Begin where another run has come to; only stimulus and recording may differ
     #[arg(long, value_name = "STORE")]
     pub from: Option<String>,
-    /// Stop with an error when a population fires faster than this over a window
-    #[arg(long, value_name = "HZ", value_parser = positive)]
-    pub max_rate: Option<f64>,
     /// Print the summary as one JSON object, last on stdout
     #[arg(long)]
     pub json: bool,

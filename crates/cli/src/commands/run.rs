@@ -28,7 +28,6 @@ pub async fn run(args: Run, command: Vec<OsString>, launched: Instant) -> Result
         parent: args.from,
         duration_ms: args.duration,
         window_ms: args.window,
-        max_rate_hz: args.max_rate,
         layout: args.layout.into(),
         replan: !args.no_replan,
         cluster: ranvier_run::Cluster { min_machines, spare, timeout, interface, address, ports },

@@ -37,7 +37,11 @@ fn kill_9_at_random_moments_loses_and_repeats_nothing() {
             kill(rank, Signal::SIGKILL).unwrap();
             thread::sleep(Duration::from_micros(random.u64(..60_000)));
         }
-        if random.bool() { job.signal(Signal::SIGKILL) } else { job.signal_group(Signal::SIGKILL) }
+        if random.bool() {
+            job.signal(Signal::SIGKILL)
+        } else {
+            job.signal_group(Signal::SIGKILL)
+        }
         assert_eq!(job.exit_code(), None);
         eventually("the ranks to die", || job.processes().is_empty());
     }
@@ -151,5 +155,8 @@ fn one_machine_listens_only_on_loopback() {
     let targets: Vec<_> = files.filter_map(|file| Some(file.ok()?.target)).collect();
     let sockets = procfs::net::tcp().unwrap().into_iter().chain(procfs::net::tcp6().unwrap_or_default());
     let ours: Vec<_> = sockets.filter(|socket| targets.contains(&FDTarget::Socket(socket.inode))).collect();
-    assert!(!ours.is_empty() && ours.iter().all(|socket| socket.local_address.ip().is_loopback()), "{ours:?}");
+    assert!(
+        !ours.is_empty() && ours.iter().all(|socket| socket.local_address.ip().is_loopback()),
+        "{ours:?}"
+    );
 }

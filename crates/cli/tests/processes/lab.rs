@@ -95,7 +95,10 @@ impl Lab {
         let end_ms = self.committed_ms(store) + 40.0;
         let (finished, reference) = (self.run(store, end_ms, options), self.run("reference", end_ms, ""));
         assert_eq!(results(&finished), results(&reference));
-        assert!(self.stdout(&format!("spikes {store}")) == self.stdout("spikes reference"), "the spikes differ");
+        assert!(
+            self.stdout(&format!("spikes {store}")) == self.stdout("spikes reference"),
+            "the spikes differ"
+        );
         self.stdout(&format!("verify {store}"));
     }
 }

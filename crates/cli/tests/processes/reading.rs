@@ -43,7 +43,8 @@ fn voltages_come_at_the_model_s_interval() {
 fn synapses_are_printed_in_full_precision() {
     let csv = Lab::new().stdout("synapses model");
     assert!(csv.starts_with("source,target,weight,delay\n"));
-    let rows = csv.lines().skip(1).map(|row| row.split(',').map(|x| x.parse().unwrap()).collect::<Vec<f64>>());
+    let rows =
+        csv.lines().skip(1).map(|row| row.split(',').map(|x| x.parse().unwrap()).collect::<Vec<f64>>());
     let between: Vec<_> = rows.filter(|row| row[0] < 400.0 && (500.0..800.0).contains(&row[1])).collect();
     assert_eq!(between.len(), 20 * 300);
     assert!(between.iter().all(|row| (row[2] / 0.123456789 - 1.0).abs() < 1e-7));
@@ -65,15 +66,19 @@ fn a_closed_pipe_ends_a_reader_quietly() {
 
 #[test]
 fn progress_and_summary_can_be_read_by_a_program() {
-    let line = "run model --out store --duration 60 --window 20 --ranks 2 --placement area --progress json --json";
+    let line =
+        "run model --out store --duration 60 --window 20 --ranks 2 --placement area --progress json --json";
     let output = Lab::new().command(line).output().unwrap();
-    let events: Vec<Value> = output.stderr.lines().map(|line| serde_json::from_str(&line.unwrap()).unwrap()).collect();
+    let events: Vec<Value> =
+        output.stderr.lines().map(|line| serde_json::from_str(&line.unwrap()).unwrap()).collect();
     assert!(events.iter().any(|event| event["event"] == "epoch" && event["ranks"] == 2));
     let committed: Vec<_> = events.iter().filter_map(|event| event["committed_ms"].as_f64()).collect();
     assert!(committed.is_sorted() && committed.last() == Some(&60.0), "{committed:?}");
 
     let summary: Value = serde_json::from_slice(&output.stdout).unwrap();
-    for cost in ["build_s", "wall_s_per_bio_s", "synaptic_events", "peak_rss_mib", "messages_per_step", "wait_share"] {
+    for cost in
+        ["build_s", "wall_s_per_bio_s", "synaptic_events", "peak_rss_mib", "messages_per_step", "wait_share"]
+    {
         assert!(summary[cost].as_f64().unwrap() > 0.0, "{cost}");
     }
 }
@@ -92,7 +97,7 @@ fn dry_runs_build_what_a_run_builds() {
 #[test]
 fn the_plan_follows_the_memory_at_hand() {
     let lab = Lab::new();
-    let plan = |options| lab.json(&format!("plan model --scale 10000 --threads 1 --memory 1.2GiB {options}"));
+    let plan = |options| lab.json(&format!("plan model --scale 2000 --threads 1 --memory 3GiB {options}"));
     assert!(plan("--synapses stored")["lack"].is_string());
     assert!(plan("--synapses stored --machines 16")["lack"].is_null());
     assert_eq!(plan("--synapses drawn")["synapse_mode"], "drawn");

@@ -39,8 +39,13 @@ fn bad_input_is_refused_before_anything_is_written() {
 #[test]
 fn a_place_that_is_no_store_is_refused() {
     let lab = Lab::new();
-    for place in ["model/below-a-file", "/proc/store", ".", "ftp://host/store"] {
-        assert!(lab.refusal(&format!("run model --out {place} --duration 10")).contains("store"));
+    for place in [
+        "model/below-a-file",
+        "/proc/store",
+        lab.path("").to_str().unwrap().trim_end_matches('/'),
+        "ftp://host/store",
+    ] {
+        assert!(lab.refusal(&format!("run model --out {place} --duration 10")).contains(place));
     }
     for command in ["status", "spikes", "voltages", "verify"] {
         assert!(lab.refusal(&format!("{command} absent")).contains("absent"));
@@ -60,6 +65,7 @@ fn a_store_that_holds_another_run_is_refused_with_what_differs() {
 
 #[test]
 fn a_runaway_population_is_named() {
-    let line = "run model --out store --duration 500 --set rate_limit=100 --set populations.B/E.params.I_e=5000";
+    let line =
+        "run model --out store --duration 500 --set rate_limit=100 --set populations.B/E.params.I_e=5000";
     assert!(Lab::new().refusal(line).contains("B/E"));
 }

@@ -45,7 +45,8 @@ fn machines_meet_through_the_store_and_outlive_one_of_them() {
     let options = "--machines 3 --ranks 2 --address 127.0.0.1 --placement area --timeout 3 --window 20";
     let mut machines: Vec<_> = (0..3).map(|_| lab.start_run("store", options)).collect();
     lab.await_commit("store");
-    let members = || lab.status("store")["machines"].as_array().unwrap().iter().filter(|it| it["ranks"] == 2).count();
+    let members =
+        || lab.status("store")["machines"].as_array().unwrap().iter().filter(|it| it["ranks"] == 2).count();
     eventually("three members", || members() == 3);
     machines.remove(0);
     eventually("two members", || members() == 2);
@@ -59,7 +60,8 @@ fn damaged_parts_are_named_withheld_and_repaired() {
     let lab = Lab::new();
     lab.run("store", 100.0, "--ranks 3 --window 20");
     let files = |folder| {
-        let entries = walkdir::WalkDir::new(lab.path(folder)).sort_by_file_name().into_iter().map(Result::unwrap);
+        let entries =
+            walkdir::WalkDir::new(lab.path(folder)).sort_by_file_name().into_iter().map(Result::unwrap);
         entries.filter(|entry| entry.file_type().is_file()).map(|entry| entry.into_path()).collect::<Vec<_>>()
     };
     let (spikes, states, sound) = (files("store/spikes"), files("store/state"), lab.stdout("spikes store"));
@@ -71,7 +73,10 @@ fn damaged_parts_are_named_withheld_and_repaired() {
 
     let complaint = lab.refusal("verify store");
     for part in [&spikes[1], &spikes[3], states.last().unwrap()] {
-        assert!(complaint.contains(part.strip_prefix(lab.path("store")).unwrap().to_str().unwrap()), "{complaint}");
+        assert!(
+            complaint.contains(part.strip_prefix(lab.path("store")).unwrap().to_str().unwrap()),
+            "{complaint}"
+        );
     }
     assert!(lab.refusal("spikes store").contains("--repair"));
     assert!(lab.refusal("run model --out store --duration 200").contains("--repair"));

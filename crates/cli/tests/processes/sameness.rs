@@ -45,7 +45,8 @@ fn any_window_length() {
 
 #[test]
 fn any_thread_count_and_synapse_mode() {
-    let both = |threads| ["stored", "drawn"].map(|mode| format!("--ranks 2 --threads {threads} --synapses {mode}"));
+    let both =
+        |threads| ["stored", "drawn"].map(|mode| format!("--ranks 2 --threads {threads} --synapses {mode}"));
     assert_layouts_agree([1, 3].into_iter().flat_map(both));
 }
 
@@ -65,7 +66,8 @@ fn another_seed_gives_other_spikes_and_synapses() {
 fn synapses_for_any_rank_count() {
     let lab = Lab::new();
     let synapses = |ranks| {
-        let mut rows: Vec<_> = lab.stdout(&format!("synapses model --ranks {ranks}")).lines().map(String::from).collect();
+        let mut rows: Vec<_> =
+            lab.stdout(&format!("synapses model --ranks {ranks}")).lines().map(String::from).collect();
         rows.sort_unstable();
         (lab.stdout(&format!("synapses model --ranks {ranks} --digest")), rows)
     };
@@ -81,12 +83,14 @@ fn layouts() -> impl Strategy<Value = String> {
     let exchange = select(&["direct", "group"][..]);
     let placement = select(&["area", "interleaved"][..]);
     let synapses = select(&["stored", "drawn"][..]);
-    (ranks, exchange, placement, synapses, 1..=2, 3..70).prop_map(|(ranks, exchange, placement, synapses, threads, window)| {
-        format!(
-            "--ranks {ranks} --exchange {exchange} --placement {placement} --synapses {synapses} \
+    (ranks, exchange, placement, synapses, 1..=2, 3..70).prop_map(
+        |(ranks, exchange, placement, synapses, threads, window)| {
+            format!(
+                "--ranks {ranks} --exchange {exchange} --placement {placement} --synapses {synapses} \
              --threads {threads} --window {window}"
-        )
-    })
+            )
+        },
+    )
 }
 
 proptest! {

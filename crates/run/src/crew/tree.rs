@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ranvier_epoch::{Assignment, Effort, Listeners, Order, Report};
-use ranvier_model::Network;
+use ranvier_model::{Network, Step};
 use ranvier_plan::Rank;
 use ranvier_store::{EncodedWindow, SavedState};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
@@ -32,6 +32,8 @@ pub struct Tree {
     heard: UnboundedReceiver<(usize, Option<News>)>,
     ticks: Interval,
     epoch: Option<u64>,
+    /// The step through which every branch has given its windows.
+    gathered: Step,
 }
 
 struct Branch {
@@ -63,10 +65,19 @@ impl Tree {
         });
         let branches = branches.collect::<io::Result<_>>()?;
         let network = setup.network.clone();
-        Ok(Self { network, timeout: setup.timeout, branches, heard, ticks: metronome(), epoch: None })
+        Ok(Self {
+            network,
+            timeout: setup.timeout,
+            branches,
+            heard,
+            ticks: metronome(),
+            epoch: None,
+            gathered: 0,
+        })
     }
 
     fn begin(&mut self, mut whole: Assignment) {
+        self.gathered = whole.start;
         let tail = std::mem::take(&mut whole.tail);
         let saved = whole.states.take().map(|states| SavedState { step: whole.start, states, tail });
         let mut next = whole.ranks.start;
@@ -117,6 +128,7 @@ impl Tree {
                 if self.branches.iter().any(|branch| branch.windows.is_empty()) {
                     return None;
                 }
+                self.gathered = end;
                 let shares = self.branches.iter_mut().filter_map(|branch| branch.windows.pop_front());
                 let (outputs, efforts) =
                     shares.flat_map(|(outputs, efforts)| std::iter::zip(outputs, efforts)).unzip();
@@ -134,8 +146,9 @@ impl Tree {
             if branch.silence > allowed + BEAT {
                 return News::Report(branch.lost(&format!("was silent for {allowed:.1?}")));
             }
-            if let Some(pulse) = branch.pulse.as_mut().filter(|_| branch.silence > SUSPECT_AFTER) {
-                pulse.silent = Some(branch.ranks.start);
+            if let Some(epoch) = self.epoch.filter(|_| branch.silence > SUSPECT_AFTER) {
+                let step = branch.pulse.map_or(self.gathered, |pulse| pulse.step);
+                branch.pulse = Some(Pulse::of_silence(epoch, step, branch.ranks.start));
             }
         }
         let ranks = self.branches[0].ranks.start..self.branches[self.branches.len() - 1].ranks.end;
