@@ -1,0 +1,123 @@
+//! Several engines that share a network, each running as far ahead of the others as it may.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use ranvier_engine::{Config, Engine};
+use ranvier_model::{Network, NeuronId, NeuronStates, Sample, Spike, Step};
+
+/// One engine's neurons, and its habits.
+#[derive(Clone, Debug)]
+pub struct Member {
+    pub owned: Vec<Range<NeuronId>>,
+    pub config: Config,
+    /// The most steps that it takes in a turn.
+    pub stride: Step,
+    /// Whether it delivers spikes as soon as it hears them.
+    pub eager: bool,
+}
+
+impl Member {
+    pub fn sole(network: &Network, config: Config) -> Self {
+        let everyone = 0..network.neuron_count();
+        Self { owned: vec![everyone], config, stride: Step::MAX, eager: false }
+    }
+
+    fn owns_some(&self, network: &Network, population: usize) -> bool {
+        self.owned.iter().flat_map(|range| network.pieces(range.clone())).any(|piece| piece.0 == population)
+    }
+
+    fn lookahead_from(&self, sender: &Self, network: &Network) -> Step {
+        let between = (network.projections.iter())
+            .filter(|it| sender.owns_some(network, it.source) && self.owns_some(network, it.target));
+        between.map(|projection| network.lookahead_steps(projection)).min().unwrap_or(Step::MAX)
+    }
+}
+
+/// A run so far.
+#[derive(Default)]
+pub struct Record {
+    pub step: Step,
+    pub spikes: Vec<Spike>,
+    pub samples: Vec<Sample>,
+    pub states: Vec<NeuronStates>,
+    /// Of the last engines.
+    pub synapses: u64,
+    pub stored_synapses: u64,
+    pub synaptic_events: u64,
+}
+
+pub fn run_alone(network: &Arc<Network>, seed: u64, until: Step) -> Record {
+    Record::default().continued(network, seed, &[Member::sole(network, Config::default())], until)
+}
+
+impl Record {
+    /// Goes on with new engines, which get only the saved states and the spikes still on their way.
+    pub fn continued(mut self, network: &Arc<Network>, seed: u64, members: &[Member], until: Step) -> Self {
+        let tail =
+            &self.spikes[self.spikes.partition_point(|it| it.step + network.memory_steps() <= self.step)..];
+        let start = |member: &Member| {
+            let mut engine = Engine::build(Arc::clone(network), seed, &member.owned, &member.config).unwrap();
+            if self.step > 0 {
+                engine.restore(self.step, &self.states).unwrap();
+                engine.hear(tail);
+            }
+            engine
+        };
+        let mut engines: Vec<Engine> = members.iter().map(start).collect();
+        while engines.iter().any(|engine| engine.step() < until) {
+            (0..members.len())
+                .for_each(|at| self.spikes.extend(turn(network, members, &mut engines, at, until)));
+        }
+
+        self.step = until;
+        self.spikes.sort();
+        self.samples.extend(engines.iter_mut().flat_map(Engine::take_samples));
+        self.samples.sort_by_key(|sample| (sample.step, sample.neuron));
+        self.states = engines.iter_mut().flat_map(Engine::states).collect();
+        self.states.sort_by_key(|states| states.neurons.start);
+        let tallies = || engines.iter().map(Engine::tally);
+        self.synapses = tallies().map(|tally| tally.synapses).sum();
+        self.stored_synapses = tallies().map(|tally| tally.stored_synapses).sum();
+        self.synaptic_events = tallies().map(|tally| tally.synaptic_events).sum();
+        self
+    }
+
+    pub fn state_bytes(&self) -> Vec<u8> {
+        self.states.iter().flat_map(|states| states.records.iter().copied()).collect()
+    }
+
+    #[track_caller]
+    pub fn assert_same(&self, other: &Self, what: &str) {
+        assert_same_spikes(&self.spikes, &other.spikes, what);
+        assert!(self.samples == other.samples, "{what}: the voltages differ");
+        assert!(self.state_bytes() == other.state_bytes(), "{what}: the last states differ");
+        assert_eq!(self.synapses, other.synapses, "{what}: the synapses counted");
+    }
+}
+
+#[track_caller]
+pub fn assert_same_spikes(seen: &[Spike], expected: &[Spike], what: &str) {
+    let alike = seen.iter().zip(expected).take_while(|(a, b)| a == b).count();
+    assert_eq!(seen.get(alike), expected.get(alike), "{what}: spike {alike}");
+}
+
+/// One engine advances, and the others hear its spikes, the latest first.
+fn turn(network: &Network, members: &[Member], engines: &mut [Engine], at: usize, until: Step) -> Vec<Spike> {
+    let others = (0..members.len()).filter(|&other| other != at);
+    let horizon = |other: usize| {
+        engines[other].step().saturating_add(members[at].lookahead_from(&members[other], network))
+    };
+    let furthest = until.min(engines[at].step().saturating_add(members[at].stride));
+    let (furthest, mut fired) = (others.clone().map(horizon).fold(furthest, Step::min), Vec::new());
+    engines[at].advance(furthest, &mut fired);
+    assert!(fired.is_sorted());
+    fired.reverse();
+    for other in others {
+        engines[other].hear(&fired);
+        if members[other].eager {
+            engines[other].deliver();
+        }
+    }
+    fired
+}

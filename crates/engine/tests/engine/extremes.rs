@@ -1,0 +1,119 @@
+//! The limits of the number formats, and what is refused.
+
+use ranvier_engine::{BuildError, Config, Engine, SynapseMode, check};
+use ranvier_model::Spike;
+use serde_json::{Value as Json, json};
+
+use crate::ensemble::{Member, Record, run_alone};
+use crate::{meters, network, projection, synapses, synapses_onto, with};
+
+/// Sources that all fire in each of the first ten steps, onto `targets` meters.
+fn volleys(sources: u32, targets: u32, projections: &[Json]) -> Json {
+    let params = json!({"rate": 10_000, "stop": 1});
+    let ends = |keys: &Json| with(json!({"source": "volley", "target": "meters"}), keys.clone());
+    json!({
+        "populations": [{"name": "volley", "size": sources, "model": "poisson_source", "params": params}, meters(targets)],
+        "projections": projections.iter().map(ends).collect::<Json>(),
+    })
+}
+
+#[test]
+fn no_sum_overflows_when_everyone_fires_at_once() {
+    // Each bound is a hair under a power of two, where the sums have the least room.
+    let (sources, weight) = (1 << 16, 1024.0 - 1e-6);
+    for (rule, indegree) in [
+        (json!("all_to_all"), sources),
+        (json!({"pairwise_bernoulli": 1}), sources),
+        (json!({"fixed_indegree": 1 << 20}), 1 << 20),
+        (json!({"fixed_outdegree": 16}), 1 << 20),
+        (json!({"fixed_total_number": 1 << 20}), 1 << 20),
+    ] {
+        for weight in [weight, -weight, 1e8, 1e-30] {
+            let wire = json!({"rule": rule, "weight": weight, "delay": 0.1});
+            let seen =
+                run_alone(&network(volleys(sources, 1, &[wire.clone(), wire])), 1, 2).samples[1].v_m_mv;
+            let expected = 2.0 * f64::from(indegree) * weight;
+            assert!((seen / expected - 1.0).abs() < 1e-9, "{rule}: {seen}, not {expected}");
+        }
+    }
+}
+
+#[test]
+fn a_burst_on_long_delays_loses_no_event() {
+    let (weight, delay) =
+        (json!({"uniform": {"min": -1, "max": 2}}), json!({"uniform": {"min": 60, "max": 61}}));
+    let network =
+        network(volleys(500, 1000, &[json!({"rule": "all_to_all", "weight": weight, "delay": delay})]));
+    let mut expected = vec![0.0; 630 * 1000];
+    for synapse in synapses(&network, 1) {
+        for step in (1..=10).map(|sent| sent + synapse.delay_steps) {
+            expected[((step - 1) * 1000 + synapse.target - 500) as usize] += synapse.weight;
+        }
+    }
+    for synapses in [SynapseMode::Stored, SynapseMode::Drawn] {
+        let member = Member::sole(&network, Config { synapses, ..Config::default() });
+        let seen = Record::default().continued(&network, 1, &[member], 630);
+        assert_eq!(seen.synaptic_events, 10 * 500 * 1000);
+        assert!(seen.samples.iter().zip(&expected).all(|(sample, sum)| (sample.v_m_mv - sum).abs() < 1e-9));
+    }
+}
+
+#[test]
+fn a_delay_of_any_length_arrives_on_time() {
+    for steps in [1, 2, 63, 64, 65, 255, 256, 257, 4096, 65_000] {
+        let wire = json!({"rule": "one_to_one", "weight": 1, "delay": f64::from(steps) * 0.1});
+        let samples = run_alone(&network(volleys(1, 1, &[wire])), 1, 2 * steps + 20).samples;
+        let arrivals = samples.iter().filter(|sample| sample.v_m_mv != 0.0).map(|sample| sample.step);
+        assert!(arrivals.eq(steps + 1..=steps + 10), "{steps} steps");
+    }
+}
+
+#[test]
+fn a_constant_weight_is_kept_to_one_part_in_ten_million_or_refused() {
+    let heavy = json!({"rule": {"fixed_total_number": 10_000_000}, "weight": -1234.5, "delay": 1});
+    for exponent in -12..6 {
+        let weight = std::f64::consts::PI * 10f64.powi(exponent);
+        let light = json!({"rule": "all_to_all", "weight": weight, "delay": 1});
+        let network = network(volleys(1, 100_000, &[heavy.clone(), light]));
+        match check(&network) {
+            Ok(()) => {
+                let kept = synapses_onto(&network, 1, 1..2).iter().map(|it| it.weight).fold(0.0, f64::max);
+                assert!((kept / weight - 1.0).abs() <= 1e-7, "{weight} became {kept}");
+            }
+            Err(error) => {
+                assert!(matches!(error, BuildError::TinyWeight { projection: 1, .. }) && weight < 0.02)
+            }
+        }
+    }
+}
+
+#[test]
+fn an_indegree_beyond_the_numbering_is_refused() {
+    let network = projection(10, Some(1), json!({"rule": {"fixed_total_number": 5e9}}));
+    assert!(matches!(check(&network), Err(BuildError::Indegree { projection: 0, .. })));
+}
+
+#[test]
+fn a_state_that_does_not_fit_is_refused() {
+    let network = projection(100, None, json!({"rule": "one_to_one"}));
+    let whole = run_alone(&network, 1, 5).states.remove(0);
+    let part = |neurons| whole.slice(&neurons).unwrap();
+    let of_delta_neurons = run_alone(&crate::network(json!({"populations": [meters(100)]})), 1, 5).states;
+    for states in
+        [vec![], vec![part(0..40), part(41..100)], vec![part(0..60), part(50..100)], of_delta_neurons]
+    {
+        let owned = Member::sole(&network, Config::default()).owned;
+        let mut engine = Engine::build(network.clone(), 1, &owned, &Config::default()).unwrap();
+        assert!(matches!(engine.restore(5, &states), Err(BuildError::State { .. })));
+    }
+}
+
+#[test]
+#[should_panic(expected = "partial input")]
+fn a_spike_heard_too_late_is_never_ignored() {
+    let network = projection(1, Some(1), json!({"rule": "one_to_one"}));
+    let owned = [network.populations[1].neurons.clone()];
+    let mut engine = Engine::build(network, 1, &owned, &Config::default()).unwrap();
+    engine.advance(12, &mut Vec::new());
+    engine.hear(&[Spike { step: 1, neuron: 0 }]);
+}

@@ -1,0 +1,154 @@
+//! Nothing but the model and the seed can change a spike, a voltage or a saved state.
+
+use std::sync::Arc;
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::{Index, select};
+use proptest::strategy::ValueTree;
+use proptest::test_runner::TestRunner;
+use ranvier_engine::{Config, Instructions, SynapseMode, footprint, synapse_digest};
+use ranvier_model::{Digest, Network, Step, arbitrary};
+
+use crate::ensemble::{Member, Record, run_alone};
+use crate::specimen::specimen;
+use crate::{synapses, synapses_onto};
+
+const MODES: [SynapseMode; 3] = [SynapseMode::Stored, SynapseMode::Drawn, SynapseMode::Auto];
+const INSTRUCTIONS: [Instructions; 3] = [Instructions::Best, Instructions::Avx2, Instructions::Portable];
+/// Rates that an engine is told to expect. They decide its threads' shares, and between rings and buckets.
+const RATES_HZ: [f64; 4] = [0.0, 5.0, 2000.0, 1e7];
+
+/// A way to share any network among engines.
+#[derive(Clone, Debug)]
+struct Split {
+    /// Where a range of neurons starts, and who owns it.
+    cuts: Vec<(Index, Index)>,
+    members: Vec<Member>,
+}
+
+fn split() -> impl Strategy<Value = Split> {
+    let config =
+        (1..6usize, select(&MODES), select(&INSTRUCTIONS), vec(select(&RATES_HZ), 0..10), any::<bool>())
+            .prop_map(|(threads, synapses, instructions, rates_hz, spin)| Config {
+                threads,
+                synapses,
+                instructions,
+                rates_hz,
+                spin,
+                ..Config::default()
+            });
+    let member = (config, select(&[1, 7, 100, Step::MAX]), any::<bool>())
+        .prop_map(|(config, stride, eager)| Member { owned: Vec::new(), config, stride, eager });
+    (vec(any::<(Index, Index)>(), 1..9), vec(member, 1..5))
+        .prop_map(|(cuts, members)| Split { cuts, members })
+}
+
+impl Split {
+    fn of(&self, network: &Network) -> Vec<Member> {
+        let (neurons, mut members) = (network.neuron_count(), self.members.clone());
+        let mut starts: Vec<u32> =
+            self.cuts.iter().map(|(start, _)| start.index(neurons as usize) as u32).collect();
+        starts[0] = 0;
+        starts.sort_unstable();
+        starts.push(neurons);
+        for (ends, (_, owner)) in starts.windows(2).zip(&self.cuts).filter(|(ends, _)| ends[0] < ends[1]) {
+            owner.get_mut(&mut members).owned.push(ends[0]..ends[1]);
+        }
+        members.iter_mut().for_each(|member| leave_room_for_half(network, member));
+        members
+    }
+}
+
+/// So that the automatic mode mixes stored and drawn synapses.
+fn leave_room_for_half(network: &Network, member: &mut Member) {
+    let footprint = footprint(network, &member.owned, &member.config);
+    let rooms = (0..40).map(|part| footprint.drawn_bytes + footprint.stored_bytes * part / 20);
+    let share_with = |memory_bytes| {
+        let config = Config { memory_bytes, ..member.config.clone() };
+        ranvier_engine::footprint(network, &member.owned, &config).auto_stored_share
+    };
+    member.config.memory_bytes = rooms.into_iter().find(|&room| share_with(room) > 0.4).unwrap_or(u64::MAX);
+}
+
+/// Stops at each of `stops`, and resumes under the next split.
+fn run_in_legs(network: &Arc<Network>, seed: u64, legs: &[(Index, Split)], steps: Step) -> Record {
+    let mut stops: Vec<Step> = legs.iter().map(|(stop, _)| stop.index(steps as usize) as Step).collect();
+    stops[0] = steps;
+    stops.sort_unstable();
+    let leg = |record: Record, ((_, split), stop): (&(Index, Split), Step)| {
+        record.continued(network, seed, &split.of(network), stop)
+    };
+    legs.iter().zip(stops).fold(Record::default(), leg)
+}
+
+proptest! {
+    #[test]
+    fn any_split_and_any_restart_give_the_same_run(
+        model in arbitrary::model(),
+        seed: u64,
+        legs in vec((any::<Index>(), split()), 1..4),
+    ) {
+        let network = Arc::new(model.check().unwrap());
+        let steps = network.round_to_steps(120.0);
+        let (alone, shared) = (run_alone(&network, seed, steps), run_in_legs(&network, seed, &legs, steps));
+        prop_assert!(!alone.spikes.is_empty());
+        shared.assert_same(&alone, "shared");
+
+        let ranges = legs[0].1.of(&network).into_iter().flat_map(|member| member.owned);
+        let in_parts: Vec<_> = ranges.flat_map(|range| synapses_onto(&network, seed, range)).collect();
+        prop_assert_eq!(in_parts.len() as u64, alone.synapses);
+        let [in_parts, whole] =
+            [in_parts, synapses(&network, seed)].map(|all| all.iter().map(synapse_digest).sum::<Digest>());
+        prop_assert_eq!(in_parts, whole);
+    }
+}
+
+#[test]
+fn every_configuration_runs_a_large_network_alike() {
+    let folder = tempfile::tempdir().unwrap();
+    let network = specimen(folder.path());
+    let expected = run_alone(&network, 1, 500);
+    for (synapses, instructions) in MODES.into_iter().flat_map(|mode| INSTRUCTIONS.map(|set| (mode, set))) {
+        for (threads, rate_hz) in [(1, 0.0), (3, 1e7), (7, 5.0)] {
+            let config =
+                Config { threads, synapses, instructions, rates_hz: vec![rate_hz; 5], ..Config::default() };
+            let mut member = Member::sole(&network, config);
+            leave_room_for_half(&network, &mut member);
+            let (what, seen) =
+                (format!("{member:?}"), Record::default().continued(&network, 1, &[member], 500));
+            seen.assert_same(&expected, &what);
+            assert_eq!(seen.synaptic_events, expected.synaptic_events, "{what}");
+            let stored_shares = match synapses {
+                SynapseMode::Stored => 1.0..=1.0,
+                SynapseMode::Auto => 0.3..=0.95,
+                SynapseMode::Drawn => 0.0..=0.1,
+            };
+            assert!(stored_shares.contains(&(seen.stored_synapses as f64 / seen.synapses as f64)), "{what}");
+        }
+    }
+}
+
+#[test]
+fn a_large_network_survives_splits_and_restarts() {
+    let folder = tempfile::tempdir().unwrap();
+    let network = specimen(folder.path());
+    let (expected, mut runner) = (run_alone(&network, 2, 600), TestRunner::deterministic());
+    for _ in 0..8 {
+        let legs = vec((any::<Index>(), split()), 3).new_tree(&mut runner).unwrap().current();
+        run_in_legs(&network, 2, &legs, 600).assert_same(&expected, &format!("{legs:?}"));
+    }
+}
+
+#[test]
+fn a_run_resumes_after_every_single_step() {
+    let mut runner = TestRunner::deterministic();
+    let networks = std::iter::repeat_with(|| arbitrary::model().new_tree(&mut runner).unwrap().current());
+    let networks = networks.map(|model| Arc::new(model.check().unwrap()));
+    for network in networks.filter(|it| it.neuron_count() < 300 && it.projections.len() > 5).take(6) {
+        let member = [Member::sole(&network, Config::default())];
+        let resumed =
+            (1..=300).fold(Record::default(), |record, step| record.continued(&network, 3, &member, step));
+        resumed.assert_same(&run_alone(&network, 3, 300), "resumed");
+    }
+}

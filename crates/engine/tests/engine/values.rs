@@ -1,0 +1,125 @@
+//! Weights, delays and parameters follow their distributions, tails included.
+
+use ranvier_model::Synapse;
+use serde_json::{Value as Json, json};
+use statrs::distribution::{ContinuousCDF, Normal};
+
+use crate::ensemble::run_alone;
+use crate::statistics::{assert_follows, assert_independent};
+use crate::{meters, network, projection, synapses, with};
+
+/// The distribution function of a value as a model file writes it.
+fn cdf(value: &Json) -> impl Fn(f64) -> f64 {
+    let (kind, keys) = value.as_object().unwrap().iter().next().unwrap();
+    let [min, max] = [("min", -1e300), ("max", 1e300)].map(|(key, far)| keys[key].as_f64().unwrap_or(far));
+    let normal =
+        Normal::new(keys["mean"].as_f64().unwrap_or(0.0), keys["std"].as_f64().unwrap_or(1.0)).unwrap();
+    let (kind, is_negative) = (kind.as_str(), keys["negative"] == true);
+    let whole = move |x: f64| match kind {
+        "uniform" => x,
+        "normal" => normal.cdf(x),
+        _ if is_negative => normal.sf((-x).max(0.0).ln()),
+        _ => normal.cdf(x.max(0.0).ln()),
+    };
+    move |x| (whole(x.clamp(min, max)) - whole(min)) / (whole(max) - whole(min))
+}
+
+fn drawn(count: u32, keys: Json) -> Vec<Synapse> {
+    synapses(&projection(1000, Some(1000), with(json!({"rule": {"fixed_total_number": count}}), keys)), 1)
+}
+
+#[test]
+fn weights_follow_their_distributions() {
+    for weight in [
+        json!({"normal": {"mean": 87.8, "std": 8.78}}),
+        json!({"normal": {"mean": -351.2, "std": 35.12, "max": 0}}),
+        json!({"normal": {"mean": 0.1, "std": 1}}),
+        json!({"normal": {"mean": 1, "std": 2, "min": 0}}),
+        json!({"normal": {"mean": 0, "std": 1, "min": 3, "max": 4.5}}),
+        json!({"uniform": {"min": -3, "max": 7}}),
+        json!({"uniform": {"min": 1e-4, "max": 2e-4}}),
+        json!({"lognormal": {"mean": 4, "std": 0.3}}),
+        json!({"lognormal": {"mean": -0.7, "std": 1.3}}),
+        json!({"lognormal": {"mean": 2, "std": 1, "max": 20}}),
+        json!({"lognormal": {"mean": 5, "std": 1, "negative": true}}),
+        json!({"lognormal": {"mean": 5, "std": 1, "negative": true, "min": -400, "max": -50}}),
+    ] {
+        let weights = drawn(3_000_000, json!({"weight": weight})).into_iter().map(|synapse| synapse.weight);
+        assert_follows(&weight.to_string(), weights, cdf(&weight));
+    }
+}
+
+#[test]
+fn delays_follow_their_distributions_to_the_nearest_step() {
+    for delay in [
+        json!({"normal": {"mean": 1.5, "std": 0.75, "min": 0.05}}),
+        json!({"normal": {"mean": 0.75, "std": 0.375, "min": 0.1}}),
+        json!({"normal": {"mean": 300, "std": 30}}),
+        json!({"uniform": {"min": 0.1, "max": 0.4}}),
+        json!({"uniform": {"min": 0.12, "max": 0.16}}),
+        json!({"uniform": {"min": 1, "max": 6400}}),
+        json!({"lognormal": {"mean": 1.5, "std": 0.8, "min": 0.5}}),
+    ] {
+        let steps = drawn(3_000_000, json!({"delay": delay})).into_iter().map(|it| f64::from(it.delay_steps));
+        let in_ms = cdf(&delay);
+        assert_follows(&delay.to_string(), steps, |steps| in_ms((steps.floor() + 0.5) * 0.1));
+    }
+}
+
+#[test]
+fn constant_delays_round_halves_up() {
+    for (ms, steps) in [(0.05, 1), (0.149, 1), (0.15, 2), (0.35, 4), (1.5, 15), (6500.0, 65_000)] {
+        assert!(
+            drawn(100, json!({"delay": ms})).iter().all(|synapse| synapse.delay_steps == steps),
+            "{ms} ms"
+        );
+    }
+}
+
+#[test]
+fn targets_weights_and_delays_are_independent_under_every_rule() {
+    let (weight, delay) =
+        (json!({"normal": {"mean": 0, "std": 1}}), json!({"uniform": {"min": 1, "max": 500}}));
+    for (size, keys) in [
+        (1000, json!({"rule": {"fixed_total_number": 1_000_000}})),
+        (40_000, json!({"rule": {"fixed_total_number": 1_000_000}})),
+        (1000, json!({"rule": {"fixed_indegree": 500}})),
+        (1000, json!({"rule": {"fixed_indegree": 500}, "allow_multapses": false})),
+        (1000, json!({"rule": {"fixed_outdegree": 500}, "allow_autapses": false})),
+        (1000, json!({"rule": {"pairwise_bernoulli": 0.5}})),
+        (700, json!({"rule": "all_to_all"})),
+        (300_000, json!({"rule": "one_to_one"})),
+    ] {
+        let all = synapses(
+            &projection(size, None, with(json!({"weight": weight, "delay": delay}), keys.clone())),
+            2,
+        );
+        assert_follows(&format!("weights of {keys}"), all.iter().map(|synapse| synapse.weight), cdf(&weight));
+        let traits = |it: &Synapse| {
+            [it.weight, it.delay_steps.into(), it.source.into(), it.target.into(), (it.target % 64).into()]
+        };
+        for (a, b) in [(0, 1), (0, 2), (0, 3), (0, 4), (1, 2), (1, 3), (1, 4)] {
+            let pairs = all.iter().map(traits).map(|traits| (traits[a], traits[b]));
+            assert_independent(&format!("traits {a} and {b} of {keys}"), pairs);
+        }
+        let successive = all.chunks_exact(2).map(|two| (two[0].weight, two[1].weight));
+        assert_independent(&format!("successive weights of {keys}"), successive);
+    }
+}
+
+#[test]
+fn parameters_are_drawn_for_each_neuron_and_apart_from_each_other() {
+    let (normal, uniform) =
+        (json!({"normal": {"mean": -60, "std": 5}}), json!({"uniform": {"min": 0, "max": 9}}));
+    let voltages = |keys: Json| {
+        let samples =
+            run_alone(&network(json!({"populations": [with(meters(200_000), keys)]})), 3, 1).samples;
+        samples.iter().map(|sample| sample.v_m_mv).collect::<Vec<_>>()
+    };
+    // The first neurons keep their initial voltage, and the others go straight to their rest.
+    let initial = voltages(json!({"initial": {"V_m": normal}, "params": {"tau_m": 1e15, "V_th": 1e9}}));
+    let resting = voltages(json!({"params": {"tau_m": 1e-5, "E_L": uniform, "V_th": 1e9}}));
+    assert_follows("V_m", initial.iter().copied(), cdf(&normal));
+    assert_follows("E_L", resting.iter().copied(), cdf(&uniform));
+    assert_independent("V_m and E_L", initial.into_iter().zip(resting));
+}
