@@ -22,6 +22,12 @@ impl Pace {
         let timeout = timeout.max(6 * beat) * (1 << barren_epochs.saturating_sub(2).min(3));
         Self { poll, beat, timeout }
     }
+
+    /// The silence after which a machine is given up. If a link to it has broken, the epoch is over anyway, and
+    /// a mistake only makes it sit out a window.
+    pub fn conclusive(&self, has_broken_link: bool) -> Duration {
+        if has_broken_link { self.timeout / 2 } else { self.timeout }
+    }
 }
 
 #[cfg(test)]

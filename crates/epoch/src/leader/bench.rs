@@ -39,27 +39,46 @@ impl Bench {
         }
     }
 
-    /// Benches one end of each broken link, and returns those ends.
+    /// Benches at least one end of each broken link between `members`, and returns whom.
     ///
     /// One link cannot tell which end is at fault, so the choice falls on the machine that has been cut from the
     /// most others: a wrong guess is put right when the culprit fails with its next peer.
-    pub fn cut(&mut self, mut links: Vec<[u64; 2]>, now: Duration, committed: Step) -> Vec<u64> {
-        for &[a, b] in &links {
+    pub fn cut(
+        &mut self,
+        members: &[u64],
+        mut links: Vec<[u64; 2]>,
+        now: Duration,
+        committed: Step,
+    ) -> Vec<u64> {
+        for &[a, b] in links.iter().filter(|[a, b]| a != b) {
             self.records.entry(a).or_default().cut_from.insert(b);
             self.records.entry(b).or_default().cut_from.insert(a);
         }
         let mut benched = Vec::new();
-        while let Some(&id) = links.iter().flatten().max_by_key(|&id| {
-            let record = &self.records[id];
-            (record.cut_from.len(), record.strikes)
-        }) {
-            links.retain(|link| !link.contains(&id));
+        // Those who cannot reach the same machine are likely on one side of a partition. If they are many, going
+        // on with them alone saves finding the other side one epoch at a time.
+        if let Some(record) = self.suspect(&links).and_then(|id| self.records.get(&id)) {
+            let (side, rest): (Vec<u64>, _) = members.iter().partition(|id| record.cut_from.contains(id));
+            if side.len() >= 2 && 3 * side.len() >= members.len() {
+                benched = rest;
+            }
+        }
+        loop {
+            links.retain(|link| !link.iter().any(|end| benched.contains(end)));
+            let Some(id) = self.suspect(&links) else { break };
+            benched.push(id);
+        }
+        for &id in &benched {
             let record = self.records.entry(id).or_default();
             record.strikes += 1;
             record.since = Some((now, committed));
-            benched.push(id);
         }
         benched
+    }
+
+    fn suspect(&self, links: &[[u64; 2]]) -> Option<u64> {
+        let suspicion = |id: &u64| self.records.get(id).map(|record| (record.cut_from.len(), record.strikes));
+        links.iter().flatten().copied().max_by_key(suspicion)
     }
 
     /// `id` has long done its part.
@@ -93,14 +112,14 @@ mod tests {
     #[test]
     fn a_wrong_guess_is_put_right_by_the_next_broken_link() {
         let mut bench = Bench::default();
-        assert_eq!(bench.cut(vec![[7, 1]], SECOND, 0), [1]);
-        assert_eq!(bench.cut(vec![[7, 2]], SECOND, 0), [7]);
+        assert_eq!(bench.cut(&[1, 2, 7], vec![[7, 1]], SECOND, 0), [1]);
+        assert_eq!(bench.cut(&[2, 7], vec![[7, 2]], SECOND, 0), [7]);
     }
 
     #[test]
     fn a_machine_is_welcome_again_only_after_its_term_and_a_commit() {
         let mut bench = Bench::default();
-        bench.cut(vec![[1, 2]], Duration::ZERO, 100);
+        bench.cut(&[1, 2], vec![[1, 2]], Duration::ZERO, 100);
         let standing = |seconds, committed| bench.standing(2, seconds * SECOND, committed, 8 * SECOND);
         assert_eq!(standing(1, 200), Standing::Benched);
         assert_eq!(standing(1000, 100), Standing::LastResort);

@@ -79,6 +79,8 @@ pub(crate) struct Leader {
     inquiry: Inquiry,
     /// Why a new epoch is needed, and since when on the watch's clock.
     vacancy: Option<(String, Duration)>,
+    /// The machines whose loss caused it.
+    lost: Vec<u64>,
     /// When the epoch in force began, on the same clock.
     began: Duration,
     /// Set by a commit, when a new epoch would lose the least. Holds the balancer's proposal, if it made one.
@@ -87,12 +89,13 @@ pub(crate) struct Leader {
 
 impl Leader {
     /// A leader that has yet to find its members.
-    pub fn new(since: u64, reason: String, now: Duration) -> Self {
-        Self { since, vacancy: Some((reason, now)), ..Self::default() }
+    pub fn new(since: u64, predecessor: Option<u64>, reason: String, now: Duration) -> Self {
+        Self { since, vacancy: Some((reason, now)), lost: Vec::from_iter(predecessor), ..Self::default() }
     }
 
     pub fn epoch_began(&mut self, now: Duration) {
         (self.inquiry, self.vacancy, self.began, self.opportunity) = (Inquiry::default(), None, now, None);
+        self.lost.clear();
     }
 
     pub fn committed(&mut self, proposal: Option<Plan>) {
@@ -118,7 +121,7 @@ impl Leader {
             match self.inquiry.judge(view, term, &mut self.bench) {
                 Verdict::Sound => return Decision::Wait(None),
                 Verdict::Doubtful(why) => return Decision::Wait(Some(why)),
-                Verdict::Over(why) => self.vacancy = Some((why, now)),
+                Verdict::Over(why, lost) => (self.vacancy, self.lost) = (Some((why, now)), lost),
             }
         }
         self.regroup(view, plan_for)
@@ -165,7 +168,9 @@ impl Leader {
 
         let before = view.term.map_or(0, |term| term.ids().count());
         let patient = view.watch.now() - since < view.pace.timeout / 2;
-        if patient && !staffing.undecided.is_empty() && staffing.regulars() < machines.max(before) {
+        let is_given_up = |id| self.lost.contains(&id) && view.silence(id) >= view.pace.conclusive(true);
+        let is_open = staffing.undecided.iter().any(|notice| !is_given_up(notice.id()));
+        if patient && is_open && staffing.regulars() < machines.max(before) {
             return Decision::Wait(None);
         }
         let gathering = match view.term {

@@ -11,7 +11,8 @@ use crate::term::{Member, Term, names};
 pub(super) enum Verdict {
     Sound,
     Doubtful(String),
-    Over(String),
+    /// Also with the machines that were lost.
+    Over(String, Vec<u64>),
 }
 
 /// What is remembered between looks at one epoch.
@@ -25,23 +26,25 @@ impl Inquiry {
     /// Benches the culprits when it finds the epoch over.
     pub fn judge(&mut self, view: &View, term: &Term, bench: &mut Bench) -> Verdict {
         let (members, now) = (&term.members, view.watch.now());
-        let mut losses = Vec::new();
+        let links = broken_links(view, term);
+        let is_end = |id| links.iter().flatten().any(|&end| end == id);
+        let (mut losses, mut lost) = (Vec::new(), Vec::new());
         for member in members {
-            if let Some(what) = loss(view, member) {
+            if let Some(what) = loss(view, member, is_end(member.process.id)) {
                 bench.failed(member.process.id, now, view.committed);
                 losses.push(format!("{} {what}", member.process));
+                lost.push(member.process.id);
             }
         }
         // A loss explains any broken links.
         match losses.as_slice() {
             [] => {}
-            [only] => return Verdict::Over(only.clone()),
+            [only] => return Verdict::Over(only.clone(), lost),
             [first, rest @ ..] => {
-                return Verdict::Over(format!("{first}, and {} more were lost", rest.len()));
+                return Verdict::Over(format!("{first}, and {} more were lost", rest.len()), lost);
             }
         }
 
-        let links = broken_links(view, term);
         let named = |pick: &dyn Fn(u64) -> bool| {
             names(members.iter().map(|member| &member.process).filter(|process| pick(process.id)))
         };
@@ -58,20 +61,19 @@ impl Inquiry {
         // A link to a dead machine breaks long before its silence is conclusive. Blame a link only once both ends
         // have been heard from again, which also gives other broken links time to be reported.
         let settled = *self.first_cut.get_or_insert(now) + view.pace.beat;
-        let is_end = |id| links.iter().flatten().any(|&end| end == id);
         let unheard = named(&|id| is_end(id) && now.saturating_sub(view.silence(id)) < settled);
         if !unheard.is_empty() {
             return Verdict::Doubtful(format!("for a sign of life from {unheard}, after a link broke"));
         }
-        let benched = bench.cut(links, now, view.committed);
-        Verdict::Over(format!("links to {} broke", named(&|id| benched.contains(&id))))
+        let benched = bench.cut(&term.ids().collect::<Vec<_>>(), links, now, view.committed);
+        Verdict::Over(format!("links to {} broke", named(&|id| benched.contains(&id))), Vec::new())
     }
 }
 
-fn loss(view: &View, member: &Member) -> Option<&'static str> {
+fn loss(view: &View, member: &Member, has_broken_link: bool) -> Option<&'static str> {
     match view.notice(member.process.id) {
         _ if view.silence(member.process.id) == Duration::MAX => Some("left or died"),
-        _ if view.silence(member.process.id) >= view.pace.timeout => Some("fell silent"),
+        _ if view.silence(member.process.id) >= view.pace.conclusive(has_broken_link) => Some("fell silent"),
         Some(notice) if notice.crew > member.crew => Some("lost a rank"),
         _ => None,
     }

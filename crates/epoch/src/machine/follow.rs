@@ -100,7 +100,8 @@ impl<C: Crew> Machine<'_, C> {
     fn follow_leader(&mut self, latest: Term) {
         if latest.charter.leader.id == self.notice.id() {
             let now = self.watch.now();
-            let first = || Leader::new(latest.number, latest.charter.reason.clone(), now);
+            let predecessor = self.ledger.charter.as_ref().map(|charter| charter.leader.id);
+            let first = || Leader::new(latest.number, predecessor, latest.charter.reason.clone(), now);
             let leader = self.leader.get_or_insert_with(first);
             if !latest.members.is_empty() {
                 leader.epoch_began(now);

@@ -82,7 +82,7 @@ impl<C: Crew> Machine<'_, C> {
                 return Ok(Some(self.epoch(&[], None, reason)));
             }
             // With nobody to gather, one record both claims the lead and begins the work.
-            pretender = Some(Leader::new(0, reason, self.watch.now()));
+            pretender = Some(Leader::new(0, None, reason, self.watch.now()));
         }
         let view = View {
             settings: self.settings,
@@ -126,8 +126,10 @@ impl<C: Crew> Machine<'_, C> {
     /// Why the run needs a new leader, if it does.
     pub(super) fn vacancy(&self) -> Option<String> {
         let Some(Charter { leader, .. }) = &self.ledger.charter else { return Some("the run began".into()) };
-        let (timeout, term) = (self.pace().timeout, self.ledger.term.as_ref());
-        let is_gone = |id| self.watch.silence(id) >= timeout;
+        let (pace, term) = (self.pace(), self.ledger.term.as_ref());
+        let unreachable = || self.notice.unreachable.iter().filter_map(|&rank| term?.member_with(rank));
+        let is_unreachable = |id| unreachable().any(|member| member.process.id == id);
+        let is_gone = |id| self.watch.silence(id) >= pace.conclusive(is_unreachable(id));
         // A machine that can only run alone leaves the first chance to those that were running.
         let defers = self.notice.role == Role::Solitary && term.is_some_and(|term| !term.ids().all(is_gone));
         if !is_gone(leader.id) || defers {

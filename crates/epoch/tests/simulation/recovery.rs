@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use ranvier_epoch::{Ending, Interrupt, Settings, State};
+use ranvier_plan::Pattern;
 use tokio::time::sleep;
 
 use crate::machines::{Fate, Machine};
@@ -244,4 +245,34 @@ fn only_what_the_log_names_is_left_after_a_recovery() {
         let named = history.commits().iter().flat_map(|commit| commit.spikes.shares.iter().flatten()).count();
         assert_eq!([count("spikes/"), count("state/"), count("notices/")], [named, 2, 0]);
     });
+}
+
+#[test]
+fn a_partition_that_lasts_leaves_a_good_part_of_the_machines_at_work() {
+    for (machines, far, pattern) in [(8, 1), (8, 3), (8, 4), (16, 8)].into_iter().flat_map(|(all, far)| {
+        [Pattern::Hub, Pattern::Mesh, Pattern::Butterfly].map(|pattern| (all, far, pattern))
+    }) {
+        scenario(CLUSTER, async |world| {
+            let mut settings = settings(machines);
+            (settings.plan.exchange, settings.plan.pattern) = (ranvier_plan::ExchangeMode::Group, pattern);
+            running(world, &settings).await;
+            let cuts = (0..far).flat_map(|a| (far..machines).flat_map(move |b| [(a, b), (b, a)]));
+            world.cuts.borrow_mut().extend(cuts);
+            let (took, sizes) = (recovery(world).await, sizes(world).await);
+            println!("{far} of {machines} cut off, {pattern}: {took:.0?}, machines by epoch {sizes:?}");
+            assert!(took < 30 * SECOND && sizes.iter().all(|size| 4 * size > machines));
+        });
+    }
+}
+
+#[test]
+fn a_killed_process_is_given_up_sooner_because_its_links_break() {
+    for victim in [0, 1] {
+        scenario(CLUSTER, async |world| {
+            running(world, &settings(4)).await[victim].end(Fate::Killed);
+            let took = recovery(world).await;
+            println!("machine {victim} is killed, 0 being the leader: {took:.1?}");
+            assert!(took < 8 * SECOND);
+        });
+    }
 }
