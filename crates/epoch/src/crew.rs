@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Process;
 
-/// A rank does not begin a window while this many of its finished ones are uncommitted. That bounds every queue.
+/// A rank does not begin a window while this many of its finished ones are uncommitted, or a few times as many if
+/// they are small. That bounds every queue.
 pub const WINDOWS_AHEAD: Step = 3;
 
 /// The ranks of one machine. They are already starting when the protocol is handed them, and it never ends them.

@@ -23,6 +23,8 @@ use crate::resources::Resources;
 pub struct Setup {
     pub network: Arc<Network>,
     pub seed: u64,
+    /// The program may be replaced on disk while a run lasts, and a rank started later must not mix in other bits.
+    pub numerics: u32,
     pub resources: Resources,
     pub ip: IpAddr,
     pub ports: Option<RangeInclusive<u16>>,

@@ -93,6 +93,7 @@ impl Launch {
         let mut crew = ProcessCrew::start(Setup {
             network: network.clone(),
             seed: self.seed,
+            numerics: NUMERICS_VERSION,
             resources,
             ip,
             ports: self.cluster.ports.clone(),

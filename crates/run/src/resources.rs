@@ -12,15 +12,17 @@ use crate::{Error, host};
 
 const MOST_RANKS: u32 = 1 << 20;
 /// What a rank's process holds before it builds anything.
-const PROCESS_BYTES: u64 = 7 << 20;
+const PROCESS_BYTES: u64 = 3 << 20;
+/// The program's own pages. They show in every process's resident size, but a machine holds them once.
+const PROGRAM_BYTES: u64 = 7 << 20;
 /// About the saved state of one neuron.
 const STATE_BYTES: f64 = 24.0;
 /// A rank fills one window while it encodes and sends the last.
 const WINDOWS_IN_RANK: f64 = 3.0;
 /// The share of the memory that `auto` may fill with synapses. The rest is for bursts and for saving.
 const AUTO_SHARE: f64 = 0.8;
-/// What a tiny thread has to do costs less than meeting the others.
-const LEAST_NEURONS_A_THREAD: u32 = 256;
+/// A thread with fewer has less to do than it costs to meet the others.
+const LEAST_NEURONS_A_THREAD: u32 = 64;
 
 /// Who computes what, as the user asked for it. None of it changes a spike.
 #[derive(Clone, Debug)]
@@ -59,9 +61,9 @@ pub struct Resources {
 /// What one rank will hold.
 #[derive(Clone, Copy, Debug)]
 pub struct Need {
-    /// With which it can just run.
+    /// What its machine must have for it to run at all.
     pub least_bytes: u64,
-    /// With the synapses that it will choose to store.
+    /// Its resident size, with the synapses that it will choose to store.
     pub expected_bytes: u64,
     /// The share of its synapses that those are.
     pub stored_share: f64,
@@ -116,8 +118,13 @@ impl Resources {
             SynapseMode::Stored => (engine.stored_bytes, engine.stored_bytes, 1.0),
             SynapseMode::Drawn => (engine.drawn_bytes, engine.drawn_bytes, 0.0),
         };
-        let [least_bytes, expected_bytes] = [least, expected].map(|bytes| bytes.saturating_add(overhead));
-        Need { least_bytes, expected_bytes, stored_share }
+        // The machine holds about as many of the rank's windows again while it saves them.
+        let saving = overhead - PROCESS_BYTES;
+        Need {
+            least_bytes: least.saturating_add(overhead + saving),
+            expected_bytes: expected.saturating_add(overhead + PROGRAM_BYTES),
+            stored_share,
+        }
     }
 
     /// What each rank of `plan` will hold.

@@ -1,9 +1,12 @@
 //! Signals to live runs. Whatever is done to them, no spike is lost, repeated or changed.
 
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 use std::{fs, thread};
 
 use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use procfs::process::{FDTarget, Process};
 use serde_json::Value;
 
@@ -74,7 +77,7 @@ fn a_stopped_rank_stops_its_dependants_and_the_commits() {
     eventually("status to name the rank", || lab.status("store")["waiting_for_rank"] == 1);
 
     // What was finished before the signal may still be committed, but nothing that the rank has not computed.
-    let is_asleep = |pid: nix::unistd::Pid| {
+    let is_asleep = |pid: Pid| {
         let mut threads = Process::new(pid.as_raw()).unwrap().tasks().unwrap();
         threads.all(|thread| thread.unwrap().stat().unwrap().state == 'S')
     };
@@ -124,10 +127,16 @@ fn ctrl_c_leaves_no_process_and_a_store_that_resumes() {
 
 #[test]
 fn even_stopped_ranks_die_with_their_machine() {
-    let job = live_run(&Lab::new(), "--ranks 40");
+    let lab = Lab::new();
+    let job = live_run(&lab, "--ranks 40");
+    // Without another member, the group would be orphaned, and the kernel would end it for us with SIGHUP.
+    let mut anchor =
+        Command::new("cat").stdin(Stdio::piped()).process_group(job.pid().as_raw()).spawn().unwrap();
     job.signal_group(Signal::SIGSTOP);
+    eventually("all to stop", || job.processes().iter().all(|stat| stat.state == 'T'));
     job.signal(Signal::SIGKILL);
-    eventually("the ranks to die", || job.processes().is_empty());
+    eventually("the ranks to die", || job.processes().iter().all(|stat| stat.comm == "cat"));
+    anchor.kill().and_then(|()| anchor.wait()).unwrap();
 }
 
 #[test]

@@ -9,7 +9,7 @@ mod stepper;
 use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
-use ranvier_engine::Engine;
+use ranvier_engine::{Engine, NUMERICS_VERSION};
 use ranvier_epoch::{Assignment, Effort, Listeners, Order, Report};
 use ranvier_exchange::Transport;
 use ranvier_exchange::tcp::{Listener, Tcp};
@@ -62,6 +62,11 @@ impl RankThreads {
         listeners: Listeners,
         wake: Box<dyn Fn()>,
     ) -> io::Result<Self> {
+        if setup.numerics != NUMERICS_VERSION {
+            return Err(io::Error::other(
+                "the program was replaced by one with other numerics during the run",
+            ));
+        }
         let (orders, order_queue) = mpsc::channel();
         let (finished, window_queue) = mpsc::channel();
         let (report_queue, reports) = unbounded_channel();
