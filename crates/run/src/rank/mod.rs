@@ -129,39 +129,47 @@ impl Post {
             // Building is slow, so assignments that were overtaken meanwhile are skipped.
             let newer = self.orders.try_iter().filter(|order| !matches!(order, Order::Committed(_)));
             let Order::Begin(assignment) = newer.last().unwrap_or(first) else { continue };
-            let epoch = assignment.epoch;
-            let Err(interruption) = self.take_part(*assignment, &mut fabric);
-            self.gauge.clear();
-            match interruption {
-                Interruption::Order(order) => pending = Some(order),
-                Interruption::LinkBroken(peer) => {
-                    self.reports.send(Report::LinkBroken { epoch, peer }).ok()?
-                }
-                Interruption::Failed(reason) => self.reports.send(Report::Fatal { reason }).ok()?,
-                Interruption::Dismissed => return None,
-            }
+            pending = Some(self.take_part(*assignment, &mut fabric)?);
         }
     }
 
-    fn take_part(
-        &self,
-        mut assignment: Assignment,
-        fabric: &mut impl Fabric,
-    ) -> Result<std::convert::Infallible, Interruption> {
+    /// Gives the order that ends the epoch, or `None` if the rank is dismissed.
+    fn take_part(&self, mut assignment: Assignment, fabric: &mut impl Fabric) -> Option<Order> {
         let began = std::time::Instant::now();
         let Setup { network, seed, resources, .. } = &self.setup;
         let (rank, plan) = (assignment.ranks.start, &assignment.plan);
-        let failed = |error| Interruption::Failed(format!("rank {rank} cannot be built: {error}"));
 
         let owned = plan.owned(network, rank);
         let config = resources.engine_config(network, plan, &owned, assignment.until - assignment.start);
-        let mut engine = Engine::build(network.clone(), *seed, &owned, &config).map_err(failed)?;
-        if let Some(states) = assignment.states.take() {
-            engine.restore(assignment.start, &states).map_err(failed)?;
-        }
+        let built = Engine::build(network.clone(), *seed, &owned, &config).and_then(|mut engine| {
+            let states = assignment.states.take();
+            states.map_or(Ok(()), |states| engine.restore(assignment.start, &states)).map(|()| engine)
+        });
+        let engine = match built {
+            Ok(engine) => engine,
+            Err(error) => {
+                let reason = format!("rank {rank} cannot be built: {error}");
+                return self.sit_out(assignment.epoch, Interruption::Failed(reason));
+            }
+        };
         let routes = plan.routes(network, rank);
         let peers = routes.peers();
         let transport = fabric.connect(&self.setup, &assignment, &peers);
-        Stepper::new(self, &assignment, engine, routes, transport, began).run()
+        let mut stepper = Stepper::new(self, &assignment, engine, routes, transport, began);
+        let Err(interruption) = stepper.run();
+        // The links stay open meanwhile. Otherwise peers would blame this rank in turn, and theirs them.
+        self.sit_out(assignment.epoch, interruption)
+    }
+
+    fn sit_out(&self, epoch: u64, interruption: Interruption) -> Option<Order> {
+        self.gauge.clear();
+        let report = match interruption {
+            Interruption::Order(order) => return Some(order),
+            Interruption::Dismissed => return None,
+            Interruption::LinkBroken(peer) => Report::LinkBroken { epoch, peer },
+            Interruption::Failed(reason) => Report::Fatal { reason },
+        };
+        self.reports.send(report).ok()?;
+        self.orders.iter().find(|order| !matches!(order, Order::Committed(_)))
     }
 }

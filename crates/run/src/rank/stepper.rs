@@ -83,7 +83,7 @@ impl<'a, T: Transport> Stepper<'a, T> {
         }
     }
 
-    pub fn run(mut self) -> Result<Infallible, Interruption> {
+    pub fn run(&mut self) -> Result<Infallible, Interruption> {
         self.transmit()?;
         loop {
             self.obey()?;
