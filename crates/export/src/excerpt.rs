@@ -1,0 +1,123 @@
+//! Whole populations over a span of committed time.
+
+use std::ops::Range;
+
+use ranvier_model::{Model, ModelError, Network, NeuronId, Spike, Step};
+use ranvier_store::{Commit, Event, History, Query, Reader, Roster, Store, StoreError};
+use serde_json::{Value, json};
+
+use crate::clock::Clock;
+
+/// A fixed part of a run. It reads the same each time, also while the run goes on.
+#[derive(Debug)]
+pub struct Excerpt {
+    store: Store,
+    history: History,
+    populations: Vec<usize>,
+    span: Range<Step>,
+}
+
+impl Excerpt {
+    /// The steps of `query` that `history` has committed, for the populations that the query touches.
+    pub fn new(store: Store, history: History, query: &Query) -> Self {
+        let genesis = history.genesis();
+        let is_asked = |Roster { neurons, .. }: &Roster| {
+            let touches = |asked: &Range<NeuronId>| asked.start < neurons.end && neurons.start < asked.end;
+            query.neurons.as_ref().is_none_or(|ranges| ranges.iter().any(touches))
+        };
+        let indices = 0..genesis.populations.len();
+        let populations = indices.filter(|&index| is_asked(&genesis.populations[index])).collect();
+        let start = query.steps.start().saturating_sub(1).clamp(genesis.start(), history.committed());
+        let end = (*query.steps.end()).clamp(start, history.committed());
+        Self { store, history, populations, span: start..end }
+    }
+
+    /// The whole run's log.
+    pub fn history(&self) -> &History {
+        &self.history
+    }
+
+    /// The whole run's network.
+    pub fn network(&self) -> Result<Network, ModelError> {
+        Model::from_tree(self.history.genesis().model.clone())?.check()
+    }
+
+    /// Like a window, it covers the steps after `start`, up to and including `end`.
+    pub fn span(&self) -> Range<Step> {
+        self.span.clone()
+    }
+
+    /// The time at which a step ends.
+    pub fn ms(&self, step: Step) -> f64 {
+        self.clock().ms(step)
+    }
+
+    /// Its populations in the model's order, each with its index there.
+    pub fn populations(&self) -> impl Iterator<Item = (usize, &Roster)> {
+        self.populations.iter().map(|&index| (index, &self.history.genesis().populations[index]))
+    }
+
+    /// Those of them whose spikes were kept.
+    pub fn recorded(&self) -> impl Iterator<Item = (usize, &Roster)> {
+        self.populations().filter(|(_, population)| population.recorded)
+    }
+
+    /// The index in the model of the population that holds `neuron`.
+    pub fn population_of(&self, neuron: NeuronId) -> usize {
+        self.history.genesis().populations.partition_point(|population| population.neurons.end <= neuron)
+    }
+
+    /// The windows that it overlaps, each with the span that they have in common.
+    pub fn windows(&self) -> impl DoubleEndedIterator<Item = (&Commit, Range<Step>)> {
+        let common = |commit: &Commit| commit.start.max(self.span.start)..commit.end().min(self.span.end);
+        let windows = self.history.commits().iter().map(move |commit| (commit, common(commit)));
+        windows.filter(|(_, common)| !common.is_empty())
+    }
+
+    /// Its spikes or samples in a part of its span.
+    pub fn read<E: Event>(&self, span: Range<Step>) -> Reader<E> {
+        let neurons = self.populations().map(|(_, population)| population.neurons.clone()).collect();
+        let query = Query { steps: span.start + 1..=span.end, neurons: Some(neurons), follow: false };
+        self.store.read(self.history.clone(), &query)
+    }
+
+    /// How many spikes it has, for each population of the model. Only windows that it cuts are read.
+    pub(crate) async fn spike_counts(&self) -> Result<Vec<u64>, StoreError> {
+        let mut counts = vec![0; self.history.genesis().populations.len()];
+        for (commit, common) in self.windows() {
+            if common == (commit.start..commit.end()) {
+                self.recorded().for_each(|(index, _)| counts[index] += commit.activity.counts[index]);
+                continue;
+            }
+            let mut reader = self.read::<Spike>(common);
+            while let Some(batch) = reader.next_batch().await? {
+                batch.events.iter().for_each(|spike| counts[self.population_of(spike.neuron)] += 1);
+            }
+        }
+        Ok(counts)
+    }
+
+    pub(crate) fn clock(&self) -> Clock {
+        Clock::new(self.history.genesis().dt_ms)
+    }
+
+    /// What every file says of its origin. Silent neurons, and the span, cannot be told from spikes alone.
+    pub(crate) fn provenance(&self) -> Value {
+        let genesis = self.history.genesis();
+        let populations = self.recorded().map(|(_, Roster { name, neurons, .. })| {
+            json!({ "name": name, "first_neuron": neurons.start, "size": neurons.len() })
+        });
+        json!({
+            "version": genesis.version,
+            "model": genesis.model["name"],
+            "seed": genesis.seed,
+            "dt_ms": genesis.dt_ms,
+            "from_ms": self.ms(self.span.start),
+            "to_ms": self.ms(self.span.end),
+            "committed_ms": self.ms(self.history.committed()),
+            "spike_digest": self.history.totals().digest,
+            "parent": genesis.parent.as_ref().map(|parent| &parent.location),
+            "populations": populations.collect::<Vec<_>>(),
+        })
+    }
+}

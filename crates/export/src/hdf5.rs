@@ -1,0 +1,41 @@
+//! What the two HDF5 formats share.
+
+use rust_hdf5::{H5Dataset, H5File, H5Group, H5Type, LibverBound, Result, VarLenUnicode};
+use ranvier_store::Roster;
+
+use crate::Draft;
+
+pub fn create(draft: &Draft) -> Result<H5File> {
+    // Any HDF5 since 1.8 can read it. Nobody else knows the draft's name, and Lustre often has no locks.
+    H5File::options().libver(LibverBound::V18).no_locking().create(draft.path())
+}
+
+/// A contiguous array. It is not compressed, since the libsonata on PyPI could not read that.
+pub fn array<T: H5Type>(group: &H5Group, name: &str, shape: &[u64]) -> Result<H5Dataset> {
+    group.new_dataset::<T>().shape(shape).create(name)
+}
+
+pub fn write_at<T: H5Type>(array: &H5Dataset, offset: u64, items: &[T]) -> Result<()> {
+    array.write_slice(&[offset], &[items.len() as u64], items)
+}
+
+pub fn set_text(dataset: &H5Dataset, name: &str, text: &str) -> Result<()> {
+    dataset.new_attr::<VarLenUnicode>().shape(()).create(name)?.write_string(text)
+}
+
+pub fn set_number<T: H5Type>(dataset: &H5Dataset, name: &str, number: T) -> Result<()> {
+    dataset.new_attr::<T>().shape(()).create(name)?.write_numeric(&number)
+}
+
+/// A distinct name for each population, with `_` for what HDF5 takes for a path or NWB forbids.
+pub fn group_names(populations: &[Roster]) -> Vec<String> {
+    let mut taken: std::collections::HashSet<_> = populations.iter().map(|it| it.name.clone()).collect();
+    let name_of = |Roster { name, .. }: &Roster| {
+        let mut safe = if name == "." { "_".into() } else { name.replace(['/', ':', '\0'], "_") };
+        while safe != *name && !taken.insert(safe.clone()) {
+            safe.push('_');
+        }
+        safe
+    };
+    populations.iter().map(name_of).collect()
+}

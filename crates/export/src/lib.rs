@@ -1,0 +1,57 @@
+//! Committed results in the field's formats. `docs/results.md` describes the files.
+//!
+//! All writers stream: their memory does not grow with the number of spikes.
+
+mod clock;
+mod draft;
+mod error;
+mod excerpt;
+mod hdf5;
+mod lanes;
+mod nwb;
+mod sonata;
+mod table;
+
+use std::path::Path;
+
+pub use self::draft::Draft;
+pub use self::error::ExportError;
+use self::error::Result;
+pub use self::excerpt::Excerpt;
+
+/// A kind of file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Format {
+    /// A SONATA spike report: by population, then by time.
+    Sonata,
+    /// Neurodata Without Borders: spikes by neuron, and voltage traces.
+    Nwb,
+    /// One table, by time and then by neuron.
+    Parquet,
+}
+
+impl Format {
+    /// The format that a file's extension stands for.
+    pub fn of(path: &Path) -> Result<Self> {
+        match path.extension().unwrap_or_default().to_ascii_lowercase().to_str() {
+            Some("h5" | "hdf5") => Ok(Self::Sonata),
+            Some("nwb") => Ok(Self::Nwb),
+            Some("parquet") => Ok(Self::Parquet),
+            _ => Err(ExportError::UnknownFormat(path.to_owned())),
+        }
+    }
+}
+
+/// Writes an excerpt to `path`, and gives its number of spikes.
+///
+/// The file appears whole or not at all, also if the future is dropped.
+pub async fn export(excerpt: &Excerpt, format: Format, path: &Path) -> Result<u64> {
+    let draft = Draft::of(path)?;
+    let spikes = match format {
+        Format::Sonata => sonata::write(excerpt, &draft).await?,
+        Format::Nwb => nwb::write(excerpt, &draft).await?,
+        Format::Parquet => table::write(excerpt, &draft).await?,
+    };
+    draft.publish()?;
+    Ok(spikes)
+}

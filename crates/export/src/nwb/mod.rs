@@ -1,0 +1,64 @@
+//! Neurodata Without Borders 2: a session, a table of units, and time series.
+
+mod traces;
+mod transpose;
+mod units;
+
+use chrono::{DateTime, SecondsFormat, Utc};
+use ranvier_epoch::Term;
+use rust_hdf5::H5Group;
+use uuid::Uuid;
+
+use crate::{Draft, Excerpt, Result, hdf5};
+
+const NWB_VERSION: &str = "2.8.0";
+
+pub async fn write(excerpt: &Excerpt, draft: &Draft) -> Result<u64> {
+    let network = excerpt.network()?;
+    let file = hdf5::create(draft)?;
+    let root = file.root_group();
+    describe_session(&root, excerpt, &network.name)?;
+    traces::write(excerpt, &network, &root.create_group("acquisition")?).await?;
+    let spikes = units::write(excerpt, &root.create_group("units")?, draft.scratch()?).await?;
+    file.close()?;
+    Ok(spikes)
+}
+
+fn describe_session(root: &H5Group, excerpt: &Excerpt, model: &str) -> Result<()> {
+    let history = excerpt.history();
+    let genesis = history.genesis();
+    let first_term = history.epochs().first().map(Term::of).transpose()?;
+    let began = first_term.and_then(|term| DateTime::from_timestamp_millis(term.charter.unix_ms as i64));
+    let iso = |time: DateTime<Utc>| time.to_rfc3339_opts(SecondsFormat::Millis, false);
+    let began = iso(began.unwrap_or_else(Utc::now));
+    let text = |group: &H5Group, name, text: &str| group.write_vlen_strings_nd(name, &[], &[text]);
+
+    declare(root, "core", "NWBFile")?;
+    root.set_attr_string("nwb_version", NWB_VERSION)?;
+    root.write_vlen_strings_ascii("file_create_date", &[&iso(Utc::now())])?;
+    text(root, "identifier", &Uuid::new_v4().to_string())?;
+    text(root, "session_description", &format!("A simulation of {model} with seed {}", genesis.seed))?;
+    text(root, "session_start_time", &began)?;
+    text(root, "timestamps_reference_time", &began)?;
+
+    let general = root.create_group("general")?;
+    text(&general, "notes", &excerpt.provenance().to_string())?;
+    hdf5::set_text(&text(&general, "source_script", &genesis.model.to_string())?, "file_name", "model.json")?;
+    general.write_vlen_strings_nd("was_generated_by", &[1, 2], &["Ranvier", &genesis.version])?;
+
+    // The schema requires these, even if empty.
+    let stimulus = root.create_group("stimulus")?;
+    for (parent, name) in [(root, "analysis"), (root, "processing"), (&stimulus, "presentation"), (&stimulus, "templates")] {
+        parent.create_group(name)?;
+    }
+    Ok(())
+}
+
+/// The attributes that make an object an instance of a type in the schema.
+fn identity(namespace: &str, kind: &str) -> [(&'static str, String); 3] {
+    [("namespace", namespace.into()), ("neurodata_type", kind.into()), ("object_id", Uuid::new_v4().to_string())]
+}
+
+fn declare(group: &H5Group, namespace: &str, kind: &str) -> rust_hdf5::Result<()> {
+    identity(namespace, kind).iter().try_for_each(|(name, text)| group.set_attr_string(name, text))
+}

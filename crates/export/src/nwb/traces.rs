@@ -1,0 +1,60 @@
+//! Voltage traces: for each traced population, a time series with a column for each neuron.
+
+use std::collections::HashMap;
+
+use ranvier_model::{Network, Sample, Trace};
+use rust_hdf5::{H5Dataset, H5Group};
+use serde_json::json;
+
+use super::declare;
+use crate::lanes::Lanes;
+use crate::{Excerpt, Result, hdf5};
+
+pub async fn write(excerpt: &Excerpt, network: &Network, acquisition: &H5Group) -> Result<()> {
+    let names = hdf5::group_names(&excerpt.history().genesis().populations);
+    let (mut series, mut lengths) = (HashMap::new(), vec![0; names.len()]);
+    for (index, population) in excerpt.populations() {
+        let Some(trace) = &network.populations[index].trace else { continue };
+        let group = acquisition.create_group(&format!("V_m_{}", names[index]))?;
+        let data = lay_out(&group, excerpt, &population.name, trace)?;
+        lengths[index] = data.total_elements()?;
+        series.insert(index, (data, trace.neurons.len() as u64));
+    }
+    if series.is_empty() {
+        return Ok(());
+    }
+
+    // A batch holds whole steps, and so whole rows.
+    let write = |index, offset, v_m_mv: &[f64]| {
+        let (data, width) = &series[&index];
+        Ok(data.write_slice(&[offset / width, 0], &[v_m_mv.len() as u64 / width, *width], v_m_mv)?)
+    };
+    let mut lanes = Lanes::new(lengths);
+    let mut reader = excerpt.read::<Sample>(excerpt.span());
+    while let Some(batch) = reader.next_batch().await? {
+        batch.events.iter().for_each(|sample| lanes.push(excerpt.population_of(sample.neuron), sample.v_m_mv));
+        lanes.relieve(write)?;
+    }
+    lanes.finish(write)
+}
+
+fn lay_out(group: &H5Group, excerpt: &Excerpt, population: &str, trace: &Trace) -> Result<H5Dataset> {
+    declare(group, "core", "TimeSeries")?;
+    let description = format!("Membrane potentials in {population}. The comments name each column's neuron.");
+    group.set_attr_string("description", &description)?;
+    group.set_attr_string("comments", &json!(trace.neurons).to_string())?;
+
+    let (clock, span, interval) = (excerpt.clock(), excerpt.span(), trace.interval_steps);
+    let start = hdf5::array::<f64>(group, "starting_time", &[])?;
+    start.write_raw(&[clock.seconds((span.start / interval + 1).saturating_mul(interval))])?;
+    hdf5::set_number(&start, "rate", 1e3 / clock.ms(interval))?;
+    hdf5::set_text(&start, "unit", "seconds")?;
+
+    let samples = span.end / interval - span.start / interval;
+    let data = hdf5::array::<f64>(group, "data", &[samples.into(), trace.neurons.len() as u64])?;
+    hdf5::set_text(&data, "unit", "volts")?;
+    for (name, number) in [("conversion", 1e-3), ("offset", 0.0), ("resolution", -1.0)] {
+        hdf5::set_number(&data, name, number)?;
+    }
+    Ok(data)
+}

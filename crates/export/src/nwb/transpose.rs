@@ -1,0 +1,117 @@
+//! From order by time to order by neuron, through the disk: a counting sort in two levels.
+//!
+//! Once each neuron's spikes are counted, a spike's place in the result is known as soon as it is seen.
+//! Writing it there would cost a seek for each. So the result is cut into slabs that fit in memory, a spike is
+//! appended to its slab in a scratch file, and each slab is then read back and put in order. Slabs are cut
+//! by place and not by neuron, so no distribution of rates can overfill one.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+
+use bytemuck::{cast_slice, cast_slice_mut};
+use ranvier_model::Step;
+
+use crate::Result;
+use crate::lanes::Lanes;
+
+/// A spike's place within its slab, and its step.
+type Entry = [u32; 2];
+
+pub struct Transpose {
+    /// For each row, the place of its next spike.
+    places: Vec<u64>,
+    lanes: Lanes<Entry>,
+    slabs: Slabs,
+}
+
+struct Slabs {
+    file: File,
+    spikes: u64,
+    slab_spikes: u64,
+}
+
+impl Transpose {
+    /// Expects exactly `counts[row]` spikes for each row.
+    pub fn new(mut counts: Vec<u64>, slab_spikes: u32, scratch: File) -> Self {
+        let mut spikes = 0;
+        for count in &mut counts {
+            spikes += std::mem::replace(count, spikes);
+        }
+        let slabs = Slabs { file: scratch, spikes, slab_spikes: slab_spikes.into() };
+        Self { places: counts, lanes: Lanes::new(slabs.lengths()), slabs }
+    }
+
+    pub fn len(&self) -> u64 {
+        self.slabs.spikes
+    }
+
+    pub fn extend(&mut self, spikes: impl Iterator<Item = (usize, Step)>) -> Result<()> {
+        let slab_spikes = self.slabs.slab_spikes;
+        for (row, step) in spikes {
+            let place = self.places[row];
+            self.places[row] += 1;
+            self.lanes.push((place / slab_spikes) as usize, [(place % slab_spikes) as u32, step]);
+        }
+        self.lanes.relieve(|slab, offset, entries| self.slabs.write(slab, offset, entries))
+    }
+
+    /// Calls `write(offset, steps)` for each slab in turn, and gives the place where each row ends.
+    pub fn finish(self, mut write: impl FnMut(u64, &[Step]) -> Result<()>) -> Result<Vec<u64>> {
+        let Self { places, lanes, slabs } = self;
+        lanes.finish(|slab, offset, entries| slabs.write(slab, offset, entries))?;
+        let (mut entries, mut steps) = (Vec::<Entry>::new(), Vec::new());
+        for (slab, length) in slabs.lengths().enumerate() {
+            entries.resize(length as usize, [0; 2]);
+            steps.resize(length as usize, 0);
+            slabs.file.read_exact_at(cast_slice_mut(&mut entries), slabs.byte(slab, 0))?;
+            entries.iter().for_each(|&[place, step]| steps[place as usize] = step);
+            write(slab as u64 * slabs.slab_spikes, &steps)?;
+        }
+        Ok(places)
+    }
+}
+
+impl Slabs {
+    fn lengths(&self) -> impl Iterator<Item = u64> {
+        (0..self.spikes).step_by(self.slab_spikes as usize).map(|first| self.slab_spikes.min(self.spikes - first))
+    }
+
+    fn byte(&self, slab: usize, offset: u64) -> u64 {
+        (slab as u64 * self.slab_spikes + offset) * size_of::<Entry>() as u64
+    }
+
+    fn write(&self, slab: usize, offset: u64, entries: &[Entry]) -> Result<()> {
+        Ok(self.file.write_all_at(cast_slice(entries), self.byte(slab, offset))?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::Transpose;
+
+    proptest! {
+        #[test]
+        fn equals_a_sort_for_any_size_of_slab(
+            rows in prop::collection::vec(prop_oneof![Just(3), 0..20_usize], 0..300),
+            slab_spikes in 1..50_u32,
+        ) {
+            let mut spikes: Vec<_> = rows.iter().copied().zip(1..).collect();
+            let count = |keep: &dyn Fn(usize) -> bool| rows.iter().filter(|&&row| keep(row)).count() as u64;
+            let counts = (0..20).map(|wanted| count(&|row| row == wanted)).collect();
+            let mut transpose = Transpose::new(counts, slab_spikes, tempfile::tempfile()?);
+            transpose.extend(spikes.iter().copied())?;
+            let mut steps = Vec::new();
+            let ends = transpose.finish(|offset, slab| {
+                assert_eq!(offset, steps.len() as u64);
+                steps.extend_from_slice(slab);
+                Ok(())
+            })?;
+
+            spikes.sort_unstable();
+            prop_assert_eq!(steps, spikes.iter().map(|&(_, step)| step).collect::<Vec<_>>());
+            prop_assert_eq!(ends, (0..20).map(|last| count(&|row| row <= last)).collect::<Vec<_>>());
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! The table of units: a row for each recorded neuron, silent or not.
+
+use std::{fs::File, ops::Range};
+
+use ranvier_model::Spike;
+use rust_hdf5::{DatatypeMessage, H5Dataset, H5Group};
+
+use super::transpose::Transpose;
+use super::{declare, identity};
+use crate::{Excerpt, Result, hdf5};
+
+/// So many spikes are put in order at a time.
+const SLAB_SPIKES: u32 = 1 << 22;
+
+/// The other columns are written in pieces of so many rows.
+const PIECE_ROWS: usize = 1 << 16;
+
+/// Gives the number of spikes.
+pub async fn write(excerpt: &Excerpt, table: &H5Group, scratch: File) -> Result<u64> {
+    declare(table, "core", "Units")?;
+    table.set_attr_string("description", "Simulated neurons. An id is the neuron's number in the network.")?;
+    table.set_attr_string_array("colnames", &["population", "spike_times", "obs_intervals"])?;
+
+    let rows = Rows::of(excerpt);
+    let mut counts = vec![0; rows.count as usize];
+    let mut reader = excerpt.read::<Spike>(excerpt.span());
+    while let Some(batch) = reader.next_batch().await? {
+        batch.events.iter().for_each(|spike| counts[rows.of_spike(spike)] += 1);
+    }
+
+    let mut transpose = Transpose::new(counts, SLAB_SPIKES, scratch);
+    let mut reader = excerpt.read::<Spike>(excerpt.span());
+    while let Some(batch) = reader.next_batch().await? {
+        transpose.extend(batch.events.iter().map(|spike| (rows.of_spike(spike), spike.step)))?;
+    }
+
+    let (clock, spikes) = (excerpt.clock(), transpose.len());
+    let times = hdf5::array::<f64>(table, "spike_times", &[spikes])?;
+    declare_column(&times, "VectorData", "When the neuron fired, in seconds.")?;
+    hdf5::set_number(&times, "resolution", clock.seconds(1))?;
+    let ends = transpose.finish(|offset, steps| {
+        Ok(hdf5::write_at(&times, offset, &steps.iter().map(|&step| clock.seconds(step)).collect::<Vec<_>>())?)
+    })?;
+    let index = index_of(table, "spike_times", rows.count)?;
+    hdf5::write_at(&index, 0, &ends)?;
+    describe_neurons(&rows, table)?;
+    Ok(spikes)
+}
+
+/// Where each neuron is in the table.
+struct Rows<'a> {
+    excerpt: &'a Excerpt,
+    /// For each population, how many neurons before it have no row.
+    skipped: Vec<u32>,
+    count: u64,
+}
+
+impl<'a> Rows<'a> {
+    fn of(excerpt: &'a Excerpt) -> Self {
+        let (mut skipped, mut count) = (vec![0; excerpt.history().genesis().populations.len()], 0);
+        for (index, population) in excerpt.recorded() {
+            skipped[index] = population.neurons.start - count;
+            count += population.neurons.len() as u32;
+        }
+        Self { excerpt, skipped, count: count.into() }
+    }
+
+    fn of_spike(&self, spike: &Spike) -> usize {
+        (spike.neuron - self.skipped[self.excerpt.population_of(spike.neuron)]) as usize
+    }
+}
+
+fn describe_neurons(&Rows { excerpt, ref skipped, count }: &Rows, table: &H5Group) -> Result<()> {
+    let ids = hdf5::array::<i64>(table, "id", &[count])?;
+    declare_column(&ids, "ElementIdentifiers", "The neuron's number in the network.")?;
+    let names = table.new_dataset::<u8>().datatype(DatatypeMessage::vlen_string_utf8());
+    let names = names.shape([count]).create("population")?;
+    declare_column(&names, "VectorData", "The neuron's population.")?;
+    let intervals = hdf5::array::<f64>(table, "obs_intervals", &[count, 2])?;
+    declare_column(&intervals, "VectorData", "The time that the file covers, in seconds.")?;
+    let interval_ends = index_of(table, "obs_intervals", count)?;
+
+    let Range { start, end } = excerpt.span();
+    let span_s = [start, end].map(|step| excerpt.clock().seconds(step));
+    for (index, population) in excerpt.recorded() {
+        for first in population.neurons.clone().step_by(PIECE_ROWS) {
+            let neurons: Vec<_> = (first..population.neurons.end).take(PIECE_ROWS).map(i64::from).collect();
+            let (row, length) = (u64::from(first - skipped[index]), neurons.len());
+            hdf5::write_at(&ids, row, &neurons)?;
+            names.write_vlen_strings_slice(row, &vec![population.name.as_str(); length])?;
+            intervals.write_slice(&[row, 0], &[length as u64, 2], &span_s.repeat(length))?;
+            hdf5::write_at(&interval_ends, row, &(row + 1..).take(length).collect::<Vec<_>>())?;
+        }
+    }
+    Ok(())
+}
+
+/// The array that says where each row of a ragged column ends.
+fn index_of(table: &H5Group, column: &str, rows: u64) -> rust_hdf5::Result<H5Dataset> {
+    let index = hdf5::array::<u64>(table, &format!("{column}_index"), &[rows])?;
+    declare_column(&index, "VectorIndex", &format!("Where each neuron's {column} end."))?;
+    let target = index.new_attr::<u64>().shape(()).create("target")?;
+    target.write_object_references(&[&format!("{}/{column}", table.name())])?;
+    Ok(index)
+}
+
+fn declare_column(column: &H5Dataset, kind: &str, description: &str) -> rust_hdf5::Result<()> {
+    hdf5::set_text(column, "description", description)?;
+    identity("hdmf-common", kind).iter().try_for_each(|(name, text)| hdf5::set_text(column, name, text))
+}

@@ -1,0 +1,59 @@
+//! A SONATA spike report: `/spikes/POPULATION/{timestamps, node_ids}`.
+
+use std::collections::HashMap;
+
+use ranvier_model::Spike;
+use ranvier_store::Roster;
+use rust_hdf5::format::messages::datatype::EnumMember;
+use rust_hdf5::{DatatypeMessage, H5Dataset, H5Group};
+
+use crate::lanes::Lanes;
+use crate::{Draft, Excerpt, Result, hdf5};
+
+const SORTINGS: [&str; 3] = ["none", "by_id", "by_time"];
+const BY_TIME: u8 = 2;
+
+pub async fn write(excerpt: &Excerpt, draft: &Draft) -> Result<u64> {
+    let file = hdf5::create(draft)?;
+    file.set_attr_numeric("magic", &0x0a7a_u32)?;
+    file.set_attr_array_numeric("version", &[0_u32, 1])?;
+    file.set_attr_string("ranvier", &excerpt.provenance().to_string())?;
+
+    let populations = &excerpt.history().genesis().populations;
+    let (names, counts) = (hdf5::group_names(populations), excerpt.spike_counts().await?);
+    let root = file.create_group("spikes")?;
+    let mut arrays = HashMap::new();
+    for (index, population) in excerpt.recorded() {
+        arrays.insert(index, lay_out(&root.create_group(&names[index])?, population, counts[index])?);
+    }
+
+    let clock = excerpt.clock();
+    let write = |index: usize, offset, spikes: &[Spike]| {
+        let ([timestamps, node_ids], first) = (&arrays[&index], populations[index].neurons.start);
+        let (times_ms, ids): (Vec<f64>, Vec<u64>) =
+            spikes.iter().map(|spike| (clock.ms(spike.step), u64::from(spike.neuron - first))).unzip();
+        hdf5::write_at(timestamps, offset, &times_ms)?;
+        Ok(hdf5::write_at(node_ids, offset, &ids)?)
+    };
+    let mut lanes = Lanes::new(counts.iter().copied());
+    let mut reader = excerpt.read::<Spike>(excerpt.span());
+    while let Some(batch) = reader.next_batch().await? {
+        batch.events.into_iter().for_each(|spike| lanes.push(excerpt.population_of(spike.neuron), spike));
+        lanes.relieve(write)?;
+    }
+    lanes.finish(write)?;
+    file.close()?;
+    Ok(counts.iter().sum())
+}
+
+fn lay_out(group: &H5Group, population: &Roster, spikes: u64) -> Result<[H5Dataset; 2]> {
+    // libsonata takes only an enumeration here, and neither a string nor a number.
+    let members = SORTINGS.iter().zip(0..).map(|(&name, value)| EnumMember { name: name.into(), value: vec![value] });
+    let sorting = DatatypeMessage::enumeration(DatatypeMessage::u8_type(), members.collect());
+    group.set_attr_typed("sorting", sorting, vec![BY_TIME])?;
+    group.set_attr_string("name", &population.name)?;
+
+    let timestamps = hdf5::array::<f64>(group, "timestamps", &[spikes])?;
+    hdf5::set_text(&timestamps, "units", "ms")?;
+    Ok([timestamps, hdf5::array::<u64>(group, "node_ids", &[spikes])?])
+}
