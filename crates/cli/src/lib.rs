@@ -66,6 +66,8 @@ fn dispatch(subcommand: Command, command: Vec<OsString>, launched: Instant) -> R
         Command::Synapses(args) => commands::synapses(args),
         Command::Plan(args) => commands::plan(args),
         Command::Verify(args) => block_on(commands::verify(args)),
+        Command::Export(args) => block_on(commands::export(args)),
+        Command::Report(args) => block_on(commands::report(args)),
         Command::Worker => Ok(ranvier_run::work().map(|()| Exit::Done)?),
     }
 }

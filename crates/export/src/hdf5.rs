@@ -1,7 +1,9 @@
 //! What the two HDF5 formats share.
 
-use rust_hdf5::{H5Dataset, H5File, H5Group, H5Type, LibverBound, Result, VarLenUnicode};
+use std::collections::HashSet;
+
 use ranvier_store::Roster;
+use rust_hdf5::{H5Dataset, H5File, H5Group, H5Type, LibverBound, Result, VarLenUnicode};
 
 use crate::Draft;
 
@@ -29,7 +31,7 @@ pub fn set_number<T: H5Type>(dataset: &H5Dataset, name: &str, number: T) -> Resu
 
 /// A distinct name for each population, with `_` for what HDF5 takes for a path or NWB forbids.
 pub fn group_names(populations: &[Roster]) -> Vec<String> {
-    let mut taken: std::collections::HashSet<_> = populations.iter().map(|it| it.name.clone()).collect();
+    let mut taken: HashSet<_> = populations.iter().map(|it| it.name.clone()).collect();
     let name_of = |Roster { name, .. }: &Roster| {
         let mut safe = if name == "." { "_".into() } else { name.replace(['/', ':', '\0'], "_") };
         while safe != *name && !taken.insert(safe.clone()) {

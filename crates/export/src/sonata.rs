@@ -48,7 +48,8 @@ pub async fn write(excerpt: &Excerpt, draft: &Draft) -> Result<u64> {
 
 fn lay_out(group: &H5Group, population: &Roster, spikes: u64) -> Result<[H5Dataset; 2]> {
     // libsonata takes only an enumeration here, and neither a string nor a number.
-    let members = SORTINGS.iter().zip(0..).map(|(&name, value)| EnumMember { name: name.into(), value: vec![value] });
+    let members =
+        SORTINGS.iter().zip(0..).map(|(&name, value)| EnumMember { name: name.into(), value: vec![value] });
     let sorting = DatatypeMessage::enumeration(DatatypeMessage::u8_type(), members.collect());
     group.set_attr_typed("sorting", sorting, vec![BY_TIME])?;
     group.set_attr_string("name", &population.name)?;

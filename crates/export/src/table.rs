@@ -61,7 +61,9 @@ fn write_group(mut group: Group, excerpt: &Excerpt, spikes: &[Spike]) -> Result<
     write_column::<Int32Type>(&mut group, spikes, |spike| spike.step.cast_signed())?;
     write_column::<Int32Type>(&mut group, spikes, |spike| spike.neuron.cast_signed())?;
     write_column::<DoubleType>(&mut group, spikes, |spike| clock.ms(spike.step))?;
-    write_column::<ByteArrayType>(&mut group, spikes, |spike| names[excerpt.population_of(spike.neuron)].clone())?;
+    write_column::<ByteArrayType>(&mut group, spikes, |spike| {
+        names[excerpt.population_of(spike.neuron)].clone()
+    })?;
     group.close().map(drop)
 }
 

@@ -37,6 +37,10 @@ pub enum Command {
     Plan(Plan),
     /// Check every committed part of a store
     Verify(Verify),
+    /// Write committed results as SONATA (.h5), NWB (.nwb) or Parquet (.parquet)
+    Export(Write),
+    /// Draw a run on one self-contained HTML page
+    Report(Write),
     /// Serve the `ranvier run` that started this process
     #[command(name = ranvier_run::WORKER_COMMAND, hide = true)]
     Worker,
@@ -174,7 +178,7 @@ pub struct Status {
 }
 
 #[derive(Debug, Args)]
-pub struct Read {
+pub struct Selection {
     /// A directory or an s3:// URL
     pub store: String,
     /// Only what is stamped later than this
@@ -186,6 +190,20 @@ pub struct Read {
     /// Only this population's. Can be repeated
     #[arg(long, value_name = "NAME")]
     pub population: Vec<String>,
+}
+
+#[derive(Debug, Args)]
+pub struct Write {
+    #[command(flatten)]
+    pub selection: Selection,
+    /// The file to make or replace
+    pub file: PathBuf,
+}
+
+#[derive(Debug, Args)]
+pub struct Read {
+    #[command(flatten)]
+    pub selection: Selection,
     /// Keep printing as windows are committed, until the run ends
     #[arg(long)]
     pub follow: bool,

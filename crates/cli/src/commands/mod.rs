@@ -1,7 +1,9 @@
 //! One file for each command. They translate arguments and print; the work is done below.
 
 mod events;
+mod files;
 mod plan;
+mod query;
 mod run;
 mod status;
 mod synapses;
@@ -11,6 +13,7 @@ use ranvier_model::{Model, ModelError};
 use ranvier_plan::Options;
 
 pub use self::events::{spikes, voltages};
+pub use self::files::{export, report};
 pub use self::plan::plan;
 pub use self::run::run;
 pub use self::status::status;

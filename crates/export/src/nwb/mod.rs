@@ -31,7 +31,7 @@ fn describe_session(root: &H5Group, excerpt: &Excerpt, model: &str) -> Result<()
     let began = first_term.and_then(|term| DateTime::from_timestamp_millis(term.charter.unix_ms as i64));
     let iso = |time: DateTime<Utc>| time.to_rfc3339_opts(SecondsFormat::Millis, false);
     let began = iso(began.unwrap_or_else(Utc::now));
-    let text = |group: &H5Group, name, text: &str| group.write_vlen_strings_nd(name, &[], &[text]);
+    let text = |group: &H5Group, name, text: &str| group.write_vlen_strings_nd(name, &[text], &[]);
 
     declare(root, "core", "NWBFile")?;
     root.set_attr_string("nwb_version", NWB_VERSION)?;
@@ -44,11 +44,13 @@ fn describe_session(root: &H5Group, excerpt: &Excerpt, model: &str) -> Result<()
     let general = root.create_group("general")?;
     text(&general, "notes", &excerpt.provenance().to_string())?;
     hdf5::set_text(&text(&general, "source_script", &genesis.model.to_string())?, "file_name", "model.json")?;
-    general.write_vlen_strings_nd("was_generated_by", &[1, 2], &["Ranvier", &genesis.version])?;
+    general.write_vlen_strings_nd("was_generated_by", &["Ranvier", &genesis.version], &[1, 2])?;
 
     // The schema requires these, even if empty.
     let stimulus = root.create_group("stimulus")?;
-    for (parent, name) in [(root, "analysis"), (root, "processing"), (&stimulus, "presentation"), (&stimulus, "templates")] {
+    for (parent, name) in
+        [(root, "analysis"), (root, "processing"), (&stimulus, "presentation"), (&stimulus, "templates")]
+    {
         parent.create_group(name)?;
     }
     Ok(())
@@ -56,7 +58,11 @@ fn describe_session(root: &H5Group, excerpt: &Excerpt, model: &str) -> Result<()
 
 /// The attributes that make an object an instance of a type in the schema.
 fn identity(namespace: &str, kind: &str) -> [(&'static str, String); 3] {
-    [("namespace", namespace.into()), ("neurodata_type", kind.into()), ("object_id", Uuid::new_v4().to_string())]
+    [
+        ("namespace", namespace.into()),
+        ("neurodata_type", kind.into()),
+        ("object_id", Uuid::new_v4().to_string()),
+    ]
 }
 
 fn declare(group: &H5Group, namespace: &str, kind: &str) -> rust_hdf5::Result<()> {

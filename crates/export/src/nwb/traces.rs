@@ -32,7 +32,10 @@ pub async fn write(excerpt: &Excerpt, network: &Network, acquisition: &H5Group) 
     let mut lanes = Lanes::new(lengths);
     let mut reader = excerpt.read::<Sample>(excerpt.span());
     while let Some(batch) = reader.next_batch().await? {
-        batch.events.iter().for_each(|sample| lanes.push(excerpt.population_of(sample.neuron), sample.v_m_mv));
+        batch
+            .events
+            .iter()
+            .for_each(|sample| lanes.push(excerpt.population_of(sample.neuron), sample.v_m_mv));
         lanes.relieve(write)?;
     }
     lanes.finish(write)

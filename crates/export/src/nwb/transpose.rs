@@ -56,7 +56,7 @@ impl Transpose {
     }
 
     /// Calls `write(offset, steps)` for each slab in turn, and gives the place where each row ends.
-    pub fn finish(self, mut write: impl FnMut(u64, &[Step]) -> Result<()>) -> Result<Vec<u64>> {
+    pub async fn finish(self, mut write: impl FnMut(u64, &[Step]) -> Result<()>) -> Result<Vec<u64>> {
         let Self { places, lanes, slabs } = self;
         lanes.finish(|slab, offset, entries| slabs.write(slab, offset, entries))?;
         let (mut entries, mut steps) = (Vec::<Entry>::new(), Vec::new());
@@ -66,6 +66,8 @@ impl Transpose {
             slabs.file.read_exact_at(cast_slice_mut(&mut entries), slabs.byte(slab, 0))?;
             entries.iter().for_each(|&[place, step]| steps[place as usize] = step);
             write(slab as u64 * slabs.slab_spikes, &steps)?;
+            // Nothing else here waits, and the user may want to interrupt.
+            tokio::task::yield_now().await;
         }
         Ok(places)
     }
@@ -73,7 +75,9 @@ impl Transpose {
 
 impl Slabs {
     fn lengths(&self) -> impl Iterator<Item = u64> {
-        (0..self.spikes).step_by(self.slab_spikes as usize).map(|first| self.slab_spikes.min(self.spikes - first))
+        (0..self.spikes)
+            .step_by(self.slab_spikes as usize)
+            .map(|first| self.slab_spikes.min(self.spikes - first))
     }
 
     fn byte(&self, slab: usize, offset: u64) -> u64 {
@@ -87,6 +91,7 @@ impl Slabs {
 
 #[cfg(test)]
 mod tests {
+    use futures::executor::block_on;
     use proptest::prelude::*;
 
     use super::Transpose;
@@ -103,11 +108,11 @@ mod tests {
             let mut transpose = Transpose::new(counts, slab_spikes, tempfile::tempfile()?);
             transpose.extend(spikes.iter().copied())?;
             let mut steps = Vec::new();
-            let ends = transpose.finish(|offset, slab| {
+            let ends = block_on(transpose.finish(|offset, slab| {
                 assert_eq!(offset, steps.len() as u64);
                 steps.extend_from_slice(slab);
                 Ok(())
-            })?;
+            }))?;
 
             spikes.sort_unstable();
             prop_assert_eq!(steps, spikes.iter().map(|&(_, step)| step).collect::<Vec<_>>());

@@ -2,7 +2,7 @@
 
 use std::{fs::File, ops::Range};
 
-use ranvier_model::Spike;
+use ranvier_model::{Spike, Step};
 use rust_hdf5::{DatatypeMessage, H5Dataset, H5Group};
 
 use super::transpose::Transpose;
@@ -18,7 +18,8 @@ const PIECE_ROWS: usize = 1 << 16;
 /// Gives the number of spikes.
 pub async fn write(excerpt: &Excerpt, table: &H5Group, scratch: File) -> Result<u64> {
     declare(table, "core", "Units")?;
-    table.set_attr_string("description", "Simulated neurons. An id is the neuron's number in the network.")?;
+    table
+        .set_attr_string("description", "Simulated neurons. An id is the neuron's number in the network.")?;
     table.set_attr_string_array("colnames", &["population", "spike_times", "obs_intervals"])?;
 
     let rows = Rows::of(excerpt);
@@ -38,9 +39,11 @@ pub async fn write(excerpt: &Excerpt, table: &H5Group, scratch: File) -> Result<
     let times = hdf5::array::<f64>(table, "spike_times", &[spikes])?;
     declare_column(&times, "VectorData", "When the neuron fired, in seconds.")?;
     hdf5::set_number(&times, "resolution", clock.seconds(1))?;
-    let ends = transpose.finish(|offset, steps| {
-        Ok(hdf5::write_at(&times, offset, &steps.iter().map(|&step| clock.seconds(step)).collect::<Vec<_>>())?)
-    })?;
+    let write = |offset, steps: &[Step]| {
+        let times_s: Vec<_> = steps.iter().map(|&step| clock.seconds(step)).collect();
+        Ok(hdf5::write_at(&times, offset, &times_s)?)
+    };
+    let ends = transpose.finish(write).await?;
     let index = index_of(table, "spike_times", rows.count)?;
     hdf5::write_at(&index, 0, &ends)?;
     describe_neurons(&rows, table)?;

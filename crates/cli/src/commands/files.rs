@@ -1,0 +1,58 @@
+//! `ranvier export` and `ranvier report`
+
+use std::io::Write as _;
+
+use anyhow::Result;
+use ranvier_export::{Draft, Excerpt, Format};
+use ranvier_store::Store;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::Exit;
+use crate::args::{Selection, Write};
+use crate::output::{count, note};
+
+pub async fn export(Write { selection, file }: Write) -> Result<Exit> {
+    let format = Format::of(&file)?;
+    // NWB also holds voltages, so it has a use for a population without recorded spikes.
+    let excerpt = excerpt(&selection, format != Format::Nwb).await?;
+    let unrecorded = excerpt.populations().count() - excerpt.recorded().count();
+    if unrecorded > 0 {
+        note(format_args!("note: the model did not record the spikes of {unrecorded} of the populations"));
+    }
+    unless_interrupted(async {
+        let spikes = count(ranvier_export::export(&excerpt, format, &file).await?);
+        let [from_ms, to_ms] = [excerpt.span().start, excerpt.span().end].map(|step| excerpt.ms(step));
+        note(format_args!("wrote {spikes} spikes, from {from_ms} to {to_ms} ms, to {}", file.display()));
+        Ok(())
+    })
+    .await
+}
+
+pub async fn report(Write { selection, file }: Write) -> Result<Exit> {
+    let excerpt = excerpt(&selection, false).await?;
+    unless_interrupted(async {
+        let draft = Draft::of(&file)?;
+        draft.file().write_all(ranvier_report::page(&excerpt).await?.as_bytes())?;
+        draft.publish()?;
+        note(format_args!("wrote {}", file.display()));
+        Ok(())
+    })
+    .await
+}
+
+async fn excerpt(selection: &Selection, needs_recording: bool) -> Result<Excerpt> {
+    let store = Store::open(&selection.store)?;
+    let history = store.existing_history().await?;
+    let query = selection.query(history.genesis(), needs_recording)?;
+    Ok(Excerpt::new(store, history, &query))
+}
+
+/// Dropping the work removes its draft, which dying by the signal would leave behind.
+async fn unless_interrupted(work: impl Future<Output = Result<()>>) -> Result<Exit> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    tokio::select! {
+        outcome = work => outcome.map(|()| Exit::Done),
+        _ = interrupt.recv() => Ok(Exit::Interrupted),
+        _ = terminate.recv() => Ok(Exit::Interrupted),
+    }
+}

@@ -1,0 +1,58 @@
+// Committed time against the wall clock, and a table of epochs.
+
+const CAUSES = { launch: "#d5d9e0", extension: "#bfe0d4", replanning: "#f6dfae", recovery: "#f3b9aa" };
+
+function showProgress(section, rows, progress) {
+  figure(section, "Committed time against wall time", { height: 260 }, (plot) => {
+    const x = plot.xAxis([0, progress.at(-1)[0] || 1], "wall time since the first epoch began (s)");
+    for (const { idle_s: [from, to], cause } of rows) {
+      plot.box(x(from), plot.top, clamp(x(to), x(from) + 2, plot.right), plot.bottom, CAUSES[cause]);
+    }
+    const y = plot.yAxis([progress[0][1], progress.at(-1)[1]], "committed (ms)");
+    const stairs = progress.flatMap(([s, ms], index) => [progress[index - 1]?.[1] ?? ms, ms].map((it) => [x(s), y(it)]));
+    plot.curve(stairs, plot.bottom, BLUE);
+    return (across) => {
+      const [, ms] = progress.findLast(([s]) => s <= x.value(across)) ?? progress[0];
+      const row = rows.findLast(({ idle_s: [from] }) => from <= x.value(across));
+      return [`${exact(ms)} ms committed`, ...(row ? [`epoch ${row.number}: ${row.reason}`] : [])];
+    };
+  });
+  const causes = Object.entries(CAUSES).filter(([cause]) => rows.some((row) => row.cause === cause));
+  legend(section, causes.map(([cause, colour]) => [colour, cause]));
+}
+
+function showEpochs(section, { count, recoveries, rows, progress, shortened }) {
+  if (!count) return caption(section, "No machine has begun to compute.");
+  const remarks = [
+    `${counted(count, "epoch")} and ${counted(recoveries, "recovery", "recoveries")}.`,
+    "An epoch is one plan on one set of machines, and begins at the last commit. None changes a spike.",
+    "Shading marks the time from the last commit until the next epoch's ranks were built.",
+    shortened && "Long waits are cut short in the figure, but not in the table.",
+    rows.length < count && `The last ${rows.length} are listed.`,
+  ];
+  caption(section, remarks.filter(Boolean).join(" "));
+  showProgress(section, rows, progress);
+
+  const perhaps = (seconds) => (seconds === null ? "–" : duration(seconds));
+  const columns = {
+    epoch: (row) => row.number,
+    "began (UTC)": (row) => new Date(row.unix_ms).toISOString().slice(0, 19).replace("T", " "),
+    because: (row) => row.reason,
+    committed: (row) => (row.to_ms > row.from_ms ? `${exact(row.from_ms)} to ${exact(row.to_ms)} ms` : "nothing"),
+    machines: (row) => exact(row.machines),
+    ranks: (row) => exact(row.ranks),
+    threads: (row) => exact(row.threads),
+    build: (row) => perhaps(row.build_s),
+    "commit gap": (row) => perhaps(row.gap_s),
+  };
+  const table = add(add(section, "div", { className: "scroll" }), "table");
+  const head = table.createTHead().insertRow();
+  Object.keys(columns).forEach((textContent) => add(head, "th", { textContent }));
+  const body = table.createTBody();
+  for (const row of rows) {
+    const line = add(body, "tr", { className: row.cause });
+    Object.values(columns).forEach((cell) => add(line, "td", { textContent: cell(row) }));
+  }
+}
+
+showEpochs(document.getElementById("epochs"), report.epochs);

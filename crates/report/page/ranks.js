@@ -1,0 +1,50 @@
+// A stacked bar for each rank. Work is at the bottom, so that an uneven load shows as a ragged edge.
+
+const PHASES = [
+  ["updating neurons", "#1c3f77"],
+  ["delivering spikes", "#4f8fd0"],
+  ["exchanging", "#e9a83a"],
+  ["waiting for other ranks", "#d5d9e0"],
+  ["committing", "#3d9c7c"],
+];
+
+function showBars({ epoch, ranks, mean_s, bars, machines }, stage) {
+  const busy = ([update, deliver]) => update + deliver;
+  const busiest = bars.reduce((a, b) => (busy(b.phases_s) > busy(a.phases_s) ? b : a));
+  const remarks = [
+    `Epoch ${epoch} ran on ${counted(ranks, "rank")} and ${counted(machines.length, "machine")}.`,
+    ranks > 1 && `The busiest, rank ${busiest.rank}, computed ${rough(busy(busiest.phases_s) / busy(mean_s))} times the mean.`,
+    bars.length < ranks && "Each bar is the busiest of a few neighbours.",
+  ];
+  caption(stage, remarks.filter(Boolean).join(" "));
+
+  figure(stage, "Time by rank", { height: 300 }, (plot) => {
+    const y = plot.yAxis([0, greatest(bars.map((bar) => sum(bar.phases_s)))], "wall time (s)");
+    plot.xAxis([-0.5, ranks - 0.5], "rank", { whole: true });
+    const x = scale([0, bars.length], [plot.left, plot.right]);
+    const pitch = x(1) - x(0);
+    const half = pitch < 6 ? pitch / 2 : Math.min(60, pitch * 0.42);
+    bars.forEach(({ phases_s }, index) => {
+      let below = 0;
+      phases_s.forEach((seconds, phase) => {
+        if (seconds) plot.box(x(index + 0.5) - half, y(below + seconds), x(index + 0.5) + half, y(below), PHASES[phase][1]);
+        below += seconds;
+      });
+    });
+    if (machines.length <= 64) machines.slice(0, -1).forEach(([last]) => plot.down(x(last + 1), INK));
+    return (across) => {
+      const index = Math.floor(x.value(across));
+      const [, host] = machines.find(([last]) => index <= last);
+      const times = bars[index].phases_s.map((seconds, phase) => `${PHASES[phase][0]}: ${duration(seconds)}`);
+      return [`rank ${bars[index].rank} on ${host}`, ...times];
+    };
+  });
+  legend(stage, PHASES.map(([name, colour], phase) => [colour, `${name} ${Math.round((100 * mean_s[phase]) / sum(mean_s))}%`]));
+}
+
+function showRanks(section, epochs) {
+  if (!epochs.length) return caption(section, "Nothing is committed yet.");
+  choices(section, epochs, epochs.find((it) => it.longest), (it) => `epoch ${it.epoch}`, showBars);
+}
+
+showRanks(document.getElementById("ranks"), report.ranks);

@@ -1,0 +1,43 @@
+// The run in a few numbers.
+
+function showSummary(header, run, epochs) {
+  const simulatedMs = run.committed_ms - run.start_ms;
+  const perSecond = (total, format) => (simulatedMs ? format((total * 1e3) / simulatedMs) : "–");
+  const state =
+    !simulatedMs ? "Nothing is committed yet."
+    : run.committed_ms >= run.until_ms ? `Finished at ${exact(run.committed_ms)} ms.`
+    : `Unfinished: committed through ${exact(run.committed_ms)} of ${exact(run.until_ms)} ms.`;
+  const origin = run.parent ? ` It continues ${run.parent} from ${exact(run.start_ms)} ms.` : "";
+  const recoveries = epochs.recoveries ? ` It made ${counted(epochs.recoveries, "recovery", "recoveries")}.` : "";
+
+  document.title = `${run.model} · Ranvier report`;
+  add(header, "h1", { textContent: run.model });
+  caption(header, state + origin + recoveries);
+  const list = (className, facts) => {
+    const element = add(header, "dl", { className });
+    for (const [name, value] of Object.entries(facts)) {
+      const fact = add(element, "div");
+      add(fact, "dt", { textContent: name });
+      add(fact, "dd", { textContent: value });
+    }
+  };
+  list("tiles", {
+    neurons: amount(run.neurons),
+    synapses: amount(run.synapses),
+    simulated: simulatedMs < 1e4 ? `${exact(simulatedMs)} ms` : `${exact(simulatedMs / 1e3)} s`,
+    spikes: amount(run.spikes),
+    "mean rate": perSecond(run.spikes / run.neurons, (hz) => `${rough(hz)} Hz`),
+    "a biological second took": perSecond(run.wall_s, duration),
+  });
+  list("facts", {
+    "spike digest": run.spike_digest,
+    seed: run.seed,
+    step: `${run.dt_ms} ms`,
+    populations: exact(run.populations),
+    "synaptic events": amount(run.synaptic_events),
+    "largest rank": run.peak_rss_bytes ? `${rough(run.peak_rss_bytes / 2 ** 20)} MiB` : "–",
+    version: `${run.version}, numerics ${run.numerics}`,
+  });
+}
+
+showSummary(document.getElementById("summary"), report.summary, report.epochs);

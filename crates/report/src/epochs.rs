@@ -1,0 +1,151 @@
+//! The run's life by the wall clock: who computed, why that changed, and what it cost.
+
+use ranvier_epoch::{Member, Term, Timing};
+use ranvier_export::Excerpt;
+use ranvier_model::Step;
+use ranvier_store::{Commit, History};
+use serde::Serialize;
+
+const MOST_ROWS: usize = 200;
+const MOST_POINTS: usize = 2000;
+
+/// The time line shows no more of a wait for the next epoch: a run may be extended weeks later.
+const LONGEST_IDLE_MS: u64 = 120_000;
+
+/// An epoch that had members, with its commits.
+pub struct Stint<'a> {
+    pub term: &'a Term,
+    pub commits: &'a [Commit],
+    cause: Cause,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Cause {
+    Launch,
+    Extension,
+    Recovery,
+    Replanning,
+}
+
+impl<'a> Stint<'a> {
+    pub fn all(terms: &'a [Term], history: &'a History) -> Vec<Self> {
+        let mut stints = Vec::<Self>::new();
+        for term in terms.iter().filter(|term| !term.members.is_empty()) {
+            let stays = |old: &Member| {
+                term.members.iter().any(|new| (new.process.id, new.crew) == (old.process.id, old.crew))
+            };
+            let cause = match stints.last() {
+                None => Cause::Launch,
+                Some(last) if term.start >= last.term.until => Cause::Extension,
+                // An epoch in between means that the leader was lost.
+                Some(last) if last.term.number + 1 == term.number && last.term.members.iter().all(stays) => {
+                    Cause::Replanning
+                }
+                Some(_) => Cause::Recovery,
+            };
+            let first_of = |epoch| history.commits().partition_point(|commit| commit.epoch < epoch);
+            let commits = &history.commits()[first_of(term.number)..first_of(term.number + 1)];
+            stints.push(Self { term, commits, cause });
+        }
+        stints
+    }
+
+    pub fn end(&self) -> Step {
+        self.commits.last().map_or(self.term.start, Commit::end)
+    }
+}
+
+#[derive(Serialize)]
+pub struct Epochs {
+    count: usize,
+    recoveries: usize,
+    /// The latest, if there are too many.
+    rows: Vec<Row>,
+    /// Seconds on the time line, and the time that was then committed.
+    progress: Vec<(f64, f64)>,
+    /// Whether waits were left out of the time line.
+    shortened: bool,
+}
+
+#[derive(Serialize)]
+struct Row {
+    number: u64,
+    cause: Cause,
+    reason: String,
+    unix_ms: u64,
+    from_ms: f64,
+    to_ms: f64,
+    machines: usize,
+    ranks: u32,
+    threads: u64,
+    build_s: Option<f64>,
+    /// From the last commit before the epoch to its first.
+    gap_s: Option<f64>,
+    /// On the time line: from the last record before the epoch until its ranks were built.
+    idle_s: [f64; 2],
+}
+
+impl Epochs {
+    pub fn of(stints: &[Stint], excerpt: &Excerpt) -> Self {
+        let (mut rows, mut progress, mut line) = (Vec::new(), Vec::new(), TimeLine::default());
+        let mut last_commit_ms = None;
+        for stint @ &Stint { term, commits, cause } in stints {
+            let idle_from_s = line.seconds();
+            let began_s = line.advance(term.charter.unix_ms, LONGEST_IDLE_MS);
+            let first = commits.first().map(Timing::of);
+            let build_s = first.as_ref().map(Timing::build_s);
+            let gap_ms = first.zip(last_commit_ms).map(|(first, last)| first.unix_ms.saturating_sub(last));
+            let capacities = term.members.iter().map(|member| &member.capacity);
+            rows.push(Row {
+                number: term.number,
+                cause,
+                reason: term.charter.reason.clone(),
+                unix_ms: term.charter.unix_ms,
+                from_ms: excerpt.ms(term.start),
+                to_ms: excerpt.ms(stint.end()),
+                machines: term.members.len(),
+                ranks: term.ranks(),
+                threads: capacities.map(|it| u64::from(it.ranks) * u64::from(it.threads)).sum(),
+                build_s,
+                gap_s: gap_ms.map(|ms| ms as f64 / 1e3),
+                idle_s: [idle_from_s, began_s + build_s.unwrap_or(0.0)],
+            });
+            progress.push((began_s, excerpt.ms(term.start)));
+            for commit in commits {
+                let unix_ms = Timing::of(commit).unix_ms;
+                progress.push((line.advance(unix_ms, u64::MAX), excerpt.ms(commit.end())));
+                last_commit_ms = Some(unix_ms);
+            }
+        }
+        let thinned = progress.chunks(progress.len().div_ceil(MOST_POINTS).max(1)).filter_map(<[_]>::last);
+        Self {
+            count: rows.len(),
+            recoveries: rows.iter().filter(|row| row.cause == Cause::Recovery).count(),
+            rows: rows.split_off(rows.len().saturating_sub(MOST_ROWS)),
+            progress: thinned.copied().collect(),
+            shortened: line.shortened,
+        }
+    }
+}
+
+/// Time since the first epoch. It never runs backwards, though two leaders' clocks may disagree.
+#[derive(Default)]
+struct TimeLine {
+    last_unix_ms: Option<u64>,
+    elapsed_ms: u64,
+    shortened: bool,
+}
+
+impl TimeLine {
+    fn advance(&mut self, unix_ms: u64, most_ms: u64) -> f64 {
+        let passed_ms = self.last_unix_ms.replace(unix_ms).map_or(0, |last| unix_ms.saturating_sub(last));
+        self.shortened |= passed_ms > most_ms;
+        self.elapsed_ms += passed_ms.min(most_ms);
+        self.seconds()
+    }
+
+    fn seconds(&self) -> f64 {
+        self.elapsed_ms as f64 / 1e3
+    }
+}

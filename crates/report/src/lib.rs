@@ -1,0 +1,74 @@
+//! A run on one self-contained HTML page.
+//!
+//! Each module here reduces one side of a run to numbers, of which there are few however large the run is.
+//! The script of the same name in `page/` draws them.
+
+mod bands;
+mod epochs;
+mod ranks;
+mod raster;
+mod rates;
+mod summary;
+mod wiring;
+
+use ranvier_epoch::Term;
+use ranvier_export::Excerpt;
+use ranvier_model::ModelError;
+use ranvier_store::StoreError;
+use serde_json::json;
+
+/// No figure decodes more spikes than this, unless a single window holds more.
+const MOST_SPIKES_READ: u64 = 20_000_000;
+
+const SCRIPTS: [&str; 7] = [
+    include_str!("../page/plot.js"),
+    include_str!("../page/summary.js"),
+    include_str!("../page/raster.js"),
+    include_str!("../page/rates.js"),
+    include_str!("../page/wiring.js"),
+    include_str!("../page/ranks.js"),
+    include_str!("../page/epochs.js"),
+];
+
+/// Why there is no page.
+#[derive(Debug, thiserror::Error)]
+pub enum ReportError {
+    /// The run cannot be read.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// The model in its log cannot be read.
+    #[error(transparent)]
+    Model(#[from] ModelError),
+}
+
+/// The page. Its raster and rates are those of the excerpt, and all else is about the whole run.
+pub async fn page(excerpt: &Excerpt) -> Result<String, ReportError> {
+    let network = excerpt.network()?;
+    let terms = excerpt.history().epochs().iter().map(Term::of).collect::<Result<Vec<_>, _>>()?;
+    let stints = epochs::Stint::all(&terms, excerpt.history());
+    let report = json!({
+        "summary": summary::Summary::of(excerpt, &network),
+        "raster": raster::Raster::of(excerpt).await?,
+        "rates": rates::Rates::of(excerpt).await?,
+        "wiring": wiring::Wiring::of(excerpt, &network),
+        "ranks": ranks::Ranks::of_longest(&stints),
+        "epochs": epochs::Epochs::of(&stints, excerpt),
+    });
+    Ok(format!(
+        include_str!("../page/page.html"),
+        style = include_str!("../page/style.css"),
+        // Names come from the model, and must not be able to close the element.
+        report = report.to_string().replace('<', "\\u003c"),
+        script = SCRIPTS.join("\n"),
+    ))
+}
+
+/// Four significant digits: more than a figure shows, at a quarter of the bytes.
+fn rounded(number: f64) -> f64 {
+    format!("{number:.3e}").parse().unwrap_or(number)
+}
+
+/// The spikes that reading one of the excerpt's windows decodes.
+fn spikes_to_read(excerpt: &Excerpt, commit: &ranvier_store::Commit) -> u64 {
+    excerpt.recorded().map(|(index, _)| commit.activity.counts[index]).sum()
+}

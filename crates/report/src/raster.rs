@@ -1,0 +1,88 @@
+//! Every spike of some neurons, over the end of the excerpt.
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use ranvier_export::Excerpt;
+use ranvier_model::{NeuronId, Spike, Step};
+use ranvier_store::StoreError;
+use serde::Serialize;
+
+use crate::bands::Band;
+use crate::{MOST_SPIKES_READ, spikes_to_read};
+
+const LONGEST_MS: f64 = 1000.0;
+const MOST_BANDS: usize = 256;
+
+/// Rows are chosen for about so many dots: many more would merge into a solid block.
+const AIMED_DOTS: f64 = 30_000.0;
+const ROWS: Range<f64> = 50.0..4000.0;
+
+/// If the chosen neurons turn out far busier than the rest, the raster ends early.
+const MOST_DOTS: usize = 100_000;
+
+#[derive(Serialize)]
+pub struct Raster {
+    from_ms: f64,
+    to_ms: f64,
+    bands: Vec<Band>,
+    /// For each band, the neurons that have a row.
+    neurons: Vec<Vec<NeuronId>>,
+    /// For each row, its spikes' steps since `from_ms`.
+    steps: Vec<Vec<Step>>,
+}
+
+impl Raster {
+    pub async fn of(excerpt: &Excerpt) -> Result<Self, StoreError> {
+        let (mut span, spikes) = affordable_end(excerpt);
+        let bands = Band::by_population(excerpt.recorded(), MOST_BANDS);
+        let all = bands.iter().map(|band| band.neurons).sum::<u64>() as f64;
+        let wanted = (AIMED_DOTS * all / spikes.max(1.0)).clamp(ROWS.start, ROWS.end);
+        // Even the smallest population gets a third of an equal share, so that it can be seen.
+        let rows_for = |band: &Band| wanted * (band.neurons as f64 / all).max(1.0 / (3 * bands.len()) as f64);
+        let neurons: Vec<_> =
+            bands.iter().map(|band| spread(excerpt, band, rows_for(band).ceil() as u64)).collect();
+        let rows: HashMap<NeuronId, usize> = neurons.iter().flatten().copied().zip(0..).collect();
+
+        let (mut steps, mut dots) = (vec![Vec::new(); rows.len()], 0);
+        let mut reader = excerpt.read::<Spike>(span.clone());
+        'reading: while let Some(batch) = reader.next_batch().await? {
+            for simultaneous in batch.events.chunk_by(|a, b| a.step == b.step) {
+                let step = simultaneous[0].step;
+                if dots >= MOST_DOTS {
+                    span.end = step - 1;
+                    break 'reading;
+                }
+                for &row in simultaneous.iter().filter_map(|spike| rows.get(&spike.neuron)) {
+                    steps[row].push(step - span.start);
+                    dots += 1;
+                }
+            }
+        }
+        Ok(Self { from_ms: excerpt.ms(span.start), to_ms: excerpt.ms(span.end), bands, neurons, steps })
+    }
+}
+
+/// The last stretch that is short enough to see and cheap enough to read, with about how many spikes it has.
+fn affordable_end(excerpt: &Excerpt) -> (Range<Step>, f64) {
+    let end = excerpt.span().end;
+    let earliest = end.saturating_sub((LONGEST_MS / excerpt.ms(1)).round().max(1.0) as Step);
+    let (mut start, mut read, mut spikes) = (end, 0, 0.0);
+    for (commit, common) in excerpt.windows().rev() {
+        let more = spikes_to_read(excerpt, commit);
+        read += more;
+        if common.end <= earliest || (start < end && read > MOST_SPIKES_READ) {
+            break;
+        }
+        start = common.start.max(earliest);
+        spikes += more as f64 * f64::from(common.end - start) / f64::from(commit.end() - commit.start);
+    }
+    (start..end, spikes)
+}
+
+/// So many of a band's neurons, evenly spaced.
+fn spread(excerpt: &Excerpt, band: &Band, count: u64) -> Vec<NeuronId> {
+    let populations = &excerpt.history().genesis().populations;
+    let neurons = band.populations.iter().flat_map(|&index| populations[index].neurons.clone());
+    neurons.step_by((band.neurons as f64 / count as f64).round().max(1.0) as usize).collect()
+}

@@ -1,0 +1,126 @@
+//! Firing rates over time and by population.
+//!
+//! Every commit counts each population's spikes, so a run of any length has rates for the price of its log,
+//! a window at a time. Only an excerpt with few enough spikes is read, for finer bins.
+
+use std::ops::Range;
+
+use ranvier_export::Excerpt;
+use ranvier_model::{Spike, Step};
+use ranvier_store::StoreError;
+use serde::Serialize;
+
+use crate::bands::Band;
+use crate::{MOST_SPIKES_READ, rounded, spikes_to_read};
+
+const MOST_BINS: Step = 500;
+const MOST_SERIES: usize = 128;
+const MOST_MEANS: usize = 512;
+
+#[derive(Serialize)]
+pub struct Rates {
+    /// One more than there are bins.
+    edges_ms: Vec<f64>,
+    /// Whether a band is an area, and not a population.
+    by_area: bool,
+    /// Whether spikes were read. If not, and for what was not recorded, a window's count is spread evenly.
+    from_spikes: bool,
+    series: Vec<Series>,
+    means: Vec<Mean>,
+}
+
+#[derive(Serialize)]
+struct Series {
+    #[serde(flatten)]
+    band: Band,
+    rates_hz: Vec<f64>,
+}
+
+#[derive(Serialize)]
+struct Mean {
+    #[serde(flatten)]
+    band: Band,
+    rate_hz: f64,
+}
+
+impl Rates {
+    pub async fn of(excerpt: &Excerpt) -> Result<Self, StoreError> {
+        let areas = Band::by_area(excerpt.populations(), MOST_SERIES);
+        let has_areas = excerpt.populations().any(|(_, population)| population.name.contains('/'));
+        let by_area = has_areas && areas.len() > 1;
+        let bands = if by_area { areas } else { Band::by_population(excerpt.populations(), MOST_SERIES) };
+        let to_read: u64 = excerpt.windows().map(|(commit, _)| spikes_to_read(excerpt, commit)).sum();
+        let from_spikes = to_read <= MOST_SPIKES_READ;
+
+        let mut histogram = Histogram::new(excerpt, &bands, from_spikes);
+        for (commit, common) in excerpt.windows() {
+            for (index, _) in excerpt.populations().filter(|(_, it)| !(from_spikes && it.recorded)) {
+                let each_step = commit.activity.counts[index] as f64 / f64::from(commit.end() - commit.start);
+                histogram.add(index, common.clone(), each_step);
+            }
+        }
+        if from_spikes {
+            let mut reader = excerpt.read::<Spike>(excerpt.span());
+            while let Some(batch) = reader.next_batch().await? {
+                for Spike { step, neuron } in batch.events {
+                    histogram.add(excerpt.population_of(neuron), step - 1..step, 1.0);
+                }
+            }
+        }
+
+        let Histogram { span, width, counts, totals, .. } = histogram;
+        let edges: Vec<_> = span.clone().step_by(width as usize).chain([span.end]).collect();
+        let rate_hz = |spikes: f64, band: &Band, steps: Step| {
+            rounded(spikes * 1e3 / (band.neurons as f64 * excerpt.ms(steps.max(1))))
+        };
+        let series = bands.into_iter().zip(counts).map(|(band, counts)| {
+            let bins = counts.iter().zip(edges.windows(2));
+            Series {
+                rates_hz: bins.map(|(&spikes, bin)| rate_hz(spikes, &band, bin[1] - bin[0])).collect(),
+                band,
+            }
+        });
+        let means = Band::by_population(excerpt.populations(), MOST_MEANS).into_iter().map(|band| {
+            let spikes = band.populations.iter().map(|&index| totals[index]).sum();
+            Mean { rate_hz: rate_hz(spikes, &band, span.end - span.start), band }
+        });
+        let edges_ms = edges.iter().map(|&step| excerpt.ms(step)).collect();
+        Ok(Self { edges_ms, by_area, from_spikes, series: series.collect(), means: means.collect() })
+    }
+}
+
+struct Histogram {
+    span: Range<Step>,
+    width: Step,
+    places: Vec<Option<usize>>,
+    /// By band, then by bin.
+    counts: Vec<Vec<f64>>,
+    /// By population.
+    totals: Vec<f64>,
+}
+
+impl Histogram {
+    fn new(excerpt: &Excerpt, bands: &[Band], from_spikes: bool) -> Self {
+        let (span, history) = (excerpt.span(), excerpt.history());
+        let grain = match history.epoch() {
+            Some(epoch) if !from_spikes => epoch.window_steps,
+            _ => (1.0 / excerpt.ms(1)).round().max(1.0) as Step,
+        };
+        let width = (span.end - span.start).div_ceil(MOST_BINS).max(1).next_multiple_of(grain);
+        let counts = vec![vec![0.0; span.len().div_ceil(width as usize)]; bands.len()];
+        let populations = history.genesis().populations.len();
+        Self { span, width, places: Band::places(bands, populations), counts, totals: vec![0.0; populations] }
+    }
+
+    /// Adds so many spikes to each step after `steps.start`, through `steps.end`.
+    fn add(&mut self, population: usize, steps: Range<Step>, each_step: f64) {
+        let Some(place) = self.places[population] else { return };
+        let (mut at, end) = (steps.start - self.span.start, steps.end - self.span.start);
+        self.totals[population] += each_step * f64::from(end - at);
+        while at < end {
+            let length = (self.width - at % self.width).min(end - at);
+            self.counts[place][(at / self.width) as usize] += each_step * f64::from(length);
+            at += length;
+        }
+    }
+}

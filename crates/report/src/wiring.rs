@@ -1,0 +1,61 @@
+//! Who feeds whom, from the model alone.
+
+use std::collections::BTreeMap;
+
+use ranvier_export::Excerpt;
+use ranvier_model::Network;
+use serde::Serialize;
+
+use crate::bands::Band;
+use crate::rounded;
+
+/// Beyond this a cell is too small to see.
+const MOST_BANDS: usize = 256;
+
+#[derive(Serialize)]
+pub struct Wiring {
+    by_population: Matrix,
+    /// Only if areas gather populations, and there are several.
+    by_area: Option<Matrix>,
+}
+
+#[derive(Serialize)]
+struct Matrix {
+    bands: Vec<Band>,
+    /// Target, source, the mean number of inputs of a target neuron, and their mean weight.
+    cells: Vec<(usize, usize, f64, f64)>,
+}
+
+impl Wiring {
+    pub fn of(excerpt: &Excerpt, network: &Network) -> Self {
+        let populations = || excerpt.history().genesis().populations.iter().enumerate();
+        let areas = Band::by_area(populations(), MOST_BANDS / 2);
+        let has_areas = populations().any(|(_, population)| population.name.contains('/'));
+        let by_area = has_areas && (2..network.populations.len()).contains(&areas.len());
+        Self {
+            by_population: Matrix::of(network, Band::by_population(populations(), MOST_BANDS)),
+            by_area: by_area.then(|| Matrix::of(network, areas)),
+        }
+    }
+}
+
+impl Matrix {
+    fn of(network: &Network, bands: Vec<Band>) -> Self {
+        let places = Band::places(&bands, network.populations.len());
+        let mut sums = BTreeMap::<_, (f64, f64)>::new();
+        for projection in &network.projections {
+            let synapses = network.expected_synapses(projection);
+            if let Some(cell) =
+                places[projection.target].zip(places[projection.source]).filter(|_| synapses > 0.0)
+            {
+                let sum = sums.entry(cell).or_default();
+                sum.0 += synapses;
+                sum.1 += synapses * projection.weight.expectation(|weight| weight);
+            }
+        }
+        let cells = sums.into_iter().map(|((target, source), (synapses, weights))| {
+            (target, source, rounded(synapses / bands[target].neurons as f64), rounded(weights / synapses))
+        });
+        Self { cells: cells.collect(), bands }
+    }
+}
