@@ -1,7 +1,6 @@
 // What the figures share: words, colours, and a canvas with axes.
 
 const INK = "#1d2430", SOFT = "#5d6878", RULE = "#dfe3e9", BLUE = "#2b62a8", RED = "#c2452b";
-const SERIES = [BLUE, RED];
 const LINE_HEIGHT = 14;
 
 const sum = (numbers) => numbers.reduce((a, b) => a + b, 0);
@@ -14,6 +13,15 @@ const large = new Intl.NumberFormat("en", { maximumSignificantDigits: 3, notatio
 const amount = (count) => (count < 1e6 ? exact(count) : large(count));
 const counted = (count, one, many = `${one}s`) => `${amount(count)} ${count === 1 ? one : many}`;
 const duration = (s) => (s < 600 ? `${rough(s)} s` : s < 7200 ? `${rough(s / 60)} min` : `${rough(s / 3600)} h`);
+
+/** Blue for a population that excites and red for one that inhibits, on balance. Grey for all else. */
+const colourOf = (({ bands, cells }) => {
+  const outputs = new Map(bands.map(({ name }) => [name, 0]));
+  for (const [target, source, indegree, weight] of cells) {
+    outputs.set(bands[source].name, outputs.get(bands[source].name) + bands[target].neurons * indegree * weight);
+  }
+  return ({ name }) => (outputs.get(name) > 0 ? BLUE : outputs.get(name) < 0 ? RED : SOFT);
+})(report.wiring.by_population);
 
 /** Appends an element. Text never passes through the HTML parser, since names come from the model. */
 function add(parent, tag, properties = {}) {
@@ -113,11 +121,11 @@ class Plot {
   }
 
   across(y, colour = RULE) {
-    this.box(this.left, y, this.right, y + 0.5, colour);
+    this.box(this.left, y, this.right, y + 1, colour);
   }
 
   down(x, colour = RULE) {
-    this.box(x, this.top, x + 0.5, this.bottom, colour);
+    this.box(x, this.top, x + 1, this.bottom, colour);
   }
 
   text(text, x, y, { align = "center", colour = SOFT, angle = 0, room = Infinity } = {}) {
@@ -145,7 +153,7 @@ class Plot {
     const x = scale(range, [this.left, this.right]);
     this.across(this.bottom, SOFT);
     for (const tick of x.ticks(70).filter((it) => !whole || Number.isInteger(it))) {
-      this.box(x(tick), this.bottom, x(tick) + 0.5, this.bottom + 4, SOFT);
+      this.box(x(tick), this.bottom, x(tick) + 1, this.bottom + 4, SOFT);
       this.text(exact(tick), x(tick), this.bottom + 14);
     }
     this.text(title, (this.left + this.right) / 2, this.bottom + 32);

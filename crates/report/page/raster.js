@@ -6,7 +6,7 @@ function showRaster(section, { from_ms, to_ms, bands, neurons, steps }, dtMs) {
   const rows = neurons.flatMap((ids, band) => ids.map((neuron) => ({ neuron, band })));
   const all = sum(bands.map((band) => band.neurons));
   const who = rows.length < all ? `${exact(rows.length)} of the ${amount(all)} recorded neurons, evenly spaced within each population` : counted(all, "recorded neuron");
-  caption(section, `Every spike from ${exact(from_ms)} to ${exact(to_ms)} ms of ${who}. Neighbouring populations alternate in colour.`);
+  caption(section, `Every spike from ${exact(from_ms)} to ${exact(to_ms)} ms of ${who}. Excitatory populations are blue, and inhibitory ones red.`);
 
   const firstRow = (band) => sum(neurons.slice(0, band).map((ids) => ids.length));
   const height = clamp(rows.length * 14 + 60, 140, bands.length > 24 ? 860 : 540);
@@ -20,7 +20,7 @@ function showRaster(section, { from_ms, to_ms, bands, neurons, steps }, dtMs) {
     steps.forEach((train, row) => {
       for (const step of train) {
         const [across, down] = [x(from_ms + step * dtMs), y(row + 0.5)];
-        plot.box(across - 0.75, down - half, across + 0.75, down + half, SERIES[rows[row].band % 2]);
+        plot.box(across - 0.75, down - half, across + 0.75, down + half, colourOf(bands[rows[row].band]));
       }
     });
     return (across, down) => {

@@ -13,7 +13,7 @@ function showRates(section, { edges_ms, by_area, from_spikes, series }) {
   const neurons = sum(series.map((band) => band.neurons));
   const overall = edges_ms.slice(1).map((_, bin) => sum(series.map((band) => band.rates_hz[bin] * band.neurons)) / neurons);
   const all = series.length > 1 ? [{ name: "all", rates_hz: overall, colour: INK }] : [];
-  const curves = asCurves ? [...all, ...series.map((band, index) => ({ ...band, colour: SERIES[index % 2] }))] : all;
+  const curves = asCurves ? [...all, ...series.map((band) => ({ ...band, colour: colourOf(band) }))] : all;
   const cells = asCurves ? [] : series;
   const curveHeight = clamp(480 / curves.length, 44, asCurves ? 150 : 84);
   const cellHeight = Math.min(16, 640 / cells.length);
@@ -64,7 +64,7 @@ function showMeans(section, { edges_ms, means }) {
     plot.namesBelow(labels);
     const half = Math.min(36, (x(1) - x(0)) * 0.38);
     means.forEach(({ rate_hz }, index) => {
-      plot.box(x(index + 0.5) - half, y(rate_hz), x(index + 0.5) + half, plot.bottom, SERIES[index % 2]);
+      plot.box(x(index + 0.5) - half, y(rate_hz), x(index + 0.5) + half, plot.bottom, colourOf(means[index]));
       if (few) plot.text(rough(rate_hz), x(index + 0.5), y(rate_hz) - 9, { colour: INK });
     });
     return (across) => {

@@ -27,7 +27,7 @@ function showSummary(header, run, epochs) {
     simulated: simulatedMs < 1e4 ? `${exact(simulatedMs)} ms` : `${exact(simulatedMs / 1e3)} s`,
     spikes: amount(run.spikes),
     "mean rate": perSecond(run.spikes / run.neurons, (hz) => `${rough(hz)} Hz`),
-    "a biological second took": perSecond(run.wall_s, duration),
+    "a biological second": perSecond(run.wall_s, duration),
   });
   list("facts", {
     "spike digest": run.spike_digest,
