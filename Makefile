@@ -4,7 +4,7 @@ PYTHON ?= python3
 BIN := $(CURDIR)/.venv/bin
 RANVIER := target/release/ranvier
 
-.PHONY: demo test test-rust test-python lint validate bench build
+.PHONY: demo test test-rust test-python test-s3 lint validate bench build package
 
 demo: build
 	rm -rf scratch/demo
@@ -16,26 +16,32 @@ test: test-rust test-python
 test-rust:
 	cargo test --locked --workspace
 
-test-python: build .venv/ready
-	$(BIN)/pytest --numprocesses auto --maxprocesses 8
+test-python: build package
+	$(BIN)/pytest
 
-lint: .venv/ready
+# Apart from `make test`, since it takes Ceph from Debian's packages.
+test-s3:
+	tools/ceph/with-ceph.sh cargo test --locked -p ranvier-store --test store s3 -- --ignored
+
+lint: package
 	cargo fmt --all --check
 	cargo clippy --locked --workspace --all-targets -- -D warnings
 	$(BIN)/ruff format --check
 	$(BIN)/ruff check
 	$(BIN)/mypy
 
-validate: build .venv/ready
+validate: build package
 	$(BIN)/python tools/validate.py $(ARGS)
 
-bench: build .venv/ready
+bench: build package
 	$(BIN)/python tools/bench.py $(ARGS)
 
 build:
 	cargo build --locked --release
 
-.venv/ready: requirements-dev.txt
+package: $(BIN)/maturin
+	VIRTUAL_ENV=$(CURDIR)/.venv $(BIN)/maturin develop --locked --release --extras lint,nest,test
+
+$(BIN)/maturin:
 	$(PYTHON) -m venv .venv
-	$(BIN)/pip install --quiet --disable-pip-version-check --requirement $<
-	touch $@
+	$(BIN)/pip install --quiet maturin

@@ -1,0 +1,65 @@
+"""The two simulators as commands, for the tests and the other tools."""
+
+import ctypes.util
+import io
+import json
+import os
+import subprocess
+import sys
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+import pyarrow.csv
+
+from activity import ROOT, Json, Outcome, Spikes, Voltages, load_model
+
+RANVIER = Path(os.environ.get("RANVIER", ROOT / "target/release/ranvier"))
+
+
+def output_of(*command: object, env: Mapping[str, str] | None = None) -> bytes:
+    """What a command prints. If it fails, the error holds its complaint."""
+    words = [str(word) for word in command]
+    done = subprocess.run(words, capture_output=True, check=False, env=env)
+    if done.returncode != 0:
+        raise RuntimeError(f"{' '.join(words)} ended with {done.returncode}:\n{done.stderr.decode()}")
+    return done.stdout
+
+
+def summary_of(*command: object, env: Mapping[str, str] | None = None) -> Json:
+    """The JSON object that a command prints last."""
+    return dict(json.loads(output_of(*command, env=env).splitlines()[-1]))
+
+
+def columns_of(*arguments: object) -> list[Any]:
+    """The CSV that `ranvier` prints, as an array for each column."""
+    types = {"step": "int64", "neuron": "int64", "weight": "float64", "delay": "float64"}
+    options = pyarrow.csv.ConvertOptions(column_types=types)
+    table = pyarrow.csv.read_csv(io.BytesIO(output_of(RANVIER, *arguments)), convert_options=options)
+    return [column.to_numpy() for column in table.columns]
+
+
+def run_ranvier(
+    model: Path, store: Path, duration_ms: float, *options: object, program: Path = RANVIER
+) -> Json:
+    """Returns the run's summary."""
+    return summary_of(program, "run", model, "--out", store, "--duration", duration_ms, "--json", *options)
+
+
+def simulate(model: Path, store: Path, duration_ms: float, *options: object) -> Outcome:
+    """Runs Ranvier, and reads back all that it committed."""
+    summary, keys = run_ranvier(model, store, duration_ms, *options), load_model(model)
+    spikes = Spikes.of_run(keys, duration_ms, *columns_of("spikes", store))
+    return Outcome(spikes, Voltages(*columns_of("voltages", store)), summary)
+
+
+def jemalloc() -> str | None:
+    """The allocator with which NEST builds fastest, if it is installed."""
+    return ctypes.util.find_library("jemalloc")
+
+
+def run_nest(model: Path, duration_ms: float, *options: object, pinned: bool = False) -> Json:
+    """Runs NEST in a process of its own, so that its memory is measured alone and then given back."""
+    env = os.environ | {"LD_PRELOAD": jemalloc() or ""} | ({"OMP_PROC_BIND": "close"} if pinned else {})
+    script = Path(__file__).with_name("nest_run.py")
+    return summary_of(sys.executable, script, model, "--duration", duration_ms, *options, env=env)

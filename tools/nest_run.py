@@ -1,0 +1,246 @@
+"""Run a Ranvier model file in NEST 3, and print a summary as one JSON object.
+
+Where NEST departs from docs/model-format.md:
+- A generator's events take a delay to arrive, so Poisson input that should start at 0 starts one
+  shortest delay late. Later starts are exact.
+- A poisson_source is a parrot neuron, which can fire twice in a step.
+- fixed_total_number cannot ban multapses.
+- All spikes are kept in memory, and nothing is saved: the times include no writes to disk.
+"""
+
+import argparse
+import json
+import math
+import os
+import resource
+import time
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import pairwise
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from activity import Json, Outcome, Spikes, Voltages, load_model, populations
+
+os.environ.setdefault("PYNEST_QUIET", "1")
+import nest
+
+RULE_ARGUMENTS = {
+    "fixed_total_number": ("N", int),
+    "fixed_indegree": ("indegree", int),
+    "fixed_outdegree": ("outdegree", int),
+    "pairwise_bernoulli": ("p", float),
+}
+# NEST's compact synapse addresses fewer than 65,535 nodes on a thread.
+MOST_COMPACT_NODES = 65_000
+
+
+def parameter(value: Json | float) -> Any:
+    """A number or a distribution, in NEST's form."""
+    if not isinstance(value, dict):
+        return value if isinstance(value, bool) else float(value)
+    ((kind, keys),) = value.items()
+    low, high = float(keys.get("min", -math.inf)), float(keys.get("max", math.inf))
+    if kind == "uniform":
+        return nest.random.uniform(low, high)
+    drawn = getattr(nest.random, kind)(float(keys["mean"]), float(keys["std"]))
+    signed = drawn * -1.0 if keys.get("negative") else drawn
+    return nest.math.redraw(signed, low, high) if keys.keys() & {"min", "max"} else signed
+
+
+def list_columns(projection: Json) -> dict[str, Any]:
+    """A connection list, with the projection's constants in the place of missing columns."""
+    import pyarrow.parquet  # Only here, so that it adds nothing to the memory of other models.
+
+    table = pyarrow.parquet.read_table(projection["rule"]["list"])
+    constants = {key: np.full(len(table), float(projection.get(key, 0))) for key in ("weight", "delay")}
+    return constants | {name: table[name].to_numpy() for name in table.column_names}
+
+
+def shortest_delay_ms(projection: Json) -> float:
+    if "list" in projection["rule"]:
+        return float(list_columns(projection)["delay"].min())
+    delay = projection["delay"]
+    return float(next(iter(delay.values())).get("min", 0) if isinstance(delay, dict) else delay)
+
+
+class Network:
+    """A model, built in NEST's kernel, which holds one at a time."""
+
+    def __init__(self, model: Json, threads: int, seed: int) -> None:
+        self.model, self.dt_ms = model, float(model["dt"])
+        # Devices get the network's shortest delay, so that they do not make NEST exchange more often.
+        shortest_ms = min(map(shortest_delay_ms, model["projections"]), default=1.0)
+        self.lead_steps = max(1, int(shortest_ms / self.dt_ms + 0.5))
+
+        nest.ResetKernel()
+        nest.verbosity = nest.VerbosityLevel.ERROR
+        tics = next(10**n for n in range(3, 7) if math.isclose(x := self.dt_ms * 10**n, round(x)))
+        nest.set(tics_per_ms=tics, resolution=self.dt_ms, local_num_threads=threads, rng_seed=seed)
+        # Populations come first, so that NEST's number for a neuron is ours plus one.
+        self.nodes = {population["name"]: self._create(population) for population in model["populations"]}
+        self.synapse_models = self._choose_synapse_models(threads)
+        for projection in model["projections"]:
+            self._connect(projection)
+        self.synapses = int(nest.num_connections)
+
+        self.recorder = nest.Create("spike_recorder", params={"time_in_steps": True})
+        self.meters: list[Any] = []
+        for population in model["populations"]:
+            self._attach_devices(population)
+        nest.Prepare()
+
+    def _create(self, population: Json) -> Any:
+        kind, size, params = population["model"], int(population["size"]), population.get("params", {})
+        if kind == "poisson_source":
+            return nest.Create("parrot_neuron", size)
+        if kind == "spike_source":
+            trains = [sorted(map(float, times)) for times in params["times"]]
+            each = [{"spike_times": train, "allow_offgrid_times": True} for train in trains]
+            return nest.Create("spike_generator", size, each)
+        nodes = nest.Create(kind, size)
+        values = params | {"V_m": -70} | population.get("initial", {})
+        nodes.set({key: parameter(value) for key, value in values.items()})
+        return nodes
+
+    def _choose_synapse_models(self, threads: int) -> dict[str, str]:
+        """By source: the compact one wherever NEST allows it. Every thread has a copy of each device."""
+        everyone = self.model["populations"]
+        devices = {each["name"] for each in everyone if each["model"] == "spike_source"}
+        nodes_of_thread = sum(
+            each["size"] // (1 if each["name"] in devices else threads) + 2 + len(each.get("poisson", []))
+            for each in everyone
+        )
+        compact = "static_synapse_hpc" if nodes_of_thread < MOST_COMPACT_NODES else "static_synapse"
+        return {name: "static_synapse" if name in devices else compact for name in self.nodes}
+
+    def _connect(self, projection: Json) -> None:
+        source, target = self.nodes[projection["source"]], self.nodes[projection["target"]]
+        rule, synapse = projection["rule"], {"synapse_model": self.synapse_models[projection["source"]]}
+        if "list" in rule:
+            columns = list_columns(projection)
+            sources = np.asarray(source.tolist())[columns.pop("source")]
+            targets = np.asarray(target.tolist())[columns.pop("target")]
+            nest.Connect(sources, targets, "one_to_one", synapse | columns)
+            return
+        spec = {flag: projection.get(flag, True) for flag in ("allow_autapses", "allow_multapses")}
+        if isinstance(rule, str):
+            spec["rule"] = rule
+        else:
+            ((spec["rule"], number),) = rule.items()
+            argument, convert = RULE_ARGUMENTS[spec["rule"]]
+            spec[argument] = convert(number)
+        values = {key: parameter(projection[key]) for key in ("weight", "delay")}
+        nest.Connect(source, target, spec, synapse | values)
+
+    def _attach_devices(self, population: Json) -> None:
+        nodes, delay = self.nodes[population["name"]], {"delay": self.lead_steps * self.dt_ms}
+        synapse = delay | {"synapse_model": self.synapse_models[population["name"]]}
+        is_source = population["model"] == "poisson_source"
+        for drive in [population["params"]] if is_source else population.get("poisson", []):
+            # Drawn once, so that a neuron keeps its weight when the rate changes.
+            weight = parameter(drive.get("weight", 1))
+            if not isinstance(weight, float):
+                weight = np.array([[weight.GetValue()] for _ in range(len(nodes))])
+            for generator in self._generators(drive):
+                nest.Connect(generator, nodes, syn_spec=synapse | {"weight": weight})
+        nest.Connect(nodes, self.recorder, syn_spec=synapse)
+        if trace := population.get("record", {}).get("V_m"):
+            chosen, interval_ms = trace["neurons"], float(trace.get("interval", self.dt_ms))
+            traced = nodes[sorted(chosen)] if isinstance(chosen, list) else nodes[: min(chosen, len(nodes))]
+            meter = nest.Create("voltmeter", params={"interval": interval_ms, "time_in_steps": True})
+            nest.Connect(meter, traced, syn_spec=delay)
+            self.meters.append(meter)
+
+    def _first_step(self, ms: float) -> float:
+        """How many steps begin before a time."""
+        return math.ceil(ms / self.dt_ms - 1e-6) if math.isfinite(ms) else ms
+
+    def _generators(self, drive: Json) -> Iterator[Any]:
+        """One for each span of constant rate, started early by the time that its events travel."""
+        rate = drive["rate"] if isinstance(drive["rate"], dict) else {"times": [0], "values": [drive["rate"]]}
+        for (start, stop), hz in zip(pairwise([*rate["times"], math.inf]), rate["values"], strict=True):
+            span = {
+                "start": max(start, drive.get("start", 0)),
+                "stop": min(stop, drive.get("stop", math.inf)),
+            }
+            if hz > 0 and span["start"] < span["stop"]:
+                steps = {key: self._first_step(ms) for key, ms in span.items() if math.isfinite(ms)}
+                early = {key: max(0, step - self.lead_steps - 1) * self.dt_ms for key, step in steps.items()}
+                yield nest.Create("poisson_generator", params={"rate": float(hz), **early})
+
+    def run(self, steps: int) -> None:
+        """Step currents are changes to I_e, which unlike a dc_generator are exact from time 0."""
+        changes: defaultdict[float, list[tuple[Any, float]]] = defaultdict(list)
+        for population in self.model["populations"]:
+            for current in population.get("currents", []):
+                nodes, amplitude_pa = self.nodes[population["name"]], current["amplitude"]
+                changes[self._first_step(current.get("start", 0))].append((nodes, amplitude_pa))
+                changes[self._first_step(current.get("stop", math.inf))].append((nodes, -amplitude_pa))
+        for start, stop in pairwise(sorted({0, steps, *(step for step in changes if step < steps)})):
+            for nodes, change_pa in changes[start]:
+                nodes.set([{"I_e": float(pa + change_pa)} for pa in np.atleast_1d(nodes.I_e)])
+            nest.Run((stop - start) * self.dt_ms)
+
+    def finish(self, steps: int) -> tuple[Spikes, Voltages]:
+        """All that was recorded through `steps`."""
+        if self.meters:
+            nest.Run(2 * nest.min_delay)  # A voltmeter lags behind.
+        nest.Cleanup()
+
+        def columns(devices: list[Any], *names: str) -> list[Any]:
+            events = [device.events for device in devices]
+            step, sender, *rest = (
+                np.concatenate([[], *(each[name] for each in events)])
+                for name in ("times", "senders", *names)
+            )
+            order = np.lexsort((sender, step))[: np.count_nonzero(step <= steps)]
+            return [column[order] for column in (step.astype(np.int64), sender.astype(np.int64) - 1, *rest)]
+
+        spikes = Spikes.of_run(self.model, steps * self.dt_ms, *columns([self.recorder]))
+        return spikes, Voltages(*columns(self.meters, "V_m"))
+
+
+def simulate(model: Json, duration_ms: float, seed: int = 1, threads: int = 1) -> Outcome:
+    """The summary's keys mean what they do in that of `ranvier run`."""
+    launched = time.perf_counter()
+    network, steps = Network(model, threads, seed), round(duration_ms / model["dt"])
+    built = time.perf_counter()
+    network.run(steps)
+    wall_s = time.perf_counter() - built
+    peak_rss_mib = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1024
+    spikes, voltages = network.finish(steps)
+    rates_hz = spikes.rates_hz()
+    summary = {
+        "simulator": f"NEST {nest.__version__}",
+        "synapses": network.synapses,
+        "spikes": len(spikes),
+        "rates_hz": {
+            name: rates_hz[each.start : each.stop].mean() for name, each in populations(model).items()
+        },
+        "build_s": built - launched,
+        "wall_s": wall_s,
+        "wall_s_per_bio_s": wall_s / duration_ms * 1000,
+        "peak_rss_mib": peak_rss_mib,
+    }
+    return Outcome(spikes, voltages, summary)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("model", type=Path)
+    parser.add_argument("--duration", type=float, required=True, metavar="MS")
+    parser.add_argument("--threads", type=int, default=1)
+    parser.add_argument("--seed", type=int, default=1, help="1 or more")
+    parser.add_argument("--spikes", type=Path, metavar="FILE.npz", help="save the arrays `step` and `neuron`")
+    args = parser.parse_args()
+    outcome = simulate(load_model(args.model), args.duration, args.seed, args.threads)
+    if args.spikes:
+        np.savez_compressed(args.spikes, step=outcome.spikes.step, neuron=outcome.spikes.neuron)
+    print(json.dumps(outcome.summary))
+
+
+if __name__ == "__main__":
+    main()
