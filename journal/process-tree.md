@@ -40,3 +40,6 @@ that hardly waits while another waits half its time. The thresholds are guesses.
 *What was wrong.* The first version marked a silent rank by changing its last beat. The test that stops a rank did so
 before its first beat, so there was nothing to mark and `status` named nobody. Silence now makes a beat of its own
 (f4f376d).
+
+Forcing `--exchange direct` on 1,000 interleaved ranks under that open-file limit asked for half a million connections,
+and after 40 s had neither taken a step nor said why. A rank now refuses more peers than it has descriptors for.

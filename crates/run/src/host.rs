@@ -58,6 +58,10 @@ pub fn raise_open_file_limit() {
         .ok();
 }
 
+pub fn open_file_limit() -> u64 {
+    getrlimit(Resource::RLIMIT_NOFILE).map_or(u64::MAX, |(soft, _)| soft)
+}
+
 /// The wall clock, for the record and for outsiders. No decision of a run depends on it.
 pub fn unix_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64

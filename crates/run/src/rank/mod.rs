@@ -23,18 +23,40 @@ use self::gauge::{Gauge, PulseTaker};
 pub use self::recorder::Recorder;
 use self::stepper::{Interruption, Stepper};
 use crate::control::{News, Setup, Team};
+use crate::host;
 use crate::pulse::metronome;
 
-/// Gives a rank its links, anew for each epoch.
+/// What a rank keeps open beside its links.
+const OTHER_FILES: u64 = 32;
+
+/// Gives a rank its links, anew for each epoch, or says why it never can.
 pub trait Fabric {
-    fn connect(&mut self, setup: &Setup, assignment: &Assignment, peers: &[Rank]) -> impl Transport;
+    fn connect(
+        &mut self,
+        setup: &Setup,
+        assignment: &Assignment,
+        peers: &[Rank],
+    ) -> Result<impl Transport, String>;
 }
 
 impl Fabric for Listener {
-    fn connect(&mut self, setup: &Setup, assignment: &Assignment, peers: &[Rank]) -> impl Transport {
+    fn connect(
+        &mut self,
+        setup: &Setup,
+        assignment: &Assignment,
+        peers: &[Rank],
+    ) -> Result<impl Transport, String> {
+        let (needed, limit) = (peers.len() as u64 + OTHER_FILES, host::open_file_limit());
+        if needed > limit {
+            return Err(format!(
+                "a rank with {} peers needs {needed} open files, and the limit is {limit}; \
+                 use --exchange group, or raise `ulimit -n`",
+                peers.len()
+            ));
+        }
         let Assignment { epoch, ranks, addresses, secret, .. } = assignment;
         let peers: Vec<_> = peers.iter().map(|&peer| (peer, addresses[peer as usize])).collect();
-        Tcp::connect(self, ranks.start, *epoch, *secret, &peers, setup.timeout, setup.resources.own_cores)
+        Ok(Tcp::connect(self, ranks.start, *epoch, *secret, &peers, setup.timeout, setup.resources.own_cores))
     }
 }
 
@@ -154,7 +176,10 @@ impl Post {
         };
         let routes = plan.routes(network, rank);
         let peers = routes.peers();
-        let transport = fabric.connect(&self.setup, &assignment, &peers);
+        let transport = match fabric.connect(&self.setup, &assignment, &peers) {
+            Ok(transport) => transport,
+            Err(reason) => return self.sit_out(assignment.epoch, Interruption::Failed(reason)),
+        };
         let mut stepper = Stepper::new(self, &assignment, engine, routes, transport, began);
         let Err(interruption) = stepper.run();
         // The links stay open meanwhile. Otherwise peers would blame this rank in turn, and theirs them.
