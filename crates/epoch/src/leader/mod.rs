@@ -2,7 +2,6 @@
 //! becomes a log record, which counts only if nobody else has written one since the leader last looked.
 
 mod bench;
-mod planner;
 mod staffing;
 mod verdict;
 
@@ -12,7 +11,6 @@ use ranvier_model::Step;
 use ranvier_plan::Plan;
 
 use self::bench::{Bench, Standing};
-pub(crate) use self::planner::Planner;
 use self::staffing::Staffing;
 use self::verdict::{Inquiry, Verdict};
 use crate::Settings;

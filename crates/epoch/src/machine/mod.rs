@@ -5,6 +5,7 @@ mod follow;
 mod lead;
 mod member;
 mod opening;
+mod planner;
 
 use std::pin::pin;
 use std::time::Duration;
@@ -19,7 +20,8 @@ use self::errands::{Errands, Lane};
 use self::follow::Ledger;
 use self::lead::Chores;
 use self::member::Duty;
-use crate::leader::{Leader, Planner};
+use self::planner::Planner;
+use crate::leader::Leader;
 use crate::notice::{Notice, Role, Saved, name_of, read_notices};
 use crate::pace::Pace;
 use crate::watch::Watch;

@@ -67,7 +67,7 @@ impl Medium {
         self.0.lock().unwrap()
     }
 
-    pub fn disk_writes(&self) -> u64 {
+    pub fn writes(&self) -> u64 {
         self.disk().writes
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use ranvier_epoch::{Ending, Error, Event, Interrupt, Settings};
 use ranvier_plan::{ExchangeMode, Options, Pattern, Placement};
+use strum::VariantArray;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
@@ -14,7 +15,7 @@ use crate::machines::{Fate, Machine};
 use crate::medium::Weather;
 use crate::world::{Aftermath, Bug, Physics, World, simulate};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, VariantArray)]
 pub enum Fault {
     Kill,
     KillAndRelaunch,
@@ -43,33 +44,6 @@ pub enum Fault {
     /// Of the store and all who use it.
     PowerCut,
 }
-
-pub const FAULTS: [Fault; 21] = {
-    use Fault::*;
-    [
-        Kill,
-        KillAndRelaunch,
-        Vanish,
-        Pause,
-        LoseRank,
-        Stop,
-        Abort,
-        AddMachine,
-        AddSpare,
-        AddStranger,
-        SecondLaunch,
-        SlowMachine,
-        Partition,
-        OneWayPartition,
-        PartialPartition,
-        CutFromStore,
-        StoreAway,
-        StoreFull,
-        StoreSlow,
-        StoreFlaky,
-        PowerCut,
-    ]
-};
 
 /// What a schedule got to exercise.
 #[derive(PartialEq)]
@@ -134,8 +108,9 @@ impl Story {
             sleep(timeout.mul_f64(self.rng.f64().powi(4) / 2.0)).await;
         }
         // Few kinds of fault at a time meet each other more often than many do.
-        let kinds: Vec<_> =
-            (0..self.rng.usize(1..8)).map(|_| FAULTS[self.rng.usize(..FAULTS.len())]).collect();
+        let kinds: Vec<_> = (0..self.rng.usize(1..8))
+            .map(|_| Fault::VARIANTS[self.rng.usize(..Fault::VARIANTS.len())])
+            .collect();
         let mut faults = Vec::new();
         for _ in 0..self.rng.usize(1..10) {
             sleep(timeout.mul_f64(1.5 * self.rng.f64().powi(2))).await;

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use rayon::prelude::*;
+use strum::VariantArray;
 
 use crate::auditor::Promise;
-use crate::schedule::{FAULTS, play};
+use crate::schedule::{Fault, play};
 use crate::world::Bug;
 
 /// Each way in which an epoch can come about.
@@ -42,7 +43,7 @@ fn ten_thousand_fault_schedules_keep_the_promises_and_finish() {
         let coverage = aftermath.value.expect("a panic is a breach");
         let reasons =
             REASONS.iter().filter(|words| coverage.reasons.iter().any(|reason| reason.contains(*words)));
-        let faults = FAULTS.iter().filter(|fault| coverage.faults.contains(fault));
+        let faults = Fault::VARIANTS.iter().filter(|fault| coverage.faults.contains(fault));
         Ok(reasons.map(|words| words.to_string()).chain(faults.map(|fault| format!("{fault:?}"))).collect())
     };
     let results: Vec<Result<Vec<_>, _>> =
@@ -58,7 +59,7 @@ fn ten_thousand_fault_schedules_keep_the_promises_and_finish() {
     let mut seen = BTreeMap::new();
     results.iter().flatten().flatten().for_each(|what| *seen.entry(what).or_insert(0) += 1);
     println!("schedules that met each fault, and each reason for an epoch: {seen:#?}");
-    assert_eq!(seen.len(), FAULTS.len() + REASONS.len(), "the schedules no longer reach everything");
+    assert_eq!(seen.len(), Fault::VARIANTS.len() + REASONS.len(), "the schedules no longer reach everything");
 }
 
 #[test]

@@ -83,11 +83,11 @@ fn a_finished_run_is_left_alone_and_a_longer_one_extends_it() {
     scenario(LAPTOP, async |world| {
         launch(world, &world.experiment, 100);
         world.settle().await;
-        let writes = world.medium.disk_writes();
+        let writes = world.medium.writes();
         let again = launch(world, &world.experiment, 100);
         world.settle().await;
         assert_eq!((again.outcome().ending, again.outcome().cost.steps), (Ending::Finished, 0));
-        assert_eq!(world.medium.disk_writes(), writes);
+        assert_eq!(world.medium.writes(), writes);
         launch(world, &world.experiment, 200);
         world.settle().await;
         assert_eq!(world.committed(), 200);
@@ -100,7 +100,7 @@ fn another_experiment_is_refused_with_all_that_differs() {
     scenario(LAPTOP, async |world| {
         launch(world, &world.experiment, 100);
         world.settle().await;
-        let writes = world.medium.disk_writes();
+        let writes = world.medium.writes();
         let mut other = Experiment { seed: 2, numerics: 7, ..world.experiment.clone() };
         other.model = other.model.scaled(2.0).unwrap();
         let refused = launch(world, &other, 200);
@@ -110,7 +110,7 @@ fn another_experiment_is_refused_with_all_that_differs() {
             ["seed is 1, not 2", "numerics", "size"].iter().all(|words| error.contains(words)),
             "{error}"
         );
-        assert_eq!(world.medium.disk_writes(), writes);
+        assert_eq!(world.medium.writes(), writes);
     });
 }
 
