@@ -40,8 +40,8 @@ pub struct Weather {
     pub is_away: bool,
     /// Clients that cannot reach it.
     pub cut_off: BTreeSet<u64>,
-    /// Whether calls that cannot reach it hang, or are refused.
-    pub hangs: bool,
+    /// Calls that cannot reach it hang if their client's id has one of these bits, and are refused otherwise.
+    pub hangs: u64,
 }
 
 impl Medium {
@@ -158,7 +158,7 @@ impl Client {
     async fn reach(&self) -> Result<(), BackendError> {
         let (is_cut, hangs) = {
             let weather = &self.medium.disk().weather;
-            (weather.is_away || weather.cut_off.contains(&self.id), weather.hangs)
+            (weather.is_away || weather.cut_off.contains(&self.id), weather.hangs & self.id != 0)
         };
         if is_cut && hangs {
             std::future::pending::<()>().await;

@@ -113,9 +113,11 @@ fn a_leader_that_returns_from_a_long_pause_joins_as_a_follower() {
 
 #[test]
 fn a_store_that_is_away_full_or_slow_is_named_and_evicts_nobody() {
-    let troubles: [fn(&mut Weather); 4] = [
+    let troubles: [fn(&mut Weather); 6] = [
         |weather| weather.is_away = true,
-        |weather| (weather.is_away, weather.hangs) = (true, true),
+        |weather| (weather.is_away, weather.hangs) = (true, u64::MAX),
+        |weather| (weather.is_away, weather.hangs) = (true, 1),
+        |weather| (weather.is_away, weather.hangs) = (true, 2),
         |weather| weather.is_full = true,
         |weather| weather.latency_ms = 12_000,
     ];
@@ -128,7 +130,7 @@ fn a_store_that_is_away_full_or_slow_is_named_and_evicts_nobody() {
             assert!(machines.iter().all(|machine| machine.has_waited("for the store")));
             world.medium.disk().weather = usual;
             assert!(world.pass(world.committed()).await < 30 * SECOND);
-            world.settle().await;
+            sleep(30 * SECOND).await;
             assert_eq!(sizes(world).await, [4]);
         });
     }

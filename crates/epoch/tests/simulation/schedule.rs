@@ -193,7 +193,7 @@ impl Story {
             "FAULT {fault:?}, on {} and for {lasting:.2?} where that applies",
             victim.process
         ));
-        let (hangs, id) = (self.rng.bool(), victim.process.id);
+        let (hangs, id) = ([0, 1, u64::MAX][self.rng.usize(..3)], victim.process.id);
         match fault {
             Fault::Kill => victim.end(Fate::Killed),
             Fault::KillAndRelaunch => {
