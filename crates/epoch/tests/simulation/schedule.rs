@@ -87,6 +87,10 @@ pub fn play(seed: u64, bug: Option<Bug>) -> Aftermath<Option<Coverage>> {
     })
 }
 
+fn may_give_up(machine: &Machine) -> bool {
+    machine.crews.get() >= 6
+}
+
 struct Story {
     world: Rc<World>,
     rng: Rng,
@@ -127,7 +131,7 @@ impl Story {
         let is_staying = |machine: &&Rc<Machine>| {
             let Settings { until, machines, spare, .. } = machine.settings;
             let is_alike = (until, machines) == (self.settings.until, self.settings.machines) && !spare;
-            is_alike && !machine.is_interrupted.get()
+            is_alike && !machine.is_interrupted.get() && !may_give_up(machine)
         };
         for _ in world.alive().iter().filter(is_staying).count()..needed {
             self.launch(None, self.settings.clone());
@@ -166,7 +170,7 @@ impl Story {
                         machine.is_interrupted.get()
                     }
                 }
-                Some(Err(Error::Crew(_))) => machine.crews.get() >= 6,
+                Some(Err(Error::Crew(_))) => may_give_up(machine),
                 Some(Err(Error::TooLarge(_))) => {
                     machine.settings.machines < world.physics.machines_for_memory
                 }
@@ -205,11 +209,7 @@ impl Story {
                 victim.set_paused(true);
                 self.after(lasting, move |_| victim.set_paused(false));
             }
-            Fault::LoseRank => {
-                victim.lose_a_rank(lasting / 4);
-                // Time for the machine to give up, should this be once too often.
-                self.after(lasting, |_| {});
-            }
+            Fault::LoseRank => victim.lose_a_rank(lasting / 4),
             Fault::Stop => victim.interrupt(Interrupt::Stop),
             Fault::Abort => victim.interrupt(Interrupt::Abort),
             Fault::AddMachine => self.launch(None, settings),

@@ -1,0 +1,40 @@
+# What the simulation found
+
+**The problem.** A run on real machines meets perhaps fifty faults in an hour and cannot be repeated. The orderings that matter,
+such as a commit that lands after its author was deposed, are far rarer than that.
+
+**The choice.** A machine is one future that spawns nothing and reads only tokio's clock, and the store has one small backend
+trait. So the production code runs unchanged on a paused clock with one thread. A state machine without I/O, as the exchange is,
+would have needed the store's multi-step operations rewritten as states, and a model checker would have checked a model. The
+leader's decisions are plain functions of a view all the same. Neither alternative was built.
+
+The stand-in neurons hash all their input into their state, and each spike acts at the earliest step that its lookahead allows.
+Real neurons forgive: most lost spikes change no later spike for a long time. This way a late, lost or doubled spike shows at
+the step where it happens. Likewise, waiting for a power cut to fall into the few milliseconds before a sync would waste most
+schedules, so whenever anyone hears of a commit we verify what the worst power cut would leave at that moment.
+
+**Found.** On its first 10,000 schedules, against the protocol as of dcbec57, no promise broke and 16 runs failed to finish in
+time. The seven that we read had one cause, and its fix cured all 16. A call on the store was given twice as long after each
+failure, so that a slow store would get through in the end. But a store that refuses fails at once, many times a second. If it
+then began to hang, the next call was given 64 times the usual wait, and the run stood still for minutes on a store that had long
+been back. Now only running out of time earns more, and the end of an outage takes it back (449ce7c).
+
+Scenarios on the same simulator showed that a lasting partition took up to 48 s to get past, and could leave one machine of
+eight at work; see [timeouts](timeouts.md).
+
+A sweep of 100,000 at 0e94f21 failed once, and there the test was wrong. A machine had lost its ranks six times and was rightly
+on its way out, while the schedule counted on it to finish the run. Such a machine is now replaced, like one that was told to stop.
+
+**Not found:** any wrong result. We had expected some. The likely reason is that safety is all in the store's log rules, which
+every record passes twice, and that a machine takes its state only from the log, never from what it meant to write. To be sure
+that the checks can fail, we plant bugs beneath the real code. At 0e94f21:
+
+| planted bug | schedules that caught it, of 200 |
+|---|---|
+| a part is acknowledged 20 ms before its sync | 116 |
+| a rank steps past its horizon after a long wait | 30 |
+| the log lets a record be replaced | 22 |
+
+**Blind spots.** The rank's loop, the process tree, TCP and the two real backends are replaced, and one bug lay exactly there
+(a rank that closed all its links when one broke). Computing takes no simulated time, so a leader that is slow because it plans
+is not seen. All clocks run at one speed. Random schedules start with at most five machines; 128 appear only in fixed scenarios.
