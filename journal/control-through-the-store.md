@@ -17,7 +17,7 @@ what a member needs in any case.
 of machines, and at least 20 ms, which caps notices at 125 writes a second for any cluster. Reads come to about 500 a second by
 the same arithmetic. At 128 machines a piece of news takes up to a second, so ranks may run three windows past the last
 commit, and polls are felt only at the start, at the end and in a recovery. In simulation, losing a follower costs 9 s beside
-the rebuild on 8 machines, and 11 s on 128. Windows much shorter than a poll are held up. One machine polls for nothing: its
+the rebuild on 8 machines, and 12.5 s on 128. Windows much shorter than a poll are held up. One machine polls for nothing: its
 own notice is in its memory, and with a store that takes no time the protocol adds under 3 ms to a run
 (`nothing_waits_for_a_poll`).
 

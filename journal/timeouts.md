@@ -6,15 +6,15 @@ busy host or a stalled store must not evict anyone, least of all over and over. 
 All times below are simulated (`crates/epoch/tests/simulation/recovery.rs`), with up to 20 ms for each stage of a store call.
 
 ## Eight seconds, and a beat every second
-Eight was chosen by subtraction, not tuned. With a rebuild of 12 s, at 0e94f21:
+Eight was chosen by subtraction, not tuned. With a rebuild of 12 s, at 2b6029a:
 
 | lost without a sound | 8 machines | 128 machines |
 |---|---|---|
-| a follower | 21.0 s | 23.4 s |
+| a follower | 21.0 s | 24.5 s |
 | the leader | 21.2 s | 26.5 s |
 | the leader and three more | 25.2 s | not run |
 
-So a rebuild of 20 s would miss the 30 s on 128 machines, and needs `--timeout 6` or less. The last row is longer because a
+So a rebuild of 20 s would miss the 30 s on 128 machines, where the timeout cannot go below six beats either. The last row is longer because a
 follower watches only the leader, and after taking over gives the others half a timeout to answer.
 
 A killed process resets its connections. The epoch is then over whatever the heartbeat says, and a mistake only makes a machine
