@@ -65,7 +65,7 @@ def play_round(args: argparse.Namespace, path: Path, duration_ms: float) -> dict
 
 
 def check(model: Json, runs: Runs, tolerance: float) -> tuple[bool, str]:
-    """Whether the answers agree, and in words. A baseline may have other numerics, so only its rates count."""
+    """Whether the answers agree, and in words. A baseline's numerics may differ, so only its rates count."""
     peers = [label for label in (NEST, "baseline") if label in runs]
     first, *variants = (rounds for label, rounds in runs.items() if label not in peers)
     same = all(
@@ -157,9 +157,9 @@ def main() -> None:
         for job in args.models
     ]
 
-    header = ["", "build s", "s/bio s", "GiB", "Mev/core s", "/".join(PHASES)]
+    header = ["  who", "build s", "s/bio s", "GiB", "Mev/core s", "/".join(PHASES)]
     lines = [f"{args.cores} cores, {args.repeats} runs: median (worst)"]
-    lines.append(" | ".join(header + ([] if args.no_nest else ["gain: build, run"])).lstrip())
+    lines.append(" | ".join(header + ([] if args.no_nest else ["gain: build, run"])))
     all_agree, everything = True, {}
     for job, path, duration_ms in jobs:
         runs: Runs = defaultdict(list)
