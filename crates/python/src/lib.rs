@@ -1,6 +1,13 @@
 //! `ranvier._native`: the command, the model's checks and the store's readers, for the package in `python/`.
 //!
 //! Nothing here simulates. Python starts the command for that, so both fronts take one path.
+//! `python/ranvier/_native.pyi` gives the types of all that is exported.
+
+mod error;
+mod log;
+mod model;
+mod records;
+mod waiting;
 
 use pyo3::prelude::*;
 
@@ -9,6 +16,11 @@ mod native {
     use std::ffi::OsString;
 
     use pyo3::prelude::*;
+
+    #[pymodule_export]
+    use crate::log::Log;
+    #[pymodule_export]
+    use crate::model::{check, load, overridden, scaled, suggest, synapse_counts, synapses, text, write_list};
 
     #[pymodule_export]
     const VERSION: &str = env!("CARGO_PKG_VERSION");

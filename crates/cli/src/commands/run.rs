@@ -37,8 +37,8 @@ pub async fn run(args: Run, command: Vec<OsString>, launched: Instant) -> Result
 
     let mut progress = Progress::new(args.progress, &network, args.duration);
     let outcome = launch.run(model, network, interrupts()?, |event| progress.show(event)).await;
+    let outcome = outcome.inspect_err(|error| progress.fail(error))?;
     drop(progress);
-    let outcome = outcome?;
 
     let summary = Summary::of(&outcome);
     let exit = match outcome.ending {

@@ -6,8 +6,9 @@ use std::io::{self, IsTerminal};
 use std::time::{Duration, Instant};
 
 use indicatif::ProgressBar;
-use ranvier_epoch::Event;
+use ranvier_epoch::{Error as RunError, Event};
 use ranvier_model::Network;
+use ranvier_run::Error;
 use serde::Serialize;
 
 use self::standing::{Standing, Tracker};
@@ -38,6 +39,15 @@ enum News<'a> {
     Waiting { reason: &'a str },
     Resumed,
     Warning { message: &'a str },
+    Failed { kind: &'a str, message: &'a str },
+}
+
+/// With the words for it, so that another front need not find its own.
+#[derive(Serialize)]
+struct Told<'a> {
+    #[serde(flatten)]
+    news: &'a News<'a>,
+    text: String,
 }
 
 impl Progress {
@@ -75,12 +85,26 @@ impl Progress {
         }
         display.show(News::Progress(&tracker.standing));
     }
+
+    /// Tells a program what kind of error ends the run. People get it from the line that follows.
+    pub fn fail(&mut self, error: &Error) {
+        let kind = match error {
+            Error::Model(_) | Error::Build(_) => "model",
+            Error::Refused(_) | Error::Run(RunError::TooLarge(_)) => "refused",
+            Error::Store(_) | Error::Run(RunError::Store(_)) => "store",
+            Error::Run(RunError::Different(_) | RunError::Parent { .. }) => "different",
+            Error::Run(RunError::Runaway { .. }) => "runaway",
+            _ => "other",
+        };
+        self.display.show(News::Failed { kind, message: &error.to_string() });
+    }
 }
 
 impl Display {
     fn show(&mut self, news: News) {
         match (self, &news) {
-            (Self::Json, _) => note(serde_json::to_string(&news).unwrap_or_default()),
+            (Self::Json, news) => note(serde_json::to_string(&Told { news, text: news.sentence() }).unwrap_or_default()),
+            (_, News::Failed { .. }) => {}
             (Self::Bar(bar), News::Progress(standing)) => {
                 bar.set_position((standing.simulated_ms / standing.until_ms * BAR_LENGTH as f64) as u64);
                 bar.set_message(standing.to_string());
@@ -118,6 +142,7 @@ impl News<'_> {
             Self::Waiting { reason } => format!("waiting {reason}"),
             Self::Resumed => "going on".to_owned(),
             Self::Warning { message } => format!("warning: {message}"),
+            Self::Failed { message, .. } => message.to_owned(),
         }
     }
 }

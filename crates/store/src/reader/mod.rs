@@ -4,6 +4,7 @@ mod merge;
 
 use std::collections::VecDeque;
 use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -59,7 +60,7 @@ pub struct Batch<E> {
 /// or is dropped gives nothing and loses nothing, so it can be made again.
 pub struct Reader<E> {
     store: Store,
-    history: History,
+    history: Arc<History>,
     selection: Selection,
     follow: bool,
     through: Step,
@@ -69,7 +70,8 @@ pub struct Reader<E> {
 
 impl Store {
     /// Reads the windows in `history`, and later ones if the query follows.
-    pub fn read<E: Event>(&self, history: History, query: &Query) -> Reader<E> {
+    pub fn read<E: Event>(&self, history: impl Into<Arc<History>>, query: &Query) -> Reader<E> {
+        let history = history.into();
         Reader {
             store: self.clone(),
             selection: match &query.neurons {
@@ -141,7 +143,7 @@ impl<E: Event> Reader<E> {
     async fn await_commit(&mut self) -> Result<bool> {
         let mut polls = 0u32;
         while self.follow && self.history.committed() <= self.through {
-            if self.store.refresh(&mut self.history).await? {
+            if self.store.refresh(Arc::make_mut(&mut self.history)).await? {
                 continue;
             }
             if self.history.is_finished() {
@@ -149,7 +151,7 @@ impl<E: Event> Reader<E> {
             }
             polls += 1;
             if polls.is_multiple_of(POLLS_A_LISTING) {
-                self.store.read_through(&mut self.history, self.store.listed_records().await?).await?;
+                self.store.read_through(Arc::make_mut(&mut self.history), self.store.listed_records().await?).await?;
             }
             tokio::time::sleep(POLL).await;
         }
@@ -175,7 +177,7 @@ impl<E: Event> Reader<E> {
                 // What comes before the trouble is good. We meet it again in its turn.
                 Err(_) if !self.windows.is_empty() => break,
                 Err(error @ StoreError::DamagedPart { .. }) => {
-                    self.store.refresh(&mut self.history).await?;
+                    self.store.refresh(Arc::make_mut(&mut self.history)).await?;
                     let same = self.history.commit_ending(named.end).is_some_and(|now| now.spikes == named);
                     return if same { Err(error) } else { Ok(()) };
                 }

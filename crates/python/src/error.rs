@@ -1,0 +1,79 @@
+//! Rust's errors as the exceptions of `ranvier.errors`.
+
+use pyo3::PyErr;
+use ranvier_model::{ErrorKind, Key, ModelError};
+use ranvier_store::StoreError;
+
+mod raise {
+    use pyo3::import_exception;
+
+    import_exception!(ranvier.errors, ModelError);
+    import_exception!(ranvier.errors, UnknownNameError);
+    import_exception!(ranvier.errors, StoreError);
+    import_exception!(ranvier.errors, NoRunError);
+    import_exception!(ranvier.errors, DamagedStoreError);
+    import_exception!(ranvier.errors, StoreUnavailableError);
+}
+
+pub type Result<T> = std::result::Result<T, Error>;
+
+/// Lets `?` turn the other crates' errors into Python's.
+pub struct Error(PyErr);
+
+impl From<Error> for PyErr {
+    fn from(Error(error): Error) -> Self {
+        error
+    }
+}
+
+impl From<PyErr> for Error {
+    fn from(error: PyErr) -> Self {
+        Self(error)
+    }
+}
+
+impl From<ModelError> for Error {
+    fn from(error: ModelError) -> Self {
+        let message = if error.place.file.is_some() { error.to_string() } else { for_a_script(&error) };
+        Self(match error.kind {
+            ErrorKind::UnknownName => raise::UnknownNameError::new_err(message),
+            _ => raise::ModelError::new_err(message),
+        })
+    }
+}
+
+impl From<StoreError> for Error {
+    fn from(error: StoreError) -> Self {
+        let message = error.to_string();
+        Self(match error {
+            StoreError::NoRun(_) => raise::NoRunError::new_err(message),
+            StoreError::DamagedLog { .. } | StoreError::DamagedPart { .. } => {
+                raise::DamagedStoreError::new_err(message)
+            }
+            _ if error.is_transient() => raise::StoreUnavailableError::new_err(message),
+            _ => raise::StoreError::new_err(message),
+        })
+    }
+}
+
+impl From<ranvier_run::Error> for Error {
+    fn from(error: ranvier_run::Error) -> Self {
+        match error {
+            ranvier_run::Error::Model(error) => error.into(),
+            ranvier_run::Error::Store(error) => error.into(),
+            ranvier_run::Error::Io(error) => Self(error.into()),
+            other => Self(raise::ModelError::new_err(other.to_string())),
+        }
+    }
+}
+
+/// The author of a script never saw the JSON, so its lines and indices are left out.
+fn for_a_script(ModelError { place, problem, fix, .. }: &ModelError) -> String {
+    let keys = match place.path.as_slice() {
+        [_, Key::Index(_), within @ ..] => within,
+        whole => whole,
+    };
+    let path = keys.iter().map(Key::to_string).collect::<Vec<_>>().join(".");
+    let parts = [place.owner.clone().unwrap_or_default(), path, format!("{problem}; {fix}")];
+    parts.into_iter().filter(|part| !part.is_empty()).collect::<Vec<_>>().join(": ")
+}

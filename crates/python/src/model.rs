@@ -1,0 +1,121 @@
+//! Models cross the border as JSON, so the format has one definition and one set of checks.
+
+use std::ops::Range;
+use std::path::PathBuf;
+
+use numpy::{IntoPyArray, PyReadonlyArray1};
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use pyo3::types::PyTuple;
+use ranvier_model::{ListColumns, Model, ModelError, NeuronId};
+use ranvier_run::step_to_ms;
+
+use crate::error::Result;
+use crate::waiting::check_signals;
+
+/// Synapses are made for this many targets between two looks at the signals.
+const TARGETS_AT_ONCE: NeuronId = 1 << 14;
+
+/// Reads and checks a file.
+#[pyfunction]
+pub fn load(py: Python, path: PathBuf) -> Result<String> {
+    py.detach(|| checked(Model::load(&path)?))
+}
+
+/// Gives the model back, with a summary in the place of each new list.
+#[pyfunction]
+pub fn check(py: Python, model: &str) -> Result<String> {
+    py.detach(|| checked(Model::from_json(model)?))
+}
+
+/// Applies `PATH=VALUE` overrides, and checks the outcome of all together.
+#[pyfunction]
+pub fn overridden(py: Python, model: &str, assignments: Vec<String>) -> Result<String> {
+    py.detach(|| {
+        let mut model = Model::from_json(model)?;
+        assignments.iter().try_for_each(|assignment| model.set(assignment))?;
+        checked(model)
+    })
+}
+
+#[pyfunction]
+pub fn scaled(model: &str, factor: f64) -> Result<String> {
+    checked(Model::from_json(model)?.scaled(factor)?)
+}
+
+/// The contents of a model file. Lists stay as they are given, unread.
+#[pyfunction]
+pub fn text(model: &str, toml: bool) -> PyResult<String> {
+    let model: Model = serde_json::from_str(model).map_err(value_error)?;
+    if toml { toml::to_string(&model).map_err(value_error) } else { Ok(model.to_json()) }
+}
+
+/// Says that there is no `what` called `name`, and which of the `valid` ones is nearest.
+#[pyfunction]
+pub fn suggest(what: &str, name: &str, valid: Vec<String>) -> String {
+    ModelError::unknown(what, name, &valid.iter().map(String::as_str).collect::<Vec<_>>()).to_string()
+}
+
+#[pyfunction]
+pub fn write_list(
+    py: Python,
+    path: PathBuf,
+    source: PyReadonlyArray1<u32>,
+    target: PyReadonlyArray1<u32>,
+    weight: Option<PyReadonlyArray1<f64>>,
+    delay_ms: Option<PyReadonlyArray1<f64>>,
+) -> PyResult<()> {
+    let columns = ListColumns {
+        source: source.as_slice()?,
+        target: target.as_slice()?,
+        weight: weight.as_ref().map(|column| column.as_slice()).transpose()?,
+        delay_ms: delay_ms.as_ref().map(|column| column.as_slice()).transpose()?,
+    };
+    Ok(py.detach(|| columns.write(&path)).map_err(crate::error::Error::from)?)
+}
+
+/// For each projection: its source, its target and how many synapses to expect.
+#[pyfunction]
+pub fn synapse_counts(model: &str) -> Result<Vec<(usize, usize, f64)>> {
+    let network = Model::from_json(model)?.check()?;
+    Ok(network.projections.iter().map(|it| (it.source, it.target, network.expected_synapses(it))).collect())
+}
+
+/// The columns source, target, weight and delay of the synapses onto some ranges of neurons.
+#[pyfunction]
+pub fn synapses<'py>(
+    py: Python<'py>,
+    model: &str,
+    seed: u64,
+    targets: Vec<(NeuronId, NeuronId)>,
+) -> Result<Bound<'py, PyTuple>> {
+    let (source, target, weight, delay_ms) = py.detach(|| -> Result<_> {
+        let network = Model::from_json(model)?.check()?;
+        let delays_ms: Vec<_> = (0..=network.memory_steps()).map(|it| step_to_ms(it, network.dt_ms)).collect();
+        let mut columns: (Vec<_>, Vec<_>, Vec<_>, Vec<_>) = Default::default();
+        for piece in targets.into_iter().flat_map(pieces) {
+            check_signals()?;
+            ranvier_engine::synapses(&network, seed, piece, |it| {
+                columns.extend([(it.source, it.target, it.weight, delays_ms[it.delay_steps as usize])])
+            })
+            .map_err(ranvier_run::Error::from)?;
+        }
+        Ok(columns)
+    })?;
+    let (source, target) = (source.into_pyarray(py), target.into_pyarray(py));
+    Ok((source, target, weight.into_pyarray(py), delay_ms.into_pyarray(py)).into_pyobject(py)?)
+}
+
+fn pieces((start, end): (NeuronId, NeuronId)) -> impl Iterator<Item = Range<NeuronId>> {
+    let firsts = (start..end).step_by(TARGETS_AT_ONCE as usize);
+    firsts.map(move |first| first..first.saturating_add(TARGETS_AT_ONCE).min(end))
+}
+
+fn checked(model: Model) -> Result<String> {
+    model.check()?;
+    Ok(model.to_json())
+}
+
+fn value_error(error: impl ToString) -> PyErr {
+    PyValueError::new_err(error.to_string())
+}

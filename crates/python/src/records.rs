@@ -1,0 +1,95 @@
+//! What Python is told of the log's records. The store's own types stay free to change.
+
+use ranvier_epoch::{Term, Timing};
+use ranvier_model::Step;
+use ranvier_store::{Commit, Epoch, Genesis, Roster, StoreError};
+use serde::Serialize;
+
+#[derive(Serialize)]
+pub struct Origin<'a> {
+    seed: u64,
+    version: &'a str,
+    dt_ms: f64,
+    start: Step,
+    parent: Option<&'a str>,
+    populations: &'a [Roster],
+}
+
+impl<'a> Origin<'a> {
+    pub fn of(genesis: &'a Genesis) -> Self {
+        let Genesis { seed, version, dt_ms, populations, parent, .. } = genesis;
+        let parent = parent.as_ref().map(|parent| parent.location.as_str());
+        Self { seed: *seed, version, dt_ms: *dt_ms, start: genesis.start(), parent, populations }
+    }
+}
+
+#[derive(Serialize)]
+pub struct EpochRecord {
+    number: u64,
+    start: Step,
+    ranks: u32,
+    hosts: Vec<String>,
+    reason: String,
+    unix_ms: u64,
+}
+
+impl EpochRecord {
+    pub fn of(epoch: &Epoch) -> Result<Self, StoreError> {
+        let term = Term::of(epoch)?;
+        Ok(Self {
+            number: term.number,
+            start: term.start,
+            ranks: term.ranks(),
+            hosts: term.members.into_iter().map(|member| member.process.host).collect(),
+            reason: term.charter.reason,
+            unix_ms: term.charter.unix_ms,
+        })
+    }
+}
+
+#[derive(Serialize)]
+pub struct WindowRecord<'a> {
+    start: Step,
+    end: Step,
+    epoch: u64,
+    unix_ms: u64,
+    counts: &'a [u64],
+}
+
+impl<'a> WindowRecord<'a> {
+    pub fn of(commit: &'a Commit) -> Self {
+        let (start, end, unix_ms) = (commit.start, commit.end(), Timing::of(commit).unix_ms);
+        Self { start, end, epoch: commit.epoch, unix_ms, counts: &commit.activity.counts }
+    }
+}
+
+/// Each rank's seconds in each phase, summed over some windows of one epoch.
+#[derive(Default, Serialize)]
+pub struct Phases {
+    build: Vec<f64>,
+    update: Vec<f64>,
+    deliver: Vec<f64>,
+    exchange: Vec<f64>,
+    wait: Vec<f64>,
+    commit: Vec<f64>,
+}
+
+impl Phases {
+    pub fn of<'a>(commits: impl Iterator<Item = &'a Commit>) -> Self {
+        let mut sums = Self::default();
+        for timing in commits.map(Timing::of) {
+            let ranks = timing.update_us.len();
+            let add = |sums_s: &mut Vec<f64>, times_us: Vec<u64>| {
+                sums_s.resize(sums_s.len().max(ranks), 0.0);
+                sums_s.iter_mut().zip(times_us).for_each(|(sum_s, us)| *sum_s += us as f64 / 1e6);
+            };
+            add(&mut sums.build, timing.build_us);
+            add(&mut sums.update, timing.update_us);
+            add(&mut sums.deliver, timing.deliver_us);
+            add(&mut sums.exchange, timing.exchange_us);
+            add(&mut sums.wait, timing.wait_us);
+            add(&mut sums.commit, timing.commit_us);
+        }
+        sums
+    }
+}

@@ -1,0 +1,51 @@
+"""A model as the plain dictionaries and lists of its file, which is how the native side takes it."""
+
+import json
+from collections.abc import Iterable, Mapping
+from typing import Any, TypeAlias
+
+import numpy as np
+
+from ranvier import _native
+from ranvier.errors import ModelError
+from ranvier.values import Part
+
+Tree: TypeAlias = dict[str, Any]
+
+
+def to_json(value: object) -> str:
+    """Spell out distributions, rules and NumPy's types."""
+    try:
+        return json.dumps(value, default=_plain)
+    except TypeError as error:
+        raise ModelError(str(error)) from None
+
+
+def checked(tree: Mapping[str, Any]) -> Tree:
+    """Return a plain copy of a valid model, or raise what is wrong with it."""
+    return parse(_native.check(to_json(tree)))
+
+
+def parse(text: str) -> Tree:
+    """Read JSON that is known to hold an object."""
+    tree: Tree = json.loads(text)
+    return tree
+
+
+def given(**entries: object) -> Tree:
+    """Leave out what was not given, so that the defaults stay in one place."""
+    return {key: value for key, value in entries.items() if value is not None}
+
+
+def _plain(value: object) -> object:
+    if isinstance(value, Part):
+        return value.to_tree()
+    if hasattr(value, "dimensionality") or hasattr(value, "dim"):
+        raise TypeError(f"{value} has a unit; give a plain number in ms, mV, pA, pF or Hz")
+    if isinstance(value, np.ndarray | np.generic):
+        return value.tolist()
+    if isinstance(value, Mapping):
+        return dict(value)
+    if isinstance(value, Iterable):
+        return list(value)
+    raise TypeError(f"{value!r} cannot be part of a model; give a number, a list or a distribution")

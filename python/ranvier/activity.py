@@ -1,0 +1,156 @@
+"""What a network did: spikes, voltages and rates, as NumPy arrays and in the field's formats."""
+
+from __future__ import annotations
+
+import importlib
+from dataclasses import dataclass
+from functools import cached_property
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ranvier._clock import Clock
+from ranvier.population import Population, locate
+
+if TYPE_CHECKING:
+    import pandas
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class Events:
+    """What spikes and voltage samples share. They are ordered by time, and then by neuron.
+
+    Attributes:
+        steps: The step at whose end each happened.
+        neurons: To whom, by model-wide number.
+        populations: Those that were read.
+        start: The events are later than this, in ms.
+        stop: And no later than this. It is never past what was committed.
+        dt: The length of a step, in ms.
+    """
+
+    steps: NDArray[np.uint32]
+    neurons: NDArray[np.uint32]
+    populations: list[Population]
+    start: float
+    stop: float
+    dt: float
+
+    @cached_property
+    def times(self) -> NDArray[np.float64]:
+        """When each happened, in ms."""
+        return Clock(self.dt).all_ms(self.steps)
+
+    @cached_property
+    def indices(self) -> NDArray[np.uint32]:
+        """To whom, counted from 0 within the neuron's own population."""
+        firsts = np.array([it.first for it in self.populations], np.uint32)
+        return self.neurons - firsts[locate(self.populations, self.neurons)]
+
+    def to_dataframe(self) -> pandas.DataFrame:
+        """Return a table with the columns `time_ms`, `neuron`, `population` and `index_in_population`."""
+        pd = _optional("pandas")
+        names = [it.name for it in self.populations]
+        table: pandas.DataFrame = pd.DataFrame(
+            {
+                "time_ms": self.times,
+                "neuron": self.neurons,
+                "population": pd.Categorical.from_codes(locate(self.populations, self.neurons), names),
+                "index_in_population": self.indices,
+            }
+        )
+        return table
+
+    def __len__(self) -> int:
+        return len(self.steps)
+
+    def __repr__(self) -> str:
+        whose = (
+            self.populations[0].name if len(self.populations) == 1 else f"{len(self.populations)} populations"
+        )
+        return f"<{type(self).__name__}: {len(self):,} of {whose}, from {self.start:g} to {self.stop:g} ms>"
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class Spikes(Events):
+    """Committed spikes: `times` and `neurons` hold an entry for each."""
+
+    @property
+    def rate(self) -> float:
+        """The mean over all neurons of the populations, in Hz."""
+        neuron_seconds = sum(it.size for it in self.populations) * (self.stop - self.start) / 1e3
+        return len(self) / neuron_seconds if neuron_seconds else float("nan")
+
+    def trains(self) -> list[NDArray[np.float64]]:
+        """Return the spike times of each neuron of the populations, silent ones included."""
+        order = np.argsort(self.neurons, kind="stable")
+        everyone = [neuron for it in self.populations for neuron in it.neurons]
+        return np.split(self.times[order], np.searchsorted(self.neurons[order], everyone))[1:]
+
+    def to_neo(self) -> list[Any]:
+        """Return a `neo.SpikeTrain` for each neuron, as Elephant takes them.
+
+        Each is annotated with its `population`, `neuron` and `index_in_population`.
+        """
+        neo, ms = _optional("neo"), _optional("quantities").ms
+        span = {"t_start": self.start * ms, "t_stop": self.stop * ms}
+        labels = (
+            {"population": it.name, "neuron": neuron, "index_in_population": neuron - it.first}
+            for it in self.populations
+            for neuron in it.neurons
+        )
+        pairs = zip(self.trains(), labels, strict=True)
+        return [neo.SpikeTrain(train, units=ms, **span, **label) for train, label in pairs]
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class Voltages(Events):
+    """Committed samples of the membrane potential.
+
+    Attributes:
+        V_m: The value of each, in mV.
+    """
+
+    V_m: NDArray[np.float64]
+
+    def traces(self) -> dict[int, tuple[NDArray[np.float64], NDArray[np.float64]]]:
+        """Return the times and voltages of each neuron that was recorded, by its model-wide number."""
+        order = np.argsort(self.neurons, kind="stable")
+        neurons, firsts = np.unique(self.neurons[order], return_index=True)
+        pairs = zip(neurons.tolist(), np.split(order, firsts)[1:], strict=True)
+        return {neuron: (self.times[own], self.V_m[own]) for neuron, own in pairs}
+
+    def to_dataframe(self) -> pandas.DataFrame:
+        """Return the table that spikes give, with the column `V_m` as well."""
+        return super().to_dataframe().assign(V_m=self.V_m)
+
+
+@dataclass(frozen=True, eq=False)
+class Rates:
+    """Mean firing rates over time.
+
+    Attributes:
+        names: Of the populations or areas.
+        edges: Of the bins, in ms. A bin includes its later edge.
+        hz: By `[name, bin]`.
+    """
+
+    names: list[str]
+    edges: NDArray[np.float64]
+    hz: NDArray[np.float64]
+
+    def to_dataframe(self) -> pandas.DataFrame:
+        """Return a table with a column for each name, and a row for each bin's end."""
+        pd = _optional("pandas")
+        table: pandas.DataFrame = pd.DataFrame(
+            self.hz.T, pd.Index(self.edges[1:], name="time_ms"), self.names
+        )
+        return table
+
+
+def _optional(package: str) -> Any:
+    try:
+        return importlib.import_module(package)
+    except ModuleNotFoundError as error:
+        raise ModuleNotFoundError(f"this needs {package}: pip install {package}", name=package) from error

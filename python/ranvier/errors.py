@@ -1,0 +1,70 @@
+"""What can go wrong. Each error names the line of your script that it is about."""
+
+import inspect
+from pathlib import Path
+
+
+class RanvierError(Exception):
+    """The base of all of Ranvier's errors.
+
+    Attributes:
+        message: What is wrong, and what would put it right.
+        filename: The script that called Ranvier.
+        lineno: The line of that call.
+    """
+
+    def __init__(self, message: str) -> None:
+        super().__init__(message)
+        self.message = message
+        frame = inspect.currentframe()
+        while frame and frame.f_globals.get("__package__", None) in (__package__, f"{__package__}.plot"):
+            frame = frame.f_back
+        self.filename = frame.f_code.co_filename if frame else None
+        self.lineno = frame.f_lineno if frame else None
+
+    def __str__(self) -> str:
+        return f"{Path(self.filename).name}:{self.lineno}: {self.message}" if self.filename else self.message
+
+
+class ModelError(RanvierError, ValueError):
+    """The model cannot be simulated as it is written."""
+
+
+class UnknownNameError(ModelError):
+    """No population, parameter, rule or neuron model has this name. The message gives the nearest."""
+
+
+class UsageError(RanvierError, ValueError):
+    """An argument makes no sense, or asks for more than the machine has. Nothing was written."""
+
+
+class StoreError(RanvierError):
+    """The directory or bucket cannot be used."""
+
+
+class NoRunError(StoreError):
+    """There is no run in that place."""
+
+
+class DamagedStoreError(StoreError):
+    """Something that was committed is missing or changed. `Run.verify(repair=True)` recomputes it."""
+
+
+class StoreUnavailableError(StoreError):
+    """The store cannot be reached now. The same call may work later."""
+
+
+class RunError(RanvierError):
+    """A run ended early. What it had committed is safe."""
+
+
+class DifferentRunError(RunError):
+    """The store, or the run to start from, has another model or seed. The message says what differs."""
+
+
+class RunawayError(RunError):
+    """A population fired faster than the rate limit."""
+
+
+class StoppedError(RunError):
+    """A signal stopped the run, as at a batch job's time limit. The same call resumes it."""

@@ -1,0 +1,170 @@
+"""A `ranvier run` command that is under way, here or behind a launcher."""
+
+import contextlib
+import json
+import queue
+import signal
+import subprocess
+import threading
+import time
+from collections import deque
+from collections.abc import Iterable, Iterator
+from typing import Any, Self
+
+from ranvier import _command, _progress
+from ranvier.activity import Spikes
+from ranvier.errors import (
+    DifferentRunError,
+    ModelError,
+    RanvierError,
+    RunawayError,
+    RunError,
+    StoppedError,
+    StoreError,
+    UsageError,
+)
+from ranvier.population import Selection
+from ranvier.reading import POLL_S, Run
+
+FAILURES: dict[str, type[RanvierError]] = {
+    "model": ModelError,
+    "refused": UsageError,
+    "store": StoreError,
+    "different": DifferentRunError,
+    "runaway": RunawayError,
+}
+
+# A launcher may only report on the first signal, as srun does.
+ESCALATION = (signal.SIGINT, 0.5), (signal.SIGINT, 5), (signal.SIGTERM, 10), (signal.SIGKILL, None)
+
+
+class Job:
+    """A run that goes on while your script does. `start` makes one.
+
+    As a context manager it waits for the run at the end of the block, or aborts it after an exception.
+
+    Attributes:
+        store: Where it commits.
+        pid: Of the command, or of its launcher.
+    """
+
+    def __init__(self, command: list[str], store: str, inputs: contextlib.ExitStack) -> None:
+        self.store = store
+        try:
+            self._process = subprocess.Popen(
+                command,
+                stdin=subprocess.DEVNULL,
+                stdout=subprocess.PIPE,
+                stderr=subprocess.PIPE,
+                text=True,
+                errors="replace",
+            )
+        except OSError as error:
+            raise UsageError(f'cannot start "{command[0]}": {error.strerror}') from None
+        self.pid = self._process.pid
+        self._news: queue.SimpleQueue[dict[str, Any]] = queue.SimpleQueue()
+        self._progress: dict[str, Any] | None = None
+        self._failure: dict[str, Any] | None = None
+        self._summary: dict[str, Any] = {}
+        self._other_lines: deque[str] = deque(maxlen=20)
+        self._accepted = False
+        self._over = threading.Event()
+        threading.Thread(target=self._attend, args=[inputs.pop_all()], daemon=True).start()
+
+    @property
+    def running(self) -> bool:
+        """Whether the command is still there."""
+        return not self._over.is_set()
+
+    def wait(self, *, progress: bool = True) -> Run:
+        """Wait for the end, and return the results. Ctrl-C aborts the run."""
+        display = _progress.display(progress)
+        try:
+            over = False
+            while not over:
+                over = self._over.wait(POLL_S)
+                while not self._news.empty():
+                    display.show(self._news.get())
+                display.stand(self._progress)
+        except BaseException:
+            self.abort()
+            raise
+        finally:
+            display.close()
+        self._raise_failure()
+        run = Run(self.store)
+        run.summary = self._summary
+        return run
+
+    def follow(self, populations: Selection = None, start: float | None = None) -> Iterator[Spikes]:
+        """Yield the spikes of each window as it is committed. If the run fails, so does this."""
+        # Before an epoch the store may be empty, or hold some other run that is about to be refused.
+        while self.running and not self._accepted:
+            time.sleep(POLL_S)
+        if self._accepted or self._summary.get("finished"):
+            yield from Run(self.store).follow(populations, start, until=self._over.is_set)
+        self._raise_failure()
+
+    def stop(self) -> None:
+        """Commit the window that is under way, and end. The same call resumes the run."""
+        self._process.send_signal(signal.SIGTERM)
+        self._over.wait()
+
+    def abort(self) -> None:
+        """End at once. Only what was not yet committed is lost."""
+        for number, patience_s in ESCALATION:
+            self._process.send_signal(number)
+            if self._over.wait(patience_s):
+                return
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+        if kind:
+            self.abort()
+        elif self.running:
+            self.wait()
+
+    def _attend(self, inputs: contextlib.ExitStack) -> None:
+        """Keep the pipes empty, so that the run never waits for Python."""
+        try:
+            with inputs, self._process:
+                printed = threading.Thread(target=self._read, args=[self._process.stdout], daemon=True)
+                printed.start()
+                self._read(self._process.stderr)
+                printed.join()
+        finally:
+            self._over.set()
+
+    def _read(self, lines: Iterable[str] | None) -> None:
+        for line in lines or ():
+            # A launcher may put the machine's name first.
+            try:
+                told = json.loads(line[line.index('{"') :])
+            except ValueError:
+                told = {}
+            match told:
+                case {"event": "progress"}:
+                    self._progress = told
+                case {"event": "failed"}:
+                    self._failure = self._failure or told
+                case {"event": kind}:
+                    self._accepted |= kind == "epoch"
+                    self._news.put(told)
+                case {"spike_digest": _}:
+                    self._summary = self._summary if self._summary.get("finished") else told
+                case _:
+                    self._other_lines.append(line)
+
+    def _raise_failure(self) -> None:
+        # A run outlives a machine, although its launcher then reports a failure.
+        if self._summary.get("finished"):
+            return
+        if self._failure:
+            kind = FAILURES.get(self._failure["kind"], RunError)
+            raise kind(_command.as_keywords(self._failure["message"]))
+        if self._summary:
+            committed = self._summary["committed_ms"]
+            raise StoppedError(f"stopped with {committed:g} ms committed; the same call resumes")
+        raise _command.complaint(self._process.returncode, "".join(self._other_lines), RunError)

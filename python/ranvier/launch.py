@@ -1,0 +1,155 @@
+"""Starting runs. These functions write the model to a file and call the command, as you would."""
+
+import contextlib
+import os
+import tempfile
+import uuid
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any, Literal, TypeAlias, TypedDict, Unpack
+
+from ranvier import _command, _native
+from ranvier.__main__ import COMMAND
+from ranvier._tree import parse
+from ranvier.errors import RunError, StoreError, UsageError
+from ranvier.job import Job
+from ranvier.model import Model
+from ranvier.reading import Run
+
+Place: TypeAlias = str | os.PathLike[str]
+
+INPUTS = ".ranvier-inputs"
+
+
+class Layout(TypedDict, total=False):
+    """Who computes what. None of these changes a spike.
+
+    Attributes:
+        ranks: Processes on each machine. The default is 1.
+        threads: In each process. The default is the machine's cores divided by its ranks.
+        machines: How many copies of the command meet through the store.
+        memory: To use on each machine, such as `"48GiB"`. The default is what is available.
+        synapses: Whether they are kept in memory, or drawn again at each spike.
+        exchange: Whether spikes go from rank to rank, or within groups and through forwarders.
+        placement: Whether densely wired populations stay together, or each rank has a slice of all.
+        pattern: How the ranks of a group share their spikes.
+    """
+
+    ranks: int
+    threads: int
+    machines: int
+    memory: str
+    synapses: Literal["auto", "stored", "drawn"]
+    exchange: Literal["auto", "direct", "group"]
+    placement: Literal["auto", "area", "interleaved"]
+    pattern: Literal["auto", "hub", "mesh", "butterfly"]
+
+
+class Options(Layout, total=False):
+    """What `run` and `start` take, beside a `Layout`.
+
+    Attributes:
+        seed: With the model, this decides every synapse and every spike. The default is 1.
+        window: The simulated time between commits, in ms. The default is 100.
+        start_from: Begin where this other run has come to. Only stimulus and recording may differ.
+        max_rate: Raise `RunawayError` when a population fires faster than this over a window, in Hz.
+        launcher: What starts the command on each machine, such as `["srun", "--ntasks-per-node=1"]`.
+        transport: What carries the spikes.
+        min_machines: Wait rather than go on with fewer.
+        spare: Stand by, and take the place of a machine that fails.
+        timeout: Go on without a machine that has been silent for this many seconds.
+        interface: The network interface to listen on.
+        address: Or the address.
+        ports: The ports to listen on, such as `"40000-40999"`.
+        no_replan: Keep the first plan, however uneven the load turns out.
+    """
+
+    seed: int
+    window: float
+    start_from: Run | Place
+    max_rate: float
+    launcher: Sequence[str]
+    transport: Literal["tcp", "mpi"]
+    min_machines: int
+    spare: bool
+    timeout: float
+    interface: str
+    address: str
+    ports: str
+    no_replan: bool
+
+
+def run(
+    model: Model | Place, out: Place, duration: float, *, progress: bool = True, **options: Unpack[Options]
+) -> Run:
+    """Simulate a model, and return the results.
+
+    The same call again resumes a run that was cut short, and does nothing to a finished one.
+    Ctrl-C ends all processes, and keeps what is committed.
+
+    Args:
+        model: Or the path of its file.
+        out: The store: a directory or an `s3://` URL.
+        duration: The end time, in ms. A later one extends a finished run.
+        progress: Whether to show a bar; in a batch log, plain lines.
+        **options: Any of [`Options`][ranvier.Options] and [`Layout`][ranvier.Layout].
+    """
+    return start(model, out, duration, **options).wait(progress=progress)
+
+
+def start(model: Model | Place, out: Place, duration: float, **options: Unpack[Options]) -> Job:
+    """Begin what `run` does, and return at once."""
+    _check_names(options, Options.__annotations__)
+    launcher, parent = options.pop("launcher", None) or [], options.pop("start_from", None)
+    if isinstance(launcher, str):
+        raise UsageError(f"launcher is one string; give its words, as in {launcher.split()}")
+    store = _command.location(out)
+    parent = parent.store if isinstance(parent, Run) else parent and _command.location(parent)
+    flags = _command.flags({"out": store, "duration": duration, "from": parent, **options})
+    # Other machines must see the inputs, and a repair needs the lists for as long as the store lasts.
+    shared = Path.cwd() / INPUTS if "://" in store else Path(store, INPUTS)
+    with contextlib.ExitStack() as inputs:
+        path = _model_file(model, inputs, shared if launcher else None, lists=shared)
+        command = [*launcher, *COMMAND, "run", path, *flags, "--json", "--progress=json"]
+        return Job(command, store, inputs)
+
+
+def plan(model: Model | Place, duration: float | None = None, **layout: Unpack[Layout]) -> dict[str, Any]:
+    """Say what a run would need, before anything is allocated.
+
+    Args:
+        model: Or the path of its file.
+        duration: The run's length in ms, which decides whether storing synapses pays.
+        **layout: Any of [`Layout`][ranvier.Layout]. Other machines are taken to be like this one.
+
+    Returns:
+        What `ranvier plan --json` prints: `memory_per_rank_mib`, `synapse_mode`, `groups`,
+            `messages_per_step`, a rough `wall_s_per_bio_s`, and more.
+    """
+    _check_names(layout, Layout.__annotations__)
+    with contextlib.ExitStack() as inputs:
+        flags = _command.flags({"duration": duration, **layout})
+        return parse(_command.call(["plan", _model_file(model, inputs), *flags, "--json"], RunError))
+
+
+def _check_names(options: Mapping[str, object], valid: Mapping[str, object]) -> None:
+    for name in options.keys() - valid.keys():
+        raise UsageError(_native.suggest("option", name, list(valid)))
+
+
+def _model_file(
+    model: Model | Place, inputs: contextlib.ExitStack, folder: Path | None = None, lists: Path | None = None
+) -> str:
+    """Return the path of a valid model file that lasts as long as `inputs`."""
+    if not isinstance(model, Model):
+        Model.load(model)
+        return _command.location(model)
+    folder = folder or Path(inputs.enter_context(tempfile.TemporaryDirectory(prefix="ranvier-")))
+    path = folder / f"model-{uuid.uuid4()}.json"
+    try:
+        folder.mkdir(parents=True, exist_ok=True)
+        model.save(path, lists=lists)
+    except OSError as error:
+        raise StoreError(f"cannot write {error.filename}: {error.strerror}; choose another place") from None
+    inputs.callback(path.unlink, missing_ok=True)
+    return str(path)

@@ -1,0 +1,268 @@
+"""What is simulated: populations, and the projections between them."""
+
+import copy
+import os
+from collections.abc import Iterable, Mapping, Sequence
+from pathlib import Path
+from typing import Any, NamedTuple, Self
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from ranvier import _native
+from ranvier._lists import Lists
+from ranvier._tree import Tree, checked, given, parse, to_json
+from ranvier.errors import ModelError
+from ranvier.population import Population, Selection, bounds, name_of, select, unknown
+from ranvier.rules import FromArrays, FromParquet, Rule
+from ranvier.values import Current, Poisson, Schedule, Value
+
+
+class Synapses(NamedTuple):
+    """An entry for each synapse, with model-wide neuron numbers and delays in ms."""
+
+    source: NDArray[np.uint32]
+    target: NDArray[np.uint32]
+    weight: NDArray[np.float64]
+    delay: NDArray[np.float64]
+
+
+class Model:
+    """A description of a network. It holds no neuron and no synapse, so any size is cheap.
+
+    Each change is checked as it is made. One that is refused leaves the model as it was.
+
+    Args:
+        name: A label for reports.
+        dt: The length of a step, in ms.
+        rate_limit: Stop a run when a population's mean rate over a window passes this, in Hz.
+    """
+
+    def __init__(self, name: str = "model", *, dt: float = 0.1, rate_limit: float | None = None) -> None:
+        tree = checked(given(name=name, dt=dt, rate_limit=rate_limit, populations=[_stand_in("any", 1)]))
+        self._lists = Lists()
+        self._adopt({**tree, "populations": [], "projections": []})
+
+    @classmethod
+    def load(cls, path: str | os.PathLike[str]) -> Self:
+        """Read a model file, in JSON or TOML."""
+        return cls()._adopt(parse(_native.load(path)))
+
+    @classmethod
+    def from_dict(cls, tree: Mapping[str, Any]) -> Self:
+        """Take what a model file would hold."""
+        return cls()._adopt(checked(tree))
+
+    def to_dict(self) -> dict[str, Any]:
+        """Return a copy of what a model file would hold."""
+        return copy.deepcopy(self._tree)
+
+    def save(self, path: str | os.PathLike[str], *, lists: str | os.PathLike[str] | None = None) -> None:
+        """Write a model file: TOML if its name ends so, or else JSON.
+
+        Lists that were given as arrays are written beside it, or into the folder `lists`.
+        """
+        path = Path(path).absolute()
+        tree = self._lists.copy_out(self._tree, Path(lists).absolute() if lists else path.parent, path.parent)
+        path.write_text(_native.text(to_json(tree), path.suffix == ".toml"), encoding="utf-8")
+
+    @property
+    def name(self) -> str:
+        """A label for reports."""
+        return str(self._tree.get("name", "model"))
+
+    @property
+    def dt(self) -> float:
+        """The length of a step, in ms."""
+        return float(self._tree.get("dt", 0.1))
+
+    @property
+    def populations(self) -> dict[str, Population]:
+        """By name, in the order of their neurons."""
+        return dict(self._populations)
+
+    def add_population(
+        self,
+        name: str,
+        size: int,
+        model: str = "iaf_psc_exp",
+        params: Mapping[str, Value] | None = None,
+        *,
+        V_m: Value | None = None,
+        poisson: Poisson | Sequence[Poisson] | None = None,
+        currents: Current | Sequence[Current] | None = None,
+        record_spikes: bool = True,
+        record_V_m: int | ArrayLike | None = None,
+        record_interval: float | None = None,
+    ) -> Population:
+        """Add leaky integrate-and-fire neurons.
+
+        Args:
+            name: Unique. In `"V1/E"`, `V1` is an area, by which plots group populations.
+            size: How many neurons.
+            model: `iaf_psc_exp`, `iaf_psc_alpha` or `iaf_psc_delta`.
+            params: With NEST's names, units and defaults. Each may be a distribution.
+            V_m: The voltage at time 0, in mV. The default is -70, whatever `E_L` is.
+            poisson: Background input.
+            currents: Step currents.
+            record_spikes: Whether spikes are kept. They are counted either way.
+            record_V_m: Whose voltage is kept: indices within the population, or n for the first n.
+            record_interval: The time between voltage samples, in ms. The default is `dt`.
+        """
+        return self._add(
+            name=name,
+            size=size,
+            model=model,
+            params=params,
+            initial=given(V_m=V_m) or None,
+            poisson=[poisson] if isinstance(poisson, Poisson) else poisson,
+            currents=[currents] if isinstance(currents, Current) else currents,
+            record=_record(record_spikes, neurons=record_V_m, interval=record_interval),
+        )
+
+    def add_poisson_source(
+        self,
+        name: str,
+        size: int,
+        rate: float | Schedule,
+        *,
+        start: float | None = None,
+        stop: float | None = None,
+        record_spikes: bool = True,
+    ) -> Population:
+        """Add neurons that fire at random, at `rate` Hz. All targets of one neuron see the same train."""
+        params, record = given(rate=rate, start=start, stop=stop), _record(record_spikes)
+        return self._add(name=name, size=size, model="poisson_source", params=params, record=record)
+
+    def add_spike_source(
+        self, name: str, times: Iterable[ArrayLike], *, record_spikes: bool = True
+    ) -> Population:
+        """Add a neuron for each list of `times` (ms), which fires at those."""
+        params, record = {"times": list(times)}, _record(record_spikes)
+        return self._add(
+            name=name, size=len(params["times"]), model="spike_source", params=params, record=record
+        )
+
+    def connect(
+        self,
+        source: str | Population,
+        target: str | Population,
+        rule: Rule,
+        *,
+        weight: Value | None = None,
+        delay: Value | None = None,
+        allow_autapses: bool = True,
+        allow_multapses: bool = True,
+    ) -> None:
+        """Add a projection. The order of these calls keys their random numbers.
+
+        Args:
+            source: The presynaptic population.
+            target: The postsynaptic population.
+            rule: Who connects to whom.
+            weight: In pA, or mV onto `iaf_psc_delta`. Negative inhibits. Only a list can do without.
+            delay: In ms, rounded to the nearest step. Only a list can do without.
+            allow_autapses: Whether a neuron may connect to itself.
+            allow_multapses: Whether the `Fixed` rules may connect a pair twice.
+        """
+        ends = {end["name"]: end for end in map(self._end, [source, target])}
+        projection = given(
+            source=name_of(source),
+            target=name_of(target),
+            rule=self._storable(rule),
+            weight=weight,
+            delay=delay,
+            allow_autapses=allow_autapses and None,
+            allow_multapses=allow_multapses and None,
+        )
+        # Checking only what it touches keeps a model of ten thousand projections quick to write.
+        alone = checked({"dt": self.dt, "populations": list(ends.values()), "projections": [projection]})
+        self._tree.setdefault("projections", []).extend(alone["projections"])
+
+    def set(self, path: str | Mapping[str, object], value: object = ...) -> Self:
+        """Change the model in place, as `--set` does, and return it.
+
+        Args:
+            path: Keys joined by dots, such as `"populations.V1/*.params.I_e"` or `"projections.I->*.weight"`.
+                Or a dictionary of paths and values, which are checked together.
+            value: The new value. `None` removes the key.
+        """
+        if isinstance(path, str) == (value is ...):
+            raise ModelError("give a path and a value, or one dictionary of paths and values")
+        changes = {path: value} if isinstance(path, str) else path
+        assignments = [f"{path}={to_json(self._storable(value))}" for path, value in changes.items()]
+        return self._adopt(parse(_native.overridden(to_json(self._tree), assignments)))
+
+    def scaled(self, factor: float) -> Self:
+        """Return a model with `factor` times the neurons, each with as many inputs as before."""
+        return self.copy()._adopt(parse(_native.scaled(to_json(self._tree), factor)))
+
+    def copy(self) -> Self:
+        """Return a model that can be changed without changing this one."""
+        return copy.copy(self)._adopt(self.to_dict())
+
+    def synapse_counts(self) -> NDArray[np.float64]:
+        """Return the expected number of synapses, by `[target, source]` population."""
+        counts = np.zeros((len(self._populations),) * 2)
+        for source, target, count in _native.synapse_counts(to_json(self._tree)):
+            counts[target, source] += count
+        return counts
+
+    def synapses(self, target: Selection = None, *, seed: int = 1) -> Synapses:
+        """Return the synapses that a run with this seed has onto `target`. Each takes 24 bytes."""
+        return Synapses(
+            *_native.synapses(to_json(self._tree), seed, bounds(select(self._populations, target)))
+        )
+
+    def __repr__(self) -> str:
+        populations, projections = len(self._populations), len(self._tree.get("projections", []))
+        parts = f"{self._size():,} neurons, {populations} populations, {projections} projections"
+        return f"<Model {self.name!r}: {parts}>"
+
+    def _adopt(self, tree: Tree) -> Self:
+        self._tree = tree
+        self._populations: dict[str, Population] = {}
+        self._kinds: dict[str, str] = {}
+        for entry in tree["populations"]:
+            self._enrol(entry)
+        return self
+
+    def _add(self, *, name: str, **entries: object) -> Population:
+        [entry] = checked({"dt": self.dt, "populations": [given(name=name, **entries)]})["populations"]
+        if name in self._populations:
+            raise ModelError(f'there is a population "{name}" already; choose another name')
+        self._tree["populations"].append(entry)
+        return self._enrol(entry)
+
+    def _enrol(self, entry: Tree) -> Population:
+        name, first = entry["name"], self._size()
+        self._populations[name] = Population(name, range(first, first + int(entry["size"])))
+        self._kinds[name] = entry["model"]
+        return self._populations[name]
+
+    def _size(self) -> int:
+        return next((last.neurons.stop for last in reversed(self._populations.values())), 0)
+
+    def _end(self, population: str | Population) -> Tree:
+        name = name_of(population)
+        if not self._populations:
+            raise ModelError("there are no populations to connect; add them first")
+        if name not in self._populations:
+            raise unknown(str(name), self._populations)
+        if isinstance(population, Population) and population.size != self._populations[name].size:
+            raise ModelError(f'only all of "{name}" can be connected; make that part a population of its own')
+        return _stand_in(name, self._populations[name].size, self._kinds[name])
+
+    def _storable(self, value: object) -> object:
+        return FromParquet(self._lists.write(value)) if isinstance(value, FromArrays) else value
+
+
+def _record(spikes: bool, **trace: object) -> Tree | None:
+    return given(spikes=None if spikes else False, V_m=given(**trace) or None) or None
+
+
+def _stand_in(name: str, size: int, model: str = "iaf_psc_exp") -> Tree:
+    """All of a population that a projection's checks look at."""
+    if model.endswith("_source"):
+        return {"name": name, "size": size, "model": "poisson_source", "params": {"rate": 0}}
+    return {"name": name, "size": size, "model": model}

@@ -1,0 +1,163 @@
+"""What the neurons did."""
+
+from __future__ import annotations
+
+from itertools import cycle
+from typing import TYPE_CHECKING, Literal
+
+import numpy as np
+
+from ranvier.plot._style import BLUE, COLOURS, RED, Band, axes, bands, label, legend, say_empty
+from ranvier.population import Population, Selection, locate, select
+from ranvier.reading import Run
+
+if TYPE_CHECKING:
+    from matplotlib.axes import Axes
+
+RASTER_MS = 1000
+BINS = 250
+MOST_SPIKES_TO_BIN = 5e7
+
+
+def raster(
+    run: Run,
+    populations: Selection = None,
+    start: float | None = None,
+    stop: float | None = None,
+    *,
+    neurons: int = 1000,
+    ax: Axes | None = None,
+) -> Axes:
+    """Draw a dot for each spike of a sample of neurons.
+
+    Args:
+        run: Whose.
+        populations: Which. The default is all that were recorded.
+        start: From when, in ms. The default is a second before `stop`.
+        stop: Until when. The default is all that is committed.
+        neurons: About how many to show. Each population gives its first, in proportion to its size.
+        ax: Where.
+    """
+    chosen = select(run.populations, run.recorded if populations is None else populations)
+    ax = axes(ax, height=5 if len(chosen) < 40 else 7)
+    if start is None:
+        start = min(run.committed, np.inf if stop is None else stop) - RASTER_MS
+    share = min(neurons / max(sum(it.size for it in chosen), 1), 1)
+    sample = [it[: max(round(share * it.size), 1)] for it in chosen]
+    spikes = run.spikes(sample, start, stop)
+    if not sample or spikes.start == spikes.stop:
+        return say_empty(ax, "no spikes are committed in this range")
+
+    sizes = [it.size for it in sample]
+    place, named = locate(sample, spikes.neurons), bands(sample, sizes)
+    rows = (np.cumsum(sizes) - [it.neurons.stop for it in sample])[place] + spikes.neurons + 0.5
+    # The more dots there are, the smaller, so that they cover about the same share of the axes.
+    size_pt = float(np.clip(np.sqrt(15_000 / max(len(spikes), 1)), 0.5, 3))
+    for parity, colour in enumerate([BLUE, RED]):
+        own = place % 2 == parity
+        ax.plot(spikes.times[own], rows[own], "o", color=colour, ms=size_pt, mew=0, rasterized=True)
+    if len(named) <= 64:
+        ax.hlines([it.start for it in named[1:]], spikes.start, spikes.stop, colors="0.8", linewidths=0.4)
+    label(ax.yaxis, named)
+    shown = f"{sum(sizes):,} of {sum(it.size for it in chosen):,} neurons"
+    ax.set(xlim=(spikes.start, spikes.stop), ylim=(sum(sizes), 0), xlabel="time (ms)", ylabel=shown)
+    return ax
+
+
+def rates(
+    run: Run,
+    populations: Selection = None,
+    start: float | None = None,
+    stop: float | None = None,
+    *,
+    bin: float | None = None,
+    by: Literal["population", "area"] | None = None,
+    ax: Axes | None = None,
+) -> Axes:
+    """Draw firing rates over time: lines for up to eight, and a heat map for more.
+
+    Args:
+        run: Whose.
+        populations: Which.
+        start: From when, in ms.
+        stop: Until when.
+        bin: In ms. The default gives about 250 bins, or the run's windows if that would take long to read.
+        by: The default is by population if there are few, and else by area.
+        ax: Where.
+    """
+    chosen = select(run.populations, populations)
+    by = by or (
+        "area" if len(chosen) > len(COLOURS) and len({it.area for it in chosen}) > 1 else "population"
+    )
+    found = run.rates(chosen, start, stop, bin=bin or _bin_ms(run, chosen, start, stop), by=by)
+    ax = axes(ax, height=4 if len(found.names) < 24 else 5.5)
+    if not found.hz.size:
+        return say_empty(ax, "nothing is committed in this range")
+
+    if len(found.names) <= len(COLOURS):
+        for name, hz, colour in zip(found.names, found.hz, COLOURS, strict=False):
+            ax.stairs(hz, found.edges, baseline=None, color=colour, label=name)
+        ax.set(ylim=(0, None), ylabel="rate (Hz)")
+        legend(ax)
+    else:
+        from matplotlib.colors import PowerNorm
+
+        # A root scale keeps quiet areas legible beside a busy one, and has room for silence.
+        scale = PowerNorm(0.5, 0, float(np.quantile(found.hz, 0.998)) or 1)
+        rows = np.arange(len(found.names) + 1)
+        mesh = ax.pcolormesh(found.edges, rows, found.hz, norm=scale, cmap="magma", rasterized=True)
+        ax.figure.colorbar(mesh, ax=ax, label="rate (Hz)", extend="max", pad=0.02)
+        label(ax.yaxis, [Band(name, row, row + 1) for row, name in enumerate(found.names)])
+        ax.set_ylim(len(found.names), 0)
+    ax.set(xlim=found.edges[[0, -1]], xlabel="time (ms)")
+    return ax
+
+
+def voltages(
+    run: Run,
+    populations: Selection = None,
+    start: float | None = None,
+    stop: float | None = None,
+    *,
+    neurons: int = 4,
+    ax: Axes | None = None,
+) -> Axes:
+    """Draw the membrane potential of a few recorded neurons, with a tick above for each of their spikes.
+
+    Args:
+        run: Whose.
+        populations: Which.
+        start: From when, in ms.
+        stop: Until when.
+        neurons: How many to show, spread over those that were recorded.
+        ax: Where.
+    """
+    ax = axes(ax, height=3.5)
+    found = run.voltages(populations, start, stop)
+    traces = found.traces()
+    if not traces:
+        return say_empty(ax, "no voltage was recorded here; see record_V_m")
+    recorded = np.array(list(traces), np.uint32)
+    shown = recorded[np.linspace(0, len(recorded) - 1, min(neurons, len(recorded))).round().astype(int)]
+    top, height = max(traces[it][1].max() for it in shown), max(np.ptp(traces[it][1]) for it in shown) or 1
+    owners = [found.populations[place] for place in locate(found.populations, shown)]
+    for row, (neuron, owner, colour) in enumerate(zip(shown.tolist(), owners, cycle(COLOURS))):
+        ax.plot(*traces[neuron], color=colour, lw=0.9, label=f"{owner.name} [{neuron - owner.first}]")
+        if owner.name in run.recorded:
+            times = run.spikes(owner[neuron - owner.neurons.start :][:1], found.start, found.stop).times
+            ax.plot(
+                times, np.full(len(times), top + 0.04 * height * (len(shown) - row)), "|", color=colour, ms=5
+            )
+    ax.set(xlim=(found.start, found.stop), xlabel="time (ms)", ylabel="$V_m$ (mV)")
+    legend(ax)
+    return ax
+
+
+def _bin_ms(run: Run, chosen: list[Population], start: float | None, stop: float | None) -> float | None:
+    coarse = run.rates(chosen, start, stop)
+    spikes = np.array([it.size for it in chosen]) @ coarse.hz @ np.diff(coarse.edges) / 1e3
+    if spikes > MOST_SPIKES_TO_BIN or not set(coarse.names).issubset(run.recorded):
+        return None
+    first, last = coarse.edges[[0, -1]]
+    length = min(last, last if stop is None else stop) - max(first, start or first)
+    return max(float(np.ceil(length / BINS)), run.dt)

@@ -1,0 +1,275 @@
+"""A run's store, finished or live. Only committed windows can be seen, and always in order."""
+
+import contextlib
+import os
+import time
+from collections.abc import Callable, Iterator
+from datetime import UTC, datetime
+from typing import Any, Literal
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ranvier import _command, _native
+from ranvier._clock import Clock
+from ranvier._tree import parse
+from ranvier.activity import Rates, Spikes, Voltages
+from ranvier.errors import DamagedStoreError, NoRunError, StoreError, StoreUnavailableError, UsageError
+from ranvier.history import Epoch, Timing, Window
+from ranvier.model import Model
+from ranvier.population import Population, Selection, bounds, locate, select
+
+POLL_S = 0.05
+
+
+class Run:
+    """The results in a store. Each call sees all that is committed by then.
+
+    Times are in ms. A range includes `stop` and leaves out `start`, so neighbouring ranges share no spike.
+
+    Attributes:
+        store: Its directory or URL.
+        seed: With the model, this decides every spike.
+        version: The release of Ranvier that began it.
+        dt: The length of a step.
+        start: The time at which it began: 0, unless it has a parent.
+        parent: The store of the run that it started from, if any.
+        populations: By name, in the order of their neurons.
+        recorded: The names of those whose spikes are kept.
+        summary: What `ranvier run --json` printed, if this process launched it.
+    """
+
+    def __init__(self, store: str | os.PathLike[str]) -> None:
+        self.store = _command.location(store)
+        self._log = _native.Log(self.store)
+        origin = self._log.origin()
+        self.seed: int = origin["seed"]
+        self.version: str = origin["version"]
+        self.dt: float = origin["dt_ms"]
+        self._clock, self._first = Clock(self.dt), origin["start"]
+        self.start = self._clock.ms(self._first)
+        self.parent: str | None = origin["parent"]
+        self.populations = {
+            it["name"]: Population(it["name"], range(it["neurons"]["start"], it["neurons"]["end"]))
+            for it in origin["populations"]
+        }
+        self.recorded: list[str] = [it["name"] for it in origin["populations"] if it["recorded"]]
+        self.summary: dict[str, Any] = {}
+
+    @property
+    def model(self) -> Model:
+        """A copy of what was simulated, overrides included."""
+        return Model.from_dict(parse(self._log.model()))
+
+    @property
+    def committed(self) -> float:
+        """The time through which all is saved."""
+        return self._clock.ms(self._log.refresh()[0])
+
+    @property
+    def finished(self) -> bool:
+        """Whether the end that the last launch asked for is committed."""
+        return self._log.refresh()[1]
+
+    @property
+    def digest(self) -> str:
+        """A fingerprint of all spikes. Equal runs have equal digests, however they were computed."""
+        self._log.refresh()
+        return str(self._log.results()["spike_digest"])
+
+    def status(self) -> dict[str, Any]:
+        """Return what `ranvier status --json` prints: `state`, `rates_hz`, `waiting_for_rank` and more."""
+        return self._log.status()
+
+    def spikes(
+        self, populations: Selection = None, start: float | None = None, stop: float | None = None
+    ) -> Spikes:
+        """Read spikes. Only these populations' parts of these windows are fetched.
+
+        Args:
+            populations: Whose. The default is all that were recorded.
+            start: Only those later than this.
+            stop: Only those no later than this.
+        """
+        return self._spikes(self._with_spikes(populations), *self._span(start, stop))
+
+    def voltages(
+        self, populations: Selection = None, start: float | None = None, stop: float | None = None
+    ) -> Voltages:
+        """Read the voltages that the model asked for with `record_V_m`."""
+        chosen, (after, through) = select(self.populations, populations), self._span(start, stop)
+        steps, neurons, values = self._log.samples(after, through, bounds(chosen))
+        return Voltages(
+            steps, neurons, chosen, self._clock.ms(after), self._clock.ms(through), self.dt, values
+        )
+
+    def rates(
+        self,
+        populations: Selection = None,
+        start: float | None = None,
+        stop: float | None = None,
+        *,
+        bin: float | None = None,
+        by: Literal["population", "area"] = "population",
+    ) -> Rates:
+        """Return mean rates over time.
+
+        Args:
+            populations: Whose.
+            start: From when.
+            stop: Until when.
+            bin: The bins' length, rounded to the grid. The default is the windows that touch the range.
+                Those are counted already, so no spike is read, and none need have been recorded.
+            by: Whether the populations of an area are taken together.
+        """
+        if by not in ("population", "area"):
+            raise UsageError(_native.suggest("grouping", by, ["population", "area"]))
+        if bin is None:
+            chosen = select(self.populations, populations)
+            edges, counts = self._count_windows(chosen, *self._span(start, stop))
+        else:
+            chosen = self._with_spikes(populations)
+            edges, counts = self._count_spikes(chosen, *self._span(start, stop), bin)
+        labels = [it.area if by == "area" else it.name for it in chosen]
+        names = list(dict.fromkeys(labels))
+        members = np.equal.outer(names, labels).astype(np.float64)
+        sizes, edges_ms = members @ [it.size for it in chosen], self._clock.all_ms(edges)
+        return Rates(names, edges_ms, members @ counts / np.outer(sizes, np.diff(edges_ms) / 1e3))
+
+    def follow(
+        self,
+        populations: Selection = None,
+        start: float | None = None,
+        *,
+        until: Callable[[], bool] | None = None,
+    ) -> Iterator[Spikes]:
+        """Yield the spikes of each window, and wait for more until the run is finished.
+
+        It sits out crashes, relaunches and a store that is away, and gives each spike once.
+
+        Args:
+            populations: Whose.
+            start: Only those later than this.
+            until: Asked now and then, in the place of whether the run is finished.
+        """
+        chosen = self._with_spikes(populations)
+        after, _ = self._clock.span(start, None, self._first, 2**32 - 1)
+        while True:
+            with contextlib.suppress(StoreUnavailableError):
+                # Asking first means that no window can slip in between the last look and the end.
+                over = until() if until else self.finished
+                self._log.refresh()
+                for window in self._log.windows(after):
+                    yield self._spikes(chosen, after, window["end"])
+                    after = window["end"]
+                if over:
+                    return
+            time.sleep(POLL_S)
+
+    def epochs(self) -> list[Epoch]:
+        """Return the run's history: its launches, recoveries and new plans."""
+        committed, _ = self._log.refresh()
+        records, ms = self._log.epochs(), self._clock.ms
+        ends = [*(it["start"] for it in records), committed][1:]
+        return [
+            Epoch(it["number"], ms(it["start"]), ms(end), it["ranks"], it["hosts"], it["reason"], _when(it))
+            for it, end in zip(records, ends, strict=True)
+        ]
+
+    def windows(self) -> list[Window]:
+        """Return all that were committed."""
+        self._log.refresh()
+        ms = self._clock.ms
+        return [
+            Window(ms(it["start"]), ms(it["end"]), it["epoch"], _when(it), np.array(it["counts"], np.int64))
+            for it in self._log.windows(0)
+        ]
+
+    def timing(self, epoch: int | None = None) -> Timing:
+        """Return where each rank's time went in this epoch, or in the one that came farthest."""
+        fruitful = {it.number: it for it in self.epochs() if it.stop > it.start}
+        if epoch is None and fruitful:
+            epoch = max(reversed(fruitful.values()), key=lambda it: it.stop - it.start).number
+        if epoch is None or epoch not in fruitful:
+            raise UsageError(f"there is no timing for that; the epochs with a commit are {list(fruitful)}")
+        return Timing(fruitful[epoch], **{name: np.array(s) for name, s in self._log.phases(epoch).items()})
+
+    def verify(self, *, repair: bool = False) -> None:
+        """Raise `DamagedStoreError` unless every committed part is sound, or was recomputed."""
+        _command.call(["verify", self.store, *_command.flags({"repair": repair})], DamagedStoreError)
+
+    def export(self, path: str | os.PathLike[str]) -> None:
+        """Write the spikes as SONATA (`.h5`), NWB (`.nwb`) or Parquet (`.parquet`), at any size."""
+        _command.call(["export", self.store, _command.location(path)], StoreError)
+
+    def report(self, path: str | os.PathLike[str]) -> None:
+        """Write one self-contained HTML page about the run."""
+        _command.call(["report", self.store, _command.location(path)], StoreError)
+
+    def __reduce__(self) -> tuple[type["Run"], tuple[str], dict[str, Any]]:
+        return type(self), (self.store,), {"summary": self.summary}
+
+    def __repr__(self) -> str:
+        results = self._log.results()
+        facts = "{committed_ms:g} ms committed, {spikes:,} spikes, {mean_rate_hz:.3g} Hz".format(**results)
+        return f"<Run {self.store!r}: {facts}>"
+
+    def _span(self, start: float | None, stop: float | None) -> tuple[int, int]:
+        return self._clock.span(start, stop, self._first, self._log.refresh()[0])
+
+    def _with_spikes(self, selection: Selection) -> list[Population]:
+        chosen = select(self.populations, self.recorded if selection is None else selection)
+        if lost := {it.name for it in chosen}.difference(self.recorded):
+            raise UsageError(f'the spikes of "{min(lost)}" were not recorded; `rates()` has their counts')
+        return chosen
+
+    def _spikes(self, chosen: list[Population], after: int, through: int) -> Spikes:
+        steps, neurons = self._log.spikes(after, through, bounds(chosen))
+        return Spikes(steps, neurons, chosen, self._clock.ms(after), self._clock.ms(through), self.dt)
+
+    def _count_windows(
+        self, chosen: list[Population], after: int, through: int
+    ) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+        if any(it.size < self.populations[it.name].size for it in chosen):
+            raise UsageError("windows count only whole populations; give a `bin` to count a slice")
+        windows = [it for it in self._log.windows(after) if it["start"] < through and after < through]
+        edges = [windows[0]["start"] if windows else after, *(it["end"] for it in windows)]
+        counts = np.array([it["counts"] for it in windows], np.int64).reshape(-1, len(self.populations))
+        return np.array(edges), counts.T[np.isin(list(self.populations), [it.name for it in chosen])]
+
+    def _count_spikes(
+        self, chosen: list[Population], after: int, through: int, bin_ms: float
+    ) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+        if not bin_ms > 0:
+            raise UsageError(f"bin={bin_ms} holds no time; give a length in ms above 0")
+        width = max(round(bin_ms / self.dt), 1)
+        edges = np.append(np.arange(after, through, width), through)
+        counts = np.zeros((len(chosen), len(edges) - 1), np.int64)
+        # A window at a time, so that memory does not grow with the run.
+        for window in self._log.windows(after):
+            span = max(window["start"], after), min(window["end"], through)
+            steps, neurons = self._log.spikes(*span, bounds(chosen))
+            np.add.at(
+                counts.ravel(), locate(chosen, neurons) * counts.shape[1] + (steps - after - 1) // width, 1
+            )
+            if window["end"] >= through:
+                break
+        return edges, counts
+
+
+def open(store: str | os.PathLike[str], *, wait: bool = False) -> Run:
+    """Open a finished or live run.
+
+    Args:
+        store: A directory, or an `s3://` URL with the usual `AWS_` variables set.
+        wait: Whether to wait for a run that has not begun, in the place of raising `NoRunError`.
+    """
+    while wait:
+        with contextlib.suppress(NoRunError, StoreUnavailableError):
+            return Run(store)
+        time.sleep(POLL_S)
+    return Run(store)
+
+
+def _when(record: dict[str, Any]) -> datetime:
+    return datetime.fromtimestamp(record["unix_ms"] / 1e3, UTC)

@@ -1,0 +1,91 @@
+"""Who connects to whom, in the terms of Senk et al. (2022) and of NEST."""
+
+import os
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from numpy.typing import ArrayLike
+
+from ranvier.values import Part
+
+
+class Rule(Part):
+    """The base of the connection rules."""
+
+    def to_tree(self) -> Any:
+        """Return the rule as it stands in a model file."""
+        return next(({self.key: number} for number in vars(self).values()), self.key)
+
+
+@dataclass(frozen=True)
+class FixedTotalNumber(Rule):
+    """Exactly `total` synapses, each between a random source and a random target."""
+
+    key = "fixed_total_number"
+    total: int
+
+
+@dataclass(frozen=True)
+class FixedIndegree(Rule):
+    """Exactly `indegree` synapses onto each target, from random sources."""
+
+    key = "fixed_indegree"
+    indegree: int
+
+
+@dataclass(frozen=True)
+class FixedOutdegree(Rule):
+    """Exactly `outdegree` synapses from each source, onto random targets."""
+
+    key = "fixed_outdegree"
+    outdegree: int
+
+
+@dataclass(frozen=True)
+class PairwiseBernoulli(Rule):
+    """A synapse for each pair, with probability `p`."""
+
+    key = "pairwise_bernoulli"
+    p: float
+
+
+@dataclass(frozen=True)
+class OneToOne(Rule):
+    """A synapse from the i-th source to the i-th target."""
+
+    key = "one_to_one"
+
+
+@dataclass(frozen=True)
+class AllToAll(Rule):
+    """A synapse for each pair."""
+
+    key = "all_to_all"
+
+
+@dataclass(frozen=True)
+class FromParquet(Rule):
+    """The synapses in a file with the columns `source`, `target`, and optionally `weight` and `delay`.
+
+    Every machine must be able to read it. Sort it by `target`, and each rank reads only its own part.
+    """
+
+    path: str | os.PathLike[str]
+
+    def to_tree(self) -> Any:
+        """Return the rule as it stands in a model file."""
+        return {"list": str(Path(self.path).absolute())}
+
+
+@dataclass(frozen=True)
+class FromArrays(Rule):
+    """A synapse for each entry. Neurons count from 0 within their populations.
+
+    Without a `weight` or a `delay` here, the projection's own holds for all.
+    """
+
+    source: ArrayLike
+    target: ArrayLike
+    weight: ArrayLike | None = None
+    delay: ArrayLike | None = None

@@ -1,0 +1,83 @@
+"""Distributions, and input from outside the network. Names and units are NEST's."""
+
+from dataclasses import dataclass
+from typing import Any, ClassVar, TypeAlias
+
+from numpy.typing import ArrayLike
+
+
+class Part:
+    """A piece of a model that knows how a model file spells it."""
+
+    key: ClassVar[str | None] = None
+
+    def to_tree(self) -> Any:
+        """Return the piece as it stands in a model file."""
+        given = {name: value for name, value in vars(self).items() if value is not None}
+        return {self.key: given} if self.key else given
+
+
+@dataclass(frozen=True)
+class Uniform(Part):
+    """Draws evenly from `min` to `max`."""
+
+    key = "uniform"
+    min: float
+    max: float
+
+
+@dataclass(frozen=True)
+class Normal(Part):
+    """Draws from a Gaussian. Bounds cut it off, like NEST's `redraw`: no draws pile up on them."""
+
+    key = "normal"
+    mean: float
+    std: float
+    min: float | None = None
+    max: float | None = None
+
+
+@dataclass(frozen=True)
+class LogNormal(Part):
+    """Draws exp(x), where x is Gaussian with this `mean` and `std`; or -exp(x), if `negative`.
+
+    The bounds are on the final, signed number.
+    """
+
+    key = "lognormal"
+    mean: float
+    std: float
+    min: float | None = None
+    max: float | None = None
+    negative: bool = False
+
+
+Value: TypeAlias = float | Uniform | Normal | LogNormal
+"""A number, or a distribution that is drawn once for each neuron or synapse."""
+
+
+@dataclass(frozen=True)
+class Schedule(Part):
+    """A rate that changes. Each of `values` (Hz) holds from its entry in `times` (ms), and 0 before."""
+
+    times: ArrayLike
+    values: ArrayLike
+
+
+@dataclass(frozen=True)
+class Poisson(Part):
+    """Gives each neuron its own Poisson train at `rate` (Hz), from `start` to `stop` (ms)."""
+
+    rate: float | Schedule
+    weight: Value
+    start: float | None = None
+    stop: float | None = None
+
+
+@dataclass(frozen=True)
+class Current(Part):
+    """Adds `amplitude` (pA) to `I_e`, from `start` to `stop` (ms)."""
+
+    amplitude: float
+    start: float | None = None
+    stop: float | None = None

@@ -1,0 +1,144 @@
+import gc
+import inspect
+import tomllib
+from collections.abc import Callable
+from pathlib import Path
+
+import numpy as np
+import pyarrow
+import pyarrow.parquet
+import pytest
+import quantities
+
+import ranvier as rv
+from support import ROOT, printed
+
+
+def test_a_script_can_say_all_that_a_file_can() -> None:
+    model = rv.Model("every-feature", rate_limit=300)
+    e = model.add_population(
+        "V1/E",
+        80,
+        params={"tau_m": rv.Normal(10, 1, min=5), "I_e": 100},
+        V_m=rv.Uniform(-70, -55),
+        poisson=rv.Poisson(rv.Schedule(np.arange(3) * 100, [8000, 0, 9000]), 20, stop=300),
+        currents=[rv.Current(100, 0.3, 0.65)],
+        record_V_m=np.array([7, 2]),
+        record_interval=0.5,
+    )
+    params = {"refractory_input": True, "V_min": -80}
+    i = model.add_population("V1/I", 20, "iaf_psc_delta", params, record_spikes=False, record_V_m=2)
+    model.add_population("L2.3", 1, "iaf_psc_alpha")
+    model.add_poisson_source("thalamus", 10, 120, start=700, stop=710)
+    model.add_spike_source("cue", [np.array([1.1, 0.01, 0.3]), []])
+    bans = {"allow_autapses": False, "allow_multapses": False}
+    weight, delay = rv.Normal(80, 8, min=0), rv.Normal(1.5, 0.75, min=0.05)
+    model.connect(e, e, rv.FixedIndegree(10), weight=weight, delay=delay, **bans)
+    model.connect(
+        i, e, rv.PairwiseBernoulli(0.2), weight=rv.LogNormal(5, 0.5, negative=True), delay=0.15, **bans
+    )
+    model.connect("thalamus", i, rv.FixedOutdegree(4), weight=0.5, delay=300)
+    model.connect(e, i, rv.FixedTotalNumber(1000), weight=0.1, delay=rv.Uniform(1, 2))
+    model.connect("cue", "L2.3", rv.AllToAll(), weight=0, delay=0.05)
+
+    assert model.to_dict() == tomllib.loads(
+        (ROOT / "crates/model/tests/model/every-feature.toml").read_text()
+    )
+
+
+@pytest.mark.parametrize("name", ["model.json", "model.toml"])
+def test_a_saved_model_loads_as_it_was(model: rv.Model, name: str) -> None:
+    model.save(name)
+    assert Path(name).read_text().startswith("{") == name.endswith("json")
+    assert rv.Model.load(name).to_dict() == model.to_dict()
+    assert rv.Model.load(name).populations["V2/E"].neurons == range(200, 300)
+
+
+def test_synapses_are_those_that_the_command_prints(model: rv.Model) -> None:
+    model.save("model.json")
+    expected = printed("synapses", "model.json", "--seed=5").T.tolist()
+    assert sorted(np.array(model.synapses(seed=5)).T.tolist()) == sorted(expected)
+    assert np.bincount(model.synapses("V2/E").target)[200:].tolist() == [25] * 100
+    assert model.synapse_counts()[2, :2].tolist() == [2000, 500]
+
+
+def test_lists_from_arrays_and_from_parquet_give_those_synapses() -> None:
+    rows: dict[str, list[float]] = {"source": [2, 0, 1], "target": [1, 1, 0], "weight": [1.5, -2.0, 4.0]}
+    pyarrow.parquet.write_table(pyarrow.table(rows), "list.parquet")
+    for rule in rv.FromArrays(**rows), rv.FromParquet("list.parquet"):
+        model = rv.Model()
+        model.connect(model.add_population("A", 3), model.add_population("B", 2), rule, delay=0.3)
+        found = sorted(np.array(model.synapses()).T.tolist())
+        assert found == [[0, 4, -2, 0.3], [1, 3, 4, 0.3], [2, 4, 1.5, 0.3]]
+
+
+def test_a_list_from_arrays_outlives_its_model_and_moves_with_its_file(model: rv.Model) -> None:
+    model = model.copy()
+    model.connect("cue", "V2/E", rv.FromArrays([0, 2], [5, 6], delay=[1, 2]), weight=500)
+    expected = np.array(model.synapses("V2/E"))
+    Path("here").mkdir()
+    model.save("here/model.toml")
+    run = rv.run(model, "store", 10, threads=1)
+    del model
+    gc.collect()
+    Path("here").rename("there")
+    for kept in rv.Model.load("there/model.toml"), run.model:
+        np.testing.assert_array_equal(kept.synapses("V2/E"), expected)
+
+
+def test_overrides_take_patterns_and_leave_copies_alone(model: rv.Model) -> None:
+    changed = model.copy().set("populations.V1/*.params.I_e", rv.Uniform(0, 5))
+    currents = [it.get("params", {}).get("I_e") for it in changed.to_dict()["populations"]]
+    assert currents == [{"uniform": {"min": 0, "max": 5}}] * 2 + [None] * 3
+    assert "I_e" not in str(model.to_dict())
+
+
+def test_overrides_are_checked_together_and_a_refused_one_changes_nothing(model: rv.Model) -> None:
+    before = model.to_dict()
+    with pytest.raises(rv.ModelError, match="V_reset"):
+        model.set("populations.*.params.V_reset", -50)
+    assert model.to_dict() == before
+    model.set({"populations.*.params.V_reset": -50, "populations.*.params.V_th": -40})
+    assert model.to_dict()["populations"][0]["params"] == {"V_th": -40, "V_reset": -50}
+
+
+def test_scaling_keeps_each_neurons_inputs(model: rv.Model) -> None:
+    half = model.scaled(0.5)
+    assert (half.populations["V2/E"].size, model.populations["V2/E"].size) == (50, 100)
+    assert len(half.synapses("V2/E").source) == 50 * 25
+
+
+def join(model: rv.Model, rule: rv.Rule, target: str | rv.Population = "V2/E", delay: float = 1) -> None:
+    model.connect("V1/E", target, rule, weight=1, delay=delay)
+
+
+MISTAKES: list[tuple[Callable[[rv.Model], object], type[rv.RanvierError], str]] = [
+    (lambda m: m.add_population("X", 1, params={"tau_mem": 1}), rv.UnknownNameError, 'X: .*mean "tau_m"'),
+    (lambda m: m.add_population("X", 1, "iaf_psc_expo"), rv.UnknownNameError, 'mean "iaf_psc_exp"'),
+    (lambda m: m.add_population("X", -1), rv.ModelError, "X: size: -1"),
+    (lambda m: m.add_population("X", 1, V_m=np.nan), rv.ModelError, r"\d: initial.V_m: NaN"),
+    (lambda m: m.add_population("X", 1, V_m=-70 * quantities.mV), rv.ModelError, "has a unit"),
+    (lambda m: m.add_population("cue", 1), rv.ModelError, "already"),
+    (lambda m: join(m, rv.AllToAll(), "v2/E"), rv.UnknownNameError, 'mean "V2/E"'),
+    (lambda m: join(m, rv.AllToAll(), "cue"), rv.ModelError, "V1/E->cue: target"),
+    (lambda m: join(m, rv.AllToAll(), delay=0.01), rv.ModelError, "V1/E->V2/E: delay"),
+    (lambda m: join(m, rv.AllToAll(), m.populations["V2/E"][:5]), rv.ModelError, "only all"),
+    (lambda m: join(m, rv.OneToOne()), rv.ModelError, "160"),
+    (lambda m: join(m, rv.FromArrays([0, -1], [0, 0])), rv.ModelError, r"source\[1\] is -1"),
+    (lambda m: join(m, rv.FromArrays([0], [0.5])), rv.ModelError, r"target\[0\] is 0.5"),
+    (lambda m: join(m, rv.FromArrays([0], [100])), rv.ModelError, "100"),
+    (lambda m: join(m, rv.FromArrays([0], [0, 1])), rv.ModelError, "1 sources and 2 targets"),
+    (lambda m: m.set("populations.V1/E.sise", 3), rv.UnknownNameError, 'mean "size"'),
+]
+
+
+@pytest.mark.parametrize(("mistake", "kind", "message"), MISTAKES)
+def test_a_mistake_is_refused_where_it_is_made(
+    model: rv.Model, mistake: Callable[[rv.Model], object], kind: type[rv.RanvierError], message: str
+) -> None:
+    before = model.to_dict()
+    with pytest.raises(kind, match=message) as caught:
+        mistake(model)
+    ours = [frame for frame in inspect.getinnerframes(caught.tb) if frame.filename == __file__]
+    assert str(caught.value).startswith(f"test_model.py:{ours[-1].lineno}: ")
+    assert model.to_dict() == before

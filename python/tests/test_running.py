@@ -1,0 +1,152 @@
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import ranvier as rv
+
+FOR_EVER = 1e8
+
+
+def processes_with(text: str) -> list[Path]:
+    """Those whose environment holds the text."""
+    found = []
+    for path in Path("/proc").glob("[0-9]*/environ"):
+        try:
+            found += [path] * (text.encode() in path.read_bytes())
+        except OSError:
+            continue
+    return found
+
+
+def test_ranks_import_nothing_heavy() -> None:
+    command = [sys.executable, "-X", "importtime", "-m", "ranvier", "--version"]
+    done = subprocess.run(command, capture_output=True, text=True, check=True)
+    assert done.stdout.split() == ["ranvier", rv.__version__]
+    assert "ranvier._native" in done.stderr
+    assert "numpy" not in done.stderr
+
+
+def test_a_run_extends_on_other_ranks_and_keeps_its_history(model: rv.Model, finished: rv.Run) -> None:
+    Path("signal.py").write_text("raise SystemExit('a file of the user posed as a module')")
+    early = rv.run(model, "store", 70, ranks=3, threads=1, no_replan=True)
+    assert (early.committed, early.finished) == (70, True)
+    rv.run(early.model, "store", 200, ranks=2, threads=1, no_replan=True)
+    assert early.digest == finished.digest
+    assert [(it.start, it.stop, it.ranks) for it in early.epochs() if it.ranks] == [(0, 70, 3), (70, 200, 2)]
+    assert len(early.timing().wait) == 2
+
+
+def test_a_run_starts_from_anothers_state(model: rv.Model, finished: rv.Run) -> None:
+    model.set("populations.V2/E.currents", [rv.Current(200, start=210)])
+    child = rv.run(model, "child", 300, start_from=finished, threads=1)
+    whole = rv.run(model, "whole", 300, threads=1)
+    assert (child.start, child.spikes().start) == (200, 200)
+    assert child.parent == finished.store
+    np.testing.assert_array_equal(child.spikes().neurons, whole.spikes(start=200).neurons)
+    assert child.spikes("V2/E").rate > 1.5 * finished.spikes("V2/E").rate
+
+
+def test_a_launcher_moves_the_same_model_to_several_machines(model: rv.Model, finished: rv.Run) -> None:
+    # Like pdsh, it labels each line. Like srun with no shared /tmp, it needs the model beside the store.
+    twice = """
+        case "$6" in "$PWD"/store/*) ;; *) exit 9;; esac
+        for machine in a b; do "$@" 2>&1 | sed "s/^/$machine: /" & done
+        wait
+    """
+    launcher = ["sh", "-c", twice, "launcher"]
+    run = rv.run(
+        model, "store", 200, machines=2, min_machines=2, threads=1, address="127.0.0.1", launcher=launcher
+    )
+    assert run.summary["spike_digest"] == finished.digest
+    assert len(run.epochs()[-1].hosts) == 2
+
+
+def test_a_live_run_is_followed_window_by_window(model: rv.Model, finished: rv.Run) -> None:
+    rv.run(model, "store", 40, threads=1)
+    with rv.start(model, "store", 200, window=40, threads=1) as job:
+        windows = list(job.follow("V1", start=30))
+    assert [(it.start, it.stop) for it in windows] == [(30, 40), (40, 80), (80, 120), (120, 160), (160, 200)]
+    np.testing.assert_array_equal(
+        np.concatenate([it.times for it in windows]), finished.spikes("V1", 30).times
+    )
+    assert [it.stop for it in finished.follow()] == [50, 100, 150, 200]
+
+
+def test_a_stopped_job_says_so_and_resumes(model: rv.Model) -> None:
+    with rv.start(model, "store", FOR_EVER, threads=1) as job:
+        run = rv.open("store", wait=True)
+        next(run.follow())
+        job.stop()
+    with pytest.raises(rv.StoppedError, match=f"with {run.committed:g} ms"):
+        job.wait()
+    assert not run.finished
+    assert rv.run(model, "store", run.committed + 10, threads=1).summary["simulated_ms"] == 10
+
+
+@pytest.mark.parametrize("whole_group", [False, True])
+def test_ctrl_c_leaves_no_process_and_a_store_that_resumes(model: rv.Model, whole_group: bool) -> None:
+    model.save("model.json")
+    mark = str(Path("mark").absolute())
+    script = f"import ranvier; ranvier.run('model.json', 'store', {FOR_EVER}, ranks=2, threads=1)"
+    with subprocess.Popen(
+        [sys.executable, "-c", script],
+        env={**os.environ, "MARK": mark},
+        stderr=subprocess.PIPE,
+        process_group=0,
+        # A shell's background jobs inherit an ignored SIGINT.
+        preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
+    ) as python:
+        run = rv.open("store", wait=True)
+        next(run.follow())
+        assert len(processes_with(mark)) >= 4
+        (os.killpg if whole_group else os.kill)(python.pid, signal.SIGINT)
+        assert python.communicate()[1].endswith(b"KeyboardInterrupt\n")
+    assert processes_with(mark) == []
+    assert rv.run(model, "store", run.committed + 10, threads=1).finished
+
+
+def test_a_signal_ends_a_read_that_hangs(finished: rv.Run) -> None:
+    script = """if True:
+        import os, pathlib, shutil, signal, sys, threading, ranvier
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        run = ranvier.open(shutil.copytree(sys.argv[1], "copy"))
+        part = min(path for path in pathlib.Path("copy/spikes").rglob("*") if path.is_file())
+        part.unlink()
+        os.mkfifo(part)
+        threading.Timer(0.5, os.kill, [os.getpid(), signal.SIGINT]).start()
+        run.spikes()
+    """
+    done = subprocess.run([sys.executable, "-c", script, finished.store], capture_output=True, timeout=300)
+    assert done.stderr.endswith(b"KeyboardInterrupt\n")
+
+
+def test_failures_have_their_own_errors(model: rv.Model, finished: rv.Run) -> None:
+    with pytest.raises(rv.DifferentRunError, match="seed is 1, not 2"):
+        next(rv.start(model, finished.store, 300, seed=2).follow())
+    with pytest.raises(rv.RunawayError, match=r"test_running.py:\d+: \S+ fired at"):
+        rv.run(model, "runaway", 300, max_rate=1, threads=1)
+    with pytest.raises(rv.UsageError, match="min_machines 2 exceeds machines 1"):
+        rv.run(model, "store", 100, min_machines=2)
+    with pytest.raises(rv.UsageError, match="'-5' for 'duration'"):
+        rv.run(model, "store", -5)
+    with pytest.raises(rv.UsageError, match='mean "ranks"'):
+        rv.run(model, "store", 100, rank=2)  # type: ignore[call-arg]
+    assert not Path("store").exists()
+    with pytest.raises(rv.StoreError, match="runaway"):
+        rv.run(model, ".", 100)
+    with pytest.raises(rv.UsageError, match='cannot start "no-srun"'):
+        rv.run(model, "store", 100, launcher=["no-srun"])
+    with pytest.raises(rv.RunError, match="no allocation"):
+        rv.run(model, "store", 100, launcher=["sh", "-c", "echo no allocation >&2; exit 2"])
+
+
+def test_a_plan_knows_the_size_of_a_model_that_is_never_built(model: rv.Model) -> None:
+    huge = model.scaled(100).set("projections.V1/E->*.rule", rv.FixedIndegree(100_000))
+    plan = rv.plan(huge, ranks=4, machines=2, synapses="drawn")
+    assert (plan["ranks"], plan["synapse_mode"]) == (8, "drawn")
+    assert plan["synapses"] == round(huge.synapse_counts().sum()) > 3e9
