@@ -19,7 +19,7 @@ from ranvier.errors import (
 from ranvier.history import Epoch, Timing, Window
 from ranvier.job import Job
 from ranvier.launch import Layout, Options, plan, run, start
-from ranvier.model import Model, Synapses
+from ranvier.model import Connectivity, Model, Synapses
 from ranvier.population import Population, Selection
 from ranvier.reading import Run, open
 from ranvier.rules import (
@@ -37,6 +37,7 @@ from ranvier.values import Current, LogNormal, Normal, Poisson, Schedule, Unifor
 
 __all__ = [
     "AllToAll",
+    "Connectivity",
     "Current",
     "DamagedStoreError",
     "DifferentRunError",

@@ -52,7 +52,6 @@ class Options(Layout, total=False):
         seed: With the model, this decides every synapse and every spike. The default is 1.
         window: The simulated time between commits, in ms. The default is 100.
         start_from: Begin where this other run has come to. Only stimulus and recording may differ.
-        max_rate: Raise `RunawayError` when a population fires faster than this over a window, in Hz.
         launcher: What starts the command on each machine, such as `["srun", "--ntasks-per-node=1"]`.
         transport: What carries the spikes.
         min_machines: Wait rather than go on with fewer.
@@ -67,7 +66,6 @@ class Options(Layout, total=False):
     seed: int
     window: float
     start_from: Run | Place
-    max_rate: float
     launcher: Sequence[str]
     transport: Literal["tcp", "mpi"]
     min_machines: int
@@ -92,7 +90,7 @@ def run(
         out: The store: a directory or an `s3://` URL.
         duration: The end time, in ms. A later one extends a finished run.
         progress: Whether to show a bar; in a batch log, plain lines.
-        **options: Any of [`Options`][ranvier.Options] and [`Layout`][ranvier.Layout].
+        **options: Any of [`Options`][ranvier.launch.Options] and [`Layout`][ranvier.launch.Layout].
     """
     return start(model, out, duration, **options).wait(progress=progress)
 
@@ -120,7 +118,7 @@ def plan(model: Model | Place, duration: float | None = None, **layout: Unpack[L
     Args:
         model: Or the path of its file.
         duration: The run's length in ms, which decides whether storing synapses pays.
-        **layout: Any of [`Layout`][ranvier.Layout]. Other machines are taken to be like this one.
+        **layout: Any of [`Layout`][ranvier.launch.Layout]. Other machines are taken to be like this one.
 
     Returns:
         What `ranvier plan --json` prints: `memory_per_rank_mib`, `synapse_mode`, `groups`,

@@ -27,6 +27,16 @@ class Synapses(NamedTuple):
     delay: NDArray[np.float64]
 
 
+class Connectivity(NamedTuple):
+    """The expected number of synapses and their mean weight, by `[target, source]` population.
+
+    For a list, the weight is the middle of its extremes.
+    """
+
+    synapses: NDArray[np.float64]
+    weight: NDArray[np.float64]
+
+
 class Model:
     """A description of a network. It holds no neuron and no synapse, so any size is cheap.
 
@@ -201,12 +211,13 @@ class Model:
         """Return a model that can be changed without changing this one."""
         return copy.copy(self)._adopt(self.to_dict())
 
-    def synapse_counts(self) -> NDArray[np.float64]:
-        """Return the expected number of synapses, by `[target, source]` population."""
-        counts = np.zeros((len(self._populations),) * 2)
-        for source, target, count in _native.synapse_counts(to_json(self._tree)):
+    def connectivity(self) -> Connectivity:
+        """Sum up the projections, without making a synapse."""
+        counts, weights = np.zeros((2, len(self._populations), len(self._populations)))
+        for source, target, count, weight in _native.projections(to_json(self._tree)):
             counts[target, source] += count
-        return counts
+            weights[target, source] += count * weight
+        return Connectivity(counts, np.divide(weights, counts, out=weights, where=counts > 0))
 
     def synapses(self, target: Selection = None, *, seed: int = 1) -> Synapses:
         """Return the synapses that a run with this seed has onto `target`. Each takes 24 bytes."""

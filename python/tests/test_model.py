@@ -59,7 +59,7 @@ def test_synapses_are_those_that_the_command_prints(model: rv.Model) -> None:
     expected = printed("synapses", "model.json", "--seed=5").T.tolist()
     assert sorted(np.array(model.synapses(seed=5)).T.tolist()) == sorted(expected)
     assert np.bincount(model.synapses("V2/E").target)[200:].tolist() == [25] * 100
-    assert model.synapse_counts()[2, :2].tolist() == [2000, 500]
+    assert np.array(model.connectivity())[:, 2, :3].tolist() == [[2000, 500, 0], [20, -90, 0]]
 
 
 def test_lists_from_arrays_and_from_parquet_give_those_synapses() -> None:

@@ -26,11 +26,8 @@ def test_a_raster_has_a_dot_for_each_spike_in_its_populations_band(finished: rv.
 
 
 def test_the_wiring_matrix_has_a_row_for_each_target(model: rv.Model) -> None:
-    assert np.ma.filled(np.ma.array(rv.plot.wiring(model).images[0].get_array()), 0)[:3].tolist() == [
-        [20, 5, 0, 5, 0],
-        [20, 5, 0, 0, 0],
-        [20, 5, 0, 0, 0],
-    ]
+    red, blue = np.ma.array([image.get_array() for image in rv.plot.wiring(model).images]).filled(0)
+    assert (blue - red)[:3].tolist() == [[20, -5, 0, 5, 0], [20, -5, 0, 0, 0], [20, -5, 0, 0, 0]]
 
 
 def test_traces_are_the_recorded_voltages(finished: rv.Run) -> None:

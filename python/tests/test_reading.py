@@ -63,7 +63,6 @@ def test_neo_trains_keep_silent_neurons_and_a_spike_at_the_very_end(finished: rv
     assert trains[2].annotations == {"population": "cue", "neuron": 352, "index_in_population": 2}
 
 
-@pytest.mark.filterwarnings("ignore::DeprecationWarning:elephant")
 def test_elephant_finds_the_statistics_of_a_poisson_process() -> None:
     model = rv.Model()
     model.add_poisson_source("P", 50, 20)

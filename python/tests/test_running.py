@@ -1,4 +1,5 @@
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -29,6 +30,12 @@ def test_ranks_import_nothing_heavy() -> None:
     assert done.stdout.split() == ["ranvier", rv.__version__]
     assert "ranvier._native" in done.stderr
     assert "numpy" not in done.stderr
+
+
+def test_every_option_is_one_of_the_commands() -> None:
+    usage = subprocess.check_output([sys.executable, "-m", "ranvier", "run", "--help"], text=True)
+    flags = {flag.replace("-", "_") for flag in re.findall(r"--([a-z-]+)", usage)}
+    assert rv.Options.__annotations__.keys() - flags == {"launcher", "start_from"}
 
 
 def test_a_run_extends_on_other_ranks_and_keeps_its_history(model: rv.Model, finished: rv.Run) -> None:
@@ -129,7 +136,7 @@ def test_failures_have_their_own_errors(model: rv.Model, finished: rv.Run) -> No
     with pytest.raises(rv.DifferentRunError, match="seed is 1, not 2"):
         next(rv.start(model, finished.store, 300, seed=2).follow())
     with pytest.raises(rv.RunawayError, match=r"test_running.py:\d+: \S+ fired at"):
-        rv.run(model, "runaway", 300, max_rate=1, threads=1)
+        rv.run(model.copy().set("rate_limit", 1), "runaway", 300, threads=1)
     with pytest.raises(rv.UsageError, match="min_machines 2 exceeds machines 1"):
         rv.run(model, "store", 100, min_machines=2)
     with pytest.raises(rv.UsageError, match="'-5' for 'duration'"):
@@ -149,4 +156,4 @@ def test_a_plan_knows_the_size_of_a_model_that_is_never_built(model: rv.Model) -
     huge = model.scaled(100).set("projections.V1/E->*.rule", rv.FixedIndegree(100_000))
     plan = rv.plan(huge, ranks=4, machines=2, synapses="drawn")
     assert (plan["ranks"], plan["synapse_mode"]) == (8, "drawn")
-    assert plan["synapses"] == round(huge.synapse_counts().sum()) > 3e9
+    assert plan["synapses"] == round(huge.connectivity().synapses.sum()) > 3e9

@@ -20,7 +20,7 @@ mod native {
     #[pymodule_export]
     use crate::log::Log;
     #[pymodule_export]
-    use crate::model::{check, load, overridden, scaled, suggest, synapse_counts, synapses, text, write_list};
+    use crate::model::{check, load, overridden, projections, scaled, suggest, synapses, text, write_list};
 
     #[pymodule_export]
     const VERSION: &str = env!("CARGO_PKG_VERSION");

@@ -99,7 +99,9 @@ impl Log {
         neurons: Neurons,
     ) -> Result<(Column<'py, Step>, Column<'py, NeuronId>, Column<'py, f64>)> {
         let mut columns = (Vec::new(), Vec::new(), Vec::new());
-        self.read(py, after, through, neurons, |it: Sample| columns.extend([(it.step, it.neuron, it.v_m_mv)]))?;
+        self.read(py, after, through, neurons, |it: Sample| {
+            columns.extend([(it.step, it.neuron, it.v_m_mv)])
+        })?;
         Ok((column(py, columns.0), column(py, columns.1), column(py, columns.2)))
     }
 }

@@ -7,7 +7,7 @@ use numpy::{IntoPyArray, PyReadonlyArray1};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
-use ranvier_model::{ListColumns, Model, ModelError, NeuronId};
+use ranvier_model::{ListColumns, Model, ModelError, NeuronId, Projection};
 use ranvier_run::step_to_ms;
 
 use crate::error::Result;
@@ -74,11 +74,14 @@ pub fn write_list(
     Ok(py.detach(|| columns.write(&path)).map_err(crate::error::Error::from)?)
 }
 
-/// For each projection: its source, its target and how many synapses to expect.
+/// For each projection: its source, its target, how many synapses to expect, and their mean weight.
 #[pyfunction]
-pub fn synapse_counts(model: &str) -> Result<Vec<(usize, usize, f64)>> {
+pub fn projections(model: &str) -> Result<Vec<(usize, usize, f64, f64)>> {
     let network = Model::from_json(model)?.check()?;
-    Ok(network.projections.iter().map(|it| (it.source, it.target, network.expected_synapses(it))).collect())
+    let facts = |it: &Projection| {
+        (it.source, it.target, network.expected_synapses(it), it.weight.expectation(|weight| weight))
+    };
+    Ok(network.projections.iter().map(facts).collect())
 }
 
 /// The columns source, target, weight and delay of the synapses onto some ranges of neurons.
@@ -91,7 +94,8 @@ pub fn synapses<'py>(
 ) -> Result<Bound<'py, PyTuple>> {
     let (source, target, weight, delay_ms) = py.detach(|| -> Result<_> {
         let network = Model::from_json(model)?.check()?;
-        let delays_ms: Vec<_> = (0..=network.memory_steps()).map(|it| step_to_ms(it, network.dt_ms)).collect();
+        let delays_ms: Vec<_> =
+            (0..=network.memory_steps()).map(|it| step_to_ms(it, network.dt_ms)).collect();
         let mut columns: (Vec<_>, Vec<_>, Vec<_>, Vec<_>) = Default::default();
         for piece in targets.into_iter().flat_map(pieces) {
             check_signals()?;

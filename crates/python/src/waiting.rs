@@ -17,7 +17,8 @@ pub fn check_signals() -> PyResult<()> {
 /// the children of `multiprocessing`, which inherit its books but not its threads.
 pub fn wait<T: Send>(py: Python, work: impl AsyncFnOnce() -> Result<T> + Send) -> Result<T> {
     py.detach(|| {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(PyErr::from)?;
+        let runtime =
+            tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(PyErr::from)?;
         let outcome = runtime.block_on(async {
             tokio::select! {
                 outcome = work() => outcome,

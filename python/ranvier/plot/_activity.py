@@ -7,7 +7,21 @@ from typing import TYPE_CHECKING, Literal
 
 import numpy as np
 
-from ranvier.plot._style import BLUE, COLOURS, RED, Band, axes, bands, label, legend, say_empty
+from ranvier.plot._style import (
+    BLUE,
+    GREY,
+    HEAT,
+    RED,
+    SERIES,
+    Band,
+    axes,
+    bands,
+    label,
+    legend,
+    log_key,
+    ramp,
+    say_empty,
+)
 from ranvier.population import Population, Selection, locate, select
 from ranvier.reading import Run
 
@@ -28,7 +42,7 @@ def raster(
     neurons: int = 1000,
     ax: Axes | None = None,
 ) -> Axes:
-    """Draw a dot for each spike of a sample of neurons.
+    """Draw a dot for each spike of a sample of neurons: blue if its population excites, red if it inhibits.
 
     Args:
         run: Whose.
@@ -53,8 +67,10 @@ def raster(
     rows = (np.cumsum(sizes) - [it.neurons.stop for it in sample])[place] + spikes.neurons + 0.5
     # The more dots there are, the smaller, so that they cover about the same share of the axes.
     size_pt = float(np.clip(np.sqrt(15_000 / max(len(spikes), 1)), 0.5, 3))
-    for parity, colour in enumerate([BLUE, RED]):
-        own = place % 2 == parity
+    synapses, weight = run.model.connectivity()
+    signs = dict(zip(run.populations, np.sign((synapses * weight).sum(axis=0)), strict=True))
+    for sign, colour in (1, BLUE), (-1, RED), (0, GREY):
+        own = np.array([signs[it.name] == sign for it in sample])[place]
         ax.plot(spikes.times[own], rows[own], "o", color=colour, ms=size_pt, mew=0, rasterized=True)
     if len(named) <= 64:
         ax.hlines([it.start for it in named[1:]], spikes.start, spikes.stop, colors="0.8", linewidths=0.4)
@@ -86,27 +102,29 @@ def rates(
         ax: Where.
     """
     chosen = select(run.populations, populations)
-    by = by or (
-        "area" if len(chosen) > len(COLOURS) and len({it.area for it in chosen}) > 1 else "population"
-    )
+    by = by or ("area" if len(chosen) > len(SERIES) and len({it.area for it in chosen}) > 1 else "population")
     found = run.rates(chosen, start, stop, bin=bin or _bin_ms(run, chosen, start, stop), by=by)
     ax = axes(ax, height=4 if len(found.names) < 24 else 5.5)
     if not found.hz.size:
         return say_empty(ax, "nothing is committed in this range")
 
-    if len(found.names) <= len(COLOURS):
-        for name, hz, colour in zip(found.names, found.hz, COLOURS, strict=False):
+    if len(found.names) <= len(SERIES):
+        for name, hz, colour in zip(found.names, found.hz, SERIES, strict=False):
             ax.stairs(hz, found.edges, baseline=None, color=colour, label=name)
         ax.set(ylim=(0, None), ylabel="rate (Hz)")
         legend(ax)
     else:
-        from matplotlib.colors import PowerNorm
+        from matplotlib.colors import LogNorm
 
-        # A root scale keeps quiet areas legible beside a busy one, and has room for silence.
-        scale = PowerNorm(0.5, 0, float(np.quantile(found.hz, 0.998)) or 1)
+        # A log scale keeps quiet areas legible beside a busy one. One stray bin must not set its floor.
+        firing = found.hz[found.hz > 0] if found.hz.any() else np.ones(1)
+        high = firing.max()
+        low = np.clip(np.quantile(firing, 0.01), high / 1000, high / 2)
         rows = np.arange(len(found.names) + 1)
-        mesh = ax.pcolormesh(found.edges, rows, found.hz, norm=scale, cmap="magma", rasterized=True)
-        ax.figure.colorbar(mesh, ax=ax, label="rate (Hz)", extend="max", pad=0.02)
+        mesh = ax.pcolormesh(
+            found.edges, rows, found.hz.clip(low), norm=LogNorm(low, high), cmap=ramp(HEAT), rasterized=True
+        )
+        log_key(ax, mesh, "rate (Hz)", extend="min")
         label(ax.yaxis, [Band(name, row, row + 1) for row, name in enumerate(found.names)])
         ax.set_ylim(len(found.names), 0)
     ax.set(xlim=found.edges[[0, -1]], xlabel="time (ms)")
@@ -141,7 +159,7 @@ def voltages(
     shown = recorded[np.linspace(0, len(recorded) - 1, min(neurons, len(recorded))).round().astype(int)]
     top, height = max(traces[it][1].max() for it in shown), max(np.ptp(traces[it][1]) for it in shown) or 1
     owners = [found.populations[place] for place in locate(found.populations, shown)]
-    for row, (neuron, owner, colour) in enumerate(zip(shown.tolist(), owners, cycle(COLOURS))):
+    for row, (neuron, owner, colour) in enumerate(zip(shown.tolist(), owners, cycle(SERIES))):
         ax.plot(*traces[neuron], color=colour, lw=0.9, label=f"{owner.name} [{neuron - owner.first}]")
         if owner.name in run.recorded:
             times = run.spikes(owner[neuron - owner.neurons.start :][:1], found.start, found.stop).times

@@ -7,13 +7,19 @@ from typing import TYPE_CHECKING
 
 import numpy as np
 
-from ranvier.plot._style import BLUE, GREEN, ORANGE, PINK, RED, SKY, axes, legend, say_empty
+from ranvier.plot._style import BLUE, RED, axes, legend, say_empty
 from ranvier.reading import Run
 
 if TYPE_CHECKING:
     from matplotlib.axes import Axes
 
-PHASES = {"update": BLUE, "deliver": SKY, "exchange": ORANGE, "wait": "0.85", "commit": GREEN, "build": PINK}
+PHASES = {
+    "update": "#1c3f77",
+    "deliver": "#4f8fd0",
+    "exchange": "#e9a83a",
+    "wait": "#d5d9e0",
+    "commit": "#3d9c7c",
+}
 MOST_SEPARATE_BARS = 64
 MOST_EXPLAINED_EPOCHS = 8
 

@@ -11,18 +11,16 @@ from ranvier.population import Population
 if TYPE_CHECKING:
     from matplotlib.axes import Axes
     from matplotlib.axis import Axis
+    from matplotlib.cm import ScalarMappable
+    from matplotlib.colors import Colormap
 
-# Okabe and Ito's colours, which colour-blind readers can tell apart.
-BLUE, RED, GREEN, ORANGE, PINK, SKY, GREY = (
-    "#0072b2",
-    "#d55e00",
-    "#009e73",
-    "#e69f00",
-    "#cc79a7",
-    "#56b4e9",
-    "#999999",
-)
-COLOURS = [BLUE, RED, GREEN, ORANGE, PINK, SKY, "#000000", GREY]
+# The report's colours.
+BLUE, RED, GREY = "#2b62a8", "#c2452b", "#5d6878"
+HEAT = ["#fffcf0", "#fbd680", "#ee823e", "#b8324c", "#5c1862", "#140c30"]
+EXCITATORY = ["#dee9f6", "#70a0d4", "#103270"]
+INHIBITORY = ["#fbe4db", "#e88464", "#861810"]
+
+SERIES = [BLUE, RED, "#3d9c7c", "#e9a83a", "#8a5aa8", "#6fb7e0", "#1d2430", "#a0a8b4"]
 
 MOST_NAMED_POPULATIONS = 24
 
@@ -68,6 +66,24 @@ def label(axis: Axis, named: Sequence[Band]) -> None:
             shown[middle] = band.name
     axis.set_ticks(list(shown), list(shown.values()), fontsize=size_pt, parse_math=False)
     axis.set_tick_params(length=0)
+
+
+def ramp(colours: list[str]) -> Colormap:
+    """Return a scale that passes through the colours."""
+    from matplotlib.colors import LinearSegmentedColormap
+
+    return LinearSegmentedColormap.from_list("ranvier", colours)
+
+
+def log_key(ax: Axes, shaded: ScalarMappable, text: str, **style: Any) -> None:
+    """Explain a logarithmic scale of colours, in plain numbers."""
+    from matplotlib.ticker import LogLocator
+
+    low, high = shaded.get_clim()
+    ticks = LogLocator(subs=[1] if high > 300 * low else [1, 2, 5])
+    ax.figure.colorbar(
+        shaded, ax=ax, label=text, ticks=ticks, format="%g", pad=0.02, **style
+    ).minorticks_off()
 
 
 def legend(ax: Axes, **style: Any) -> None:

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 import numpy as np
 
 from ranvier.model import Model
-from ranvier.plot._style import axes, bands, label, say_empty
+from ranvier.plot._style import EXCITATORY, INHIBITORY, axes, bands, label, log_key, ramp, say_empty
 from ranvier.reading import Run
 
 if TYPE_CHECKING:
@@ -25,18 +25,19 @@ def wiring(model: Model | Run, *, ax: Axes | None = None) -> Axes:
     populations = list(model.populations.values())
     count = len(populations)
     ax = axes(ax, *((6, 4.8) if count <= MOST_WITH_NUMBERS else (8, 6.8)))
-    indegrees = model.synapse_counts() / np.array([[it.size] for it in populations])
+    synapses, weight = model.connectivity()
+    indegrees = synapses / np.array([[it.size] for it in populations])
     if not indegrees.any():
         return say_empty(ax, "there are no synapses")
 
     most, least = indegrees.max(), indegrees[indegrees > 0].min()
     floor = np.clip(least, most / 10**DECADES, most / 10)
     scale, extent = LogNorm(floor, most), (0, count, count, 0)
-    image = ax.imshow(
-        np.ma.masked_equal(indegrees, 0), "viridis_r", scale, interpolation="nearest", extent=extent
-    )
+    for shades, cells in (INHIBITORY, weight < 0), (EXCITATORY, weight >= 0):
+        shown = np.ma.masked_equal(indegrees * cells, 0)
+        image = ax.imshow(shown, ramp(shades), scale, interpolation="nearest", extent=extent)
     cut = "min" if least < floor else "neither"
-    ax.figure.colorbar(image, ax=ax, label="synapses onto one neuron", extend=cut, shrink=0.8)
+    log_key(ax, image, "inputs a neuron (red: inhibitory)", extend=cut, shrink=0.8)
     if count <= MOST_WITH_NUMBERS:
         for row, column in np.argwhere(indegrees):
             indegree = indegrees[row, column]

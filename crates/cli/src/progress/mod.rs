@@ -103,7 +103,9 @@ impl Progress {
 impl Display {
     fn show(&mut self, news: News) {
         match (self, &news) {
-            (Self::Json, news) => note(serde_json::to_string(&Told { news, text: news.sentence() }).unwrap_or_default()),
+            (Self::Json, news) => {
+                note(serde_json::to_string(&Told { news, text: news.sentence() }).unwrap_or_default())
+            }
             (_, News::Failed { .. }) => {}
             (Self::Bar(bar), News::Progress(standing)) => {
                 bar.set_position((standing.simulated_ms / standing.until_ms * BAR_LENGTH as f64) as u64);

@@ -151,7 +151,9 @@ impl<E: Event> Reader<E> {
             }
             polls += 1;
             if polls.is_multiple_of(POLLS_A_LISTING) {
-                self.store.read_through(Arc::make_mut(&mut self.history), self.store.listed_records().await?).await?;
+                self.store
+                    .read_through(Arc::make_mut(&mut self.history), self.store.listed_records().await?)
+                    .await?;
             }
             tokio::time::sleep(POLL).await;
         }

@@ -1,0 +1,5 @@
+nav:
+  - index.md
+  - Learn: [tutorial.md, from-nest.md, limits.md]
+  - Look up: [python.md, model-format.md, command-line.md]
+  - Go deeper: ["*.md"]
