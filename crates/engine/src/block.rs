@@ -61,6 +61,11 @@ impl Block {
         }
         let traced =
             population.trace.iter().flat_map(|trace| &trace.neurons).filter(|neuron| ids.contains(neuron));
+        let delays = layout
+            .inputs
+            .iter()
+            .map(|it| wiring::longest_delay(network, &network.projections[it.projection]));
+        let reach = delays.max().unwrap_or(0) + population.input_lag_steps();
         let listed: u64 = lists.iter().map(Listed::len).sum();
         let add = |(counted, stored), bundle: &Bundle| (counted + bundle.counted, stored + bundle.stored());
         Ok(Self {
@@ -70,7 +75,7 @@ impl Block {
             lag: population.input_lag_steps(),
             bundles,
             lists,
-            inbox: Inbox::new(ids.len() as u32, layout.channels, layout.quantum, &layout.gates),
+            inbox: Inbox::new(ids.len() as u32, layout.channels, layout.quantum, &layout.gates, reach),
             neurons: Neurons::new(network, seed, layout.population, ids, layout.quantum),
             traced: traced.copied().collect(),
             trace_interval: population.trace.as_ref().map_or(Step::MAX, |trace| trace.interval_steps),

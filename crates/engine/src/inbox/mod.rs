@@ -6,9 +6,8 @@
 
 mod buckets;
 mod events;
+mod spill;
 mod weights;
-
-use std::collections::BTreeMap;
 
 use fearless_simd::prelude::*;
 use fearless_simd::u32x16;
@@ -16,6 +15,7 @@ use ranvier_model::{Step, Value};
 
 use buckets::Buckets;
 pub use events::Events;
+use spill::Spill;
 pub use weights::{Quantum, Weights};
 
 use crate::simd::{self, WIDE, Wide, wide};
@@ -38,8 +38,7 @@ pub struct Inbox {
     /// A power of two of slots.
     ring: Vec<i64>,
     slots: u32,
-    /// Sums for later steps, made of overfull buckets and of listed synapses.
-    spilled: BTreeMap<Step, Vec<i64>>,
+    spill: Spill,
 }
 
 struct Port {
@@ -61,8 +60,8 @@ impl Layout {
 }
 
 impl Inbox {
-    /// The ports are numbered like `gates`.
-    pub fn new(size: u32, channels: u32, quantum: Quantum, gates: &[Gate]) -> Self {
+    /// The ports are numbered like `gates`. No event is due more than `reach` steps ahead.
+    pub fn new(size: u32, channels: u32, quantum: Quantum, gates: &[Gate], reach: Step) -> Self {
         let layout = Layout { size, inhibitory_offset: size * (channels - 1) };
         let port = |gate: &Gate| Port {
             weights: Weights::new(&gate.weight, quantum),
@@ -71,7 +70,13 @@ impl Inbox {
         };
         let slots = Self::ring_slots(gates);
         let ring = vec![0; slots as usize * layout.sums() as usize];
-        Self { ports: gates.iter().map(port).collect(), layout, ring, slots, spilled: BTreeMap::new() }
+        Self {
+            ports: gates.iter().map(port).collect(),
+            layout,
+            ring,
+            slots,
+            spill: Spill::new(reach, layout.sums() as usize),
+        }
     }
 
     pub fn ring_slots(gates: &[Gate]) -> u32 {
@@ -114,16 +119,15 @@ impl Inbox {
         };
         buckets.append(&events.entries[..events.len], &events.steps[..]);
         while let Some(step) = buckets.overfull.pop() {
-            let sums = self.spilled.entry(step).or_insert_with(|| vec![0; self.layout.sums() as usize]);
-            drain(simd, weights, self.layout, buckets, step, sums, events);
+            drain(simd, weights, self.layout, buckets, step, self.spill.sums(step), events);
         }
     }
 
     /// Posts one event of any weight.
+    #[inline]
     pub fn add(&mut self, step: Step, target: u16, amount: i64) {
-        let sums = self.spilled.entry(step).or_insert_with(|| vec![0; self.layout.sums() as usize]);
-        sums[usize::from(target) + if amount < 0 { self.layout.inhibitory_offset as usize } else { 0 }] +=
-            amount;
+        let channel = if amount < 0 { self.layout.inhibitory_offset } else { 0 };
+        self.spill.sums(step)[usize::from(target) + channel as usize] += amount;
     }
 
     /// All the input for `step`. The caller leaves zeros in its place.
@@ -131,11 +135,7 @@ impl Inbox {
     pub fn collect<S: Simd>(&mut self, simd: S, step: Step, room: &mut Events) -> &mut [i64] {
         let len = self.layout.sums() as usize;
         let sums = &mut self.ring[(step & (self.slots - 1)) as usize * len..][..len];
-        if let Some(spilled) = self.spilled.remove(&step) {
-            for (sum, amount) in sums.iter_mut().zip(spilled) {
-                *sum += amount;
-            }
-        }
+        self.spill.move_into(step, sums);
         for port in &mut self.ports {
             if let Some(buckets) = &mut port.buckets {
                 drain(simd, &port.weights, self.layout, buckets, step, sums, room);
