@@ -9,9 +9,6 @@ use std::time::Instant;
 use ranvier_engine::{Config, Engine};
 use ranvier_model::{Digest, Model};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 fn main() -> Result<(), Box<dyn Error>> {
     let args: Vec<String> = std::env::args().skip(1).collect();
     let [model, steps, threads, synapses, rest @ ..] = &args[..] else {

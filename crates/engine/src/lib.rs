@@ -9,6 +9,7 @@ mod block;
 mod config;
 mod engine;
 mod feed;
+mod hints;
 mod inbox;
 mod layout;
 mod listing;

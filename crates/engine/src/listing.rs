@@ -37,16 +37,17 @@ pub fn synapses(
                 .map(|tile| tiling.targets_of(tile))
             {
                 let block = targets.start.max(first + tile.start)..targets.end.min(first + tile.end);
-                Bundle::new(level, network, seed, index, &block, true, 0).each_row(|source, entries, delays| {
-                    for (entries, delays) in entries.chunks(WIDE).zip(delays.chunks(WIDE)) {
-                        let padded: [u32; WIDE] = std::array::from_fn(|at| entries.get(at).copied().unwrap_or(0));
-let levels = dispatch!(level, simd => weights.levels(simd::load_wide(simd, &padded, 0)).map(|levels| levels.to_array()));
-for ((entry, &delay), &level) in entries.iter().zip(delays).zip(levels.as_flattened()) {
+                let bundle = Bundle::new(level, network, seed, index, &block, true, 0);
+                dispatch!(level, simd => bundle.each_row(simd, |source, events| {
+                    for start in (0..events.len).step_by(WIDE) {
+                        let levels = weights.levels(simd::load_wide(simd, &events.entries[..], start)).map(|levels| levels.to_array());
+                        for (at, &level) in (start..events.len).zip(levels.as_flattened()) {
+                            let target = block.start + (events.entries[at] & Events::NOWHERE);
                             let weight = quantum.weight(i64::from(level) * weights.quanta);
-                            emit(Synapse { source, target: block.start + (entry & Events::NOWHERE), weight, delay_steps: delay.into() });
+                            emit(Synapse { source, target, weight, delay_steps: events.steps[at] });
                         }
                     }
-                });
+                }));
             }
         }
     }

@@ -4,7 +4,7 @@ use std::ops::{Deref, DerefMut};
 use std::str::FromStr;
 
 use fearless_simd::prelude::*;
-use fearless_simd::{Level, u32x16};
+use fearless_simd::{Level, f32x16, u32x16};
 use serde::{Deserialize, Serialize};
 
 /// Kernels work on this many items at a time.
@@ -97,31 +97,49 @@ impl FromStr for Instructions {
     }
 }
 
-/// `table[index % 32]` in each lane. The table fits in registers, which beats a gather severalfold.
+/// `table[index % 32]` in each lane. With AVX-512 the table fits in two registers.
 #[inline(always)]
 pub fn lookup<S: Simd>(table: &[u32; 32], index: u32x16<S>) -> u32x16<S> {
     let simd = index.simd;
     #[cfg(target_arch = "x86_64")]
     if let Some(avx512) = simd.level().as_avx512() {
-        return u32x16::load_array(simd, x86::lookup_avx512(avx512, table, index.to_array()));
-    } else if let Some(avx2) = simd.level().as_avx2() {
-        let (low, high) = index.split();
-        let low = x86::lookup_avx2(avx2, table, low.to_array()).simd_into(simd);
-        return simd.combine_u32x8(low, x86::lookup_avx2(avx2, table, high.to_array()).simd_into(simd));
+        return u32x16::load_array(simd, x86::lookup(avx512, table, index.to_array()));
     }
-    u32x16::load_array(simd, index.to_array().map(|index| table[index as usize % 32]))
+    let index = (index & 31).to_array();
+    u32x16::from_fn(simd, |lane| table[index[lane] as usize % 32])
 }
 
-/// Asks for the cache line of `items[index]`, which need not exist. Its safe twin does nothing.
-#[inline(always)]
-pub fn prefetch<T>(items: &[T], index: usize) {
-    let _line = items.as_ptr().wrapping_add(index);
-    #[cfg(target_arch = "x86_64")]
-    #[expect(unsafe_code, reason = "the standard library has no safe prefetch yet")]
-    // SAFETY: every x86-64 CPU has SSE, and a prefetch neither faults nor changes what a program sees.
-    unsafe {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T0>(_line.cast());
+/// 32 rows of four numbers, held both ways round since CPUs differ in which they read faster.
+pub struct Table {
+    /// Padded, so that any byte is a valid start.
+    rows: Aligned<[f32; 260]>,
+    columns: Aligned<[[u32; 32]; 4]>,
+}
+
+impl Table {
+    pub fn new(rows: [[f32; 4]; 32]) -> Self {
+        let columns = std::array::from_fn(|column| rows.map(|row| row[column].to_bits()));
+        Self { rows: Aligned(std::array::from_fn(|at| rows[at / 4 % 32][at % 4])), columns: Aligned(columns) }
+    }
+
+    /// The four numbers of row `index % 32`, in each lane.
+    #[inline(always)]
+    pub fn rows<S: Simd>(&self, index: u32x16<S>) -> [f32x16<S>; 4] {
+        let simd = index.simd;
+        #[cfg(target_arch = "x86_64")]
+        if simd.level().as_avx512().is_some() {
+            return wide!(|column| f32x16::from_bits(lookup(&self.columns[column], index)));
+        } else if let Some(avx2) = simd.level().as_avx2() {
+            // Through memory: taking lanes out of a register one by one is slower.
+            let index = std::hint::black_box(((index & 31) << 2).to_array());
+            let (low, high) =
+                (x86::rows(avx2, &self.rows, &index[..8]), x86::rows(avx2, &self.rows, &index[8..]));
+            return wide!(
+                |column| simd.combine_f32x8(low[column].simd_into(simd), high[column].simd_into(simd))
+            );
+        }
+        let index = index.to_array();
+        wide!(|column| f32x16::from_fn(simd, |lane| self.rows[index[lane] as usize % 32 * 4 + column]))
     }
 }
 
@@ -162,7 +180,7 @@ mod x86 {
     use std::arch::x86_64::*;
 
     use fearless_simd::prelude::*;
-    use fearless_simd::{Avx512, f32x8, kernel, u32x8, u32x16};
+    use fearless_simd::{Avx512, f32x4, f32x8, kernel, u32x16};
 
     /// The library's own detection also asks for `xsaves`, which many virtual machines hide.
     pub fn avx512() -> Option<Avx512> {
@@ -183,7 +201,7 @@ mod x86 {
 
     kernel!(
         #[inline(always)]
-        pub fn lookup_avx512(simd: Avx512, table: &[u32; 32], index: [u32; 16]) -> [u32; 16] {
+        pub fn lookup(simd: Avx512, table: &[u32; 32], index: [u32; 16]) -> [u32; 16] {
             let low = u32x16::from_slice(simd, &table[..16]).into();
             let high = u32x16::from_slice(simd, &table[16..]).into();
             let index = u32x16::load_array(simd, index).into();
@@ -193,17 +211,19 @@ mod x86 {
 
     kernel!(
         #[inline(always)]
-        pub fn lookup_avx2(simd: Avx2, table: &[u32; 32], index: [u32; 8]) -> [u32; 8] {
-            let index = u32x8::load_array(simd, index).into();
-            let quarter = |at: usize| {
-                let entries = u32x8::from_slice(simd, &table[at..at + 8]).into();
-                _mm256_permutevar8x32_ps(_mm256_castsi256_ps(entries), index)
-            };
-            let bit_3 = _mm256_castsi256_ps(_mm256_slli_epi32::<28>(index));
-            let bit_4 = _mm256_castsi256_ps(_mm256_slli_epi32::<27>(index));
-            let low = _mm256_blendv_ps(quarter(0), quarter(8), bit_3);
-            let high = _mm256_blendv_ps(quarter(16), quarter(24), bit_3);
-            f32x8::simd_from(simd, _mm256_blendv_ps(low, high, bit_4)).to_bits().to_array()
+        pub fn rows(simd: Avx2, rows: &[f32; 260], starts: &[u32]) -> [[f32; 8]; 4] {
+            let row =
+                |lane: usize| f32x4::from_slice(simd, &rows[usize::from(starts[lane] as u8)..][..4]).into();
+            let [a, b, c, d] = wide!(|lane| _mm256_set_m128(row(lane + 4), row(lane)));
+            let (front_ab, front_cd) = (_mm256_unpacklo_ps(a, b), _mm256_unpacklo_ps(c, d));
+            let (back_ab, back_cd) = (_mm256_unpackhi_ps(a, b), _mm256_unpackhi_ps(c, d));
+            let columns = [
+                _mm256_shuffle_ps::<0x44>(front_ab, front_cd),
+                _mm256_shuffle_ps::<0xee>(front_ab, front_cd),
+                _mm256_shuffle_ps::<0x44>(back_ab, back_cd),
+                _mm256_shuffle_ps::<0xee>(back_ab, back_cd),
+            ];
+            wide!(|column| f32x8::simd_from(simd, columns[column]).to_array())
         }
     );
 }

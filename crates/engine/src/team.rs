@@ -96,17 +96,22 @@ impl Drop for Team {
 
 impl Bed {
     fn wait(&self, spin: bool, ready: impl Fn() -> bool) {
-        let spun_to_it = || (0..200).any(|_| ready() || (std::hint::spin_loop(), false).1);
-        if spun_to_it() {
+        let spun_to_it = || {
+            (0..200).any(|_| {
+                std::hint::spin_loop();
+                ready()
+            })
+        };
+        if ready() || spun_to_it() {
             return;
         }
         let since = Instant::now();
         while spin && since.elapsed() < LONGEST_SPIN {
+            // Free on a core of our own, and otherwise it lets through the thread that we wait for.
+            thread::yield_now();
             if spun_to_it() {
                 return;
             }
-            // Free on a core of our own, and otherwise it lets through the thread that we wait for.
-            thread::yield_now();
         }
         let mut guard = self.lock.lock().expect("nothing panics in bed");
         loop {

@@ -2,7 +2,7 @@
 
 use ranvier_model::Step;
 
-use crate::simd;
+use crate::hints;
 
 const CHUNK: usize = 256;
 const NONE: u32 = u32::MAX;
@@ -36,29 +36,26 @@ impl Buckets {
         }
     }
 
-    #[inline(always)]
     pub fn append(&mut self, entries: &[u32], steps: &[Step]) {
-        let mask = self.ends.len() - 1;
-        let (mut ends, mut pool) = (&mut self.ends[..=mask], &mut self.pool[..]);
-        for (&entry, &step) in entries.iter().zip(steps) {
-            let list = step as usize & mask;
-            let mut end = ends[list] as usize;
-            if end.is_multiple_of(CHUNK) {
-                end = self.grow(step);
-                (ends, pool) = (&mut self.ends[..=mask], &mut self.pool[..]);
-            }
-            pool[end] = entry;
-            ends[list] = end as u32 + 1;
+        let mut done = 0;
+        loop {
+            done += append_while_room(&mut self.ends, &mut self.pool, &entries[done..], &steps[done..]);
+            let Some(&entry) = entries.get(done) else { return };
+            self.grow(steps[done], entry);
+            done += 1;
         }
     }
 
-    /// Gives a step's list another chunk, and returns where that starts.
-    #[cold]
-    fn grow(&mut self, step: Step) -> usize {
+    /// Gives a step's list another chunk, which starts with `entry`.
+    fn grow(&mut self, step: Step, entry: u32) {
         let list = step as usize & (self.ends.len() - 1);
         if self.free == NONE {
             self.free = self.links.len() as u32;
             self.links.push(NONE);
+            if self.pool.len() == self.pool.capacity() {
+                let outgrown = std::mem::replace(&mut self.pool, hints::roomy(2 * CHUNK * self.links.len()));
+                self.pool.extend(outgrown);
+            }
             self.pool.resize(self.pool.len() + CHUNK, 0);
         }
         let chunk = self.free as usize;
@@ -68,7 +65,9 @@ impl Buckets {
         if self.chunk_counts[list] == self.most_chunks + 1 {
             self.overfull.push(step);
         }
-        chunk * CHUNK
+        (0..CHUNK).step_by(16).for_each(|at| hints::prefetch(&self.pool, chunk * CHUNK + at));
+        self.pool[chunk * CHUNK] = entry;
+        self.ends[list] = (chunk * CHUNK) as u32 + 1;
     }
 
     /// Removes a chunk from a step's list. Returns it whole, with the number of entries in use.
@@ -78,11 +77,28 @@ impl Buckets {
         let last = self.ends[list].checked_sub(1)? as usize;
         let (chunk, before) = (last / CHUNK, self.links[last / CHUNK]);
         if before != NONE {
-            (0..CHUNK).step_by(16).for_each(|at| simd::prefetch(&self.pool, before as usize * CHUNK + at));
+            (0..CHUNK).step_by(16).for_each(|at| hints::prefetch(&self.pool, before as usize * CHUNK + at));
         }
         self.ends[list] = before.wrapping_add(1) * CHUNK as u32;
         self.chunk_counts[list] -= 1;
         self.links[chunk] = std::mem::replace(&mut self.free, chunk as u32);
         Some((&self.pool[chunk * CHUNK..][..CHUNK], last % CHUNK + 1))
     }
+}
+
+/// Stops at the first entry whose list needs a chunk, and says how many went before it.
+/// Out of line, it keeps everything in registers.
+#[inline(never)]
+fn append_while_room(ends: &mut [u32], pool: &mut [u32], entries: &[u32], steps: &[Step]) -> usize {
+    let Some(mask) = ends.len().checked_sub(1) else { return 0 };
+    for (done, (&entry, &step)) in entries.iter().zip(steps).enumerate() {
+        let end = &mut ends[step as usize & mask];
+        let at = *end as usize;
+        if at.is_multiple_of(CHUNK) {
+            return done;
+        }
+        *end += 1;
+        pool[at] = entry;
+    }
+    entries.len()
 }

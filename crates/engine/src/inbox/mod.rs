@@ -181,7 +181,11 @@ fn unpack<S: Simd>(
 /// Kept out of line: scalar code is quickest here, and inside a kernel it might be vectorised.
 #[inline(never)]
 fn accumulate(sums: &mut [i64], places: &[u32], levels: &[u32], quanta: i64) {
-    for (&place, &level) in places.iter().zip(levels) {
-        sums[place as usize] += i64::from(level.cast_signed()) * quanta;
+    let mut add =
+        |(&place, &level): (&u32, &u32)| sums[place as usize] += i64::from(level.cast_signed()) * quanta;
+    let (eights, rest) = places.as_chunks::<8>();
+    for (places, levels) in eights.iter().zip(levels.as_chunks::<8>().0) {
+        places.iter().zip(levels).for_each(&mut add);
     }
+    rest.iter().zip(&levels[8 * eights.len()..]).for_each(add);
 }

@@ -7,7 +7,7 @@ use ranvier_model::{Dynamics, Network, NeuronId, Rule};
 use super::{BlockLayout, Input};
 use crate::inbox::{Inbox, MOST_ENTRIES_PER_SUM};
 use crate::neurons::IafNeurons;
-use crate::wiring::{Listed, Rows, Stored, Tiling};
+use crate::wiring::{self, Listed, Rows, Stored, Tiling};
 use crate::{Config, SynapseMode};
 
 /// Nanoseconds to draw a synapse, to read a stored one, and to write one to fresh memory.
@@ -55,7 +55,7 @@ pub fn choose_stored(network: &Network, blocks: &mut [BlockLayout], config: &Con
         blocks.iter_mut().flat_map(|block| &mut block.inputs).filter(|input| !input.stored).collect();
     inputs.sort_by(|a, b| saved_ns_each(b).total_cmp(&saved_ns_each(a)));
     for input in inputs {
-        let bytes = input.synapses * Stored::BYTES_EACH;
+        let bytes = input.synapses * Stored::BYTES_EACH as f64;
         input.stored = match mode {
             SynapseMode::Auto => saved_ns_each(input) > 0.0 && bytes <= room,
             mode => mode == SynapseMode::Stored,
@@ -98,8 +98,12 @@ impl BlockLayout {
         }
         let first = network.populations[self.population].neurons.start;
         let tiles = tiling.covering(&(self.neurons.start - first..self.neurons.end - first)).len() as f64;
-        let (indexed, bytes_each) =
-            if input.stored { (input.synapses, Stored::BYTES_EACH) } else { (input.synapses_drawn, 0.0) };
+        let tiles = if input.stored && wiring::can_be_drawn(projection) { 1.0 } else { tiles };
+        let (indexed, bytes_each) = if input.stored {
+            (input.synapses, Stored::BYTES_EACH as f64)
+        } else {
+            (input.synapses_drawn, 0.0)
+        };
         let bucket_bytes = (4.0 * input.events_per_step).min(slot_bytes * MOST_ENTRIES_PER_SUM as f64 / 2.0);
         let waiting = if self.gates[input.port].through_ring {
             0.0

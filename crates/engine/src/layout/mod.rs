@@ -13,8 +13,8 @@ use crate::Config;
 use crate::inbox::{Gate, Quantum};
 use crate::wiring::{self, Tiling};
 
-/// How much of a thread's rings may be in use at once: about a core's second-level cache.
-const RING_CACHE_BYTES: f64 = 1.5e6;
+/// The share of a core's cache that the slots in use of a thread's rings may take.
+const SHARE_OF_CACHE: f64 = 0.5;
 /// Beyond the cache, a ring still wins when each of its lines takes this many events in a step.
 const DENSE_EVENTS_PER_LINE: f64 = 2.0;
 
@@ -50,26 +50,21 @@ pub fn blocks(network: &Network, owned: &[Range<NeuronId>], config: &Config) -> 
 fn all_drawn(network: &Network, owned: &[Range<NeuronId>], config: &Config) -> Vec<BlockLayout> {
     let incoming = crate::config::incoming(network);
     let cuts = cut::blocks(network, &incoming, owned, config);
-    let mut blocks = Vec::new();
+    let (mut blocks, cache_bytes) = (Vec::new(), crate::hints::cache_bytes());
     for cuts in cuts.chunk_by(|a, b| a.thread == b.thread) {
-        let neurons_of_thread = cuts.iter().map(|cut| cut.neurons.len()).sum();
+        let neurons: usize = cuts.iter().map(|cut| cut.neurons.len()).sum();
+        let cache_each = SHARE_OF_CACHE * cache_bytes / neurons as f64;
         blocks.extend(
-            cuts.iter().map(|cut| {
-                BlockLayout::new(network, &incoming[cut.population], cut, neurons_of_thread, config)
-            }),
+            cuts.iter()
+                .map(|cut| BlockLayout::new(network, &incoming[cut.population], cut, cache_each, config)),
         );
     }
     blocks
 }
 
 impl BlockLayout {
-    fn new(
-        network: &Network,
-        incoming: &[usize],
-        cut: &cut::Cut,
-        neurons_of_thread: usize,
-        config: &Config,
-    ) -> Self {
+    /// `cache_each` is the bytes of cache that each of the thread's neurons can have.
+    fn new(network: &Network, incoming: &[usize], cut: &cut::Cut, cache_each: f64, config: &Config) -> Self {
         let population = &network.populations[cut.population];
         let channels = match &population.dynamics {
             Dynamics::Iaf(iaf) => crate::neurons::channels(iaf) as u32,
@@ -86,8 +81,7 @@ impl BlockLayout {
             let events_per_step = synapses * config.spikes_per_step(network, projection.source);
 
             let slots_in_use = projection.delay_ms.quantile(0.99) / network.dt_ms + 2.0;
-            let in_cache =
-                slots_in_use * 8.0 * f64::from(channels) * neurons_of_thread as f64 <= RING_CACHE_BYTES;
+            let in_cache = slots_in_use * 8.0 * f64::from(channels) <= cache_each;
             let dense =
                 events_per_step >= DENSE_EVENTS_PER_LINE * slots_in_use * cut.neurons.len() as f64 / 8.0;
             let reach = wiring::longest_delay(network, projection) + population.input_lag_steps();

@@ -6,7 +6,7 @@
 use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, i32x16, u32x16};
 
-use crate::simd::{self, Aligned, Wide, wide};
+use crate::simd::{Table, Wide, wide};
 
 /// The float at which the outermost segment starts; the innermost ends at 2.
 const FLOOR: f32 = 1.0 / 32768.0;
@@ -24,8 +24,8 @@ pub fn position<S: Simd>(word: u32x16<S>) -> u32x16<S> {
 
 /// A quantile function with whole-number results.
 pub struct Curve {
-    /// The bits of the cubics' coefficients, by power and then by segment.
-    coefficients: Aligned<[[u32; 32]; 4]>,
+    /// Each segment's coefficients, from the constant up.
+    cubics: Table,
     pub least: i32,
     pub most: i32,
 }
@@ -36,18 +36,15 @@ impl Curve {
 
     /// Approximates `quantile`, cut toward zero and kept within `least..=most`.
     pub fn new(quantile: impl Fn(f64) -> f64, least: i32, most: i32) -> Self {
-        let mut coefficients = [[0; 32]; 4];
-        for segment in 0..32 {
+        let cubics = std::array::from_fn(|segment| {
             let heights = NODES.map(|t| {
                 let depth = f64::from(FLOOR) * ((1.5 + t) * f64::from(1 << (segment % 16)) - 1.0);
                 let tail = 0.5 * depth / (2.0 - f64::from(FLOOR));
                 quantile(if segment < 16 { tail } else { 1.0 - tail })
             });
-            for (power, coefficient) in cubic_through(heights).into_iter().enumerate() {
-                coefficients[power][segment] = (coefficient as f32).to_bits();
-            }
-        }
-        Self { coefficients: Aligned(coefficients), least, most }
+            cubic_through(heights).map(|coefficient| coefficient as f32)
+        });
+        Self { cubics: Table::new(cubics), least, most }
     }
 
     #[inline(always)]
@@ -55,14 +52,12 @@ impl Curve {
         if self.least == self.most {
             return [i32x16::splat(positions[0].simd, self.least); 4];
         }
-        let segments = wide!(|i| positions[i] >> 23);
-        let t = wide!(|i| f32x16::from_bits((positions[i] & 0x007f_ffff) | 0x3f80_0000) - 1.5);
-        let mut heights = wide!(|i| f32x16::from_bits(simd::lookup(&self.coefficients[3], segments[i])));
-        for coefficients in self.coefficients[..3].iter().rev() {
-            heights =
-                wide!(|i| heights[i] * t[i] + f32x16::from_bits(simd::lookup(coefficients, segments[i])));
-        }
-        wide!(|i| heights[i].to_int::<i32x16<S>>().max(self.least).min(self.most))
+        wide!(|i| {
+            let [constant, linear, square, cube] = self.cubics.rows(positions[i] >> 23);
+            let t = f32x16::from_bits((positions[i] & 0x007f_ffff) | 0x3f80_0000) - 1.5;
+            let height = ((cube * t + square) * t + linear) * t + constant;
+            height.to_int::<i32x16<S>>().max(self.least).min(self.most)
+        })
     }
 }
 

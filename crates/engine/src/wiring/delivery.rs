@@ -5,12 +5,12 @@ use std::ops::Range;
 use fearless_simd::prelude::*;
 use ranvier_model::Step;
 
-use super::{Bundle, Synapses, Wanted};
+use super::{Bundle, Sheaf, Synapses, Wanted};
 use crate::feed::Feed;
 use crate::inbox::{Events, Inbox};
 
-/// A stored row is requested from memory this many rows before it is read.
-const PREFETCH_ROWS: usize = 6;
+/// A stored row is requested from memory about this many cache lines before it is read.
+const PREFETCH_LINES: usize = 48;
 /// Rows are looked up in lots of about this many, so that a burst takes no more room than that.
 const LOT: usize = 1024;
 
@@ -25,10 +25,21 @@ pub struct Scratch {
 /// A row whose source has fired.
 struct Hit {
     bundle: u32,
-    tile: u32,
+    sheaf: u32,
+    source: u32,
     row: Range<u32>,
     /// The step that its delays count from.
     step: Step,
+}
+
+impl Hit {
+    fn sheaf<'a>(&self, bundles: &'a [Bundle]) -> &'a Sheaf {
+        &bundles[self.bundle as usize].sheaves[self.sheaf as usize]
+    }
+
+    fn lines(&self) -> usize {
+        1 + self.row.len().min(160) / 10
+    }
 }
 
 /// Posts the events of the fed spikes that are due after `now`, and counts them.
@@ -42,32 +53,32 @@ pub fn deliver<S: Simd>(
     inbox: &mut Inbox,
     scratch: &mut Scratch,
 ) -> u64 {
-    let mut lots = bundles
-        .iter()
-        .enumerate()
-        .filter(|(_, bundle)| !feed.of(bundle.source_population).is_empty())
-        .flat_map(|(at, bundle)| {
-            let tiles = 0..bundle.tiles.len();
-            tiles.flat_map(move |tile| {
-                feed.of(bundle.source_population).chunks(LOT).map(move |spikes| (at, tile, spikes))
-            })
-        });
+    let mut lots = (0..).zip(bundles).flat_map(|(at, bundle)| {
+        let spikes = feed.of(bundle.source_population);
+        let sheaves = 0..if spikes.is_empty() { 0 } else { bundle.sheaves.len() as u32 };
+        sheaves.flat_map(move |sheaf| spikes.chunks(LOT).map(move |spikes| (at, sheaf, spikes)))
+    });
     let mut events = 0;
     loop {
-        // All lookups first: nothing depends on them yet, so their cache misses overlap.
+        // Nearly every lookup misses the cache. Made in passes, they wait for memory together.
         scratch.hits.clear();
         while scratch.hits.len() < LOT
-            && let Some((at, tile, spikes)) = lots.next()
+            && let Some((at, sheaf, spikes)) = lots.next()
         {
-            let (rows, first) = (&bundles[at].tiles[tile].rows, bundles[at].first_source);
-            for spike in spikes {
-                let row = rows.of(spike.neuron - first);
-                scratch.hits.push(Hit { bundle: at as u32, tile: tile as u32, row, step: spike.step + lag });
-            }
+            let bundle = &bundles[at as usize];
+            scratch.hits.extend(spikes.iter().map(|spike| {
+                let source = spike.neuron - bundle.first_source;
+                bundle.sheaves[sheaf as usize].rows.prefetch(source);
+                Hit { bundle: at, sheaf, source, row: 0..0, step: spike.step + lag }
+            }));
         }
         if scratch.hits.is_empty() {
             return events;
         }
+        for hit in &mut scratch.hits {
+            hit.row = hit.sheaf(bundles).rows.of(hit.source);
+        }
+        scratch.hits.retain(|hit| !hit.row.is_empty());
         events += post(simd, bundles, feed.has_past().then_some(now), inbox, scratch);
     }
 }
@@ -82,40 +93,41 @@ fn post<S: Simd>(
     scratch: &mut Scratch,
 ) -> u64 {
     let Scratch { hits, wanted, events } = scratch;
-    let tile_of = |hit: &Hit| &bundles[hit.bundle as usize].tiles[hit.tile as usize];
-    let prefetch = |hit: &Hit| {
-        if let Synapses::Stored(stored) = &tile_of(hit).synapses {
-            stored.prefetch(&hit.row);
-        }
-    };
-    hits.iter().take(PREFETCH_ROWS).for_each(prefetch);
-    let mut posted = 0;
+    let (mut ahead, mut lines_ahead, mut posted) = (hits.iter(), 0, 0);
     for (at, hit) in hits.iter().enumerate() {
-        hits.get(at + PREFETCH_ROWS).map(prefetch);
-        let (bundle, tile) = (&bundles[hit.bundle as usize], tile_of(hit));
-        let ends_batch = hits.get(at + 1).is_none_or(|next| {
-            next.bundle != hit.bundle
-                || (next.tile != hit.tile && matches!(tile.synapses, Synapses::Drawn(_)))
-        });
-        let mut rest = hit.row.clone();
-        loop {
-            tile.take(simd, hit.row.start, &mut rest, hit.step, wanted, events);
-            if events.len > 0 && (ends_batch || !rest.is_empty()) {
-                let mut sift = drop_through.is_some();
-                if let Synapses::Drawn(recipe) = &tile.synapses {
-                    recipe.draw(simd, &bundle.delays, wanted, events);
-                    sift |= recipe.overhangs;
-                }
-                if sift {
-                    events.keep(simd, inbox.size(), drop_through.unwrap_or(0));
-                }
-                posted += events.len as u64;
-                inbox.post(simd, bundle.port, events);
-                events.len = 0;
+        while lines_ahead < PREFETCH_LINES
+            && let Some(coming) = ahead.next()
+        {
+            lines_ahead += coming.lines();
+            if let Synapses::Stored(stored) = &coming.sheaf(bundles).synapses {
+                stored.prefetch(&coming.row);
             }
-            if rest.is_empty() {
+        }
+        lines_ahead -= hit.lines();
+
+        let (bundle, synapses) = (&bundles[hit.bundle as usize], &hit.sheaf(bundles).synapses);
+        let ends_batch =
+            hits.get(at + 1).is_none_or(|next| (next.bundle, next.sheaf) != (hit.bundle, hit.sheaf));
+        let mut from = hit.row.start;
+        while from < hit.row.end {
+            from += match synapses {
+                Synapses::Drawn(_) => wanted.add(simd, &hit.row, from, hit.step, events),
+                Synapses::Stored(stored) => stored.add(simd, &hit.row, from, hit.step, events),
+            };
+            if !ends_batch && events.len < Events::CAPACITY {
                 break;
             }
+            let mut sift = drop_through.is_some();
+            if let Synapses::Drawn(recipe) = synapses {
+                recipe.draw(simd, &bundle.delays, wanted, events);
+                sift |= recipe.overhangs;
+            }
+            if sift {
+                events.keep(simd, inbox.size(), drop_through.unwrap_or(0));
+            }
+            posted += events.len as u64;
+            inbox.post(simd, bundle.port, events);
+            events.len = 0;
         }
     }
     posted

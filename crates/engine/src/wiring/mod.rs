@@ -6,22 +6,23 @@ mod listed;
 mod pairs;
 mod recipe;
 mod rows;
-mod tile;
+mod stored;
 mod tiling;
 
 use std::ops::Range;
 
-use fearless_simd::Level;
+use fearless_simd::{Level, Simd};
 use ranvier_model::{Network, NeuronId, Projection, Rule, Step};
 
 pub use delivery::{Scratch, deliver};
 pub use listed::Listed;
 use recipe::{Recipe, Wanted};
 pub use rows::Rows;
-pub use tile::Stored;
-use tile::{Synapses, Tile};
+pub use stored::Stored;
+use stored::Writer;
 pub use tiling::{MOST_SYNAPSES, Tiling, WIDEST};
 
+use crate::inbox::Events;
 use crate::random::Curve;
 
 /// One projection's synapses onto one block.
@@ -31,10 +32,21 @@ pub struct Bundle {
     /// The inbox's port for its weights.
     port: usize,
     delays: Curve,
-    tiles: Vec<Tile>,
+    sheaves: Vec<Sheaf>,
     /// Its share in the projection's count of synapses. Where a drawn tile lies on several blocks,
     /// nobody knows how it divides, so all of it counts for the block with its first target.
     pub counted: u64,
+}
+
+/// A drawn tile, or the stored synapses of any number of them.
+struct Sheaf {
+    rows: Rows,
+    synapses: Synapses,
+}
+
+enum Synapses {
+    Drawn(Recipe),
+    Stored(Stored),
 }
 
 /// Whether a projection's synapses can be drawn again at each spike, rather than stored.
@@ -70,51 +82,72 @@ impl Bundle {
             longest_delay(network, projection) as i32,
         );
         let numbers = tiling.covering(&block);
+        let stored = |(rows, stored)| Sheaf { rows, synapses: Synapses::Stored(stored) };
         let mut counted = 0;
-        let tiles = if can_be_drawn(projection) {
+        let sheaves = if can_be_drawn(projection) {
             let make = |(number, rows): (u32, Rows)| {
                 if block.contains(&tiling.targets_before(number)) {
                     counted += u64::from(rows.synapses());
                 }
-                let tile = Tile {
-                    rows,
-                    synapses: Synapses::Drawn(Recipe::new(&projection.rule, &tiling, number, &block)),
-                };
-                let targets = tiling.targets_of(number);
-                let kept = (targets.start.max(block.start)..targets.end.min(block.end)).len() as f64
-                    / targets.len() as f64;
-                if store {
-                    tile.store(level, &delays, tiling.sources, block.len() as u32, kept)
-                } else {
-                    tile
-                }
+                (rows, Recipe::new(&projection.rule, &tiling, number, &block))
             };
-            numbers.clone().zip(lengths::draw(level, &projection.rule, &tiling, numbers)).map(make).collect()
+            let tiles: Vec<_> = numbers
+                .clone()
+                .zip(lengths::draw(level, &projection.rule, &tiling, numbers))
+                .map(make)
+                .collect();
+            let expected = tiling.mean_indegree * block.len() as f64;
+            if store {
+                // Synapse numbers stay inside 32 bits.
+                let parts = (expected / MOST_SYNAPSES).ceil() as usize;
+                let writer = || Writer::new(tiling.sources, expected / parts as f64);
+                let parts = tiles.chunks(tiles.len().div_ceil(parts));
+                parts
+                    .map(|tiles| {
+                        stored(Stored::from_tiles(level, tiles, &delays, block.len() as u32, writer()))
+                    })
+                    .collect()
+            } else {
+                tiles
+                    .into_iter()
+                    .map(|(rows, recipe)| Sheaf { rows, synapses: Synapses::Drawn(recipe) })
+                    .collect()
+            }
         } else {
             let make = |number| {
                 let pairs = pairs::draw(projection, &tiling, number, &block);
                 counted += pairs.len() as u64;
-                Tile::from_pairs(level, &pairs, &delays, tiling.sources, block.start)
+                stored(Stored::from_pairs(level, &pairs, &delays, tiling.sources, block.start))
             };
             numbers.map(make).collect()
         };
         let first_source = network.populations[projection.source].neurons.start;
-        Self { source_population: projection.source, first_source, port, delays, tiles, counted }
+        Self { source_population: projection.source, first_source, port, delays, sheaves, counted }
+    }
+
+    fn stored_sheaves(&self) -> impl Iterator<Item = (&Rows, &Stored)> {
+        self.sheaves.iter().filter_map(|sheaf| match &sheaf.synapses {
+            Synapses::Stored(stored) => Some((&sheaf.rows, stored)),
+            Synapses::Drawn(_) => None,
+        })
     }
 
     /// How many synapses are stored.
     pub fn stored(&self) -> u64 {
-        let stored = self.tiles.iter().filter(|tile| matches!(tile.synapses, Synapses::Stored(_)));
-        stored.map(|tile| u64::from(tile.rows.synapses())).sum()
+        self.stored_sheaves().map(|(rows, _)| u64::from(rows.synapses())).sum()
     }
 
-    /// Shows each stored row's source, entries and delays.
-    pub fn each_row(&self, mut show: impl FnMut(NeuronId, &[u32], &[u16])) {
-        for tile in &self.tiles {
-            let Synapses::Stored(stored) = &tile.synapses else { continue };
-            for (source, row) in tile.rows.iter() {
-                let row = row.start as usize..row.end as usize;
-                show(self.first_source + source, &stored.entries[row.clone()], &stored.delays[row]);
+    /// Shows the stored synapses a source at a time, as the events of a spike at step 0.
+    #[inline(always)]
+    pub fn each_row<S: Simd>(&self, simd: S, mut show: impl FnMut(NeuronId, &Events)) {
+        let mut events = Events::default();
+        for (rows, stored) in self.stored_sheaves() {
+            for (source, row) in rows.iter() {
+                for from in row.clone().step_by(Events::CAPACITY) {
+                    events.len = 0;
+                    stored.add(simd, &row, from, 0, &mut events);
+                    show(self.first_source + source, &events);
+                }
             }
         }
     }

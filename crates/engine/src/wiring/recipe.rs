@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use fearless_simd::prelude::*;
 use fearless_simd::u32x16;
-use ranvier_model::Rule;
+use ranvier_model::{Rule, Step};
 
 use super::Tiling;
 use crate::inbox::{Events, Weights};
@@ -42,13 +42,39 @@ enum Aim {
 
 /// Synapses waiting to be made. Their place in [`Events`] holds the step that their delay counts from.
 pub struct Wanted {
-    pub numbers: Aligned<[u32; Events::ROOM]>,
-    pub row_starts: Aligned<[u32; Events::ROOM]>,
+    numbers: Aligned<[u32; Events::ROOM]>,
+    row_starts: Aligned<[u32; Events::ROOM]>,
 }
 
 impl Default for Wanted {
     fn default() -> Self {
         Self { numbers: Aligned([0; Events::ROOM]), row_starts: Aligned([0; Events::ROOM]) }
+    }
+}
+
+impl Wanted {
+    /// Asks for as many of a row's synapses as fit, from the one numbered `from` on, and says how many.
+    #[inline(always)]
+    pub fn add<S: Simd>(
+        &mut self,
+        simd: S,
+        row: &Range<u32>,
+        from: u32,
+        step: Step,
+        events: &mut Events,
+    ) -> u32 {
+        let count = ((row.end - from) as usize).min(Events::CAPACITY - events.len);
+        for done in (0..count).step_by(LANES) {
+            simd::store(
+                simd::lane_numbers(simd) + (from + done as u32),
+                &mut self.numbers[..],
+                events.len + done,
+            );
+            simd::store(u32x16::splat(simd, row.start), &mut self.row_starts[..], events.len + done);
+            simd::store(u32x16::splat(simd, step), &mut events.steps[..], events.len + done);
+        }
+        events.len += count;
+        count as u32
     }
 }
 

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use crate::hints;
+
 /// A row is one source's synapses. They are numbered row after row.
 pub struct Rows {
     sources: Sources,
@@ -34,7 +36,7 @@ impl Rows {
             }
             rows => (Sources::Sorted(Vec::new()), rows as usize),
         };
-        let mut starts = Vec::with_capacity(rows + 1);
+        let mut starts = hints::roomy(rows + 1);
         starts.push(0);
         Self { sources, starts }
     }
@@ -78,6 +80,16 @@ impl Rows {
             }
             end += length;
             self.starts.push(end);
+        }
+    }
+
+    /// Asks for the memory that [`Self::of`] will read first.
+    #[inline(always)]
+    pub fn prefetch(&self, source: u32) {
+        match &self.sources {
+            Sources::All => hints::prefetch(&self.starts, source as usize),
+            Sources::Bitmap(words) => hints::prefetch(words, source as usize / 32),
+            Sources::Sorted(_) => {}
         }
     }
 
