@@ -61,10 +61,13 @@ fn a_burst_on_long_delays_loses_no_event() {
 #[test]
 fn a_delay_of_any_length_arrives_on_time() {
     for steps in [1, 2, 63, 64, 65, 255, 256, 257, 4096, 65_000] {
-        let wire = json!({"rule": "one_to_one", "weight": 1, "delay": f64::from(steps) * 0.1});
-        let samples = run_alone(&network(volleys(1, 1, &[wire])), 1, 2 * steps + 20).samples;
-        let arrivals = samples.iter().filter(|sample| sample.v_m_mv != 0.0).map(|sample| sample.step);
-        assert!(arrivals.eq(steps + 1..=steps + 10), "{steps} steps");
+        // One target's input waits in a ring, and that of many in buckets.
+        for targets in [1, 300_000 / (steps + 10)] {
+            let wire = json!({"rule": "all_to_all", "weight": 1, "delay": f64::from(steps) * 0.1});
+            let samples = run_alone(&network(volleys(1, targets, &[wire])), 1, 2 * steps + 20).samples;
+            let on_time = |step| f64::from((steps + 1..=steps + 10).contains(&step));
+            assert!(samples.iter().all(|sample| sample.v_m_mv == on_time(sample.step)), "{steps} steps");
+        }
     }
 }
 

@@ -51,6 +51,15 @@ fn drive_changes_at_the_very_step() {
 }
 
 #[test]
+fn drive_that_becomes_a_current_moves_the_voltage_one_step_later() {
+    for (model, first_moved) in [("iaf_psc_delta", 6), ("iaf_psc_exp", 7), ("iaf_psc_alpha", 7)] {
+        let keys = json!({"model": model, "poisson": [{"rate": 1e6, "weight": 1, "start": 0.5}]});
+        let samples = run_alone(&network(json!({"populations": [with(meters(1), keys)]})), 1, 10).samples;
+        assert_eq!(samples.iter().find(|sample| sample.v_m_mv != 0.0).unwrap().step, first_moved, "{model}");
+    }
+}
+
+#[test]
 fn a_drawn_drive_weight_stays_with_its_neuron() {
     let of = |weight: Json| input(json!([{"rate": 1e6, "weight": weight}]), 2);
     let (counts, weighted) = (of(json!(1)), of(json!({"uniform": {"min": -1, "max": 3}})));

@@ -45,6 +45,8 @@ struct Neuron<'a> {
     refractory_steps: Step,
     steps_to_wait: Step,
     held_mv: f64,
+    /// Rounding grows with the input, which in a runaway network is huge.
+    allowed_error_mv: f64,
 }
 
 impl<'a> Neuron<'a> {
@@ -65,6 +67,7 @@ impl<'a> Neuron<'a> {
             refractory_steps: network.ceil_to_steps(median(params.t_ref_ms)),
             steps_to_wait: 0,
             held_mv: 0.0,
+            allowed_error_mv: 1e-9,
         }
     }
 
@@ -80,6 +83,7 @@ impl<'a> Neuron<'a> {
         self.state[INJECTED] = median(params.i_e_pa) + currents.map(|it| it.amplitude_pa).sum::<f64>();
         self.state = self.propagator.map(|row| row.iter().zip(self.state).map(|(a, x)| a * x).sum());
         for (current, input) in CURRENTS.into_iter().zip(input) {
+            self.allowed_error_mv += 1e-13 * input.abs();
             match self.iaf.shape {
                 PscShape::Exp => self.state[current] += input,
                 PscShape::Alpha => self.state[current + 1] += input,
@@ -158,8 +162,9 @@ fn assert_matches_reference(network: Network, seed: u64, steps: Step) -> usize {
             }
         }
         while let Some(sample) = samples.next_if(|sample| sample.step == step) {
-            let expected = neurons[sample.neuron as usize].as_ref().unwrap().v_m_mv();
-            assert!((sample.v_m_mv - expected).abs() < 1e-9, "{sample:?}, not {expected}");
+            let neuron = neurons[sample.neuron as usize].as_ref().unwrap();
+            let expected = neuron.v_m_mv();
+            assert!((sample.v_m_mv - expected).abs() < neuron.allowed_error_mv, "{sample:?}, not {expected}");
         }
     }
     assert_same_spikes(&engine.spikes, &spikes, "the engine and the reference");
