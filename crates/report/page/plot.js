@@ -1,6 +1,6 @@
 // What the figures share: words, colours, and a canvas with axes.
 
-const INK = "#1d2430", SOFT = "#5d6878", RULE = "#dfe3e9", BLUE = "#2b62a8", RED = "#c2452b";
+const INK = "#1d2430", SOFT = "#5d6878", RULE = "#dfe3e9", BLUE = "#2b62a8", RED = "#c2452b", TEAL = "#1f857c";
 const LINE_HEIGHT = 14;
 
 const sum = (numbers) => numbers.reduce((a, b) => a + b, 0);
@@ -14,13 +14,13 @@ const amount = (count) => (count < 1e6 ? exact(count) : large(count));
 const counted = (count, one, many = `${one}s`) => `${amount(count)} ${count === 1 ? one : many}`;
 const duration = (s) => (s < 600 ? `${rough(s)} s` : s < 7200 ? `${rough(s / 60)} min` : `${rough(s / 3600)} h`);
 
-/** Blue for a population that excites and red for one that inhibits, on balance. Grey for all else. */
+/** Blue for a population that excites and red for one that inhibits, on balance. Teal for areas and all else. */
 const colourOf = (({ bands, cells }) => {
   const outputs = new Map(bands.map(({ name }) => [name, 0]));
   for (const [target, source, indegree, weight] of cells) {
     outputs.set(bands[source].name, outputs.get(bands[source].name) + bands[target].neurons * indegree * weight);
   }
-  return ({ name }) => (outputs.get(name) > 0 ? BLUE : outputs.get(name) < 0 ? RED : SOFT);
+  return ({ name }) => (outputs.get(name) > 0 ? BLUE : outputs.get(name) < 0 ? RED : TEAL);
 })(report.wiring.by_population);
 
 /** Appends an element. Text never passes through the HTML parser, since names come from the model. */

@@ -7,26 +7,18 @@ const PHASES = [
   ["waiting for other ranks", "#d5d9e0"],
   ["committing", "#3d9c7c"],
 ];
+const WAITING = 3;
 
-function showBars({ epoch, ranks, mean_s, bars, machines }, stage) {
-  const busy = ([update, deliver]) => update + deliver;
-  const busiest = bars.reduce((a, b) => (busy(b.phases_s) > busy(a.phases_s) ? b : a));
-  const remarks = [
-    `Epoch ${epoch} ran on ${counted(ranks, "rank")} and ${counted(machines.length, "machine")}.`,
-    ranks > 1 && `The busiest, rank ${busiest.rank}, computed ${rough(busy(busiest.phases_s) / busy(mean_s))} times the mean.`,
-    bars.length < ranks && "Each bar is the busiest of a few neighbours.",
-  ];
-  caption(stage, remarks.filter(Boolean).join(" "));
-
-  figure(stage, "Time by rank", { height: 300 }, (plot) => {
-    const y = plot.yAxis([0, greatest(bars.map((bar) => sum(bar.phases_s)))], "wall time (s)");
+function showBars(stage, label, { ranks, bars, machines }, shown) {
+  figure(stage, label, { height: 280 }, (plot) => {
+    const y = plot.yAxis([0, greatest(bars.map((bar) => sum(shown(bar))))], "wall time (s)");
     plot.xAxis([-0.5, ranks - 0.5], "rank", { whole: true });
     const x = scale([0, bars.length], [plot.left, plot.right]);
     const pitch = x(1) - x(0);
     const half = pitch < 6 ? pitch / 2 : Math.min(60, pitch * 0.42);
-    bars.forEach(({ phases_s }, index) => {
+    bars.forEach((bar, index) => {
       let below = 0;
-      phases_s.forEach((seconds, phase) => {
+      shown(bar).forEach((seconds, phase) => {
         if (seconds) plot.box(x(index + 0.5) - half, y(below + seconds), x(index + 0.5) + half, y(below), PHASES[phase][1]);
         below += seconds;
       });
@@ -39,12 +31,30 @@ function showBars({ epoch, ranks, mean_s, bars, machines }, stage) {
       return [`rank ${bars[index].rank} on ${host}`, ...times];
     };
   });
-  legend(stage, PHASES.map(([name, colour], phase) => [colour, `${name} ${Math.round((100 * mean_s[phase]) / sum(mean_s))}%`]));
+}
+
+function showEpoch(times, stage) {
+  const { epoch, ranks, mean_s, bars, machines } = times;
+  const busy = ([update, deliver]) => update + deliver;
+  const busiest = bars.reduce((a, b) => (busy(b.phases_s) > busy(a.phases_s) ? b : a));
+  const remarks = [
+    `Epoch ${epoch} ran on ${counted(ranks, "rank")} and ${counted(machines.length, "machine")}.`,
+    ranks > 1 && `The busiest, rank ${busiest.rank}, computed ${rough(busy(busiest.phases_s) / busy(mean_s))} times the mean.`,
+    bars.length < ranks && "Each bar is the busiest of a few neighbours.",
+  ];
+  caption(stage, remarks.filter(Boolean).join(" "));
+
+  showBars(stage, "Time by rank", times, (bar) => bar.phases_s);
+  legend(stage, PHASES.map(([name, colour], phase) => [colour, `${name} ${((100 * mean_s[phase]) / sum(mean_s)).toFixed(1)}%`]));
+  if (mean_s[WAITING] > 0.75 * sum(mean_s)) {
+    caption(stage, "The same without the waiting, which hides the rest.");
+    showBars(stage, "Time by rank, without waiting", times, (bar) => bar.phases_s.with(WAITING, 0));
+  }
 }
 
 function showRanks(section, epochs) {
   if (!epochs.length) return caption(section, "Nothing is committed yet.");
-  choices(section, epochs, epochs.find((it) => it.longest), (it) => `epoch ${it.epoch}`, showBars);
+  choices(section, epochs, epochs.find((it) => it.longest), (it) => `epoch ${it.epoch}`, showEpoch);
 }
 
 showRanks(document.getElementById("ranks"), report.ranks);

@@ -43,7 +43,7 @@ impl Band {
     }
 
     fn single((index, Roster { name, neurons, .. }): (usize, &Roster)) -> Self {
-        let area = name.split_once('/').map_or(name.as_str(), |(area, _)| area).into();
+        let area = name.rsplit_once('/').map_or(name.as_str(), |(area, _)| area).into();
         Self { name: name.clone(), area, neurons: neurons.len() as u64, populations: vec![index] }
     }
 

@@ -16,7 +16,7 @@ const MOST_BANDS: usize = 256;
 
 /// Rows are chosen for about so many dots: many more would merge into a solid block.
 const AIMED_DOTS: f64 = 30_000.0;
-const ROWS: Range<f64> = 50.0..4000.0;
+const ROWS: Range<f64> = 50.0..16_000.0;
 
 /// If the chosen neurons turn out far busier than the rest, the raster ends early.
 const MOST_DOTS: usize = 100_000;

@@ -13,7 +13,10 @@ use serde::Serialize;
 use crate::bands::Band;
 use crate::{MOST_SPIKES_READ, rounded, spikes_to_read};
 
-const MOST_BINS: Step = 500;
+/// Within these limits, there are as many bins as can be filled: with fewer spikes each, all is shot noise.
+const BINS: Range<u64> = 50..500;
+const SPIKES_A_BIN: u64 = 16;
+
 const MOST_SERIES: usize = 128;
 const MOST_MEANS: usize = 512;
 
@@ -106,7 +109,9 @@ impl Histogram {
             Some(epoch) if !from_spikes => epoch.window_steps,
             _ => (1.0 / excerpt.ms(1)).round().max(1.0) as Step,
         };
-        let width = (span.end - span.start).div_ceil(MOST_BINS).max(1).next_multiple_of(grain);
+        let spikes: u64 = excerpt.windows().map(|(commit, _)| spikes_to_read(excerpt, commit)).sum();
+        let bins = (spikes / (SPIKES_A_BIN * bands.len().max(1) as u64)).clamp(BINS.start, BINS.end);
+        let width = (span.end - span.start).div_ceil(bins as Step).max(1).next_multiple_of(grain);
         let counts = vec![vec![0.0; span.len().div_ceil(width as usize)]; bands.len()];
         let populations = history.genesis().populations.len();
         Self { span, width, places: Band::places(bands, populations), counts, totals: vec![0.0; populations] }
