@@ -4,6 +4,7 @@ import json
 import shutil
 import signal
 import subprocess
+import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -22,6 +23,11 @@ from stores import AWKWARD, cut_short, run, sources
 
 Spikes = tuple[Any, Any]
 """Times in ms and neurons' numbers in the network, ordered by both."""
+
+# A child's peak begins at its parent's size, so it needs a smaller parent than this process.
+PEAK_KIB = """import resource, subprocess, sys
+subprocess.run(sys.argv[1:], check=True)
+print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss)"""
 
 every_format = pytest.mark.parametrize("suffix", [".h5", ".nwb", ".parquet"])
 
@@ -138,8 +144,8 @@ def test_more_spikes_than_the_buffers_hold(flood: Path, tmp_path: Path, suffix: 
 @every_format
 def test_memory_does_not_follow_the_number_of_spikes(flood: Path, tmp_path: Path, suffix: str) -> None:
     spikes, path = summary_of(RANVIER, "status", flood, "--json")["spikes"], tmp_path / f"out{suffix}"
-    command = ["prlimit", f"--data={5 * spikes}", str(RANVIER), "export", str(flood), str(path)]
-    assert f"wrote {spikes:,} spikes" in subprocess.run(command, capture_output=True, text=True).stderr
+    peak_kib = int(output_of(sys.executable, "-c", PEAK_KIB, RANVIER, "export", flood, path))
+    assert peak_kib * 1024 < 3 * spikes
     path.unlink()
 
 

@@ -7,9 +7,29 @@ use rust_hdf5::{H5Dataset, H5File, H5Group, H5Type, LibverBound, Result, VarLenU
 
 use crate::Draft;
 
-pub fn create(draft: &Draft) -> Result<H5File> {
-    // Any HDF5 since 1.8 can read it. Nobody else knows the draft's name, and Lustre often has no locks.
-    H5File::options().libver(LibverBound::V18).no_locking().create(draft.path())
+/// An HDF5 file in a draft.
+pub struct File {
+    pub root: H5Group,
+    open: Option<H5File>,
+}
+
+impl File {
+    pub fn create(draft: &Draft) -> Result<Self> {
+        // Any HDF5 since 1.8 can read it. Nobody else knows the draft's name, and Lustre often has no locks.
+        let file = H5File::options().libver(LibverBound::V18).no_locking().create(draft.path())?;
+        Ok(Self { root: file.root_group(), open: Some(file) })
+    }
+
+    pub fn close(&mut self) -> Result<()> {
+        self.open.take().map_or(Ok(()), H5File::close_no_sync)
+    }
+}
+
+/// Left to itself, the library would sync a draft that is about to be removed, and complain if it could not.
+impl Drop for File {
+    fn drop(&mut self) {
+        self.close().ok();
+    }
 }
 
 /// A contiguous array. It is not compressed, since the libsonata on PyPI could not read that.

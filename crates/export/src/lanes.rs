@@ -3,7 +3,7 @@
 use crate::{ExportError, Result};
 
 /// So many items wait in all lanes together, plus a batch.
-const MOST_WAITING: usize = 1 << 21;
+const MOST_WAITING: usize = 1 << 20;
 
 /// Arrays of known lengths, each filled from front to back.
 pub struct Lanes<T> {

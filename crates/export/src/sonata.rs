@@ -14,17 +14,17 @@ const SORTINGS: [&str; 3] = ["none", "by_id", "by_time"];
 const BY_TIME: u8 = 2;
 
 pub async fn write(excerpt: &Excerpt, draft: &Draft) -> Result<u64> {
-    let file = hdf5::create(draft)?;
-    file.set_attr_numeric("magic", &0x0a7a_u32)?;
-    file.set_attr_array_numeric("version", &[0_u32, 1])?;
-    file.set_attr_string("ranvier", &excerpt.provenance().to_string())?;
+    let mut file = hdf5::File::create(draft)?;
+    file.root.set_attr_numeric("magic", &0x0a7a_u32)?;
+    file.root.set_attr_array_numeric("version", &[0_u32, 1])?;
+    file.root.set_attr_string("ranvier", &excerpt.provenance().to_string())?;
 
     let populations = &excerpt.history().genesis().populations;
     let (names, counts) = (hdf5::group_names(populations), excerpt.spike_counts().await?);
-    let root = file.create_group("spikes")?;
+    let report = file.root.create_group("spikes")?;
     let mut arrays = HashMap::new();
     for (index, population) in excerpt.recorded() {
-        arrays.insert(index, lay_out(&root.create_group(&names[index])?, population, counts[index])?);
+        arrays.insert(index, lay_out(&report.create_group(&names[index])?, population, counts[index])?);
     }
 
     let clock = excerpt.clock();

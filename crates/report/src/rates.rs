@@ -71,8 +71,7 @@ impl Rates {
             }
         }
 
-        let Histogram { span, width, counts, totals, .. } = histogram;
-        let edges: Vec<_> = span.clone().step_by(width as usize).chain([span.end]).collect();
+        let (span, Histogram { edges, counts, totals, .. }) = (excerpt.span(), histogram);
         let rate_hz = |spikes: f64, band: &Band, steps: Step| {
             rounded(spikes * 1e3 / (band.neurons as f64 * excerpt.ms(steps.max(1))))
         };
@@ -93,7 +92,8 @@ impl Rates {
 }
 
 struct Histogram {
-    span: Range<Step>,
+    /// `width` apart, but for the last.
+    edges: Vec<Step>,
     width: Step,
     places: Vec<Option<usize>>,
     /// By band, then by bin.
@@ -112,20 +112,31 @@ impl Histogram {
         let spikes: u64 = excerpt.windows().map(|(commit, _)| spikes_to_read(excerpt, commit)).sum();
         let bins = (spikes / (SPIKES_A_BIN * bands.len().max(1) as u64)).clamp(BINS.start, BINS.end);
         let width = (span.end - span.start).div_ceil(bins as Step).max(1).next_multiple_of(grain);
-        let counts = vec![vec![0.0; span.len().div_ceil(width as usize)]; bands.len()];
+        // A sliver at the end joins the bin before it, lest its noise set the scale.
+        let starts = span.clone().step_by(width as usize);
+        let starts = starts.filter(|&start| start == span.start || span.end - start >= width / 2);
+        let edges: Vec<_> = starts.chain([span.end]).collect();
+        let counts = vec![vec![0.0; edges.len() - 1]; bands.len()];
         let populations = history.genesis().populations.len();
-        Self { span, width, places: Band::places(bands, populations), counts, totals: vec![0.0; populations] }
+        Self {
+            edges,
+            width,
+            places: Band::places(bands, populations),
+            counts,
+            totals: vec![0.0; populations],
+        }
     }
 
     /// Adds so many spikes to each step after `steps.start`, through `steps.end`.
     fn add(&mut self, population: usize, steps: Range<Step>, each_step: f64) {
         let Some(place) = self.places[population] else { return };
-        let (mut at, end) = (steps.start - self.span.start, steps.end - self.span.start);
-        self.totals[population] += each_step * f64::from(end - at);
-        while at < end {
-            let length = (self.width - at % self.width).min(end - at);
-            self.counts[place][(at / self.width) as usize] += each_step * f64::from(length);
-            at += length;
+        self.totals[population] += each_step * steps.len() as f64;
+        let mut at = steps.start;
+        while at < steps.end {
+            let bin = (((at - self.edges[0]) / self.width) as usize).min(self.edges.len() - 2);
+            let next = self.edges[bin + 1].min(steps.end);
+            self.counts[place][bin] += each_step * f64::from(next - at);
+            at = next;
         }
     }
 }

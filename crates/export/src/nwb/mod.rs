@@ -15,9 +15,9 @@ const NWB_VERSION: &str = "2.8.0";
 
 pub async fn write(excerpt: &Excerpt, draft: &Draft) -> Result<u64> {
     let network = excerpt.network()?;
-    let file = hdf5::create(draft)?;
-    let root = file.root_group();
-    describe_session(&root, excerpt, &network.name)?;
+    let mut file = hdf5::File::create(draft)?;
+    let root = &file.root;
+    describe_session(root, excerpt, &network.name)?;
     traces::write(excerpt, &network, &root.create_group("acquisition")?).await?;
     let spikes = units::write(excerpt, &root.create_group("units")?, draft.scratch()?).await?;
     file.close()?;

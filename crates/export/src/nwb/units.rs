@@ -10,7 +10,7 @@ use super::{declare, identity};
 use crate::{Excerpt, Result, hdf5};
 
 /// So many spikes are put in order at a time.
-const SLAB_SPIKES: u32 = 1 << 22;
+const SLAB_SPIKES: u32 = 1 << 20;
 
 /// The other columns are written in pieces of so many rows.
 const PIECE_ROWS: usize = 1 << 16;
