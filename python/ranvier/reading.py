@@ -198,13 +198,25 @@ class Run:
         """Raise `DamagedStoreError` unless every committed part is sound, or was recomputed."""
         _command.call(["verify", self.store, *_command.flags({"repair": repair})], DamagedStoreError)
 
-    def export(self, path: str | os.PathLike[str]) -> None:
-        """Write the spikes as SONATA (`.h5`), NWB (`.nwb`) or Parquet (`.parquet`), at any size."""
-        _command.call(["export", self.store, _command.location(path)], StoreError)
+    def export(
+        self,
+        path: str | os.PathLike[str],
+        populations: Selection = None,
+        start: float | None = None,
+        stop: float | None = None,
+    ) -> None:
+        """Write the results as SONATA (`.h5`), NWB (`.nwb`) or Parquet (`.parquet`), at any size."""
+        self._write("export", path, populations, {"from": start, "to": stop})
 
-    def report(self, path: str | os.PathLike[str]) -> None:
+    def report(
+        self,
+        path: str | os.PathLike[str],
+        populations: Selection = None,
+        start: float | None = None,
+        stop: float | None = None,
+    ) -> None:
         """Write one self-contained HTML page about the run."""
-        _command.call(["report", self.store, _command.location(path)], StoreError)
+        self._write("report", path, populations, {"from": start, "to": stop})
 
     def __reduce__(self) -> tuple[type["Run"], tuple[str], dict[str, Any]]:
         return type(self), (self.store,), {"summary": self.summary}
@@ -213,6 +225,18 @@ class Run:
         results = self._log.results()
         facts = "{committed_ms:g} ms committed, {spikes:,} spikes, {mean_rate_hz:.3g} Hz".format(**results)
         return f"<Run {self.store!r}: {facts}>"
+
+    def _write(
+        self, verb: str, path: str | os.PathLike[str], selection: Selection, span: dict[str, float | None]
+    ) -> None:
+        chosen = [] if selection is None else select(self.populations, selection)
+        if selection is not None and (not chosen or self._has_slice(chosen)):
+            raise UsageError(f"{verb} takes one or more whole populations")
+        flags = [*_command.flags(span), *(f"--population={it.name}" for it in chosen)]
+        _command.call([verb, self.store, _command.location(path), *flags], StoreError)
+
+    def _has_slice(self, chosen: list[Population]) -> bool:
+        return any(it.size < self.populations[it.name].size for it in chosen)
 
     def _span(self, start: float | None, stop: float | None) -> tuple[int, int]:
         return self._clock.span(start, stop, self._first, self._log.refresh()[0])
@@ -230,7 +254,7 @@ class Run:
     def _count_windows(
         self, chosen: list[Population], after: int, through: int
     ) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
-        if any(it.size < self.populations[it.name].size for it in chosen):
+        if self._has_slice(chosen):
             raise UsageError("windows count only whole populations; give a `bin` to count a slice")
         windows = [it for it in self._log.windows(after) if it["start"] < through and after < through]
         edges = [windows[0]["start"] if windows else after, *(it["end"] for it in windows)]

@@ -4,6 +4,7 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
+import pyarrow.parquet
 import pytest
 import quantities as pq
 from elephant import conversion, spike_train_correlation, statistics
@@ -97,6 +98,14 @@ def test_rates_from_spikes_and_from_the_log_agree(finished: rv.Run) -> None:
     ragged = finished.rates("V2/E", 45, 110, bin=30)
     assert ragged.hz[0] == pytest.approx(
         [finished.spikes("V2/E", *it).rate for it in [(45, 75), (75, 105), (105, 110)]]
+    )
+
+
+def test_an_export_holds_the_chosen_spikes(finished: rv.Run) -> None:
+    finished.export("some.parquet", "V1", 20, 90)
+    assert (
+        pyarrow.parquet.read_table("some.parquet")["neuron"].to_pylist()
+        == finished.spikes("V1", 20, 90).neurons.tolist()
     )
 
 
