@@ -2,7 +2,7 @@
 
     python tools/read_speed.py STORE [--ranks P]
 
-The store is made by a real run of Poisson sources, and takes about 1.5 GB. It is kept for the next call.
+The store is made by a real run of Poisson sources, and takes about 1 GB. It is kept for the next call.
 Each reading is made by a new process, after the store's files were dropped from the page cache.
 """
 

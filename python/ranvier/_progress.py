@@ -2,9 +2,11 @@
 
 import html
 import sys
+import textwrap
 import time
 from collections import deque
-from typing import Any
+from itertools import zip_longest
+from typing import Any, NoReturn
 
 from tqdm import tqdm
 
@@ -65,12 +67,13 @@ class Lines(Display):
 
 
 class Bar(Display):
-    """A bar on a terminal, with the figures on a second line so that 80 columns hold them."""
+    """A bar on a terminal, with the figures on as many lines below as they need."""
 
     def __init__(self) -> None:
         super().__init__()
         self._bar = tqdm(total=1.0, bar_format="{elapsed} {bar} {percentage:3.0f}%", dynamic_ncols=True)
-        self._figures = tqdm(desc="starting", bar_format="{desc}", dynamic_ncols=True)
+        self._lines: list[tqdm[NoReturn]] = []
+        self.draw(0, "starting")
 
     def say(self, text: str) -> None:
         tqdm.write(text, sys.stderr)
@@ -78,12 +81,15 @@ class Bar(Display):
     def draw(self, share: float, text: str) -> None:
         self._bar.n = min(share, 1.0)
         self._bar.refresh()
-        self._figures.set_description_str(text)
+        parts = textwrap.wrap(text, self._bar.format_dict["ncols"] or 80, max_lines=4)
+        self._lines += [tqdm(bar_format="{desc}", dynamic_ncols=True) for _ in parts[len(self._lines) :]]
+        for line, part in zip_longest(self._lines, parts):
+            line.set_description_str(part or " ")
 
     def close(self) -> None:
         super().close()
-        self._bar.close()
-        self._figures.close()
+        for line in self._bar, *self._lines:
+            line.close()
 
 
 class Cell(Display):

@@ -92,6 +92,7 @@ class Spikes(Events):
         """Return a `neo.SpikeTrain` for each neuron, as Elephant takes them.
 
         Each is annotated with its `population`, `neuron` and `index_in_population`.
+        Elephant's bins leave out their later edge, so they drop a spike at exactly `stop`, with a warning.
         """
         neo, ms = _optional("neo"), _optional("quantities").ms
         span = {"t_start": self.start * ms, "t_stop": self.stop * ms}

@@ -2,13 +2,16 @@
 
 import contextlib
 import json
+import os
 import queue
 import signal
-import subprocess
+import sys
 import threading
 import time
 from collections import deque
 from collections.abc import Iterable, Iterator
+from concurrent.futures import Future
+from subprocess import DEVNULL, PIPE, Popen
 from typing import Any, Self
 
 from ranvier import _command, _progress
@@ -42,6 +45,7 @@ class Job:
     """A run that goes on while your script does. `start` makes one.
 
     As a context manager it waits for the run at the end of the block, or aborts it after an exception.
+    If Python ends first, the run commits and stops.
 
     Attributes:
         store: Where it commits.
@@ -50,18 +54,6 @@ class Job:
 
     def __init__(self, command: list[str], store: str, inputs: contextlib.ExitStack) -> None:
         self.store = store
-        try:
-            self._process = subprocess.Popen(
-                command,
-                stdin=subprocess.DEVNULL,
-                stdout=subprocess.PIPE,
-                stderr=subprocess.PIPE,
-                text=True,
-                errors="replace",
-            )
-        except OSError as error:
-            raise UsageError(f'cannot start "{command[0]}": {error.strerror}') from None
-        self.pid = self._process.pid
         self._news: queue.SimpleQueue[dict[str, Any]] = queue.SimpleQueue()
         self._progress: dict[str, Any] | None = None
         self._failure: dict[str, Any] | None = None
@@ -69,7 +61,11 @@ class Job:
         self._other_lines: deque[str] = deque(maxlen=20)
         self._accepted = False
         self._over = threading.Event()
-        threading.Thread(target=self._attend, args=[inputs.pop_all()], daemon=True).start()
+        self._ended_by_us = False
+        started: Future[Popen[str]] = Future()
+        threading.Thread(target=self._attend, args=[command, inputs.pop_all(), started], daemon=True).start()
+        self._process = started.result()
+        self.pid = self._process.pid
 
     @property
     def running(self) -> bool:
@@ -107,11 +103,13 @@ class Job:
 
     def stop(self) -> None:
         """Commit the window that is under way, and end. The same call resumes the run."""
+        self._ended_by_us = True
         self._process.send_signal(signal.SIGTERM)
         self._over.wait()
 
     def abort(self) -> None:
         """End at once. Only what was not yet committed is lost."""
+        self._ended_by_us = True
         for number, patience_s in ESCALATION:
             self._process.send_signal(number)
             if self._over.wait(patience_s):
@@ -123,17 +121,31 @@ class Job:
     def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
         if kind:
             self.abort()
-        elif self.running:
-            self.wait()
+        elif not self._ended_by_us:
+            self.wait(progress=self.running)
 
-    def _attend(self, inputs: contextlib.ExitStack) -> None:
-        """Keep the pipes empty, so that the run never waits for Python."""
+    def _attend(self, command: list[str], inputs: contextlib.ExitStack, started: Future[Popen[str]]) -> None:
+        """Start the command, and keep its pipes empty so that it never waits for Python.
+
+        The tether holds to the thread that started a process, so that has to be this one.
+        """
+        tethered = [sys.executable, "-P", "-m", "ranvier._tether", str(os.getpid()), *command]
         try:
-            with inputs, self._process:
-                printed = threading.Thread(target=self._read, args=[self._process.stdout], daemon=True)
+            with (
+                inputs,
+                Popen(
+                    tethered, stdin=DEVNULL, stdout=PIPE, stderr=PIPE, text=True, errors="replace"
+                ) as process,
+            ):
+                started.set_result(process)
+                printed = threading.Thread(target=self._read, args=[process.stdout], daemon=True)
                 printed.start()
-                self._read(self._process.stderr)
+                self._read(process.stderr)
                 printed.join()
+        except Exception as error:
+            if started.done():
+                raise
+            started.set_exception(error)
         finally:
             self._over.set()
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import tempfile
 import uuid
 from collections.abc import Mapping, Sequence
@@ -101,6 +102,8 @@ def start(model: Model | Place, out: Place, duration: float, **options: Unpack[O
     launcher, parent = options.pop("launcher", None) or [], options.pop("start_from", None)
     if isinstance(launcher, str):
         raise UsageError(f"launcher is one string; give its words, as in {launcher.split()}")
+    if launcher and not shutil.which(launcher[0]):
+        raise UsageError(f'cannot start "{launcher[0]}": there is no such program')
     store = _command.location(out)
     parent = parent.store if isinstance(parent, Run) else parent and _command.location(parent)
     flags = _command.flags({"out": store, "duration": duration, "from": parent, **options})

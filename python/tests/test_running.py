@@ -1,8 +1,10 @@
 import os
 import re
+import select
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import numpy as np
@@ -115,6 +117,33 @@ def test_ctrl_c_leaves_no_process_and_a_store_that_resumes(model: rv.Model, whol
         assert python.communicate()[1].endswith(b"KeyboardInterrupt\n")
     assert processes_with(mark) == []
     assert rv.run(model, "store", run.committed + 10, threads=1).finished
+
+
+def test_a_run_stops_when_its_script_is_killed(model: rv.Model) -> None:
+    model.save("model.json")
+    script = (
+        f"import ranvier; print(ranvier.start('model.json', 'store', {FOR_EVER}, threads=1).pid); input()"
+    )
+    with subprocess.Popen(
+        [sys.executable, "-uc", script], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+    ) as python:
+        assert python.stdout
+        command = os.pidfd_open(int(python.stdout.readline()))
+        run = rv.open("store", wait=True)
+        next(run.follow())
+        python.kill()
+    if not select.select([command], [], [], 300)[0]:
+        signal.pidfd_send_signal(command, signal.SIGKILL)
+        pytest.fail("the run outlived its script")
+    assert run.status()["state"] == "stopped"
+
+
+def test_a_block_raises_the_failure_of_a_job_that_is_already_over(model: rv.Model, finished: rv.Run) -> None:
+    job = rv.start(model, finished.store, 300, seed=2)
+    while job.running:
+        time.sleep(0.01)
+    with pytest.raises(rv.DifferentRunError), job:
+        pass
 
 
 def test_a_signal_ends_a_read_that_hangs(finished: rv.Run) -> None:

@@ -44,9 +44,12 @@ def timing(run: Run, epoch: int | None = None, *, ax: Axes | None = None) -> Axe
         below = above
     ax.locator_params("x", integer=True, min_n_ticks=1)
     ax.set(xlim=(-0.6, len(ranks) - 0.4), ylim=(0, None), xlabel="rank", ylabel="wall time (s)")
-    ax.set_title(
-        f"epoch {spent.epoch.number}: {spent.epoch.start:g} to {spent.epoch.stop:g} ms", fontsize="medium"
-    )
+    title = f"epoch {spent.epoch.number}: {spent.epoch.start:g} to {spent.epoch.stop:g} ms"
+    # Where ranks share cores they mostly wait, and their work would be too thin to see.
+    if 0 < (most_work_s := (spent.update + spent.deliver + spent.exchange).max()) < below.max() / 10:
+        ax.set_ylim(0, 1.5 * most_work_s)
+        title += f"; the bars go on to {below.max():.3g} s"
+    ax.set_title(title, fontsize="medium")
     legend(ax, reverse=True)
     return ax
 
