@@ -5,6 +5,7 @@
 
 Each round draws a fresh seed. Ranvier records and commits every spike; NEST keeps its spikes in memory, and
 runs with pinned threads and jemalloc. Figures are medians, with the worst run in brackets.
+The five phases are in seconds for each biological second. Memory is that of the largest process.
 """
 
 import argparse
@@ -90,15 +91,15 @@ def describe(label: str, runs: Runs, cores: int) -> list[str]:
     def typical(key: str) -> float:
         return float(median(run[key] for run in rounds))
 
-    def with_worst(key: str, unit: float = 1) -> str:
-        return f"{typical(key) / unit:.3g} ({max(run[key] for run in rounds) / unit:.3g})"
+    def with_worst(key: str) -> str:
+        return f"{typical(key):.3g} ({max(run[key] for run in rounds):.3g})"
 
     def gain(key: str) -> str:
         return f"{median(run[key] for run in runs[NEST]) / typical(key):.3g}"
 
     events = median(run["synaptic_events"] / run["wall_s"] / cores for run in rounds)
-    row = [label, with_worst("build_s"), with_worst("wall_s_per_bio_s"), with_worst("peak_rss_mib", 1024)]
-    row.append(f"{events / 1e6:.3g}")
+    row = [label, with_worst("build_s"), with_worst("wall_s_per_bio_s")]
+    row += [f"{max(run['peak_rss_mib'] for run in rounds):.0f}", f"{events / 1e6:.3g}"]
     if label != NEST:
         row.append(
             "/".join(f"{typical(f'{phase}_s') / typical('simulated_ms') * 1000:.2g}" for phase in PHASES)
@@ -157,7 +158,7 @@ def main() -> None:
         for job in args.models
     ]
 
-    header = ["  who", "build s", "s/bio s", "GiB", "Mev/core s", "/".join(PHASES)]
+    header = ["  who", "build s", "s/bio s", "most MiB", "Mev/core s", "/".join(PHASES)]
     lines = [f"{args.cores} cores, {args.repeats} runs: median (worst)"]
     lines.append(" | ".join(header + ([] if args.no_nest else ["gain: build, run"])))
     all_agree, everything = True, {}
