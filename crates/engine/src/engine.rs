@@ -112,7 +112,7 @@ impl Engine {
             self.step = until.min(now.saturating_add(self.round_steps)).min(self.ear.horizon());
             self.round(Task::Advance { now, until: self.step }, |output| fired.append(&mut output.fired));
             // A stable sort merges the runs that the blocks have left.
-            fired[before..].sort();
+            fired[before..].sort_by_key(|spike| u64::from(spike.step) << 32 | u64::from(spike.neuron));
             let feed = &mut order(&self.shop).feed;
             feed.clear();
             self.ear.hear(&self.shop.network, self.step, &fired[before..], feed);
@@ -158,13 +158,9 @@ impl Engine {
             let mut order = order(&self.shop);
             (order.round, order.task) = (order.round + 1, task);
         }
-        self.team.begin();
-        self.shop.work(0, &mut self.scratch);
-        gather(&mut locked(&self.shop.outputs[0]));
-        for (member, output) in self.shop.outputs[1..].iter().enumerate() {
-            self.team.wait_for(member);
-            gather(&mut locked(output));
-        }
+        let mut gather = |thread: usize| gather(&mut locked(&self.shop.outputs[thread]));
+        self.team.round(|| self.shop.work(0, &mut self.scratch), |member| gather(member + 1));
+        gather(0);
     }
 }
 

@@ -22,6 +22,7 @@ pub struct Team {
     signals: Arc<Signals>,
     threads: Vec<JoinHandle<()>>,
     round: u64,
+    working: Vec<usize>,
 }
 
 struct Signals {
@@ -51,7 +52,8 @@ impl Team {
             beds: Default::default(),
             spin,
         };
-        let mut team = Self { signals: Arc::new(signals), threads: Vec::new(), round: 0 };
+        let mut team =
+            Self { signals: Arc::new(signals), threads: Vec::new(), round: 0, working: Vec::new() };
         for (member, mut job) in jobs.into_iter().enumerate() {
             let signals = Arc::clone(&team.signals);
             team.threads.push(thread::Builder::new().name("engine".into()).spawn(move || {
@@ -71,17 +73,20 @@ impl Team {
         Ok(team)
     }
 
-    /// Starts a round.
-    pub fn begin(&mut self) {
-        self.round += 1;
-        self.signals.begun.store(self.round, Release);
-        self.signals.beds[0].ring();
-    }
-
-    /// Waits until a member has done its job in this round.
-    pub fn wait_for(&self, member: usize) {
+    /// Has every member do its job while the caller does its `own`. Names each member to `gather` once
+    /// it is done, so that only the slowest's results are left for the end.
+    pub fn round(&mut self, own: impl FnOnce(), mut gather: impl FnMut(usize)) {
         let signals = &*self.signals;
-        signals.beds[1].wait(signals.spin, || signals.ended[member].load(Acquire) == self.round);
+        self.round += 1;
+        signals.begun.store(self.round, Release);
+        signals.beds[0].ring();
+        own();
+        let ended = |member: &usize| signals.ended[*member].load(Acquire) == self.round;
+        self.working.extend(0..self.threads.len());
+        while !self.working.is_empty() {
+            signals.beds[1].wait(signals.spin, || self.working.iter().any(ended));
+            self.working.extract_if(.., |member| ended(member)).for_each(&mut gather);
+        }
         assert!(!signals.panicked.load(Acquire), "a thread of the engine panicked");
     }
 }

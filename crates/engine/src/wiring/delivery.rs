@@ -37,6 +37,16 @@ impl Hit {
         &bundles[self.bundle as usize].sheaves[self.sheaf as usize]
     }
 
+    /// Drawn synapses need one recipe for a batch, but stored ones only one port.
+    fn shares_batch_with(&self, next: &Self, bundles: &[Bundle]) -> bool {
+        let stored_port = |hit: &Self| {
+            matches!(hit.sheaf(bundles).synapses, Synapses::Stored(_))
+                .then_some(bundles[hit.bundle as usize].port)
+        };
+        (self.bundle, self.sheaf) == (next.bundle, next.sheaf)
+            || stored_port(self).is_some_and(|port| stored_port(next) == Some(port))
+    }
+
     fn lines(&self) -> usize {
         1 + self.row.len().min(160) / 10
     }
@@ -106,8 +116,7 @@ fn post<S: Simd>(
         lines_ahead -= hit.lines();
 
         let (bundle, synapses) = (&bundles[hit.bundle as usize], &hit.sheaf(bundles).synapses);
-        let ends_batch =
-            hits.get(at + 1).is_none_or(|next| (next.bundle, next.sheaf) != (hit.bundle, hit.sheaf));
+        let ends_batch = hits.get(at + 1).is_none_or(|next| !hit.shares_batch_with(next, bundles));
         let mut from = hit.row.start;
         while from < hit.row.end {
             from += match synapses {
