@@ -4,7 +4,7 @@ PYTHON ?= python3
 BIN := $(CURDIR)/.venv/bin
 RANVIER := target/release/ranvier
 
-.PHONY: demo test test-rust test-python test-s3 lint validate bench build package
+.PHONY: demo test test-rust test-python test-s3 lint docs validate bench build package
 
 demo: build
 	rm -rf scratch/demo
@@ -20,8 +20,9 @@ test-python: build package
 	$(BIN)/pytest
 
 # Apart from `make test`, since it takes Ceph from Debian's packages.
-test-s3:
+test-s3: package
 	tools/ceph/with-ceph.sh cargo test --locked -p ranvier-store --test store s3 -- --ignored
+	tools/ceph/with-ceph.sh $(BIN)/pytest python/tests/test_s3.py
 
 lint: package
 	cargo fmt --all --check
@@ -29,6 +30,9 @@ lint: package
 	$(BIN)/ruff format --check
 	$(BIN)/ruff check
 	$(BIN)/mypy
+
+docs: package
+	$(BIN)/mkdocs build --strict
 
 validate: build package
 	$(BIN)/python tools/validate.py $(ARGS)
@@ -40,7 +44,7 @@ build:
 	cargo build --locked --release
 
 package: $(BIN)/maturin
-	VIRTUAL_ENV=$(CURDIR)/.venv $(BIN)/maturin develop --locked --release --extras lint,nest,test
+	VIRTUAL_ENV=$(CURDIR)/.venv $(BIN)/maturin develop --locked --release --extras docs,lint,nest,test
 
 $(BIN)/maturin:
 	$(PYTHON) -m venv .venv

@@ -8,7 +8,7 @@ from ranvier import _native
 
 __version__ = _native.VERSION
 
-# Every rank imports this file, and a machine may have a thousand ranks. So the rest waits until it is used.
+# The command imports this file too, and has no use for NumPy. So the rest waits until it is asked for.
 TYPE_CHECKING = False
 if TYPE_CHECKING:
     from ranvier._api import *  # noqa: F403

@@ -1,12 +1,9 @@
-"""The `ranvier` command. Every rank starts here, so it imports as little as it can."""
+"""The `ranvier` command: the same code as the binary that Cargo builds."""
 
 import signal
 import sys
 
-from ranvier import _native
-
-COMMAND = [sys.executable, "-P", "-m", "ranvier"]
-"""Starts this command again. With -P, no file in the working directory can pose as a module."""
+from ranvier import _native, _rank
 
 
 def main() -> None:
@@ -14,7 +11,7 @@ def main() -> None:
     # Python's own handler would act only once the command had returned.
     if signal.getsignal(signal.SIGINT) is signal.default_int_handler:
         signal.signal(signal.SIGINT, signal.SIG_DFL)
-    sys.exit(_native.main(COMMAND, sys.argv))
+    sys.exit(_native.main(_rank.COMMAND, sys.argv))
 
 
 if __name__ == "__main__":

@@ -3,11 +3,14 @@
 import os
 import re
 import subprocess
+import sys
 from collections.abc import Mapping
 from pathlib import Path
 
-from ranvier.__main__ import COMMAND
 from ranvier.errors import RanvierError, UsageError
+
+# With -P, no file in the working directory can pose as a module.
+COMMAND = [sys.executable, "-P", "-m", "ranvier"]
 
 BAD_USAGE = 2
 

@@ -10,7 +10,6 @@ from pathlib import Path
 from typing import Any, Literal, TypeAlias, TypedDict, Unpack
 
 from ranvier import _command, _native
-from ranvier.__main__ import COMMAND
 from ranvier._tree import parse
 from ranvier.errors import RunError, StoreError, UsageError
 from ranvier.job import Job
@@ -111,7 +110,7 @@ def start(model: Model | Place, out: Place, duration: float, **options: Unpack[O
     shared = Path.cwd() / INPUTS if "://" in store else Path(store, INPUTS)
     with contextlib.ExitStack() as inputs:
         path = _model_file(model, inputs, shared if launcher else None, lists=shared)
-        command = [*launcher, *COMMAND, "run", path, *flags, "--json", "--progress=json"]
+        command = [*launcher, *_command.COMMAND, "run", path, *flags, "--json", "--progress=json"]
         return Job(command, store, inputs)
 
 

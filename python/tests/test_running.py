@@ -5,6 +5,7 @@ import signal
 import subprocess
 import sys
 import time
+from collections import Counter
 from pathlib import Path
 
 import numpy as np
@@ -26,12 +27,24 @@ def processes_with(text: str) -> list[Path]:
     return found
 
 
-def test_ranks_import_nothing_heavy() -> None:
-    command = [sys.executable, "-X", "importtime", "-m", "ranvier", "--version"]
-    done = subprocess.run(command, capture_output=True, text=True, check=True)
-    assert done.stdout.split() == ["ranvier", rv.__version__]
-    assert "ranvier._native" in done.stderr
-    assert "numpy" not in done.stderr
+def test_the_command_and_its_ranks_import_nothing_heavy(model: rv.Model) -> None:
+    model.save("model.json")
+    command = [
+        sys.executable,
+        "-m",
+        "ranvier",
+        "run",
+        "model.json",
+        "--out=store",
+        "--duration=1",
+        "--ranks=3",
+    ]
+    told = subprocess.check_output(
+        command, env={**os.environ, "PYTHONPROFILEIMPORTTIME": "1"}, stderr=subprocess.STDOUT, text=True
+    )
+    imported = Counter(re.findall(r"\| +(\S+)$", told, re.MULTILINE))
+    assert imported["_native"] >= 3
+    assert (imported["site"], imported["numpy"]) == (1, 0)
 
 
 def test_every_option_is_one_of_the_commands() -> None:

@@ -75,7 +75,9 @@ def raster(
     if len(named) <= 64:
         ax.hlines([it.start for it in named[1:]], spikes.start, spikes.stop, colors="0.8", linewidths=0.4)
     label(ax.yaxis, named)
-    shown = f"{sum(sizes):,} of {sum(it.size for it in chosen):,} neurons"
+    shown = f"{sum(sizes):,}" + (
+        f" of {sum(it.size for it in chosen):,} neurons" if share < 1 else " neurons"
+    )
     ax.set(xlim=(spikes.start, spikes.stop), ylim=(sum(sizes), 0), xlabel="time (ms)", ylabel=shown)
     return ax
 
