@@ -22,7 +22,7 @@ test-python: build package
 # Apart from `make test`, since it takes Ceph from Debian's packages.
 test-s3: package
 	tools/ceph/with-ceph.sh cargo test --locked -p ranvier-store --test store s3 -- --ignored
-	tools/ceph/with-ceph.sh $(BIN)/pytest python/tests/test_s3.py
+	tools/ceph/with-ceph.sh $(BIN)/pytest tests/package/test_s3.py
 
 lint: package
 	cargo fmt --all --check

@@ -11,7 +11,8 @@ import pytest
 import quantities
 
 import ranvier as rv
-from support import ROOT, printed
+
+from .support import ROOT, printed
 
 
 def test_a_script_can_say_all_that_a_file_can() -> None:

@@ -10,7 +10,8 @@ import quantities as pq
 from elephant import conversion, spike_train_correlation, statistics
 
 import ranvier as rv
-from support import printed
+
+from .support import printed
 
 
 @pytest.mark.parametrize(

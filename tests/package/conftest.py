@@ -8,7 +8,8 @@ import matplotlib.pyplot as plt
 import pytest
 
 import ranvier as rv
-from support import column
+
+from .support import column
 
 matplotlib.use("agg")
 

@@ -2,7 +2,7 @@ import re
 
 import pytest
 
-from support import ROOT
+from .support import ROOT
 
 
 @pytest.mark.parametrize("page", ["index.md", "tutorial.md", "from-nest.md"])
