@@ -2,7 +2,7 @@ from pathlib import Path
 
 import pytest
 
-from stores import AWKWARD, run, sources
+from .stores import AWKWARD, run, sources
 
 
 @pytest.fixture(scope="session")

@@ -19,7 +19,8 @@ import pytest
 from numpy.testing import assert_array_equal
 
 from commands import RANVIER, columns_of, output_of, summary_of
-from stores import AWKWARD, cut_short, run, sources
+
+from .stores import AWKWARD, cut_short, run, sources
 
 Spikes = tuple[Any, Any]
 """Times in ms and neurons' numbers in the network, ordered by both."""

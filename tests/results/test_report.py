@@ -15,7 +15,8 @@ from playwright.sync_api import Browser, Page, sync_playwright
 
 from activity import Json
 from commands import RANVIER, columns_of, output_of, summary_of
-from stores import AWKWARD, cut_short, neurons, projection, run, save, sources
+
+from .stores import AWKWARD, cut_short, neurons, projection, run, save, sources
 
 Opener = Callable[..., Page]
 

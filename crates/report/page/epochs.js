@@ -9,7 +9,9 @@ function showProgress(section, rows, progress) {
       plot.box(x(from), plot.top, clamp(x(to), x(from) + 2, plot.right), plot.bottom, CAUSES[cause]);
     }
     const y = plot.yAxis([progress[0][1], progress.at(-1)[1]], "committed (ms)");
-    const stairs = progress.flatMap(([s, ms], index) => [progress[index - 1]?.[1] ?? ms, ms].map((it) => [x(s), y(it)]));
+    const stairs = progress.flatMap(([s, ms], index) =>
+      [progress[index - 1]?.[1] ?? ms, ms].map((it) => [x(s), y(it)])
+    );
     plot.curve(stairs, plot.bottom, BLUE);
     return (across) => {
       const [, ms] = progress.findLast(([s]) => s <= x.value(across)) ?? progress[0];
@@ -23,14 +25,14 @@ function showProgress(section, rows, progress) {
 
 function showEpochs(section, { count, recoveries, rows, progress, shortened }) {
   if (!count) return caption(section, "No machine has begun to compute.");
-  const remarks = [
+  caption(
+    section,
     `${counted(count, "epoch")} and ${counted(recoveries, "recovery", "recoveries")}.`,
     "An epoch is one plan on one set of machines, and begins at the last commit. None changes a spike.",
     "Shading marks the time from the last commit until the next epoch's ranks were built.",
     shortened && "Long waits are cut short in the figure, but not in the table.",
     rows.length < count && `The last ${rows.length} are listed.`,
-  ];
-  caption(section, remarks.filter(Boolean).join(" "));
+  );
   showProgress(section, rows, progress);
 
   const perhaps = (seconds) => (seconds === null ? "–" : duration(seconds));
@@ -38,7 +40,9 @@ function showEpochs(section, { count, recoveries, rows, progress, shortened }) {
     epoch: (row) => row.number,
     "began (UTC)": (row) => new Date(row.unix_ms).toISOString().slice(0, 19).replace("T", " "),
     because: (row) => row.reason,
-    committed: (row) => (row.to_ms > row.from_ms ? `${exact(row.from_ms)} to ${exact(row.to_ms)} ms` : "nothing"),
+    committed: (
+      row,
+    ) => (row.to_ms > row.from_ms ? `${exact(row.from_ms)} to ${exact(row.to_ms)} ms` : "nothing"),
     machines: (row) => exact(row.machines),
     ranks: (row) => exact(row.ranks),
     threads: (row) => exact(row.threads),

@@ -1,6 +1,11 @@
 // What the figures share: words, colours, and a canvas with axes.
 
-const INK = "#1d2430", SOFT = "#5d6878", RULE = "#dfe3e9", BLUE = "#2b62a8", RED = "#c2452b", TEAL = "#1f857c";
+const INK = "#1d2430",
+  SOFT = "#5d6878",
+  RULE = "#dfe3e9",
+  BLUE = "#2b62a8",
+  RED = "#c2452b",
+  TEAL = "#1f857c";
 const LINE_HEIGHT = 14;
 
 const sum = (numbers) => numbers.reduce((a, b) => a + b, 0);
@@ -9,16 +14,23 @@ const clamp = (number, low, high) => Math.min(high, Math.max(low, number));
 
 const exact = new Intl.NumberFormat("en", { maximumFractionDigits: 6 }).format;
 const rough = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 }).format;
-const large = new Intl.NumberFormat("en", { maximumSignificantDigits: 3, notation: "compact", compactDisplay: "long" }).format;
+const large =
+  new Intl.NumberFormat("en", { maximumSignificantDigits: 3, notation: "compact", compactDisplay: "long" })
+    .format;
 const amount = (count) => (count < 1e6 ? exact(count) : large(count));
 const counted = (count, one, many = `${one}s`) => `${amount(count)} ${count === 1 ? one : many}`;
-const duration = (s) => (s < 600 ? `${rough(s)} s` : s < 7200 ? `${rough(s / 60)} min` : `${rough(s / 3600)} h`);
+const duration = (
+  s,
+) => (s < 600 ? `${rough(s)} s` : s < 7200 ? `${rough(s / 60)} min` : `${rough(s / 3600)} h`);
 
 /** Blue for a population that excites and red for one that inhibits, on balance. Teal for areas and all else. */
 const colourOf = (({ bands, cells }) => {
   const outputs = new Map(bands.map(({ name }) => [name, 0]));
   for (const [target, source, indegree, weight] of cells) {
-    outputs.set(bands[source].name, outputs.get(bands[source].name) + bands[target].neurons * indegree * weight);
+    outputs.set(
+      bands[source].name,
+      outputs.get(bands[source].name) + bands[target].neurons * indegree * weight,
+    );
   }
   return ({ name }) => (outputs.get(name) > 0 ? BLUE : outputs.get(name) < 0 ? RED : TEAL);
 })(report.wiring.by_population);
@@ -28,7 +40,10 @@ function add(parent, tag, properties = {}) {
   return parent.appendChild(Object.assign(document.createElement(tag), properties));
 }
 
-const caption = (parent, textContent) => add(parent, "p", { className: "caption", textContent });
+/** Sentences that are `false` are left out. */
+function caption(parent, ...sentences) {
+  add(parent, "p", { className: "caption", textContent: sentences.filter(Boolean).join(" ") });
+}
 
 /** Each entry is a swatch's background and its label, and for a ramp also the label at its low end. */
 function legend(parent, entries) {
@@ -44,7 +59,9 @@ function legend(parent, entries) {
 function choices(parent, views, first, label, show) {
   const row = views.length > 1 && add(parent, "div", { className: "choices" });
   const stage = add(parent, "div");
-  const buttons = row ? views.map((view) => add(row, "button", { textContent: label(view), onclick: () => choose(view) })) : [];
+  const buttons = row
+    ? views.map((view) => add(row, "button", { textContent: label(view), onclick: () => choose(view) }))
+    : [];
   function choose(view) {
     buttons.forEach((button, index) => button.setAttribute("aria-pressed", views[index] === view));
     stage.replaceChildren();
@@ -58,7 +75,9 @@ function ramp(...stops) {
   const colour = (share) => {
     const at = clamp(share, 0, 1) * (stops.length - 1);
     const index = Math.min(Math.floor(at), stops.length - 2);
-    return `rgb(${stops[index].map((low, i) => Math.round(low + (stops[index + 1][i] - low) * (at - index)))})`;
+    return `rgb(${
+      stops[index].map((low, i) => Math.round(low + (stops[index + 1][i] - low) * (at - index)))
+    })`;
   };
   return Object.assign(colour, { css: `linear-gradient(to right, ${stops.map((stop) => `rgb(${stop})`)})` });
 }
@@ -70,17 +89,30 @@ function scale([low, high], [from, to]) {
     value: (pixel) => low + (pixel - from) / slope,
     ticks(spacing) {
       const least = spacing / Math.abs(slope);
-      const step = [1, 2, 5, 10].map((digit) => digit * 10 ** Math.floor(Math.log10(least))).find((it) => it >= least);
+      const step = [1, 2, 5, 10].map((digit) => digit * 10 ** Math.floor(Math.log10(least))).find((it) =>
+        it >= least
+      );
       const first = Math.ceil(low / step - 1e-9);
-      return Array.from({ length: Math.floor(high / step + 1e-9) - first + 1 }, (_, index) => (first + index) * step || 0);
+      return Array.from(
+        { length: Math.floor(high / step + 1e-9) - first + 1 },
+        (_, index) => (first + index) * step || 0,
+      );
     },
   });
 }
 
 /** The stretches of an axis for `bands`, whose borders are at `border(index)`: by area if names do not fit. */
 function stretches(bands, border, room = LINE_HEIGHT) {
-  const each = bands.map(({ name, area }, index) => ({ name, area, from: border(index), to: border(index + 1) }));
-  if ((border(bands.length) - border(0)) / bands.length >= room || each.every(({ area }) => area === each[0].area)) return each;
+  const each = bands.map(({ name, area }, index) => ({
+    name,
+    area,
+    from: border(index),
+    to: border(index + 1),
+  }));
+  if (
+    (border(bands.length) - border(0)) / bands.length >= room ||
+    each.every(({ area }) => area === each[0].area)
+  ) return each;
   const areas = [];
   for (const { area, from, to } of each) {
     if (areas.at(-1)?.name === area) areas.at(-1).to = to;
@@ -106,7 +138,13 @@ class Plot {
     this.density = Math.max(2, Math.ceil(devicePixelRatio));
     Object.assign(canvas, { width: width * this.density, height: height * this.density });
     canvas.style.height = `${height}px`;
-    Object.assign(this, { top, left, right: width - right, bottom: height - bottom, pen: canvas.getContext("2d") });
+    Object.assign(this, {
+      top,
+      left,
+      right: width - right,
+      bottom: height - bottom,
+      pen: canvas.getContext("2d"),
+    });
     this.pen.scale(this.density, this.density);
     this.pen.font = `12px ${getComputedStyle(canvas).fontFamily}`;
     this.pen.textBaseline = "middle";
@@ -115,9 +153,16 @@ class Plot {
 
   /** On whole device pixels, so that neighbours leave no seam and nothing vanishes. */
   box(x0, y0, x1, y1, colour) {
-    const [left, top, right, bottom] = [x0, y0, x1, y1].map((it) => Math.round(it * this.density) / this.density);
+    const [left, top, right, bottom] = [x0, y0, x1, y1].map((it) =>
+      Math.round(it * this.density) / this.density
+    );
     this.pen.fillStyle = colour;
-    this.pen.fillRect(left, top, Math.max(right - left, 1 / this.density), Math.max(bottom - top, 1 / this.density));
+    this.pen.fillRect(
+      left,
+      top,
+      Math.max(right - left, 1 / this.density),
+      Math.max(bottom - top, 1 / this.density),
+    );
   }
 
   across(y, colour = RULE) {
@@ -179,7 +224,9 @@ class Plot {
   namesBelow(labels) {
     const level = labels.every(({ name, from, to }) => this.pen.measureText(name).width < to - from - 6);
     const style = level ? { colour: INK } : { colour: INK, align: "right", angle: -Math.PI / 2, room: 60 };
-    for (const { name, at } of legible(labels, LINE_HEIGHT - 2)) this.text(name, at, this.bottom + (level ? 14 : 6), style);
+    for (const { name, at } of legible(labels, LINE_HEIGHT - 2)) {
+      this.text(name, at, this.bottom + (level ? 14 : 6), style);
+    }
   }
 }
 

@@ -19,7 +19,15 @@ function showBars(stage, label, { ranks, bars, machines }, shown) {
     bars.forEach((bar, index) => {
       let below = 0;
       shown(bar).forEach((seconds, phase) => {
-        if (seconds) plot.box(x(index + 0.5) - half, y(below + seconds), x(index + 0.5) + half, y(below), PHASES[phase][1]);
+        if (seconds) {
+          plot.box(
+            x(index + 0.5) - half,
+            y(below + seconds),
+            x(index + 0.5) + half,
+            y(below),
+            PHASES[phase][1],
+          );
+        }
         below += seconds;
       });
     });
@@ -37,15 +45,17 @@ function showEpoch(times, stage) {
   const { epoch, ranks, mean_s, bars, machines } = times;
   const busy = ([update, deliver]) => update + deliver;
   const busiest = bars.reduce((a, b) => (busy(b.phases_s) > busy(a.phases_s) ? b : a));
-  const remarks = [
+  const excess = rough(busy(busiest.phases_s) / busy(mean_s));
+  caption(
+    stage,
     `Epoch ${epoch} ran on ${counted(ranks, "rank")} and ${counted(machines.length, "machine")}.`,
-    ranks > 1 && `The busiest, rank ${busiest.rank}, computed ${rough(busy(busiest.phases_s) / busy(mean_s))} times the mean.`,
+    ranks > 1 && `The busiest, rank ${busiest.rank}, computed ${excess} times the mean.`,
     bars.length < ranks && "Each bar is the busiest of a few neighbours.",
-  ];
-  caption(stage, remarks.filter(Boolean).join(" "));
+  );
 
   showBars(stage, "Time by rank", times, (bar) => bar.phases_s);
-  legend(stage, PHASES.map(([name, colour], phase) => [colour, `${name} ${((100 * mean_s[phase]) / sum(mean_s)).toFixed(1)}%`]));
+  const percent = (phase) => ((100 * mean_s[phase]) / sum(mean_s)).toFixed(1);
+  legend(stage, PHASES.map(([name, colour], phase) => [colour, `${name} ${percent(phase)}%`]));
   if (mean_s[WAITING] > 0.75 * sum(mean_s)) {
     caption(stage, "The same without the waiting, which hides the rest.");
     showBars(stage, "Time by rank, without waiting", times, (bar) => bar.phases_s.with(WAITING, 0));

@@ -5,8 +5,13 @@ function showRaster(section, { from_ms, to_ms, bands, neurons, steps }, dtMs) {
   if (from_ms === to_ms) return caption(section, "Nothing is committed in this span of time.");
   const rows = neurons.flatMap((ids, band) => ids.map((neuron) => ({ neuron, band })));
   const all = sum(bands.map((band) => band.neurons));
-  const who = rows.length < all ? `${exact(rows.length)} of the ${amount(all)} recorded neurons, evenly spaced within each population` : counted(all, "recorded neuron");
-  caption(section, `Every spike from ${exact(from_ms)} to ${exact(to_ms)} ms of ${who}. Excitatory populations are blue, and inhibitory ones red.`);
+  const sample = `${exact(rows.length)} evenly spaced neurons, of the ${amount(all)} that were recorded`;
+  const who = rows.length < all ? sample : counted(all, "recorded neuron");
+  caption(
+    section,
+    `Every spike from ${exact(from_ms)} to ${exact(to_ms)} ms of ${who}.`,
+    "Excitatory populations are blue, and inhibitory ones red.",
+  );
 
   const firstRow = (band) => sum(neurons.slice(0, band).map((ids) => ids.length));
   const height = clamp(rows.length * 14 + 60, 140, bands.length > 24 ? 860 : 540);

@@ -3,12 +3,15 @@
 function showSummary(header, run, epochs) {
   const simulatedMs = run.committed_ms - run.start_ms;
   const perSecond = (total, format) => (simulatedMs ? format((total * 1e3) / simulatedMs) : "–");
-  const state =
-    !simulatedMs ? "Nothing is committed yet."
-    : run.committed_ms >= run.until_ms ? `Finished at ${exact(run.committed_ms)} ms.`
+  const state = !simulatedMs
+    ? "Nothing is committed yet."
+    : run.committed_ms >= run.until_ms
+    ? `Finished at ${exact(run.committed_ms)} ms.`
     : `Unfinished: committed through ${exact(run.committed_ms)} of ${exact(run.until_ms)} ms.`;
   const origin = run.parent ? ` It continues ${run.parent} from ${exact(run.start_ms)} ms.` : "";
-  const recoveries = epochs.recoveries ? ` It made ${counted(epochs.recoveries, "recovery", "recoveries")}.` : "";
+  const recoveries = epochs.recoveries
+    ? ` It made ${counted(epochs.recoveries, "recovery", "recoveries")}.`
+    : "";
 
   document.title = `${run.model} · Ranvier report`;
   add(header, "h1", { textContent: run.model });

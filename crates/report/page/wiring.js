@@ -39,17 +39,24 @@ function showMatrix({ bands, cells, signed }, stage) {
     return (across, down) => {
       const [target, source] = [Math.floor(y.value(down)), Math.floor(x.value(across))];
       const [, , indegree, weight] = byPlace.get(`${target} ${source}`) ?? [];
-      const facts = indegree ? [`${rough(indegree)} inputs a neuron`, `mean weight ${rough(weight)}`] : ["not connected"];
+      const facts = indegree
+        ? [`${rough(indegree)} inputs a neuron`, `mean weight ${rough(weight)}`]
+        : ["not connected"];
       return [`${bands[source].name} → ${bands[target].name}`, ...facts];
     };
   });
-  const kinds = signed ? [[EXCITATORY, "excitatory"], [INHIBITORY, "inhibitory"]] : [[NEUTRAL, "of either sign"]];
+  const kinds = signed
+    ? [[EXCITATORY, "excitatory"], [INHIBITORY, "inhibitory"]]
+    : [[NEUTRAL, "of either sign"]];
   legend(stage, kinds.map(([{ css }, kind]) => [css, `${rough(high)} ${kind}`, rough(low)]));
 }
 
 function showWiring(section, { by_population, by_area }) {
   if (!by_population.cells.length) return caption(section, "The model has no synapses.");
-  caption(section, "How many inputs a neuron of each row gets from each column, on average and on a log scale.");
+  caption(
+    section,
+    "How many inputs a neuron of each row gets from each column, on average and on a log scale.",
+  );
   const views = [{ ...by_population, name: "populations", signed: true }];
   if (by_area) views.push({ ...by_area, name: "areas", signed: false });
   choices(section, views, views[0], (view) => view.name, showMatrix);
