@@ -10,6 +10,7 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import pyarrow.csv
 
 from activity import ROOT, Json, Outcome, Spikes, Voltages, load_model
@@ -53,13 +54,19 @@ def simulate(model: Path, store: Path, duration_ms: float, *options: object) -> 
     return Outcome(spikes, Voltages(*columns_of("voltages", store)), summary)
 
 
+def columns_in(path: Path) -> list[Any]:
+    """The arrays that `nest_run.py` saved."""
+    with np.load(path) as arrays:
+        return list(arrays.values())
+
+
 def jemalloc() -> str | None:
     """The allocator with which NEST builds fastest, if it is installed."""
     return ctypes.util.find_library("jemalloc")
 
 
 def run_nest(model: Path, duration_ms: float, *options: object, pinned: bool = False) -> Json:
-    """Runs NEST in a process of its own, so that its memory is measured alone and then given back."""
+    """Runs NEST in a process of its own. Its memory is then measured alone, and it cannot break libsonata."""
     env = os.environ | {"LD_PRELOAD": jemalloc() or ""} | ({"OMP_PROC_BIND": "close"} if pinned else {})
     script = Path(__file__).with_name("nest_run.py")
     return summary_of(sys.executable, script, model, "--duration", duration_ms, *options, env=env)

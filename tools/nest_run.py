@@ -22,7 +22,7 @@ from typing import Any
 
 import numpy as np
 
-from activity import Json, Outcome, Spikes, Voltages, load_model, populations
+from activity import Json, Spikes, Voltages, load_model, populations
 
 os.environ.setdefault("PYNEST_QUIET", "1")
 import nest
@@ -202,16 +202,45 @@ class Network:
         spikes = Spikes.of_run(self.model, steps * self.dt_ms, *columns([self.recorder]))
         return spikes, Voltages(*columns(self.meters, "V_m"))
 
+    def listing(self) -> dict[str, Any]:
+        """The synapses between neurons, in the columns of `ranvier synapses`."""
+        neurons = nest.NodeCollection(
+            np.concatenate([nodes.tolist() for nodes in self.nodes.values()]).tolist()
+        )
+        found = nest.GetConnections(neurons, neurons).get(["source", "target", "weight", "delay"])
+        return {key: np.asarray(column) - (key in ("source", "target")) for key, column in found.items()}
 
-def simulate(model: Json, duration_ms: float, seed: int = 1, threads: int = 1) -> Outcome:
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("model", type=Path)
+    parser.add_argument("--duration", type=float, required=True, metavar="MS")
+    parser.add_argument("--threads", type=int, default=1)
+    parser.add_argument("--seed", type=int, default=1, help="1 or more")
+    for what in ("spikes", "voltages", "synapses"):
+        parser.add_argument(
+            f"--{what}", type=Path, metavar="FILE.npz", help=f"save the columns of `ranvier {what}`"
+        )
+    return parser.parse_args()
+
+
+def main() -> None:
     """The summary's keys mean what they do in that of `ranvier run`."""
-    launched = time.perf_counter()
-    network, steps = Network(model, threads, seed), round(duration_ms / model["dt"])
+    args = parse_arguments()
+    model, launched = load_model(args.model), time.perf_counter()
+    network, steps = Network(model, args.threads, args.seed), round(args.duration / model["dt"])
     built = time.perf_counter()
     network.run(steps)
     wall_s = time.perf_counter() - built
     peak_rss_mib = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1024
+
     spikes, voltages = network.finish(steps)
+    if args.spikes:
+        np.savez_compressed(args.spikes, step=spikes.step, neuron=spikes.neuron)
+    if args.voltages:
+        np.savez(args.voltages, **vars(voltages))
+    if args.synapses:
+        np.savez(args.synapses, **network.listing())
     rates_hz = spikes.rates_hz()
     summary = {
         "simulator": f"NEST {nest.__version__}",
@@ -222,24 +251,10 @@ def simulate(model: Json, duration_ms: float, seed: int = 1, threads: int = 1) -
         },
         "build_s": built - launched,
         "wall_s": wall_s,
-        "wall_s_per_bio_s": wall_s / duration_ms * 1000,
+        "wall_s_per_bio_s": wall_s / args.duration * 1000,
         "peak_rss_mib": peak_rss_mib,
     }
-    return Outcome(spikes, voltages, summary)
-
-
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("model", type=Path)
-    parser.add_argument("--duration", type=float, required=True, metavar="MS")
-    parser.add_argument("--threads", type=int, default=1)
-    parser.add_argument("--seed", type=int, default=1, help="1 or more")
-    parser.add_argument("--spikes", type=Path, metavar="FILE.npz", help="save the arrays `step` and `neuron`")
-    args = parser.parse_args()
-    outcome = simulate(load_model(args.model), args.duration, args.seed, args.threads)
-    if args.spikes:
-        np.savez_compressed(args.spikes, step=outcome.spikes.step, neuron=outcome.spikes.neuron)
-    print(json.dumps(outcome.summary))
+    print(json.dumps(summary))
 
 
 if __name__ == "__main__":

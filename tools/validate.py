@@ -23,7 +23,7 @@ from scipy.stats import ks_2samp
 
 import figures
 from activity import ROOT, Floats, Json, Spikes, load_model, populations
-from commands import RANVIER, columns_of, run_nest, run_ranvier, simulate, summary_of
+from commands import RANVIER, columns_in, columns_of, run_nest, run_ranvier, simulate, summary_of
 
 PAGE = ROOT / "docs/validation.md"
 FIGURES = ROOT / "docs/validation"
@@ -79,8 +79,7 @@ def run_both(study: Study, seed: int, args: argparse.Namespace) -> list[Spikes]:
     cached = args.cache / f"nest-{study.name}-{study.duration_ms}ms-seed{seed}.npz"
     if not cached.exists():
         run_nest(path, end_ms, *options, "--spikes", cached)
-    with np.load(cached) as arrays:
-        theirs = Spikes.of_run(load_model(path), end_ms, arrays["step"], arrays["neuron"])
+    theirs = Spikes.of_run(load_model(path), end_ms, *columns_in(cached))
     with tempfile.TemporaryDirectory(dir=args.cache) as folder:
         ours = simulate(path, Path(folder) / "store", end_ms, *options).spikes
     return [spikes.between(WARMUP_MS, end_ms) for spikes in (ours, theirs)]

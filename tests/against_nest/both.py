@@ -1,4 +1,4 @@
-"""One model in both simulators: Ranvier through its command, and NEST in this process."""
+"""One model in both simulators, each through its command."""
 
 import json
 import tempfile
@@ -8,8 +8,7 @@ import numpy as np
 from scipy import stats
 
 import commands
-import nest_run
-from activity import Floats, Json, Outcome, load_model
+from activity import Floats, Json, Outcome, Spikes, Voltages, load_model
 
 
 def saved(folder: Path, model: Json) -> Path:
@@ -24,7 +23,11 @@ def in_ranvier(folder: Path, model: Json, duration_ms: float, ranks: int = 2) ->
 
 
 def in_nest(folder: Path, model: Json, duration_ms: float) -> Outcome:
-    return nest_run.simulate(load_model(saved(folder, model)), duration_ms)
+    path = saved(folder, model)
+    spikes, voltages = path.with_name("spikes.npz"), path.with_name("voltages.npz")
+    summary = commands.run_nest(path, duration_ms, "--spikes", spikes, "--voltages", voltages)
+    fired = Spikes.of_run(load_model(path), duration_ms, *commands.columns_in(spikes))
+    return Outcome(fired, Voltages(*commands.columns_in(voltages)), summary)
 
 
 def in_both(folder: Path, model: Json, duration_ms: float) -> tuple[Outcome, Outcome]:

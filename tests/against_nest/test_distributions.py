@@ -2,12 +2,10 @@
 
 from pathlib import Path
 
-import nest
 import numpy as np
 import pytest
 
 import commands
-import nest_run
 from activity import Floats, Json
 from both import (
     WEIGHT_PER_MV,
@@ -25,11 +23,9 @@ from both import (
 def wired_by_both(folder: Path, size: int, wire: Json) -> list[list[Floats]]:
     """Each simulator's sources, targets, weights and delays."""
     model = {"dt": 0.1, "populations": [population("A", size, "iaf_psc_exp")], "projections": [wire]}
-    nodes = nest_run.Network(model, threads=1, seed=1).nodes["A"]
-    nest.Cleanup()
-    found = nest.GetConnections(nodes, nodes).get(["source", "target", "weight", "delay"])
-    source, target, weight, delay = map(np.asarray, found.values())
-    return [commands.columns_of("synapses", saved(folder, model)), [source - 1, target - 1, weight, delay]]
+    path, listing = saved(folder, model), folder / "synapses.npz"
+    commands.run_nest(path, 1, "--synapses", listing)
+    return [commands.columns_of("synapses", path), commands.columns_in(listing)]
 
 
 @pytest.mark.parametrize("autapses", [True, False], ids=["autapses", "no autapses"])
