@@ -44,6 +44,16 @@ pub enum Event {
     Warning(String),
 }
 
+impl Event {
+    /// What the run waits for, if only more machines, or larger ones, can end the wait.
+    pub fn lack_of_machines(&self) -> Option<&str> {
+        match self {
+            Self::Waiting(reason) if reason.starts_with("for machines") => Some(reason),
+            _ => None,
+        }
+    }
+}
+
 /// How a machine's part in a run ended, short of an error.
 #[derive(Clone, Debug)]
 pub struct Outcome {

@@ -61,6 +61,8 @@ pub struct Settings {
     pub grace: Duration,
     /// How plans are made. The leader's options hold.
     pub plan: ranvier_plan::Options,
+    /// What the first plan takes a message to cost.
+    pub carrier: ranvier_plan::Carrier,
     /// Whether to make a new plan when the measured costs call for one.
     pub replan: bool,
     /// Stop when a population fires faster than this over a window.
@@ -79,6 +81,7 @@ impl Settings {
             timeout: DEFAULT_TIMEOUT,
             grace: Duration::from_secs(25),
             plan: ranvier_plan::Options::default(),
+            carrier: ranvier_plan::Carrier::default(),
             replan: true,
             max_rate_hz: None,
         }

@@ -5,6 +5,8 @@
 
 mod exchange;
 mod inlet;
+#[cfg(feature = "mpi")]
+pub mod mpi;
 mod outlet;
 mod source;
 pub mod tcp;

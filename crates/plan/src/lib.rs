@@ -17,7 +17,7 @@ mod search;
 mod wiring;
 
 pub use balance::{Balancer, Measured};
-pub use cost::Costs;
+pub use cost::{Carrier, Costs};
 pub use machine::Machine;
 pub use options::{ExchangeMode, Options, Pattern, Placement, UnknownChoice};
 pub use plan::{Plan, Summary};

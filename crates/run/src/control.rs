@@ -1,4 +1,5 @@
 //! What a process and its parent say to each other: first a [`Setup`], then orders down and [`News`] up.
+//! An order that is `None` only shows that the parent lives.
 
 use std::ffi::OsString;
 use std::io;
@@ -7,6 +8,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::{SinkExt, StreamExt};
 use ranvier_epoch::{Order, Report};
 use ranvier_model::Network;
@@ -82,8 +84,23 @@ impl<W: AsyncWrite + Unpin> Outbox<W> {
     }
 
     pub async fn send(&mut self, message: impl Serialize) -> io::Result<()> {
+        self.put(message)?;
+        self.flush().await
+    }
+
+    /// Only queues the message.
+    pub fn put(&mut self, message: impl Serialize) -> io::Result<()> {
         let frame = postcard::to_stdvec(&message).map_err(io::Error::other)?;
         drop(message);
-        self.0.send(bytes::Bytes::from(frame)).await
+        self.0.start_send_unpin(Bytes::from(frame))
+    }
+
+    /// Dropping the future loses nothing.
+    pub async fn flush(&mut self) -> io::Result<()> {
+        SinkExt::<Bytes>::flush(&mut self.0).await
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.write_buffer().is_empty()
     }
 }

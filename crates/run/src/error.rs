@@ -24,6 +24,9 @@ pub enum Error {
     /// The run was given up.
     #[error(transparent)]
     Run(#[from] ranvier_epoch::Error),
+    /// An MPI job cannot replace what it has lost.
+    #[error("{0}; that ends an MPI job, and the same command resumes")]
+    Job(String),
     /// The operating system refused.
     #[error(transparent)]
     Io(#[from] io::Error),

@@ -15,13 +15,25 @@ use procfs::process::Process;
 use procfs::{Current, Meminfo};
 
 use crate::Error;
+use crate::launcher::number_in;
 
-/// The cores that this process may use, after its affinity mask and its cgroup's quota.
+/// The cores that this process may use, after its affinity mask, its cgroup's quota and its allocation.
 pub fn cores() -> u32 {
-    thread::available_parallelism().map_or(1, |cores| cores.get() as u32)
+    let usable = thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
+    number_in("SLURM_CPUS_ON_NODE").map_or(usable, |allocated| allocated.clamp(1, usable))
 }
 
-/// The memory that a run may count on: what is free or reclaimable, within the limits of its cgroups.
+/// What Slurm has allocated on this node. Not every site enforces it by a cgroup.
+fn allocated_bytes() -> Option<u64> {
+    let cpus = number_in("SLURM_CPUS_ON_NODE")?;
+    let mib =
+        number_in("SLURM_MEM_PER_NODE").or_else(|| number_in("SLURM_MEM_PER_CPU")?.checked_mul(cpus))?;
+    // Zero asks for all of the node.
+    (mib > 0).then_some(u64::from(mib) << 20)
+}
+
+/// The memory that a run may count on: what is free or reclaimable, within the limits of its cgroups and
+/// its allocation.
 pub fn memory_bytes() -> u64 {
     let available = Meminfo::current().map_or(u64::MAX, |info| info.mem_available.unwrap_or(info.mem_total));
     let groups =
@@ -36,7 +48,7 @@ pub fn memory_bytes() -> u64 {
             None
         }
     });
-    limits.fold(available, u64::min)
+    limits.chain(allocated_bytes()).fold(available, u64::min)
 }
 
 /// Slurm limits the job, a few levels above the cgroup of the task.
@@ -67,10 +79,18 @@ pub fn unix_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
+pub fn name() -> String {
+    gethostname().unwrap_or_default().to_string_lossy().into_owned()
+}
+
 /// This launch, as other machines will know it.
 pub fn this_process(id: u64) -> ranvier_epoch::Process {
-    let host = gethostname().unwrap_or_default().to_string_lossy().into_owned();
-    ranvier_epoch::Process { id, host, pid_space: pid_space().unwrap_or_default(), pid: std::process::id() }
+    ranvier_epoch::Process {
+        id,
+        host: name(),
+        pid_space: pid_space().unwrap_or_default(),
+        pid: std::process::id(),
+    }
 }
 
 /// Whether `other` certainly ran here and has ended. A zombie has: it only waits for its parent to ask.

@@ -11,10 +11,13 @@ use futures::Stream;
 use ranvier_engine::NUMERICS_VERSION;
 use ranvier_epoch::{Event, Experiment, Host, Interrupt, Outcome, Parent, Settings, take_part};
 use ranvier_model::{Model, Network, Step};
+use ranvier_plan::Carrier;
 use ranvier_store::Store;
+use tokio::sync::watch;
 
 use crate::control::Setup;
 use crate::crew::ProcessCrew;
+use crate::node::{Node, desertion};
 use crate::resources::{Layout, Resources};
 use crate::{Error, host};
 
@@ -68,14 +71,19 @@ pub struct Cluster {
 impl Launch {
     /// Runs `network`, which is `model` checked, until the end is committed or `interrupts` says to leave.
     /// No process is left when this returns, or when the future is dropped.
+    ///
+    /// With a `node`, the ranks are those that an MPI launcher started there.
     pub async fn run(
-        &self,
+        mut self,
+        node: Option<Node>,
         model: Model,
         network: Arc<Network>,
         interrupts: impl Stream<Item = Interrupt>,
-        on_event: impl FnMut(Event),
+        mut on_event: impl FnMut(Event),
     ) -> Result<Outcome, Error> {
-        let settings = self.settings(&network)?;
+        node.iter().try_for_each(|node| node.shape(&mut self))?;
+        let carrier = if node.is_some() { Carrier::Mpi } else { Carrier::Tcp };
+        let settings = Settings { carrier, ..self.settings(&network)? };
         let resources = Resources::new(&network, &self.layout, settings.window.min(settings.until))?;
         let store = Store::open(&self.store)?;
         let parent = self
@@ -83,14 +91,14 @@ impl Launch {
             .clone()
             .map(|location| Store::open(&location).map(|store| Parent { store, location }));
         let parent = parent.transpose()?;
-        let ip = self.ip()?;
+        let ip = node.as_ref().map_or_else(|| self.ip(), |node| Ok(node.ip))?;
         if self.is_alone() {
             let plan = resources.first_plan(&network, &self.layout);
             resources.check_fit(&network, &plan).map_err(Error::Refused)?;
         }
 
         let host = self.host(&resources)?;
-        let mut crew = ProcessCrew::start(Setup {
+        let setup = Setup {
             network: network.clone(),
             seed: self.seed,
             numerics: NUMERICS_VERSION,
@@ -100,9 +108,20 @@ impl Launch {
             timeout: settings.timeout,
             command: self.command.clone(),
             slots: 0..self.layout.ranks,
-        })?;
+        };
+        let mut crew = ProcessCrew::start(setup, node.map(|node| node.recruits))?;
         let experiment = Experiment { model, network, seed: self.seed, numerics: NUMERICS_VERSION, parent };
-        Ok(take_part(&store, &experiment, &settings, &host, &mut crew, interrupts, on_event).await?)
+        let (lacking, lack) = watch::channel(None);
+        let on_event = |event: Event| {
+            if matches!(event, Event::Waiting(_) | Event::Resumed) {
+                lacking.send_replace(event.lack_of_machines().map(str::to_owned));
+            }
+            on_event(event);
+        };
+        tokio::select! {
+            outcome = take_part(&store, &experiment, &settings, &host, &mut crew, interrupts, on_event) => Ok(outcome?),
+            error = desertion(lack, settings.timeout), if carrier == Carrier::Mpi => Err(error),
+        }
     }
 
     fn is_alone(&self) -> bool {

@@ -1,7 +1,8 @@
 //! Puts the parts to work in real processes.
 //!
 //! A [`Launch`] is one machine of a run: it follows the epoch protocol, and commands a crew of child processes
-//! that each [`work`] as a rank, or relay for many. Beside it stand the jobs that need an engine but no run:
+//! that each [`work`] as a rank, or relay for many. In an [`MpiJob`] it commands
+//! those that the [`Launcher`] started on its [`Node`]. Beside it stand the jobs that need an engine but no run:
 //! [`Rehearsal`], [`Wiring`] and [`repair`]. Nothing here knows of terminals or of Python.
 
 mod control;
@@ -10,6 +11,10 @@ mod error;
 mod forecast;
 mod host;
 mod launch;
+mod launcher;
+#[cfg_attr(not(feature = "mpi"), path = "mpi/absent.rs")]
+mod mpi;
+mod node;
 mod pulse;
 mod rank;
 mod repair;
@@ -22,6 +27,9 @@ pub use crew::{WORKER_COMMAND, work};
 pub use error::Error;
 pub use forecast::{DryRun, Forecast, Rehearsal};
 pub use launch::{Cluster, Launch};
+pub use launcher::Launcher;
+pub use mpi::MpiJob;
+pub use node::Node;
 pub use repair::repair;
 pub use resources::Layout;
 pub use status::{MachineStatus, Status};

@@ -33,6 +33,8 @@ pub struct Layout {
     pub threads: Option<u32>,
     /// How many machines like this one are expected.
     pub machines: u32,
+    /// What the ranks may use between them. By default, what this process may.
+    pub cores: Option<u32>,
     /// By default, what is available.
     pub memory_bytes: Option<u64>,
     /// Whether synapses are kept or drawn again.
@@ -44,7 +46,7 @@ pub struct Layout {
 impl Default for Layout {
     fn default() -> Self {
         let (synapses, plan) = (SynapseMode::Auto, Options::default());
-        Self { ranks: 1, threads: None, machines: 1, memory_bytes: None, synapses, plan }
+        Self { ranks: 1, threads: None, machines: 1, cores: None, memory_bytes: None, synapses, plan }
     }
 }
 
@@ -76,7 +78,7 @@ impl Resources {
             return Err(Error::Refused(format!("--ranks times --machines must be from 1 to {MOST_RANKS}")));
         }
         ranvier_engine::check(network)?;
-        let cores = host::cores();
+        let cores = layout.cores.unwrap_or_else(host::cores);
         let useful = network.neuron_count() / LEAST_NEURONS_A_THREAD;
         let threads = layout.threads.unwrap_or((cores.min(useful) / ranks).max(1));
         let memory_bytes = layout.memory_bytes.unwrap_or_else(host::memory_bytes);

@@ -118,9 +118,9 @@ pub struct Run {
     /// Keep the first plan, however uneven the load turns out
     #[arg(long)]
     pub no_replan: bool,
-    /// What carries the spikes
-    #[arg(long, value_enum, default_value_t)]
-    pub transport: Transport,
+    /// What carries the spikes [default: mpi under mpirun, otherwise tcp]
+    #[arg(long, value_enum)]
+    pub transport: Option<Transport>,
     #[command(flatten)]
     pub cluster: Cluster,
 }
@@ -148,9 +148,8 @@ pub struct Cluster {
     pub ports: Option<RangeInclusive<u16>>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Transport {
-    #[default]
     Tcp,
     Mpi,
 }

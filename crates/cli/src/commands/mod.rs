@@ -38,6 +38,6 @@ impl From<Layout> for ranvier_run::Layout {
         Layout { ranks, threads, machines, memory, synapses, exchange, placement, pattern }: Layout,
     ) -> Self {
         let plan = Options { exchange, placement, pattern };
-        Self { ranks, threads, machines, memory_bytes: memory, synapses, plan }
+        Self { ranks, threads, machines, cores: None, memory_bytes: memory, synapses, plan }
     }
 }

@@ -6,19 +6,64 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Instant;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use futures::{Stream, stream};
 use ranvier_epoch::{Ending, Interrupt};
-use ranvier_run::{Launch, Summary};
+use ranvier_run::{Launch, Launcher, MpiJob, Node, Summary};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::Exit;
-use crate::args::{Cluster, Run, Transport};
+use crate::args::{Cluster, ProgressStyle, Run, Transport};
 use crate::output::{count, note, print_json, print_table, results_table, size};
 use crate::progress::Progress;
 
 pub async fn run(args: Run, command: Vec<OsString>, launched: Instant) -> Result<Exit> {
-    ensure!(args.transport == Transport::Tcp, "this build has no MPI; use --transport tcp");
+    // From here on signals end no process. Under MPI that holds for the ranks too, which leave them unread.
+    let interrupts = interrupts()?;
+    let launcher = Launcher::detect();
+    let is_mpirun = launcher.is_some_and(|launcher| !launcher.is_srun);
+    if args.transport.map_or(!is_mpirun, |transport| transport == Transport::Tcp) {
+        return machine(args, Company::Tcp(launcher), interrupts, command, launched).await;
+    }
+    let purpose = format!("{:?} {} {}", args.model, args.out, args.duration);
+    let (job, node) = MpiJob::join(launcher.and_then(|launcher| launcher.tasks), &purpose)?;
+    let exit = match node {
+        Some(node) => machine(args, Company::Mpi(node), interrupts, command, launched).await?,
+        None => Exit::Done,
+    };
+    job.leave()?;
+    Ok(exit)
+}
+
+/// How a machine came to be one of several.
+enum Company {
+    Tcp(Option<Launcher>),
+    Mpi(Node),
+}
+
+async fn machine(
+    args: Run,
+    company: Company,
+    interrupts: impl Stream<Item = Interrupt>,
+    command: Vec<OsString>,
+    launched: Instant,
+) -> Result<Exit> {
+    let mut layout = args.layout.into();
+    // A launcher gathers what all its tasks print, so the first speaks for the run.
+    let (speaks, node) = match company {
+        Company::Tcp(None) => (true, None),
+        Company::Tcp(Some(launcher)) => launcher.spread(&mut layout).map(|()| (launcher.task == 0, None))?,
+        Company::Mpi(node) => (node.is_first, Some(node)),
+    };
+    if let Some((node, threads)) =
+        node.as_ref().zip(layout.threads).filter(|(node, threads)| *threads > node.cores_a_rank)
+    {
+        note(format_args!(
+            "warning: a rank has {threads} threads on {} cores; use `mpirun --map-by slot:PE={threads}` or \
+             `srun --cpus-per-task={threads}`",
+            node.cores_a_rank
+        ));
+    }
     let model = args.model.load()?;
     let network = Arc::new(model.check()?);
     let Cluster { min_machines, spare, timeout, interface, address, ports } = args.cluster;
@@ -28,15 +73,16 @@ pub async fn run(args: Run, command: Vec<OsString>, launched: Instant) -> Result
         parent: args.from,
         duration_ms: args.duration,
         window_ms: args.window,
-        layout: args.layout.into(),
+        layout,
         replan: !args.no_replan,
         cluster: ranvier_run::Cluster { min_machines, spare, timeout, interface, address, ports },
         command,
         launched,
     };
 
-    let mut progress = Progress::new(args.progress, &network, args.duration);
-    let outcome = launch.run(model, network, interrupts()?, |event| progress.show(event)).await;
+    let mut progress =
+        Progress::new(if speaks { args.progress } else { ProgressStyle::None }, &network, args.duration);
+    let outcome = launch.run(node, model, network, interrupts, |event| progress.show(event)).await;
     let outcome = outcome.inspect_err(|error| progress.fail(error))?;
     drop(progress);
 
@@ -46,6 +92,9 @@ pub async fn run(args: Run, command: Vec<OsString>, launched: Instant) -> Result
         Ending::Stopped => Exit::Unfinished,
         Ending::Aborted => Exit::Interrupted,
     };
+    if !speaks {
+        return Ok(exit);
+    }
     if !summary.finished {
         note(format_args!(
             "stopped with {} ms committed; the same command resumes",

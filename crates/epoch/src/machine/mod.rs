@@ -75,7 +75,7 @@ pub async fn take_part(
         duty: None,
         crew_failures: 0,
         leader: None,
-        planner: Planner::new(&experiment.network, &settings.plan),
+        planner: Planner::new(&experiment.network, &settings.plan, settings.carrier),
         chores: Chores::new(&collectors_log),
         held_up: None,
         stop: None,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use ranvier_model::Network;
-use ranvier_plan::{Balancer, Machine, Measured, Options, Plan};
+use ranvier_plan::{Balancer, Carrier, Machine, Measured, Options, Plan};
 use ranvier_store::Commit;
 use tokio::time::Instant;
 
@@ -28,11 +28,11 @@ pub(super) struct Planner<'a> {
 }
 
 impl<'a> Planner<'a> {
-    pub fn new(network: &'a Network, options: &'a Options) -> Self {
+    pub fn new(network: &'a Network, options: &'a Options, carrier: Carrier) -> Self {
         Self {
             network,
             options,
-            balancer: Balancer::new(),
+            balancer: Balancer::over(carrier),
             refused: BTreeMap::new(),
             rebuild_s: 0.0,
             rests_until: Instant::now(),

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use self::conditions::Conditions;
 use crate::wiring::Wiring;
-use crate::{Costs, Machine, Options, Plan};
+use crate::{Carrier, Costs, Machine, Options, Plan};
 
 /// A new plan must save this share of the time, in every window that counts as evidence for it.
 const LEAST_GAIN: f64 = 0.06;
@@ -41,6 +41,7 @@ pub struct Measured {
 /// Learns rates, the machines' speeds, the latency and the errors of the cost model from what windows took.
 #[derive(Debug, Default)]
 pub struct Balancer {
+    carrier: Carrier,
     /// What `windows` were measured on.
     plan: Option<Plan>,
     /// Under this plan, the newest first, each with its length.
@@ -59,6 +60,11 @@ impl Balancer {
     /// It knows nothing yet, and starts from the assumptions of the first plan that it sees.
     pub fn new() -> Self {
         Self::default()
+    }
+
+    /// The same, for ranks that do not talk over TCP.
+    pub fn over(carrier: Carrier) -> Self {
+        Self { carrier, ..Self::default() }
     }
 
     /// Takes note of a window that ran under `plan`, and returns a better plan if the gain repays a rebuild.
@@ -123,7 +129,7 @@ impl Balancer {
     /// A plan for new members, with what has been learnt. Speeds carry over only if the machines look the same.
     pub fn plan_for(&self, network: &Network, machines: &[Machine], options: &Options) -> Plan {
         if self.windows.is_empty() {
-            return Plan::new(network, machines, &Costs::estimate(network), options);
+            return Plan::new(network, machines, &Costs::estimate(network).over(self.carrier), options);
         }
         let known = self.recent(self.patience());
         let mut machines = machines.to_vec();

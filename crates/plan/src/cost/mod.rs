@@ -20,10 +20,24 @@ const SPIKE_IN_MESSAGE_S: f64 = 10e-9;
 const MESSAGE_S: f64 = 10e-6;
 /// One way between machines, until it is measured: a data centre's Ethernet.
 const LATENCY_S: f64 = 100e-6;
+/// One message over MPI, both ends together.
+const MPI_MESSAGE_S: f64 = 1e-6;
+/// One way over a cluster's own fabric, until it is measured.
+const MPI_LATENCY_S: f64 = 5e-6;
 /// A generous bound on a neuron's state, buffers and index when its synapses are drawn.
 const NEURON_BYTES: f64 = 2048.0;
 /// A listed synapse, which cannot be drawn.
 const LISTED_SYNAPSE_BYTES: f64 = 16.0;
+
+/// What carries the messages.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Carrier {
+    /// The kernel's sockets.
+    #[default]
+    Tcp,
+    /// Shared memory and a cluster's own fabric.
+    Mpi,
+}
 
 /// What a plan is made for: first estimated, later measured.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,6 +61,14 @@ impl Costs {
     /// These rates, and an ordinary network.
     pub fn at_rates(rates_hz: Vec<f64>) -> Self {
         Self { corrections: vec![1.0; rates_hz.len()], rates_hz, latency_s: LATENCY_S, message_s: MESSAGE_S }
+    }
+
+    /// The same work, with what messages usually cost over `carrier`.
+    pub fn over(self, carrier: Carrier) -> Self {
+        match carrier {
+            Carrier::Tcp => Self { latency_s: LATENCY_S, message_s: MESSAGE_S, ..self },
+            Carrier::Mpi => Self { latency_s: MPI_LATENCY_S, message_s: MPI_MESSAGE_S, ..self },
+        }
     }
 }
 

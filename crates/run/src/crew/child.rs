@@ -1,4 +1,4 @@
-//! One child process, and the socket that is its standard input.
+//! One process below this one, and the socket to it.
 
 use std::io;
 use std::net::Shutdown;
@@ -14,29 +14,43 @@ use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
 use crate::WORKER_COMMAND;
 use crate::control::{Inbox, News, Outbox, Setup};
+use crate::node::Recruit;
 
 /// A rank or a relay. Dropping it ends it, with all below it, and waits for that.
 pub struct Child {
-    process: process::Child,
+    /// `None` for a recruit, which is its launcher's to reap.
+    process: Option<process::Child>,
+    pid: u32,
     socket: UnixStream,
-    orders: UnboundedSender<Order>,
+    orders: UnboundedSender<Option<Order>>,
     is_relay: bool,
 }
 
 impl Child {
-    /// Starts the process. `hear` is given all its news, and `None` when it is gone.
+    /// Starts the process, with the socket as its standard input.
+    /// `hear` is given all its news, and `None` when it is gone.
     pub fn spawn(setup: Setup, hear: impl Fn(Option<News>) + Send + 'static) -> io::Result<Self> {
         let (program, arguments) = setup.command.split_first().ok_or(io::ErrorKind::InvalidInput)?;
         let (socket, theirs) = UnixStream::pair()?;
-        socket.set_nonblocking(true)?;
-        let (reader, writer) = tokio::net::UnixStream::from_std(socket.try_clone()?)?.into_split();
         let process = Command::new(program)
             .args(arguments)
             .arg(WORKER_COMMAND)
             .stdin(OwnedFd::from(theirs))
             .stdout(Stdio::null())
             .spawn()?;
+        let mut child = Self::adopt(Recruit { socket, pid: process.id() }, setup, hear)?;
+        child.process = Some(process);
+        Ok(child)
+    }
 
+    /// The same for a process that is running already.
+    pub fn adopt(
+        Recruit { socket, pid }: Recruit,
+        setup: Setup,
+        hear: impl Fn(Option<News>) + Send + 'static,
+    ) -> io::Result<Self> {
+        socket.set_nonblocking(true)?;
+        let (reader, writer) = tokio::net::UnixStream::from_std(socket.try_clone()?)?.into_split();
         let is_relay = setup.slots.len() > 1;
         let (orders, mut queue) = unbounded_channel();
         tokio::spawn(async move {
@@ -54,32 +68,46 @@ impl Child {
             }
             hear(None);
         });
-        Ok(Self { process, socket, orders, is_relay })
+        Ok(Self { process: None, pid, socket, orders, is_relay })
     }
 
     pub fn pid(&self) -> u32 {
-        self.process.id()
+        self.pid
     }
 
     /// Never blocks. A child that cannot take the order is about to be reported gone.
     pub fn order(&self, order: Order) {
-        self.orders.send(order).ok();
+        self.orders.send(Some(order)).ok();
     }
 
-    /// Makes the child end, even if it is stopped. A relay is let go gently, so that it reaps its own children.
+    /// Only a recruit needs to know that we live: nobody else would end a job whose machine hangs.
+    pub fn beat(&self) {
+        if self.process.is_none() {
+            self.orders.send(None).ok();
+        }
+    }
+
+    /// Makes the child end, even if it is stopped. A relay is let go gently, so that it reaps its own children,
+    /// and so is a recruit, which must take leave of MPI.
     pub fn dismiss(&mut self) {
         self.socket.shutdown(Shutdown::Both).ok();
-        // Once it has been reaped, its pid may be someone else's.
-        if let Ok(None) = self.process.try_wait() {
-            let signal = if self.is_relay { Signal::SIGCONT } else { Signal::SIGKILL };
-            kill(Pid::from_raw(self.pid().cast_signed()), signal).ok();
+        let signal = match self.process.as_mut().map(process::Child::try_wait) {
+            Some(Ok(None)) if !self.is_relay => Signal::SIGKILL,
+            Some(Ok(None)) | None => Signal::SIGCONT,
+            // Once it has been reaped, its pid may be someone else's.
+            Some(_) => return,
+        };
+        // A recruit in another namespace has the pid 0.
+        if self.pid > 0 {
+            kill(Pid::from_raw(self.pid.cast_signed()), signal).ok();
         }
     }
 
     /// Says how a child ended whose socket has closed.
     pub fn cause_of_death(&mut self) -> String {
         self.dismiss();
-        match self.process.wait().map(|status| (status.signal().map(Signal::try_from), status)) {
+        let Some(process) = &mut self.process else { return "died".to_owned() };
+        match process.wait().map(|status| (status.signal().map(Signal::try_from), status)) {
             Ok((Some(Ok(Signal::SIGKILL)), _)) => "was killed, by hand or for lack of memory".to_owned(),
             Ok((Some(Ok(signal)), _)) => format!("died of {signal}"),
             Ok((_, status)) => format!("ended with {status}"),
@@ -91,6 +119,6 @@ impl Child {
 impl Drop for Child {
     fn drop(&mut self) {
         self.dismiss();
-        self.process.wait().ok();
+        self.process.as_mut().map(process::Child::wait);
     }
 }

@@ -1,6 +1,9 @@
 //! A machine's ranks as child processes, under a tree of relays when there are many.
+//! Under MPI they are recruits instead: processes that the launcher started.
 
 mod child;
+#[cfg(feature = "mpi")]
+mod recruit;
 mod tree;
 mod worker;
 
@@ -12,11 +15,14 @@ use ranvier_model::Network;
 use ranvier_plan::{Machine, Plan};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
+#[cfg(feature = "mpi")]
+pub use self::recruit::serve_as_recruit;
 use self::tree::Tree;
 pub use self::worker::{WORKER_COMMAND, work};
 use crate::control::{News, Setup, Team};
-use crate::host;
+use crate::node::Recruit;
 use crate::resources::Resources;
+use crate::{Error, host};
 
 /// Dropping the crew ends all its processes, and waits for that.
 pub struct ProcessCrew {
@@ -37,8 +43,8 @@ impl Drop for Joined {
 }
 
 impl ProcessCrew {
-    /// Returns at once, while the processes start.
-    pub fn start(setup: Setup) -> io::Result<Self> {
+    /// Returns at once, while the processes start. Given `recruits`, it starts none, now or later.
+    pub fn start(setup: Setup, recruits: Option<Vec<Recruit>>) -> io::Result<Self> {
         let (orders, order_queue) = unbounded_channel();
         let (report_queue, reports) = unbounded_channel();
         let (network, resources) = (setup.network.clone(), setup.resources.clone());
@@ -46,7 +52,7 @@ impl ProcessCrew {
         // The kernel ties children's lives to the thread that started them, so they get one that lasts.
         let foreman = thread::Builder::new().name("crew".to_owned()).spawn(move || {
             worker::leave_signals_to_the_machine();
-            runtime.block_on(oversee(setup, order_queue, &report_queue));
+            runtime.block_on(oversee(setup, recruits, order_queue, &report_queue));
         })?;
         Ok(Self { network, resources, orders, reports, _foreman: Joined(Some(foreman)) })
     }
@@ -55,11 +61,15 @@ impl ProcessCrew {
 /// Keeps a tree of processes running until either channel closes or nothing more can be done.
 async fn oversee(
     mut setup: Setup,
+    mut recruits: Option<Vec<Recruit>>,
     mut orders: UnboundedReceiver<Order>,
     reports: &UnboundedSender<Report>,
 ) -> Option<()> {
+    let may_restart = recruits.is_none();
     loop {
-        let mut tree = match Tree::spawn(&setup) {
+        let tree =
+            recruits.take().map_or_else(|| Tree::spawn(&setup), |recruits| Tree::adopt(&setup, recruits));
+        let mut tree = match tree {
             Ok(tree) => tree,
             Err(error) => return reports.send(worker::cannot_start(&error)).ok(),
         };
@@ -74,6 +84,10 @@ async fn oversee(
                 news = tree.news() => news,
             };
             let report = match news {
+                News::Report(Report::Lost { reason }) if !may_restart => {
+                    let reason = Error::Job(format!("on {}, {reason}", host::name())).to_string();
+                    return reports.send(Report::Fatal { reason }).ok();
+                }
                 News::Report(report) => report,
                 News::Beat(None) => continue,
                 News::Beat(Some(pulse)) => {

@@ -15,6 +15,7 @@ use tokio::time::Interval;
 
 use super::child::Child;
 use crate::control::{News, Setup, Team};
+use crate::node::Recruit;
 use crate::pulse::{BEAT, Pulse, metronome};
 
 /// No process has more children than this.
@@ -50,12 +51,25 @@ struct Branch {
 impl Tree {
     /// Starts the processes for `setup.slots`. They die with the thread that calls this.
     pub fn spawn(setup: &Setup) -> io::Result<Self> {
+        Self::new(setup, split(&setup.slots).map(|slots| (slots, None)))
+    }
+
+    /// Takes ranks that are running already, one for each slot. A node has few enough to need no relays.
+    pub fn adopt(setup: &Setup, recruits: Vec<Recruit>) -> io::Result<Self> {
+        Self::new(setup, setup.slots.clone().zip(recruits).map(|(slot, it)| (slot..slot + 1, Some(it))))
+    }
+
+    fn new(setup: &Setup, branches: impl Iterator<Item = (Range<u32>, Option<Recruit>)>) -> io::Result<Self> {
         let (sender, heard) = unbounded_channel();
-        let branches = split(&setup.slots).enumerate().map(|(index, slots)| {
+        let branches = branches.enumerate().map(|(index, (slots, recruit))| {
             let sender = sender.clone();
             let hear = move |news| drop(sender.send((index, news)));
+            let setup = Setup { slots: slots.clone(), ..setup.clone() };
             Ok(Branch {
-                child: Child::spawn(Setup { slots: slots.clone(), ..setup.clone() }, hear)?,
+                child: match recruit {
+                    Some(recruit) => Child::adopt(recruit, setup, hear)?,
+                    None => Child::spawn(setup, hear)?,
+                },
                 ranks: slots,
                 listeners: None,
                 windows: VecDeque::new(),
@@ -140,6 +154,7 @@ impl Tree {
 
     fn tick(&mut self) -> News {
         for branch in &mut self.branches {
+            branch.child.beat();
             branch.silence += BEAT;
             let allowed =
                 if branch.listeners.is_some() { self.timeout } else { self.timeout.max(START_ALLOWANCE) };

@@ -2,15 +2,18 @@
 
 use std::io;
 use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
+use std::time::Duration;
 
 use nix::sys::prctl;
 use nix::sys::signal::{SigSet, Signal};
-use ranvier_epoch::Report;
+use ranvier_epoch::{Order, Report};
 use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::runtime::{Builder, Runtime};
 
 use super::tree::Tree;
 use crate::control::{Inbox, News, Outbox, Setup, Team};
+use crate::pulse::{BEAT, metronome};
 use crate::rank::RankThreads;
 use crate::{Error, host};
 
@@ -24,41 +27,63 @@ pub fn work() -> Result<(), Error> {
     host::raise_open_file_limit();
     // Unlike the closing of the socket, this also reaches a process that is stopped.
     prctl::set_pdeathsig(Signal::SIGKILL).map_err(io::Error::from)?;
-    let socket = std::os::unix::net::UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+    let socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
     socket.peer_addr().map_err(|_| Error::Refused("only `ranvier run` can start a worker".to_owned()))?;
-    socket.set_nonblocking(true)?;
     runtime()?.block_on(async {
-        let (reader, writer) = tokio::net::UnixStream::from_std(socket)?.into_split();
-        let mut parent = Parent { inbox: Inbox::new(reader), outbox: Outbox::new(writer) };
-        match parent.inbox.receive::<Setup>().await {
-            Some(setup) if setup.slots.len() == 1 => parent.serve(RankThreads::over_tcp(setup)).await,
-            Some(setup) => parent.serve(Tree::spawn(&setup)).await,
+        let mut parent = Parent::new(socket)?;
+        match parent.setup().await {
+            Some(setup) if setup.slots.len() == 1 => {
+                parent.serve(RankThreads::over_tcp(setup), Duration::MAX).await
+            }
+            Some(setup) => parent.serve(Tree::spawn(&setup), Duration::MAX).await,
             None => None,
         };
         Ok(())
     })
 }
 
-struct Parent {
+pub struct Parent {
     inbox: Inbox<OwnedReadHalf>,
     outbox: Outbox<OwnedWriteHalf>,
 }
 
 impl Parent {
-    /// Ends when the parent is gone.
-    async fn serve(&mut self, team: io::Result<impl Team>) -> Option<()> {
+    pub fn new(socket: UnixStream) -> io::Result<Self> {
+        socket.set_nonblocking(true)?;
+        let (reader, writer) = tokio::net::UnixStream::from_std(socket)?.into_split();
+        Ok(Self { inbox: Inbox::new(reader), outbox: Outbox::new(writer) })
+    }
+
+    pub async fn setup(&mut self) -> Option<Setup> {
+        self.inbox.receive().await
+    }
+
+    /// Ends when the parent is gone, or has been silent for longer than `patience`.
+    pub async fn serve(&mut self, team: io::Result<impl Team>, patience: Duration) -> Option<Silent> {
         let mut team = match team {
             Ok(team) => team,
-            Err(error) => return self.outbox.send(News::Report(cannot_start(&error))).await.ok(),
+            Err(error) => return self.outbox.send(News::Report(cannot_start(&error))).await.ok().and(None),
         };
-        loop {
+        let (mut ticks, mut silence) = (metronome(), Duration::ZERO);
+        while silence <= patience {
+            // A parent that hangs takes no news either, so a send must not keep us from counting.
+            let is_sending = !self.outbox.is_empty();
             tokio::select! {
-                order = self.inbox.receive() => team.order(order?),
-                news = team.news() => self.outbox.send(news).await.ok()?,
+                order = self.inbox.receive::<Option<Order>>() => {
+                    silence = Duration::ZERO;
+                    order?.into_iter().for_each(|order| team.order(order));
+                }
+                news = team.news(), if !is_sending => self.outbox.put(news).ok()?,
+                sent = self.outbox.flush(), if is_sending => sent.ok()?,
+                _ = ticks.tick(), if patience < Duration::MAX => silence += BEAT,
             }
         }
+        Some(Silent)
     }
 }
+
+/// The parent lives, but says nothing.
+pub struct Silent;
 
 pub fn runtime() -> io::Result<Runtime> {
     Builder::new_current_thread().enable_all().build()

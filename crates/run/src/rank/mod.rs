@@ -72,18 +72,16 @@ pub struct RankThreads {
 
 impl RankThreads {
     pub fn over_tcp(setup: Setup) -> io::Result<Self> {
-        let listener = Listener::bind(setup.ip, setup.ports.clone())?;
+        let mut listener = Listener::bind(setup.ip, setup.ports.clone())?;
         let listeners = Listeners { ip: setup.ip, ports: vec![listener.port()] };
         let waker = listener.waker();
-        Self::start(setup, listener, listeners, Box::new(move || waker.wake()))
+        let (rank, post) = Self::new(setup, listeners, Box::new(move || waker.wake()))?;
+        thread::Builder::new().name("rank".to_owned()).spawn(move || post.serve(&mut listener))?;
+        Ok(rank)
     }
 
-    fn start(
-        setup: Setup,
-        fabric: impl Fabric + Send + 'static,
-        listeners: Listeners,
-        wake: Box<dyn Fn()>,
-    ) -> io::Result<Self> {
+    /// The caller finds a thread to [serve](Post::serve) at the post.
+    pub fn new(setup: Setup, listeners: Listeners, wake: Box<dyn Fn()>) -> io::Result<(Self, Post)> {
         if setup.numerics != NUMERICS_VERSION {
             return Err(io::Error::other(
                 "the program was replaced by one with other numerics during the run",
@@ -104,8 +102,7 @@ impl RankThreads {
         let gauge = Arc::new(Gauge::default());
         let pulse = PulseTaker::new(gauge.clone());
         let post = Post { setup, orders: order_queue, finished, reports: report_queue, gauge };
-        thread::Builder::new().name("rank".to_owned()).spawn(move || post.serve(fabric))?;
-        Ok(Self { orders, wake, reports, pulse, ticks: metronome() })
+        Ok((Self { orders, wake, reports, pulse, ticks: metronome() }, post))
     }
 }
 
@@ -135,7 +132,7 @@ struct Finished {
 }
 
 /// What the simulating thread keeps from one epoch to the next.
-struct Post {
+pub struct Post {
     setup: Setup,
     orders: mpsc::Receiver<Order>,
     finished: mpsc::Sender<Finished>,
@@ -144,14 +141,15 @@ struct Post {
 }
 
 impl Post {
-    fn serve(self, mut fabric: impl Fabric) -> Option<()> {
+    /// Ends when the handle is dropped.
+    pub fn serve(self, fabric: &mut impl Fabric) -> Option<()> {
         let mut pending = None;
         loop {
             let first = pending.take().or_else(|| self.orders.recv().ok())?;
             // Building is slow, so assignments that were overtaken meanwhile are skipped.
             let newer = self.orders.try_iter().filter(|order| !matches!(order, Order::Committed(_)));
             let Order::Begin(assignment) = newer.last().unwrap_or(first) else { continue };
-            pending = Some(self.take_part(*assignment, &mut fabric)?);
+            pending = Some(self.take_part(*assignment, fabric)?);
         }
     }
 

@@ -1,0 +1,107 @@
+//! A rank in a process that `mpirun` or `srun` started.
+//!
+//! MPI carries only spikes. The first rank of each node also plays the machine, and commands the others through
+//! local sockets as it would its children. So one thread makes all of MPI's calls, and a rank that builds, computes
+//! or hangs inside MPI is still watched from outside.
+
+mod roll_call;
+
+use std::sync::mpsc;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use ranvier_epoch::{Assignment, Listeners};
+use ranvier_exchange::Transport;
+use ranvier_exchange::mpi::{Endpoint, Waker};
+use ranvier_plan::Rank;
+
+use self::roll_call::{Directory, Seat};
+use crate::control::Setup;
+use crate::crew::serve_as_recruit;
+use crate::rank::{Fabric, Post, RankThreads};
+use crate::{Error, Node};
+
+/// How long a rank that is done waits for the others. One may be in the middle of a build.
+const FAREWELL: Duration = Duration::from_secs(60);
+
+/// This process's part in an MPI job. If it ends without [leaving](Self::leave), the launcher ends the job.
+pub struct MpiJob {
+    control: JoinHandle<Result<(), Error>>,
+    finalised: mpsc::Receiver<()>,
+}
+
+impl MpiJob {
+    /// Meets the other processes, which must be `tasks` in all and have the same `purpose`, and begins to serve as
+    /// a rank. The one that is given its [`Node`] must launch the machine.
+    pub fn join(tasks: Option<u32>, purpose: &str) -> Result<(Self, Option<Node>), Error> {
+        let (seated, seat) = mpsc::channel();
+        let (posted, post) = mpsc::channel();
+        let (finalise, finalised) = mpsc::channel();
+        let purpose = purpose.to_owned();
+        thread::Builder::new().name("rank".to_owned()).spawn(move || {
+            live(tasks, &purpose, &seated, &post).and_then(|()| finalise.send(()).ok());
+        })?;
+        let (Seat { socket, node }, waker) = seat.recv().map_err(|_| crashed())??;
+        let start = move |setup: Setup| {
+            let listeners = Listeners { ip: setup.ip, ports: vec![setup.slots.start as u16] };
+            let (rank, post) = RankThreads::new(setup, listeners, Box::new(move || waker.wake()))?;
+            posted.send(post).ok();
+            Ok(rank)
+        };
+        let control =
+            thread::Builder::new().name("control".to_owned()).spawn(|| serve_as_recruit(socket, start))?;
+        Ok((Self { control, finalised }, node))
+    }
+
+    /// Waits until the machine lets this rank go, and then for the whole job to end in good order.
+    pub fn leave(self) -> Result<(), Error> {
+        self.control.join().map_err(|_| crashed())??;
+        self.finalised
+            .recv_timeout(FAREWELL)
+            .map_err(|_| Error::Job("some ranks did not end in good order".to_owned()))
+    }
+}
+
+/// The life of the thread that speaks MPI.
+fn live(
+    tasks: Option<u32>,
+    purpose: &str,
+    seated: &mpsc::Sender<Result<(Seat, Waker), Error>>,
+    post: &mpsc::Receiver<Post>,
+) -> Option<()> {
+    let (universe, directory, seat) = match roll_call::attend(tasks, purpose) {
+        Ok(attendance) => attendance,
+        Err(error) => return seated.send(Err(error)).ok(),
+    };
+    let mut links = Links { endpoint: Endpoint::new(universe), directory };
+    seated.send(Ok((seat, links.endpoint.waker()))).ok();
+    if let Ok(post) = post.recv() {
+        post.serve(&mut links);
+    }
+    links.endpoint.close();
+    Some(())
+}
+
+fn crashed() -> Error {
+    Error::Job("a rank crashed; please report this bug".to_owned())
+}
+
+struct Links {
+    endpoint: Endpoint,
+    directory: Directory,
+}
+
+impl Fabric for Links {
+    fn connect(
+        &mut self,
+        setup: &Setup,
+        assignment: &Assignment,
+        peers: &[Rank],
+    ) -> Result<impl Transport, String> {
+        let find = |&peer: &Rank| Some((peer, self.directory.find(assignment.addresses[peer as usize])?));
+        let peers: Vec<_> = peers.iter().map(find).collect::<Option<_>>().ok_or(
+            "machines from outside this MPI job take part in the same run; stop them, or use another store",
+        )?;
+        Ok(self.endpoint.connect(assignment.epoch, &peers, setup.resources.own_cores))
+    }
+}
