@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, Output};
+use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -16,7 +17,11 @@ use tempfile::TempDir;
 /// A duration that no test waits for, so that a run is live however fast the machine is.
 pub const FOR_EVER_MS: f64 = 1e8;
 
-pub struct Lab(TempDir);
+pub struct Lab {
+    folder: Arc<TempDir>,
+    /// The words that go before `ranvier run`.
+    launcher: String,
+}
 
 impl Lab {
     /// The model is in the file `model`.
@@ -25,18 +30,25 @@ impl Lab {
     }
 
     pub fn with_model(text: &str) -> Self {
-        let lab = Self(TempDir::new().unwrap());
+        let lab = Self { folder: Arc::new(TempDir::new().unwrap()), launcher: String::new() };
         fs::write(lab.path("model"), text).unwrap();
         lab
     }
 
+    /// The same folder, where runs are started by `launcher`.
+    pub fn under(&self, launcher: &str) -> Self {
+        Self { folder: self.folder.clone(), launcher: launcher.to_owned() }
+    }
+
     pub fn path(&self, name: &str) -> PathBuf {
-        self.0.path().join(name)
+        self.folder.path().join(name)
     }
 
     pub fn command(&self, line: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_ranvier"));
-        command.args(line.split_whitespace()).current_dir(&self.0);
+        let launcher = self.launcher.split_whitespace().filter(|_| line.starts_with("run "));
+        let mut words = launcher.chain([env!("CARGO_BIN_EXE_ranvier")]).chain(line.split_whitespace());
+        let mut command = Command::new(words.next().unwrap());
+        command.args(words).current_dir(self.folder.path());
         command
     }
 
@@ -67,7 +79,7 @@ impl Lab {
     /// Starts a command in a process group of its own, with its stdout in the file `output`.
     pub fn start(&self, line: &str, output: &str) -> Job {
         let output = File::create(self.path(output)).unwrap();
-        Job(self.command(line).stdout(output).process_group(0).spawn().unwrap())
+        Job::of(self.command(line).stdout(output))
     }
 
     /// Starts a run into `store` that does not end by itself.
@@ -93,7 +105,8 @@ impl Lab {
     /// Takes `store` a little further, and holds all of it against an undisturbed run in one process.
     pub fn finish_and_compare(&self, store: &str, options: &str) {
         let end_ms = self.committed_ms(store) + 40.0;
-        let (finished, reference) = (self.run(store, end_ms, options), self.run("reference", end_ms, ""));
+        let (finished, reference) =
+            (self.run(store, end_ms, options), self.under("").run("reference", end_ms, ""));
         assert_eq!(results(&finished), results(&reference));
         assert!(
             self.stdout(&format!("spikes {store}")) == self.stdout("spikes reference"),
@@ -128,6 +141,10 @@ pub fn eventually(what: &str, mut has_happened: impl FnMut() -> bool) {
 pub struct Job(Child);
 
 impl Job {
+    pub fn of(command: &mut Command) -> Self {
+        Self(command.process_group(0).spawn().unwrap())
+    }
+
     pub fn pid(&self) -> Pid {
         Pid::from_raw(self.0.id().cast_signed())
     }

@@ -2,6 +2,9 @@
 
 mod faults;
 mod lab;
+mod launchers;
+#[cfg(feature = "mpi")]
+mod mpi;
 mod reading;
 mod refusals;
 mod resuming;

@@ -76,7 +76,7 @@ impl Endpoint {
 
     /// Waits until every process has called this and no frame is under way, and finalises MPI.
     pub fn close(mut self) {
-        let mut under_way = 1;
+        let mut under_way = 1i64;
         while under_way != 0 {
             let mine = self.outbox.frames_sent() - self.frames_received;
             mpi::request::scope(|scope| {

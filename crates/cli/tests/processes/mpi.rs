@@ -1,0 +1,136 @@
+//! Runs that Open MPI's `mpirun` starts, with more ranks than there may be cores.
+
+use std::ffi::OsStr;
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::process::Output;
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use procfs::process::all_processes;
+
+use crate::lab::{Job, Lab, eventually, results};
+
+/// Each lab keeps MPI's files to itself, since launches race for the directory that they would share.
+fn mpirun(lab: &Lab, options: &str) -> Lab {
+    let files = format!("--mca orte_tmpdir_base {}", lab.path("").display());
+    lab.under(&format!("mpirun --allow-run-as-root --oversubscribe --bind-to none {files} {options}"))
+}
+
+/// MPI is told that there are several nodes, and its way to reach one is a shell on this one.
+fn on_nodes(lab: &Lab, hosts: &str) -> Lab {
+    let shell = "#!/bin/sh\nmkdir -p $1 && export TMPDIR=$PWD/$1 && shift && exec sh -c \"$*\"\n";
+    fs::write(lab.path("shell"), shell).unwrap();
+    fs::set_permissions(lab.path("shell"), Permissions::from_mode(0o755)).unwrap();
+    let reach = format!("--mca plm_rsh_agent {} --mca btl tcp,self", lab.path("shell").display());
+    let loopback = "--mca btl_tcp_if_include lo --mca oob_tcp_if_include lo --mca rtc ^hwloc";
+    mpirun(lab, &format!("--host {hosts} --map-by node {reach} {loopback}"))
+}
+
+/// The living ranks in the lab, by their number in the world.
+fn ranks(lab: &Lab) -> Vec<Pid> {
+    let here = all_processes().unwrap().flatten().filter(|it| it.cwd().is_ok_and(|cwd| cwd == lab.path("")));
+    let numbered = here.filter_map(|process| {
+        let rank = process.environ().ok()?.remove(OsStr::new("OMPI_COMM_WORLD_RANK"))?;
+        Some((rank, Pid::from_raw(process.pid)))
+    });
+    let mut numbered: Vec<_> = numbered.collect();
+    numbered.sort();
+    numbered.into_iter().map(|(_, pid)| pid).collect()
+}
+
+/// Gives a live run, whose stderr goes to the file `complaints`.
+fn under_way(lab: &Lab, options: &str) -> Job {
+    let mut command = lab.command(&format!("run model --out store --duration 1e8 --threads 1 {options}"));
+    let job = Job::of(command.stderr(File::create(lab.path("complaints")).unwrap()));
+    lab.await_commit("store");
+    job
+}
+
+/// What a job says when `signal` to one of its ranks ends it. The store must be none the worse.
+fn last_words(lab: &Lab, rank: usize, signal: Signal) -> (Pid, String) {
+    let mut job = under_way(lab, "--timeout 4");
+    let victim = ranks(lab)[rank];
+    kill(victim, signal).unwrap();
+    assert_ne!(job.exit_code(), Some(0));
+    eventually("the end of all ranks", || ranks(lab).is_empty());
+    lab.finish_and_compare("store", "");
+    (victim, fs::read_to_string(lab.path("complaints")).unwrap())
+}
+
+fn refusal(lab: &Lab, options: &str) -> String {
+    let line = format!("run model --out store --duration 10 {options}");
+    let Output { status, stderr, .. } = lab.command(&line).output().unwrap();
+    assert!(!status.success() && !lab.path("store").exists());
+    String::from_utf8(stderr).unwrap()
+}
+
+#[test]
+fn every_way_to_exchange_gives_the_digest_of_tcp() {
+    let lab = Lab::new();
+    let reference = lab.run("reference", 150.0, "--ranks 2");
+    let ways = [
+        ("-n 1", "--transport mpi"),
+        ("-n 2", "--threads 2"),
+        ("-n 5", "--exchange direct"),
+        ("-n 7", "--exchange group --pattern hub"),
+        ("-n 6", "--exchange group --pattern butterfly --placement interleaved"),
+    ];
+    for (store, (ranks, options)) in ways.into_iter().enumerate() {
+        let summary = mpirun(&lab, ranks).run(&store.to_string(), 150.0, options);
+        assert_eq!(results(&summary), results(&reference), "{ranks} {options}");
+        assert_eq!(summary["messages_per_step"].as_f64().unwrap() > 0.0, ranks != "-n 1");
+    }
+}
+
+#[test]
+fn a_run_moves_between_transports_rank_counts_and_nodes() {
+    let lab = Lab::new();
+    lab.run("store", 30.0, "--ranks 3");
+    mpirun(&lab, "-n 4").run("store", 70.0, "");
+    on_nodes(&lab, "a:2,b:2,c:1 -n 5").run("store", 130.0, "--window 20");
+    assert_eq!(lab.status("store")["machines"].as_array().unwrap().len(), 3);
+    lab.finish_and_compare("store", "--ranks 2");
+}
+
+#[test]
+fn a_signal_commits_and_asks_to_be_launched_again() {
+    let lab = mpirun(&Lab::new(), "-n 3");
+    let mut job = under_way(&lab, "");
+    job.signal(Signal::SIGUSR1);
+    assert_eq!(job.exit_code(), Some(75));
+    lab.finish_and_compare("store", "");
+}
+
+#[test]
+fn a_killed_rank_ends_the_job() {
+    for rank in [0, 2] {
+        last_words(&mpirun(&Lab::new(), "-n 3"), rank, Signal::SIGKILL);
+    }
+}
+
+#[test]
+fn a_rank_that_hangs_is_named_and_ends_the_job() {
+    for (rank, name) in [(0, "the first rank"), (2, "rank 2")] {
+        let (pid, words) = last_words(&mpirun(&Lab::new(), "-n 3"), rank, Signal::SIGSTOP);
+        assert!(words.contains(&format!("{name} (pid {pid}) was silent")), "{words}");
+    }
+}
+
+#[test]
+fn a_node_that_hangs_is_named_and_ends_the_job() {
+    let (pid, words) = last_words(&on_nodes(&Lab::new(), "a,b -n 2"), 1, Signal::SIGSTOP);
+    let error = words.lines().find(|line| line.starts_with("error: waited in vain"));
+    assert!(error.is_some_and(|error| error.contains(&pid.to_string())), "{words}");
+}
+
+#[test]
+fn copies_that_would_not_make_one_run_are_refused() {
+    let lab = Lab::new();
+    assert!(refusal(&mpirun(&lab, "-n 2"), "--transport tcp").contains("--transport mpi"));
+    assert!(refusal(&mpirun(&lab, "-n 2"), "--ranks 3").contains("the launcher decides"));
+    let other = format!("-n 1 {} run model --out other --duration 10 : -n 1", env!("CARGO_BIN_EXE_ranvier"));
+    assert!(refusal(&mpirun(&lab, &other), "").contains("job array"));
+    let foreign = lab.under("env PMI_RANK=0 PMI_SIZE=4 MPI_LOCALNRANKS=4");
+    assert!(refusal(&foreign, "").contains("4 copies were started"));
+}
