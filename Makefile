@@ -3,8 +3,9 @@
 PYTHON ?= python3
 BIN := $(CURDIR)/.venv/bin
 RANVIER := target/release/ranvier
+CORES ?= $(shell nproc)
 
-.PHONY: demo test test-rust test-python test-s3 lint docs validate bench build package
+.PHONY: demo test test-rust test-python test-s3 test-mpi test-mpich test-slurm lint docs validate bench bench-mpi build package
 
 demo: build
 	rm -rf scratch/demo
@@ -24,9 +25,23 @@ test-s3: package
 	tools/ceph/with-ceph.sh cargo test --locked -p ranvier-store --test store s3 -- --ignored
 	tools/ceph/with-ceph.sh $(BIN)/pytest tests/package/test_s3.py
 
+# These three take Open MPI and libclang, and the last two also MPICH and Slurm: see docs/clusters.md.
+test-mpi:
+	cargo test --locked -p ranvier-exchange --features mpi --test mpi
+	cargo test --locked -p ranvier-cli --features mpi --test processes mpi::
+
+test-mpich:
+	MPICC=mpicc.mpich cargo build --locked --release -p ranvier-cli --features mpi --target-dir target/mpich
+	RANVIER=target/mpich/release/ranvier tools/clusters/check-mpich.sh
+
+test-slurm:
+	cargo build --locked --release -p ranvier-cli --features mpi
+	RANVIER=$(RANVIER) SLURM_MPI_TYPE=pmix tools/clusters/with-slurm.sh tools/clusters/check-slurm.sh
+
 lint: package
 	cargo fmt --all --check
 	cargo clippy --locked --workspace --all-targets -- -D warnings
+	if command -v mpicc; then cargo clippy --locked --workspace --all-targets --features mpi -- -D warnings; fi
 	$(BIN)/ruff format --check
 	$(BIN)/ruff check
 	$(BIN)/mypy
@@ -39,6 +54,13 @@ validate: build package
 
 bench: build package
 	$(BIN)/python tools/bench.py $(ARGS)
+
+# The same cores as threads, as TCP ranks and as MPI ranks.
+bench-mpi: package
+	cargo build --locked --release -p ranvier-cli --features mpi
+	$(BIN)/python tools/bench.py microcircuit:5000 --no-nest --repeats 5 --cores $(CORES) $(ARGS) \
+		--variant='--threads $(CORES)' --variant='--ranks $(CORES)' \
+		--variant='mpirun --allow-run-as-root --oversubscribe --bind-to none -n $(CORES) ranvier'
 
 build:
 	cargo build --locked --release

@@ -2,6 +2,7 @@
 
     tools/bench.py microcircuit halvard-small:500
     tools/bench.py halvard-medium --no-nest --variant='--ranks 1' --variant='--ranks 32'
+    tools/bench.py microcircuit --no-nest --variant='--ranks 32' --variant='mpirun -n 32 ranvier'
 
 Each round draws a fresh seed. Ranvier records and commits every spike; NEST keeps its spikes in memory, and
 runs with pinned threads and jemalloc. Figures are medians, with the worst run in brackets.
@@ -43,12 +44,21 @@ def misplaced_share(model: Json, ours: Json, theirs: Json) -> float:
     return float(apart / max(sum(size * theirs["rates_hz"][name] for name, size in sizes.items()), 1e-9))
 
 
+def split_variant(variant: str) -> tuple[list[object], list[str]]:
+    """The program, after its launcher if the word `ranvier` follows one, and its options."""
+    words = shlex.split(variant)
+    if "ranvier" not in words:
+        return [RANVIER], words
+    program = words.index("ranvier")
+    return [*words[:program], RANVIER], words[program + 1 :]
+
+
 def play_round(args: argparse.Namespace, path: Path, duration_ms: float) -> dict[str, Json]:
     """One run of each contestant, with one seed."""
     seed, results = 1 + secrets.randbelow(2**31 - 1), {}
-    programs = {variant or "Ranvier": (RANVIER, shlex.split(variant)) for variant in args.variant or [""]}
+    programs = {variant or "Ranvier": split_variant(variant) for variant in args.variant or [""]}
     if args.baseline:
-        programs["baseline"] = (args.baseline, [])
+        programs["baseline"] = ([args.baseline], [])
     for label, (program, options) in programs.items():
         with tempfile.TemporaryDirectory(dir=args.stores) as folder:
             store = Path(folder) / "store"
@@ -125,7 +135,7 @@ def parse_arguments() -> argparse.Namespace:
         "--variant",
         action="append",
         metavar="OPTIONS",
-        help="options of `ranvier run` to compare; repeatable",
+        help="options of `ranvier run` to compare, after `LAUNCHER ranvier` if any; repeatable",
     )
     add("--baseline", type=Path, metavar="PROGRAM", help="another build of ranvier to compare")
     add("--no-nest", action="store_true")

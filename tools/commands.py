@@ -6,7 +6,7 @@ import json
 import os
 import subprocess
 import sys
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -41,10 +41,10 @@ def columns_of(*arguments: object) -> list[Any]:
 
 
 def run_ranvier(
-    model: Path, store: Path, duration_ms: float, *options: object, program: Path = RANVIER
+    model: Path, store: Path, duration_ms: float, *options: object, program: Sequence[object] = (RANVIER,)
 ) -> Json:
-    """Returns the run's summary."""
-    return summary_of(program, "run", model, "--out", store, "--duration", duration_ms, "--json", *options)
+    """Returns the run's summary. `program` may begin with a launcher."""
+    return summary_of(*program, "run", model, "--out", store, "--duration", duration_ms, "--json", *options)
 
 
 def simulate(model: Path, store: Path, duration_ms: float, *options: object) -> Outcome:
