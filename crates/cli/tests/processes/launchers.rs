@@ -16,7 +16,7 @@ fn one_task_on_each_node_makes_one_run() {
     let summary = lab.under(&srun(0, 2, 2)).json(line);
     assert_eq!(second.exit_code(), Some(0));
     assert_eq!(results(&summary), results(&lab.run("reference", 60.0, "")));
-    assert!(summary["messages_per_step"].as_f64().unwrap() > 0.0);
+    assert_eq!(lab.status("store")["machines"].as_array().unwrap().len(), 2);
 }
 
 #[test]
