@@ -36,7 +36,7 @@ test-mpich:
 
 test-slurm:
 	cargo build --locked --release -p ranvier-cli --features mpi
-	RANVIER=$(RANVIER) SLURM_MPI_TYPE=pmix tools/clusters/with-slurm.sh tools/clusters/check-slurm.sh
+	RANVIER=$(RANVIER) tools/clusters/with-slurm.sh tools/clusters/check-slurm.sh
 
 lint: package
 	cargo fmt --all --check

@@ -5,6 +5,8 @@ source "$(dirname "$0")/common.sh"
 
 scripts=$root/examples/slurm
 run=(ranvier run model --duration 200)
+# Open MPI avoids loopback, which is all that joins these nodes.
+export OMPI_MCA_btl_tcp_if_include=lo SLURM_MPI_TYPE=pmix
 has_shape() { [[ $(field "$1" '["machines"].__len__()') == "$2" ]] || fail "$1 did not run on $2 machines"; }
 is_idle() { [[ -z $(squeue --noheader) ]]; }
 has_restarted() { scontrol show job "$1" | grep --quiet 'Restarts=1' && [[ $(squeue -h -j "$1" -o %T) == RUNNING ]]; }
@@ -13,7 +15,8 @@ expect 0 srun --nodes=2 --cpus-per-task=2 "${run[@]}" --out tcp --interface lo
 has_shape tcp 2
 same_digest tcp
 
-expect 0 srun --nodes=2 --ntasks=4 --mpi="$SLURM_MPI_TYPE" "${run[@]}" --out mpi --transport mpi
+expect 0 srun --nodes=2 --ntasks=4 "${run[@]}" --out mpi --transport mpi
+has_shape mpi 2
 same_digest mpi
 
 expect 0 sbatch --wait --ntasks=4 --output=plain.log --wrap="${run[*]} --out plain"
