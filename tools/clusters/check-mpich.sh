@@ -13,20 +13,20 @@ expect 0 env MPIR_CVAR_NUM_CLIQUES=2 mpirun.mpich -n 4 "${run[@]}" --out moved -
 [[ $(field moved '["machines"].__len__()') == 2 ]] || fail "two cliques did not make two machines"
 same_digest moved
 
-# disturb STORE SIGNAL WHOM CODE: signals the launcher, or the last rank, of a live run.
+# disturb STORE SIGNAL WHOM CODE: signals the --oldest or the --newest rank of a live run.
 disturb() {
   mpirun.mpich -n 3 "${run[@]}" --out "$1" --duration 1e8 --timeout 4 >"$1.log" 2>&1 &
-  local launcher=$! victim=$!
+  local launcher=$!
   eventually has_passed "$1" 0
-  [[ $3 == launcher ]] || victim=$(pgrep --newest --parent "$(pgrep --parent $launcher)")
-  kill "-$2" "$victim"
+  kill "-$2" "$(pgrep "$3" --parent "$(pgrep --parent $launcher)")"
   expect "$4" wait $launcher
   expect 0 mpirun.mpich -n 2 "${run[@]}" --out "$1" --duration $(($(committed_ms "$1") + 100))
   same_digest "$1"
 }
-disturb warned USR1 launcher 75
-disturb killed KILL rank '[1-9]*'
-disturb hung STOP rank '[1-9]*'
+# A signal that went through MPICH's launcher would stop the run too, but the launcher then reports 0.
+disturb warned USR1 --oldest 75
+disturb killed KILL --newest '[1-9]*'
+disturb hung STOP --newest '[1-9]*'
 grep --quiet 'rank 2 (pid [0-9]*) was silent' hung.log || fail "the rank that hung was not named"
 
 expect 1 mpirun.openmpi --allow-run-as-root --oversubscribe -n 2 "${run[@]}" --out refused --duration 100

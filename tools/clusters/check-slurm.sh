@@ -26,10 +26,21 @@ same_digest plain
 expect 1 srun --ntasks=4 "${run[@]}" --out refused
 said --ntasks-per-node=1
 expect '[1-9]*' srun --ntasks=4 --mpi=none "${run[@]}" --out refused --transport mpi
-expect 1 srun --mem=2M "${run[@]}" --out refused
+expect 1 salloc --mem=2M srun "${run[@]}" --out refused
 said 'has 2.0 MiB'
 [[ ! -e refused ]] || fail "a refused run has written"
 echo "ok: refusals"
+
+# srun is not told to end the others, so the job must end by itself.
+for signal in KILL STOP; do
+  srun --nodes=2 --ntasks=4 --kill-on-bad-exit=0 ranvier run model --out $signal --duration 1e8 --transport mpi \
+    >$signal.log 2>&1 &
+  eventually has_passed $signal 0
+  kill -$signal "$(pgrep --newest --full "^[^ ]*ranvier run model --out $signal")"
+  eventually is_idle
+  expect '[1-9]*' wait $!
+  same_digest $signal
+done
 
 expect 0 sbatch --wait --array=5-7 --output=seeds.log "$scripts/seeds.sbatch" sweep model --duration 200
 eventually is_idle

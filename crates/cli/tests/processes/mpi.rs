@@ -3,7 +3,7 @@
 use std::ffi::OsStr;
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::PermissionsExt;
-use std::process::Output;
+use std::process::{Output, Stdio};
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -42,7 +42,7 @@ fn ranks(lab: &Lab) -> Vec<Pid> {
 /// Gives a live run, whose stderr goes to the file `complaints`.
 fn under_way(lab: &Lab, options: &str) -> Job {
     let mut command = lab.command(&format!("run model --out store --duration 1e8 --threads 1 {options}"));
-    let job = Job::of(command.stderr(File::create(lab.path("complaints")).unwrap()));
+    let job = Job::of(command.stdout(Stdio::null()).stderr(File::create(lab.path("complaints")).unwrap()));
     lab.await_commit("store");
     job
 }
@@ -122,6 +122,32 @@ fn a_node_that_hangs_is_named_and_ends_the_job() {
     let (pid, words) = last_words(&on_nodes(&Lab::new(), "a,b -n 2"), 1, Signal::SIGSTOP);
     let error = words.lines().find(|line| line.starts_with("error: waited in vain"));
     assert!(error.is_some_and(|error| error.contains(&pid.to_string())), "{words}");
+}
+
+#[test]
+fn ranks_outlive_an_epoch_that_a_pause_has_ended() {
+    let lab = on_nodes(&Lab::new(), "a,b,c -n 3");
+    let mut job = under_way(&lab, "--timeout 6 --placement interleaved --exchange direct --no-replan");
+    let (epochs, paused) = (lab.status("store")["epochs"].as_u64(), ranks(&lab)[2]);
+    kill(paused, Signal::SIGSTOP).unwrap();
+    eventually("a lack of machines", || lab.status("store")["waiting"].to_string().contains("needed"));
+    kill(paused, Signal::SIGCONT).unwrap();
+    eventually("a new epoch", || lab.status("store")["epochs"].as_u64() > epochs);
+    lab.await_commit("store");
+    job.signal(Signal::SIGUSR1);
+    assert_eq!(job.exit_code(), Some(75));
+    lab.finish_and_compare("store", "");
+}
+
+#[test]
+fn a_hot_spot_that_moves_is_followed_by_a_new_plan() {
+    let lab = mpirun(&Lab::with_model(include_str!("hot-spot.toml")), "-n 4");
+    let mut job = under_way(&lab, "--placement area --window 50");
+    eventually("a new plan", || lab.status("store")["epochs"].as_u64() > Some(1));
+    lab.await_commit("store");
+    job.signal(Signal::SIGUSR1);
+    assert_eq!(job.exit_code(), Some(75));
+    lab.finish_and_compare("store", "");
 }
 
 #[test]
