@@ -4,12 +4,11 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crossbeam_utils::sync::ShardedLockWriteGuard;
 use ranvier_model::{Network, NeuronId, NeuronStates, Sample, Spike, Step};
 
 use crate::block::Scratch;
 use crate::feed::Ear;
-use crate::shop::{Order, Output, Shop, Task, locked};
+use crate::round::{Shared, Station, Task};
 use crate::team::Team;
 use crate::{BuildError, Config, layout};
 
@@ -21,7 +20,7 @@ const LONGEST_ROUND: Step = 64;
 /// Build it, [`restore`](Self::restore) it if it resumes, then in turn [`hear`](Self::hear) what others
 /// have fired and [`advance`](Self::advance).
 pub struct Engine {
-    shop: Arc<Shop>,
+    shared: Arc<Shared>,
     team: Team,
     scratch: Box<Scratch>,
     ear: Ear,
@@ -64,23 +63,29 @@ impl Engine {
         let round_steps =
             populations().filter_map(|block| lookaheads[block.population]).fold(LONGEST_ROUND, Step::min);
 
-        let shop = Arc::new(Shop::new(network, seed, config.instructions.level(), layouts));
-        let job = |thread| {
-            let (shop, mut scratch) = (Arc::clone(&shop), Box::<Scratch>::default());
-            move || shop.work(thread, &mut scratch)
-        };
-        let team = Team::new((1..shop.outputs.len()).map(job).collect(), config.spin)?;
+        let shares = layouts.chunk_by(|a, b| a.thread == b.thread).scan(0, |next, share| {
+            *next += share.len();
+            Some(*next - share.len()..*next)
+        });
+        let shares = shares.collect();
+        let shared = Arc::new(Shared::new(network, seed, config.instructions.level(), layouts));
+        let team = Team::new(shares, config.spin, || {
+            let (shared, mut scratch) = (Arc::clone(&shared), Box::<Scratch>::default());
+            move |at| shared.serve(at, &mut scratch)
+        })?;
         let mut engine =
-            Self { shop, team, scratch: Box::default(), ear: Ear::new(lookaheads), step: 0, round_steps };
-        let mut failure = None;
-        engine.round(Task::Build, |output| failure = output.failure.take().or(failure.take()));
-        failure.map_or(Ok(engine), Err)
+            Self { shared, team, scratch: Box::default(), ear: Ear::new(lookaheads), step: 0, round_steps };
+        engine.round(Task::Build, |_| {});
+        let failure = engine.shared.stations().find_map(|mut station| station.failure.take());
+        failure.map_or(Ok(engine), |failure| Err(*failure))
     }
 
     /// Puts a new engine at `step`. Spikes that were then on their way, its own too, must be heard again.
     pub fn restore(&mut self, step: Step, states: &[NeuronStates]) -> Result<(), BuildError> {
         (self.step, self.ear.start) = (step, step);
-        self.shop.blocks().try_for_each(|mut block| block.load(states))
+        self.shared
+            .stations()
+            .try_for_each(|mut station| station.block.iter_mut().try_for_each(|block| block.load(states)))
     }
 
     /// The last step taken.
@@ -93,14 +98,14 @@ impl Engine {
     /// # Panics
     /// If one should have been heard before a step that has been taken.
     pub fn hear(&mut self, spikes: &[Spike]) {
-        self.ear.hear(&self.shop.network, self.step, spikes, &mut order(&self.shop).feed);
+        self.ear.hear(&self.shared.network, self.step, spikes, &mut self.shared.order().feed);
     }
 
     /// Delivers what has been heard, which the next step would otherwise do first.
     pub fn deliver(&mut self) {
-        if !order(&self.shop).feed.is_empty() {
+        if !self.shared.order().feed.is_empty() {
             self.round(Task::Advance { now: self.step, until: self.step }, |_| {});
-            order(&self.shop).feed.clear();
+            self.shared.order().feed.clear();
         }
     }
 
@@ -110,28 +115,28 @@ impl Engine {
         while self.step < until {
             let (now, before) = (self.step, fired.len());
             self.step = until.min(now.saturating_add(self.round_steps)).min(self.ear.horizon());
-            self.round(Task::Advance { now, until: self.step }, |output| fired.append(&mut output.fired));
+            self.round(Task::Advance { now, until: self.step }, |station| fired.append(&mut station.fired));
             // A stable sort merges the runs that the blocks have left.
             fired[before..].sort_by_key(|spike| u64::from(spike.step) << 32 | u64::from(spike.neuron));
-            let feed = &mut order(&self.shop).feed;
+            let feed = &mut self.shared.order().feed;
             feed.clear();
-            self.ear.hear(&self.shop.network, self.step, &fired[before..], feed);
-            self.ear.catch_up(&self.shop.network, self.step, feed);
+            self.ear.hear(&self.shared.network, self.step, &fired[before..], feed);
+            self.ear.catch_up(&self.shared.network, self.step, feed);
         }
     }
 
     /// The owned neurons' state, in their order.
     pub fn states(&mut self) -> Vec<NeuronStates> {
-        let mut states = Vec::new();
-        self.round(Task::Save, |output| states.append(&mut output.states));
-        states.sort_by_key(|states| states.neurons.start);
-        states
+        self.round(Task::Save, |_| {});
+        self.shared.stations().filter_map(|mut station| station.states.take()).collect()
     }
 
     /// The voltages recorded since the last call, by step and then by neuron.
     pub fn take_samples(&mut self) -> Vec<Sample> {
-        let mut samples: Vec<Sample> =
-            self.shop.blocks().flat_map(|mut block| std::mem::take(&mut block.samples)).collect();
+        let mut samples = Vec::new();
+        for mut station in self.shared.stations() {
+            samples.extend(station.block.iter_mut().flat_map(|block| block.samples.drain(..)));
+        }
         samples.sort_by_key(|sample| sample.step);
         samples
     }
@@ -139,31 +144,22 @@ impl Engine {
     /// Counts and times.
     pub fn tally(&self) -> Tally {
         let mut tally = Tally::default();
-        for block in self.shop.blocks() {
+        for station in self.shared.stations() {
+            let Some(block) = &station.block else { continue };
             let (counted, stored) = block.synapses;
             tally.synapses += counted;
             tally.stored_synapses += stored;
             tally.synaptic_events += block.synaptic_events;
-        }
-        for output in self.shop.outputs.iter().map(|output| locked(output)) {
-            tally.update += output.update / self.shop.outputs.len() as u32;
-            tally.deliver += output.deliver / self.shop.outputs.len() as u32;
+            tally.update += station.update / self.team.size() as u32;
+            tally.deliver += station.deliver / self.team.size() as u32;
         }
         tally
     }
 
-    /// Has every block do `task`, and shows what each thread made to `gather`.
-    fn round(&mut self, task: Task, mut gather: impl FnMut(&mut Output)) {
-        {
-            let mut order = order(&self.shop);
-            (order.round, order.task) = (order.round + 1, task);
-        }
-        let mut gather = |thread: usize| gather(&mut locked(&self.shop.outputs[thread]));
-        self.team.round(|| self.shop.work(0, &mut self.scratch), |member| gather(member + 1));
-        gather(0);
+    /// Has every block do `task`, and shows each to `gather` when it has.
+    fn round(&mut self, task: Task, mut gather: impl FnMut(&mut Station)) {
+        self.shared.order().task = task;
+        self.team
+            .round(|at| self.shared.serve(at, &mut self.scratch), |at| gather(&mut self.shared.station(at)));
     }
-}
-
-fn order(shop: &Shop) -> ShardedLockWriteGuard<'_, Order> {
-    shop.order.write().expect("a thread of the engine panicked")
 }

@@ -15,7 +15,7 @@ mod layout;
 mod listing;
 mod neurons;
 mod random;
-mod shop;
+mod round;
 mod simd;
 mod team;
 mod wiring;
