@@ -74,7 +74,7 @@ def name(area: int, kind: str) -> str:
 
 def wanted_hz(area: int) -> float:
     """Return the rate that the theory is to give an area."""
-    return HOT_HZ if area == HOT_AREA else QUIET_HZ
+    return HOT_HZ if area % AREAS == HOT_AREA else QUIET_HZ
 
 
 def normal(mean: float, spread: float, **bounds: float) -> Json:
@@ -124,12 +124,12 @@ def current_pa(rate_hz: float, inputs: list[Afferent]) -> float:
     return (needed_mv - mean_mv) * NEURON["C_m"] / NEURON["tau_m"]
 
 
-def model(neurons: int, indegree: int) -> Json:
-    """Return the model. The sheet and the areas' shares are the same at every size."""
+def model(neurons: int, indegree: int, areas: int) -> Json:
+    """Return the model. More neurons make larger areas, and more areas a larger sheet."""
     rng = np.random.RandomState(2027)  # Unlike Generator, its stream is frozen.
-    shares = rng.lognormal(0, 0.3, AREAS)
+    shares = rng.lognormal(0, 0.3, areas)
     sizes = np.diff(np.round(np.cumsum([0, *shares]) / shares.sum() * neurons))
-    place_mm = rng.uniform(0, SHEET_MM, (AREAS, 2))
+    place_mm = rng.uniform(0, SHEET_MM, (areas, 2)) * np.sqrt(areas / AREAS)
 
     populations, projections = [], []
     for area, area_size in enumerate(map(int, sizes)):
@@ -161,6 +161,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--neurons", type=int, default=8_000_000)
     parser.add_argument("--indegree", type=int, default=10_000)
+    parser.add_argument("--areas", type=int, default=AREAS, help="one in 32 is busy")
     text = json.dumps(model(**vars(parser.parse_args())))
     for opening in '{"name": "A', '{"source"':
         text = text.replace(f" {opening}", opening).replace(opening, f"\n{opening}")
