@@ -20,6 +20,11 @@ pub struct Machine {
 }
 
 impl Machine {
+    /// How many of its ranks take turns on a core.
+    pub(crate) fn turns(&self) -> f64 {
+        (f64::from(self.ranks) / f64::from(self.cores.max(1))).max(1.0)
+    }
+
     /// How many usual cores each of its ranks is worth.
     pub(crate) fn rank_power(&self) -> f64 {
         self.power() / f64::from(self.ranks.max(1))

@@ -10,6 +10,7 @@ use tokio::time::Instant;
 use crate::Timing;
 use crate::notice::Notice;
 use crate::term::Term;
+use crate::timing::mean_s;
 
 /// The balancer holds up commits while it thinks, so it gets no more than one part in this many of the time.
 const REST: u32 = 20;
@@ -64,7 +65,8 @@ impl<'a> Planner<'a> {
         }
         let mut measured = Measured {
             steps: commit.end() - commit.start,
-            wall_s: timing.wall_s(),
+            // A slow store is no slow network.
+            wall_s: timing.wall_s() - mean_s(&timing.commit_us),
             spikes: commit.activity.counts.clone(),
             busy_s: timing.busy_s(),
             build_s: self.rebuild_s,

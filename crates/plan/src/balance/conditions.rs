@@ -15,9 +15,8 @@ const SWEEPS: u32 = 12;
 const MACHINE_BLAME: f64 = 0.75;
 /// No measurement, however wild, may take a factor out of this range.
 const FACTORS: RangeInclusive<f64> = 1e-3..=1e3;
-/// Ranks wait for one another even without latency, because their work varies from step to step. Waiting
-/// up to this share of the working time is not blamed on the network.
-const JITTER: f64 = 0.4;
+/// Forecasts are rough, so waiting up to this share of the working time is not blamed on the network.
+const TOLERANCE: f64 = 0.25;
 /// From a fast fabric to a slow cloud.
 const LATENCIES_S: RangeInclusive<f64> = 2e-6..=5e-3;
 
@@ -55,6 +54,12 @@ impl Conditions {
     pub fn step_s(&self, wiring: &Wiring, plan: &Plan, latency_s: f64) -> f64 {
         let costs = Costs { latency_s, ..self.costs.clone() };
         plan.forecast(&Forecaster::new(wiring, &self.machines, &costs)).time_s
+    }
+
+    /// Whether a window under `plan` can say anything about the latency.
+    pub fn feels_latency(&self, wiring: &Wiring, plan: &Plan) -> bool {
+        let step_s = |&latency_s| self.step_s(wiring, plan, latency_s);
+        self.machines.len() > 1 && step_s(LATENCIES_S.end()) > step_s(LATENCIES_S.start())
     }
 
     /// Changes as little as it takes to explain `measured`.
@@ -113,13 +118,13 @@ impl Conditions {
         let (mut low_s, mut high_s) = LATENCIES_S.into_inner();
         let assumed_s = plan.costs().latency_s;
         let time_s = |latency_s| self.step_s(wiring, plan, latency_s);
-        if self.machines.len() == 1 || time_s(high_s) <= time_s(low_s) {
+        if !self.feels_latency(wiring, plan) {
             return assumed_s;
         }
         let steps = f64::from(measured.steps);
         let working_s = measured.busy_s.iter().map(|busy_s| busy_s / steps).fold(time_s(low_s), f64::max);
         let longest_s = (measured.wall_s / steps).max(working_s);
-        let step_s = time_s(assumed_s).clamp(longest_s - JITTER * working_s, longest_s);
+        let step_s = time_s(assumed_s).clamp(longest_s - TOLERANCE * working_s, longest_s);
         if step_s == time_s(assumed_s) {
             return assumed_s;
         }

@@ -12,7 +12,7 @@ use crate::wiring::Wiring;
 use crate::{Carrier, Costs, Machine, Options, Plan};
 
 /// A new plan must save this share of the time, in every window that counts as evidence for it.
-const LEAST_GAIN: f64 = 0.06;
+const LEAST_GAIN: f64 = 0.05;
 /// One window can be a burst or a pause.
 const LEAST_PATIENCE: usize = 2;
 /// The windows that are remembered, and so the most that patience can ask for.
@@ -21,6 +21,9 @@ const MEMORY: usize = 32;
 const PERSISTENCE: f64 = 6.0;
 /// A plan that is overtaken by events within this many times the patience was a mistake.
 const SHORT_LIFE: usize = 3;
+/// A run that has fled a slow network cannot see it recover. It looks again after this many windows, and
+/// then after twice as many each time.
+const EXILE: usize = 100;
 
 /// What one committed window took.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,6 +57,8 @@ pub struct Balancer {
     abandoned: Option<Plan>,
     /// How many times patience has been doubled.
     mistakes: u32,
+    /// How many times the network has been given another chance.
+    returns: u32,
 }
 
 impl Balancer {
@@ -89,7 +94,11 @@ impl Balancer {
         if self.windows.len() < patience {
             return None;
         }
-        let recent = self.recent(patience);
+        let mut recent = self.recent(patience);
+        let is_return = self.age >= EXILE << self.returns && !recent.feels_latency(&wiring, plan);
+        if is_return {
+            recent.costs = recent.costs.over(self.carrier);
+        }
         let candidate = Plan::search(&recent.forecaster(&wiring), options);
 
         let (mut evidence, mut steps, mut saving_s) = (0, 0.0, 0.0);
@@ -123,6 +132,7 @@ impl Balancer {
         {
             self.mistakes += u32::from(patience < MEMORY);
         }
+        self.returns += u32::from(is_return);
         Some(candidate)
     }
 

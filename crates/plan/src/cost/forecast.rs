@@ -1,8 +1,9 @@
-//! How long a step of a plan will take: the busiest rank or machine, or the slowest round trip.
+//! How long a step of a plan will take: the busiest rank or machine, or the slowest round trip, and
+//! then the wait for whoever happens to be late.
 
 use ranvier_model::Step;
 
-use super::{Costs, SPIKE_IN_MESSAGE_S, Workload};
+use super::{Costs, JITTER, SPIKE_IN_MESSAGE_S, Workload};
 use crate::machine::{Machine, hosts};
 use crate::placement::{Layout, Ownership, Piece};
 use crate::plan::Scheme;
@@ -41,6 +42,8 @@ struct Traffic {
     handling_s: Vec<f64>,
     /// The least time that waiting allows.
     round_trip_s: f64,
+    /// How late the last of those that keep pace with each other is, in deviations of a step's work.
+    lateness: f64,
 }
 
 impl<'a> Forecaster<'a> {
@@ -69,14 +72,16 @@ impl<'a> Forecaster<'a> {
         let machine_times_s = self.machines.iter().filter_map(|machine| {
             let ranks = machine.ranks as usize;
             let (computing_s, handling_s) = (ranks_s.split_off(..ranks)?, handling_s.split_off(..ranks)?);
-            let in_turn = (f64::from(machine.ranks) / f64::from(machine.cores.max(1))).max(1.0);
-            let shared_s = handling_s.iter().sum::<f64>() / ranks.max(1) as f64 * (in_turn - 1.0);
+            let shared_s = handling_s.iter().sum::<f64>() / ranks.max(1) as f64 * (machine.turns() - 1.0);
             Some(greatest(
                 computing_s.iter().zip(handling_s).map(|(a, b)| a + (b + shared_s) / machine.speed),
             ))
         });
+        // Ranks that take turns on a core fill each other's gaps.
+        let jitter_s =
+            JITTER * traffic.lateness * busiest_s / greatest(self.machines.iter().map(Machine::turns)).sqrt();
         Forecast {
-            time_s: greatest(machine_times_s).max(traffic.round_trip_s),
+            time_s: greatest(machine_times_s).max(traffic.round_trip_s) + jitter_s,
             messages: traffic.messages,
             imbalance: if working > 0 {
                 busiest_s * working as f64 / computing_s.iter().sum::<f64>()
@@ -124,9 +129,10 @@ impl<'a> Forecaster<'a> {
 
     fn direct_traffic(&self, direct: &Direct, computing_s: f64) -> Traffic {
         let ranks = self.hosts.len();
-        let mut traffic = Traffic { messages: 0.0, handling_s: vec![0.0; ranks], round_trip_s: 0.0 };
+        let mut traffic = Traffic::none(ranks);
         let stride = if ranks <= DIRECT_SAMPLE { 1 } else { ranks / 8 };
         let samples = ranks.div_ceil(stride) as f64;
+        let tightest = self.wiring.edges.iter().map(|edge| edge.lookahead).min().unwrap_or(Step::MAX);
         for rank in (0..ranks).step_by(stride) {
             let routes = direct.routes(rank as Rank);
             let sent: f64 = routes.outbound.iter().map(|channel| 1.0 / f64::from(channel.period)).sum();
@@ -138,13 +144,20 @@ impl<'a> Forecaster<'a> {
                 let step_s = computing_s + traffic.handling_s[rank];
                 traffic.wait_for(hop_s, step_s, direct.period(lookahead), lookahead);
             }
+            let others = routes.inbound.iter().filter_map(|channel| Some((channel.lookahead?, channel.from)));
+            let mut nearest_first: Vec<_> = others.chain([(tightest, rank as Rank)]).collect();
+            nearest_first.sort_unstable();
+            let mut threads = 0;
+            for (lookahead, rank) in nearest_first {
+                threads += self.threads(&[rank]);
+                traffic.keep_pace(threads, lookahead);
+            }
         }
         traffic
     }
 
     fn grouped_traffic(&self, grouped: &Grouped, computing_s: f64) -> Traffic {
-        let mut traffic =
-            Traffic { messages: 0.0, handling_s: vec![0.0; self.hosts.len()], round_trip_s: 0.0 };
+        let mut traffic = Traffic::none(self.hosts.len());
         let mut paths_s = Vec::new();
         for group in &grouped.groups {
             let [inner_s, imports_s] = [&group.inner, &group.imports]
@@ -152,6 +165,7 @@ impl<'a> Forecaster<'a> {
             if group.tree.members.len() > 1 {
                 traffic.wait_for(inner_s, computing_s, group.inner.period, group.inner.lookahead);
             }
+            traffic.keep_pace(self.threads(&group.tree.members), group.inner.lookahead);
             paths_s.push((inner_s, imports_s));
         }
         for link in &grouped.links {
@@ -163,6 +177,8 @@ impl<'a> Forecaster<'a> {
                 path_s += self.hop_s(link.sender, link.gateway) + message_s;
             }
             traffic.wait_for(path_s, computing_s, imports.period, imports.lookahead);
+            let ends = [link.source, link.target].map(|end| self.threads(&grouped.groups[end].tree.members));
+            traffic.keep_pace(ends[0] + ends[1], imports.lookahead);
         }
         traffic
     }
@@ -204,6 +220,10 @@ impl<'a> Forecaster<'a> {
         self.costs.message_s + spikes * f64::from(period) * SPIKE_IN_MESSAGE_S / 2.0
     }
 
+    fn threads(&self, ranks: &[Rank]) -> u32 {
+        ranks.iter().map(|&rank| self.machines[self.hosts[rank as usize]].threads).sum()
+    }
+
     /// Inside a machine, noticing a message takes about as long as handling one end of it.
     fn hop_s(&self, from: Rank, to: Rank) -> f64 {
         let is_local = self.hosts[from as usize] == self.hosts[to as usize];
@@ -212,6 +232,16 @@ impl<'a> Forecaster<'a> {
 }
 
 impl Traffic {
+    fn none(ranks: usize) -> Self {
+        Self { messages: 0.0, handling_s: vec![0.0; ranks], round_trip_s: 0.0, lateness: 0.0 }
+    }
+
+    /// The greatest of n normal deviates is about √(2 ln n), and over a lookahead a thread's steps average out.
+    fn keep_pace(&mut self, threads: u32, lookahead: Step) {
+        let lateness = (2.0 * f64::from(threads.max(1)).ln() / f64::from(lookahead)).sqrt();
+        self.lateness = self.lateness.max(lateness);
+    }
+
     fn send(&mut self, from: Rank, to: Rank, message_s: f64, period: Step) {
         self.messages += 1.0 / f64::from(period);
         for end in [from, to] {

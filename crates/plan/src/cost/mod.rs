@@ -9,15 +9,17 @@ use serde::{Deserialize, Serialize};
 use crate::wiring::Wiring;
 
 /// One neuron for one step, on a usual core.
-const NEURON_STEP_S: f64 = 1e-9;
+const NEURON_STEP_S: f64 = 1.2e-9;
 /// One spike over one synapse.
-const SYNAPTIC_EVENT_S: f64 = 2.5e-9;
-/// Finding an incoming spike's row of one projection.
-const ROW_S: f64 = 15e-9;
+const SYNAPTIC_EVENT_S: f64 = 6e-9;
+/// An incoming spike's row of one projection, however short: finding it, and drawing what overhangs the rank.
+const ROW_S: f64 = 150e-9;
+/// The deviation of a core's work in one step, over its mean. Spikes come in clumps, and so do interrupts.
+const JITTER: f64 = 0.4;
 /// Encoding, carrying and decoding one spike in a message.
 const SPIKE_IN_MESSAGE_S: f64 = 10e-9;
 /// One message over TCP, both ends together.
-const MESSAGE_S: f64 = 10e-6;
+const MESSAGE_S: f64 = 15e-6;
 /// One way between machines, until it is measured: a data centre's Ethernet.
 const LATENCY_S: f64 = 100e-6;
 /// One message over MPI, both ends together.

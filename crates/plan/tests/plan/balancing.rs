@@ -185,10 +185,15 @@ fn recuts_the_threads_of_a_single_rank() {
 }
 
 #[test]
-fn retreats_to_one_machine_when_the_network_proves_slow() {
+fn retreats_to_one_machine_while_the_network_is_slow() {
     let network = wired("iaf_psc_exp", &[200_000], &[(0, 0, 5000, 1)]);
     let mut world = World::new(network, machines(4, 1, 2, 2), vec![3.0]);
     assert_eq!((world.run(10), world.machines_used()), (0, 4));
     let mut world = World { waiting_s: 1e-3, ..World::new(world.network, world.machines, vec![3.0]) };
-    assert_eq!((world.run(30), world.machines_used()), (1, 1));
+    assert!(world.run(30) <= 2 && world.machines_used() == 1);
+
+    // It looks again ever more rarely, and stays once the network has recovered.
+    assert!((2..=9).contains(&world.run(1000)) && world.machines_used() == 1);
+    world.waiting_s = 0.0;
+    assert_eq!((world.run(1000), world.machines_used()), (1, 4));
 }
