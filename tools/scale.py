@@ -18,6 +18,7 @@ import sys
 import tempfile
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
@@ -147,8 +148,8 @@ def slow(lab: Lab) -> None:
 
 def tables(lab: Lab) -> None:
     """One rank of a huge run, built by itself: 7,800 neurons with 10,000 inputs each, on average."""
-    print("dry runs | MiB, mean of 8 ranks | largest rank | build s, mean | largest rank | peers")
-    for ranks in 1024, 4096, 16384:
+    print("dry runs | MiB, mean of 16 ranks | largest rank | build s, mean | largest rank | peers")
+    for ranks in 1024, 16384:
         neurons, areas = ranks * 8_000_000 // 1024, ranks // 32
         text = output_of(sys.executable, ROOT / "examples/halvard.py", "--neurons", neurons, "--areas", areas)
         uniform = load_model(find_model("dense"))
@@ -157,9 +158,11 @@ def tables(lab: Lab) -> None:
         for model in lab.save("areas", json.loads(text)), lab.save("uniform", uniform):
             for mode in "stored", "drawn":
                 layout = f"--machines {ranks // 8} --ranks 8 --threads 1 --memory 32GiB --synapses {mode}"
-                plan = partial(summary_of, RANVIER, "plan", model, "--json", *layout.split())
-                sample = [*range(ranks // 16, ranks, ranks // 8), plan()["largest_rank"]]
-                *usual, largest = built = [plan("--dry-run", rank) for rank in sample]
+                layout += " --placement area --json"
+                plan = partial(summary_of, RANVIER, "plan", model, *layout.split())
+                sample = [*range(ranks // 32, ranks, ranks // 16), plan()["largest_rank"]]
+                with ThreadPoolExecutor(max(1, len(CORES) // 4)) as pool:
+                    *usual, largest = built = list(pool.map(partial(plan, "--dry-run"), sample))
                 row = [f"  {model.stem}, {ranks}, {mode}"]
                 for key in "peak_rss_mib", "build_s":
                     row += [f"{sum(rank[key] for rank in usual) / len(usual):.4g}", f"{largest[key]:.4g}"]

@@ -16,6 +16,8 @@ const READ_NS: f64 = 1.0;
 const STORE_NS: f64 = 8.0;
 /// The rest is left for bursts and for windows on their way to the store.
 const SHARE_OF_MEMORY: f64 = 0.7;
+/// Buckets keep the room that they took at the height of the activity, which is this much above its mean.
+const SURGE: f64 = 1.5;
 
 /// The memory that an engine is expected to take.
 #[derive(Clone, Copy, Debug)]
@@ -104,7 +106,7 @@ impl BlockLayout {
         } else {
             (input.synapses_drawn, 0.0)
         };
-        let bucket_bytes = (4.0 * input.events_per_step).min(slot_bytes * MOST_ENTRIES_PER_SUM as f64 / 2.0);
+        let bucket_bytes = (4.0 * SURGE * input.events_per_step).min(slot_bytes * MOST_ENTRIES_PER_SUM as f64 / 2.0);
         let waiting = if self.gates[input.port].through_ring {
             0.0
         } else {
