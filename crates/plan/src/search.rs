@@ -32,8 +32,8 @@ pub(crate) struct Search<'a> {
 impl Search<'_> {
     pub fn best(&self) -> (Layout, Scheme) {
         let schemes = self.schemes();
-        // One scheme with few messages and one with few hops are enough to rank the layouts.
-        let probes = [schemes[0], schemes[schemes.len() - 1]];
+        // One scheme with few messages, one with few hops and one in between are enough to rank the layouts.
+        let probes = [0, schemes.len() / 4 * 2 + 1, schemes.len() - 1].map(|at| schemes[at]);
         let mut layouts: Vec<_> =
             self.layouts().into_iter().map(|it| (self.fit(&it, &probes).0, it)).collect();
         layouts.sort_by(|a, b| a.0.total_cmp(&b.0));
@@ -151,12 +151,14 @@ impl Search<'_> {
         !self.idles_a_machine(layout) || (self.options.placement == Placement::Auto && fits())
     }
 
+    /// Among very many ranks, rounding leaves the last few without work. That does not count.
     fn idles_a_machine(&self, layout: &Layout) -> bool {
         let mut first = 0;
-        self.forecaster.machines.iter().any(|machine| {
+        let idle = self.forecaster.machines.iter().filter(|machine| {
             let start = layout.cuts[first];
             first += machine.ranks as usize;
             machine.ranks > 0 && layout.cuts[first] == start
-        })
+        });
+        idle.count() > self.forecaster.machines.len() / 64
     }
 }

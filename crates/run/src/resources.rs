@@ -14,7 +14,7 @@ const MOST_RANKS: u32 = 1 << 20;
 /// What a rank's process holds before it builds anything.
 const PROCESS_BYTES: u64 = 3 << 20;
 /// The program's own pages. They show in every process's resident size, but a machine holds them once.
-const PROGRAM_BYTES: u64 = 7 << 20;
+const PROGRAM_BYTES: u64 = 8 << 20;
 /// About the saved state of one neuron.
 const STATE_BYTES: f64 = 24.0;
 /// A rank fills one window while it encodes and sends the last.

@@ -169,3 +169,36 @@ fn one_machine_listens_only_on_loopback() {
         "{ours:?}"
     );
 }
+
+#[test]
+fn ranks_that_do_not_depend_on_a_stopped_one_run_ahead() {
+    let island = |name| {
+        format!(
+            "[[populations]]\nname = '{name}'\nsize = 100\nmodel = 'iaf_psc_exp'\nparams.I_e = 400\n\
+             [[projections]]\nsource = '{name}'\ntarget = '{name}'\nrule = 'all_to_all'\nweight = -1\ndelay = 0.1\n"
+        )
+    };
+    let lab = Lab::with_model(&(island("A") + &island("B")));
+    let options =
+        format!("{BUSY} --machines 2 --min-machines 2 --address 127.0.0.1 --timeout 1000 --no-replan");
+    let jobs = [lab.start_run("store", &options), lab.start_run("store", &options)];
+    lab.await_commit("store");
+    let (stopped, epochs) = (jobs[0].workers()[0], lab.status("store")["epochs"].clone());
+    kill(stopped, Signal::SIGSTOP).unwrap();
+
+    eventually("the other island to be ten windows ahead of the rank that status names", || {
+        let status = lab.status("store");
+        let (mut its, mut other) = (&status["machines"][0], &status["machines"][1]);
+        if other["pid"] == jobs[0].pid().as_raw() {
+            (its, other) = (other, its);
+        }
+        let [ahead_ms, committed_ms] =
+            [&other["simulated_ms"], &status["committed_ms"]].map(|ms| ms.as_f64());
+        status["waiting_for_rank"] == its["first_rank"] && ahead_ms >= committed_ms.map(|ms| ms + 20.0)
+    });
+    kill(stopped, Signal::SIGCONT).unwrap();
+    lab.await_commit("store");
+    assert_eq!(lab.status("store")["epochs"], epochs);
+    drop(jobs);
+    lab.finish_and_compare("store", "");
+}

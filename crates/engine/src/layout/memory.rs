@@ -16,8 +16,11 @@ const READ_NS: f64 = 1.0;
 const STORE_NS: f64 = 8.0;
 /// The rest is left for bursts and for windows on their way to the store.
 const SHARE_OF_MEMORY: f64 = 0.7;
-/// Buckets keep the room that they took at the height of the activity, which is this much above its mean.
-const SURGE: f64 = 1.5;
+/// Buckets take this many times their mean contents: they keep the room that the busiest moment needed, and
+/// the allocator keeps some of what they outgrew.
+const SURGE: f64 = 2.3;
+/// A projection's delays and bookkeeping on one block, and the unfilled ends of its buckets.
+const INPUT_BYTES: f64 = 8192.0;
 
 /// The memory that an engine is expected to take.
 #[derive(Clone, Copy, Debug)]
@@ -106,12 +109,16 @@ impl BlockLayout {
         } else {
             (input.synapses_drawn, 0.0)
         };
-        let bucket_bytes = (4.0 * SURGE * input.events_per_step).min(slot_bytes * MOST_ENTRIES_PER_SUM as f64 / 2.0);
+        let bucket_bytes =
+            (4.0 * SURGE * input.events_per_step).min(slot_bytes * MOST_ENTRIES_PER_SUM as f64 / 2.0);
         let waiting = if self.gates[input.port].through_ring {
             0.0
         } else {
             bucket_bytes * projection.delay_ms.quantile(0.5) / network.dt_ms
         };
-        tiles * Rows::expected_bytes(tiling.sources, indexed / tiles) + input.synapses * bytes_each + waiting
+        INPUT_BYTES
+            + tiles * Rows::expected_bytes(tiling.sources, indexed / tiles)
+            + input.synapses * bytes_each
+            + waiting
     }
 }

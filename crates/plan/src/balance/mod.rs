@@ -1,6 +1,7 @@
 //! Decides, at each commit, whether a new plan is worth a rebuild.
 
 mod conditions;
+mod gain;
 
 use std::collections::VecDeque;
 
@@ -8,11 +9,14 @@ use ranvier_model::{Network, Step};
 use serde::{Deserialize, Serialize};
 
 use self::conditions::Conditions;
+use self::gain::Gain;
 use crate::wiring::Wiring;
 use crate::{Carrier, Costs, Machine, Options, Plan};
 
 /// A new plan must save this share of the time, in every window that counts as evidence for it.
-const LEAST_GAIN: f64 = 0.05;
+const LEAST_GAIN: f64 = 0.06;
+/// Or this share of all the windows that are remembered, together.
+const LEAST_STEADY_GAIN: f64 = 0.04;
 /// One window can be a burst or a pause.
 const LEAST_PATIENCE: usize = 2;
 /// The windows that are remembered, and so the most that patience can ask for.
@@ -101,17 +105,9 @@ impl Balancer {
         }
         let candidate = Plan::search(&recent.forecaster(&wiring), options);
 
-        let (mut evidence, mut steps, mut saving_s) = (0, 0.0, 0.0);
-        for (conditions, length) in &self.windows {
-            let latency_s = recent.costs.latency_s;
-            let [now_s, then_s] = [plan, &candidate].map(|plan| conditions.step_s(&wiring, plan, latency_s));
-            if then_s >= (1.0 - LEAST_GAIN) * now_s {
-                break;
-            }
-            evidence += 1;
-            steps += f64::from(*length);
-            saving_s += (now_s - then_s) * f64::from(*length);
-        }
+        let gains = self.gains(&wiring, plan, &candidate, recent.costs.latency_s);
+        let gains: Vec<_> = gains.take_while(|gain| gain.exceeds(LEAST_GAIN)).collect();
+        let evidence = gains.len();
         self.calm = if evidence == 0 { self.calm + 1 } else { 0 };
         if self.calm > 2 * SHORT_LIFE * patience {
             (self.calm, self.mistakes) = (0, self.mistakes.saturating_sub(1));
@@ -120,8 +116,15 @@ impl Balancer {
         // The window that is being computed when the plan changes is lost.
         let rebuild_s = measured.build_s + measured.wall_s;
         let lasting = if evidence == MEMORY { f64::INFINITY } else { PERSISTENCE };
-        if evidence < patience || saving_s * lasting.min(f64::from(steps_left) / steps) <= rebuild_s {
-            return None;
+        let repays = |gain: Gain, lasting: f64| {
+            gain.saved_s * lasting.min(f64::from(steps_left) / gain.steps) > rebuild_s
+        };
+        if evidence < patience || !repays(gains.into_iter().sum(), lasting) {
+            // A small gain drowns in the noise of single windows, so now and then all are looked at together.
+            let steady = self.age.is_multiple_of(MEMORY).then(|| self.recent(MEMORY))?;
+            let candidate = Plan::search(&steady.forecaster(&wiring), options);
+            let gain: Gain = self.gains(&wiring, plan, &candidate, steady.costs.latency_s).sum();
+            return (gain.exceeds(LEAST_STEADY_GAIN) && repays(gain, PERSISTENCE)).then_some(candidate);
         }
         // Refining a plan is no mistake. Losing all of its lead over the one before, and soon, is.
         let step_s = |plan: &Plan| plan.forecast(&recent.forecaster(&wiring)).time_s;
@@ -147,6 +150,22 @@ impl Balancer {
             machines.iter_mut().zip(&known.machines).for_each(|(machine, known)| machine.speed = known.speed);
         }
         Plan::new(network, &machines, &known.costs, options)
+    }
+
+    /// What `candidate` would have saved in each window, the newest first.
+    fn gains(
+        &self,
+        wiring: &Wiring,
+        plan: &Plan,
+        candidate: &Plan,
+        latency_s: f64,
+    ) -> impl Iterator<Item = Gain> {
+        self.windows.iter().map(move |(conditions, length)| {
+            let steps = f64::from(*length);
+            let [now_s, then_s] =
+                [plan, candidate].map(|plan| steps * conditions.step_s(wiring, plan, latency_s));
+            Gain { steps, taken_s: now_s, saved_s: now_s - then_s }
+        })
     }
 
     /// The mean of the last `count` windows.

@@ -111,3 +111,10 @@ fn a_misspelt_choice_lists_the_right_ones() {
     let error = "tree".parse::<ExchangeMode>().unwrap_err();
     assert_eq!(error.to_string(), "`tree` is not one of auto, direct, group");
 }
+
+#[test]
+fn areas_that_share_a_machine_do_not_all_keep_pace() {
+    let network = example("halvard-medium");
+    let plan = Plan::new(&network, &machines(1, 32, 1, 32), &Costs::estimate(&network), &Options::default());
+    assert!(plan.groups().len() > 1 || plan.summary(&network).choices.exchange == ExchangeMode::Direct);
+}
