@@ -115,7 +115,9 @@ def hot_spot(lab: Lab) -> None:
 @contextmanager
 def rivals(cores: Sequence[int]) -> Iterator[None]:
     """Busy loops that take half of each of these cores."""
-    loops = [subprocess.Popen(["taskset", "-c", str(core), "sh", "-c", "while :; do :; done"]) for core in cores]
+    loops = [
+        subprocess.Popen(["taskset", "-c", str(core), "sh", "-c", "while :; do :; done"]) for core in cores
+    ]
     try:
         yield
     finally:
@@ -129,7 +131,9 @@ def eight_machines(lab: Lab, slowed: int, *options: str) -> Json:
     each = len(CORES) // 8
     with tempfile.TemporaryDirectory(dir=lab.folder) as store, rivals(CORES[: slowed * each]):
         run = [str(RANVIER), "run", str(MEDIUM), "--out", store, *options]
-        run += f"--duration 4000 --machines 8 --ranks {each} --address 127.0.0.1 --json --progress none".split()
+        run += (
+            f"--duration 4000 --machines 8 --ranks {each} --address 127.0.0.1 --json --progress none".split()
+        )
         pins = [",".join(map(str, CORES[at * each :][:each])) for at in range(8)]
         machines = [subprocess.Popen(["taskset", "-c", pin, *run], stdout=subprocess.PIPE) for pin in pins]
         summaries: list[Json] = [json.loads(machine.communicate()[0]) for machine in machines]
