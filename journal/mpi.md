@@ -1,0 +1,44 @@
+# Running over MPI without a second program
+
+**The problem.** Under MPI the launcher starts every rank, none can be replaced, and the library has no way to sleep
+or to say that a peer hangs. We wanted the same protocol, plan and rank loop all the same. The options below were
+weighed by reasoning, and only the chosen ones were built (4b1347c and the commit before it). What was measured is in
+[collectives.md](collectives.md).
+
+**Who plays the machine.** One machine for the whole job is the least code, but every window would pass through one
+process, and the planner would take a thousand nodes for one. So the first rank of each node plays it, and nodes meet
+through the store as they do over TCP. A node publishes an address that stands for the job and for itself, so a
+machine from another job that joins the same store is found out and not sent to.
+
+**Orders and windows do not go over MPI.** A rank must beat while it builds, so a second thread would have to call MPI.
+That takes `MPI_THREAD_MULTIPLE`, which puts locks on the path of every spike, and a thread that polls. A rank that
+hung inside MPI could also silence its watcher. Instead the ranks of a node connect to its first by a Unix socket, and
+from there on are children like any others, except that nobody can start them again.
+
+**Who watches the watcher.** On one node, a first rank that stops takes the machine with it, and nobody is left to
+complain. So the machine beats downwards too, and the second rank listens. Between nodes the protocol already notices
+silence, but then waits for ever. It could go on without the silent node, but MPI could not be finalised afterwards.
+The job now ends after three more timeouts, which lets a node come back that only the file system held up.
+
+**Buffered sends, and counting them.** `MPI_Isend` was the plan. But a request borrows its buffer, and the `mpi` crate
+has no safe way to keep the two together beyond one call, short of leaking the buffer. `MPI_Bsend` returns at once too,
+for one more copy, but ends the job when its buffer overflows. An empty synchronous send now and then tells the sender
+what has arrived, with no code at the receiver, and that bounds the receiver's queue as well. The test sends more
+than the buffer holds to a peer that is not listening.
+
+**Frames go in pieces of 4,000 bytes.** A longer message needs its sender to call MPI again before it can be received,
+and the sender may by then be computing or building. 4,096 is Open MPI's limit in shared memory, header included.
+
+**Waiting.** A rank polls and yields, for 2 ms with a core of its own and for 50 us without, and then naps for an
+eighth of the time that it has waited. None of these numbers was tuned, nor were the planner's 1 us a message and 5 us
+between nodes.
+
+**Several tasks a node without `--transport mpi` are refused.** Each could have been a machine, but ten thousand would
+then poll the store. Guessing MPI is no better: `srun` starts it only with the right `--mpi`.
+
+**What surprised us.**
+
+- MPICH's `mpirun` reports 0 for every rank once it has passed on a signal. The same signal sent to the ranks gives 75.
+- `srun --mem` outside an allocation sets no variable for its tasks. There, only the cgroup tells the limit.
+- The sum that ends a job was first declared without a type, and so was received as 32 bits though sent as 64. The
+  crate does not hold the two together, and every test passed. The same slip in the benchmark gave a wrong count.
