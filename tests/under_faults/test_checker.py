@@ -1,0 +1,126 @@
+"""The checker can fail: a real record that passes is falsified in one way at a time."""
+
+import io
+from collections.abc import Callable
+from contextlib import closing
+from copy import deepcopy
+
+import pytest
+
+from faults.promises import Reference, broken_promises
+from faults.record import Entry, answers, of_kind
+from faults.stream import slices
+from faults.timing import late_recoveries
+from lab import Lab
+
+Record = list[Entry]
+
+
+@pytest.fixture(scope="module")
+def sound(tmp_path_factory: pytest.TempPathFactory) -> tuple[Record, Reference]:
+    with closing(Lab(tmp_path_factory.mktemp("sound"))) as lab:
+        lab.launch("ab", "--machines", 2)
+        lab.await_commit(by="ab")
+        lab.await_commit(by="ab")
+        with lab.paused("b"):
+            lab.await_commit(by="a")
+        reference = lab.finish()
+        return lab.record(), reference
+
+
+def followed(record: Record) -> Record:
+    (follower,) = (read["reader"] for read in of_kind(record, "read") if read["end"] is None)
+    return [found for found in of_kind(record, "slice") if found["reader"] == follower]
+
+
+def another_digest(record: Record) -> None:
+    answers(record, "status")[-2]["spike_digest"] = "f" * 32
+
+
+def a_commit_taken_back(record: Record) -> None:
+    statuses = answers(record, "status")
+    statuses[-2].update(committed_ms=0, spikes=0, spike_digest="0" * 32)
+
+
+def a_read_before_the_commit(record: Record) -> None:
+    followed(record)[-1]["seen_s"] = answers(record, "status")[0]["time_s"]
+
+
+def damage(record: Record) -> None:
+    answers(record, "verify")[-1]["damaged"] = [{"key": "spikes/epoch-1/0000001000-0.part"}]
+
+
+def another_spike(record: Record) -> None:
+    followed(record)[3]["hash"] = "0"
+
+
+def a_slice_lost(record: Record) -> None:
+    record.remove(followed(record)[3])
+
+
+def a_slice_repeated(record: Record) -> None:
+    record.append(followed(record)[-1])
+
+
+def the_end_lost(record: Record) -> None:
+    record.remove(followed(record)[-1])
+
+
+def a_stale_range(record: Record) -> None:
+    now_s = record[-1]["time_s"]
+    record.append({"kind": "read", "reader": "", "asked_s": now_s, "start": 0, "end": 1000, "code": 0})
+
+
+def steps_without_a_member(record: Record) -> None:
+    (fault,) = of_kind(record, "fault")
+    fault["until_s"] += 10
+    for second in (3, 4, 5):
+        status = deepcopy([s for s in answers(record, "status") if s["time_s"] < fault["time_s"]][-1])
+        status.update(asked_s=fault["time_s"] + second, time_s=fault["time_s"] + second)
+        for machine in status["machines"]:
+            machine.update(silence_s=0, simulated_ms=status["committed_ms"] + 20 * second)
+        record.append(status)
+
+
+def a_machine_giving_up(record: Record) -> None:
+    of_kind(record, "exit")[0]["code"] = 1
+
+
+@pytest.mark.parametrize(
+    ("falsify", "check"),
+    [
+        (another_digest, "same_spikes"),
+        (a_commit_taken_back, "commits_last"),
+        (a_read_before_the_commit, "commits_last"),
+        (damage, "commits_last"),
+        (another_spike, "readers_get_the_commits"),
+        (a_slice_lost, "readers_get_the_commits"),
+        (a_slice_repeated, "readers_get_the_commits"),
+        (the_end_lost, "readers_get_the_commits"),
+        (a_stale_range, "readers_get_the_commits"),
+        (steps_without_a_member, "no_step_on_partial_input"),
+        (a_machine_giving_up, "the_run_finishes"),
+        (list.clear, "the_run_finishes"),
+    ],
+)
+def test_a_false_record_is_caught(
+    sound: tuple[Record, Reference], falsify: Callable[[Record], None], check: str
+) -> None:
+    record = deepcopy(sound[0])
+    falsify(record)
+    assert any(breach.startswith(check) for breach in broken_promises(record, sound[1]))
+
+
+def test_a_late_recovery_is_caught(sound: tuple[Record, Reference]) -> None:
+    assert late_recoveries(sound[0], limit_s=1e9) == []
+    assert len(late_recoveries(sound[0], limit_s=0)) == 1
+
+
+@pytest.mark.parametrize("rows", ["1,5 1,5 60,2", "1,5 1,4 60,2", "1,5 60,2 50,9"])
+def test_a_spike_repeated_or_out_of_order_is_seen(rows: str) -> None:
+    def is_ordered(rows: str) -> bool:
+        csv = io.BytesIO("".join(f"{row}\n" for row in ["step,neuron", *rows.split()]).encode())
+        return all(found["ordered"] for found in slices(csv))
+
+    assert is_ordered("1,4 1,5 50,9 60,2")
+    assert not is_ordered(rows)
