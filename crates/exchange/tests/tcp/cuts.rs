@@ -18,9 +18,8 @@ fn in_namespace(test: impl FnOnce()) {
         command.args(["--map-root-user", "--net", "sh", "-c", &script]);
         command
     };
-    if !unshare("true").status().is_ok_and(|status| status.success()) {
-        return eprintln!("skipped: this needs user namespaces, ip and nft");
-    }
+    let is_possible = unshare("true").status().is_ok_and(|status| status.success());
+    assert!(is_possible, "this needs user namespaces, ip and nft; `-- --skip cuts::` goes without");
     let name = thread::current().name().unwrap().to_owned();
     let mut again = unshare(r#"exec "$0" --exact "$1""#);
     let output = again.arg(env::current_exe().unwrap()).arg(name).env(INSIDE, "1").output().unwrap();
@@ -48,15 +47,20 @@ enum When {
 
 /// For a cut in either direction, either rank names the other, though the other never looks at its sockets.
 fn each_end_notices_alone(when: When) {
-    let case = |from: usize, observer: usize| {
+    let case = |from: usize, observer: usize, resets_pass: bool| {
         let ([mut a, mut b], addresses) = listeners();
         let (mut zero, mut one) = (End::new(&mut a, 0, &addresses), End::new(&mut b, 1, &addresses));
         if when != When::Connecting {
             assert_linked(&mut zero, &mut one);
+        }
+        if when == When::Idle {
             // Lets the last acknowledgements through, so that nothing is left to send.
             repeat_for(TIMEOUT / 8, || turn(&mut zero, &mut one));
         }
         cut(addresses[from], addresses[1 - from]);
+        if !resets_pass {
+            nft("add rule ip cut input tcp flags & rst == rst drop");
+        }
         if when == When::Sending {
             zero.send(1, b"never acknowledged");
             one.send(0, b"never acknowledged");
@@ -64,12 +68,18 @@ fn each_end_notices_alone(when: When) {
         let end: &mut End = if observer == 0 { &mut zero } else { &mut one };
         run_until(&mut [end], |ends| !ends[0].lost.is_empty());
         assert_eq!(end.accused(), [1 - observer as Rank]);
-        // The other kernel may give up first, and its reset can pass in the direction that is not cut.
-        assert!(matches!(end.lost[0].cause.kind(), ErrorKind::TimedOut | ErrorKind::ConnectionReset));
+        // The other kernel may give up first, but its reset passes only in the direction that is not cut.
+        match end.lost[0].cause.kind() {
+            ErrorKind::ConnectionReset => assert!(resets_pass && observer == from),
+            cause => assert_eq!(cause, ErrorKind::TimedOut),
+        }
     };
     // One after another: a rule outlives its case, and the next may be given the same port.
-    for (from, observer) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
-        case(from, observer);
+    // Without resets, an end can only be told by its own timer.
+    for (from, observer, resets_pass) in
+        [(0, 0, false), (0, 1, true), (1, 0, true), (1, 1, false), (0, 0, true), (1, 1, true)]
+    {
+        case(from, observer, resets_pass);
         nft("flush table ip cut");
     }
 }
