@@ -150,6 +150,7 @@ impl History {
         let Some(epoch) = self.epoch().filter(|epoch| epoch.number == commit.epoch) else {
             return Err(Violation(format!("epoch {} is not the latest, and cannot commit", commit.epoch)));
         };
+        require!(!epoch.members.is_empty(), "epoch {} has no members, and cannot commit", epoch.number);
         let (start, end, committed) = (commit.start, commit.end(), self.committed());
         require!(start == committed, "a window starts at step {start}, but {committed} is committed");
         let window_steps = u64::from(epoch.window_steps);

@@ -134,3 +134,19 @@ async fn a_lost_or_damaged_record_is_not_the_end_of_the_log() {
     }
     assert_eq!(store.existing_history().await.unwrap(), history);
 }
+
+#[tokio::test]
+async fn an_epoch_without_members_ends_the_last_and_commits_nothing() {
+    let ((_folder, store), script) = (temporary(), Script::small());
+    let mut history = script.run(&store, 1).await;
+    let Ok(Record::Commit(late)) = script.save(&store, &history, 1).await else { panic!() };
+    history.apply(Record::Epoch(epoch(&history, 0))).unwrap();
+
+    let mut empty = Commit { epoch: late.epoch + 1, ..late.clone() };
+    for parts in [&mut empty.spikes, &mut empty.state] {
+        (parts.author, parts.shares) = (Author::Epoch(empty.epoch), Vec::new());
+    }
+    for commit in [late, empty] {
+        assert!(history.apply(Record::Commit(commit.clone())).is_err(), "{commit:?}");
+    }
+}
