@@ -40,6 +40,8 @@ pub struct Machine {
     pub is_interrupted: Cell<bool>,
     /// How often its ranks have been killed.
     pub crews: Cell<u16>,
+    /// How many of those losses it had heard of when it last took part in a commit.
+    pub losses_before_commit: Cell<u16>,
     pub inbox: RefCell<Vec<Frame>>,
     is_paused: Cell<bool>,
     scheduler: AtomicWaker,
@@ -72,6 +74,7 @@ impl Machine {
             events: RefCell::default(),
             is_interrupted: Cell::new(false),
             crews: Cell::new(0),
+            losses_before_commit: Cell::new(0),
             inbox: RefCell::default(),
             is_paused: Cell::new(false),
             scheduler: AtomicWaker::new(),
@@ -81,7 +84,8 @@ impl Machine {
             interrupts,
         });
         world.machines.borrow_mut().push(machine.clone());
-        let crew = Ranks { world: world.clone(), machine: machine.clone(), reports: inbound };
+        let crew =
+            Ranks { world: world.clone(), machine: machine.clone(), reports: inbound, losses_reported: 0 };
         let (process, life) = (machine.clone(), live(crew, experiment, interrupted));
         world.spawn(async move {
             let mut life = pin!(life);
@@ -196,6 +200,7 @@ struct Ranks {
     world: Rc<World>,
     machine: Rc<Machine>,
     reports: UnboundedReceiver<Report>,
+    losses_reported: u16,
 }
 
 impl Crew for Ranks {
@@ -207,13 +212,18 @@ impl Crew for Ranks {
                 if assignment.addresses[assignment.ranks.start as usize].port()
                     != self.machine.crews.get() => {}
             Order::Begin(assignment) => *shift = Some(Shift::begin(&self.world, *assignment)),
-            Order::Committed(step) => shift.iter_mut().for_each(|shift| shift.committed = step),
+            Order::Committed(step) => {
+                self.machine.losses_before_commit.set(self.losses_reported);
+                shift.iter_mut().for_each(|shift| shift.committed = step);
+            }
             Order::Halt => *shift = None,
         }
     }
 
     async fn report(&mut self) -> Report {
-        self.reports.next().await.expect("the machine holds the sender")
+        let report = self.reports.next().await.expect("the machine holds the sender");
+        self.losses_reported += u16::from(matches!(report, Report::Lost { .. }));
+        report
     }
 
     fn fits(&self, _: &Plan, machines: &[ranvier_plan::Machine]) -> Result<(), String> {

@@ -87,8 +87,9 @@ pub fn play(seed: u64, bug: Option<Bug>) -> Aftermath<Option<Coverage>> {
     })
 }
 
+/// Whether it has lost its ranks six times without a commit.
 fn may_give_up(machine: &Machine) -> bool {
-    machine.crews.get() >= 6
+    machine.crews.get() - machine.losses_before_commit.get() >= 6
 }
 
 struct Story {
