@@ -61,9 +61,12 @@ impl Inquiry {
         // A link to a dead machine breaks long before its silence is conclusive. Blame a link only once both ends
         // have been heard from again, which also gives other broken links time to be reported.
         let settled = *self.first_cut.get_or_insert(now) + view.pace.beat;
-        let unheard = named(&|id| is_end(id) && now.saturating_sub(view.silence(id)) < settled);
-        if !unheard.is_empty() {
-            return Verdict::Doubtful(format!("for a sign of life from {unheard}, after a link broke"));
+        let is_unheard = |id| is_end(id) && now.saturating_sub(view.silence(id)) < settled;
+        if term.ids().any(is_unheard) {
+            return Verdict::Doubtful(match named(&|id| is_unheard(id) && id != view.me.id()).as_str() {
+                "" => "to learn why a link broke".to_owned(),
+                others => format!("for a sign of life from {others}, after a link broke"),
+            });
         }
         let benched = bench.cut(&term.ids().collect::<Vec<_>>(), links, now, view.committed);
         Verdict::Over(format!("links to {} broke", named(&|id| benched.contains(&id))), Vec::new())
