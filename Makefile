@@ -21,9 +21,10 @@ test-python: build package
 	$(BIN)/pytest
 
 # Apart from `make test`, since it takes Ceph from Debian's packages.
-test-s3: package
+test-s3: build package
 	tools/ceph/with-ceph.sh cargo test --locked -p ranvier-store --test store s3 -- --ignored
 	tools/ceph/with-ceph.sh $(BIN)/pytest tests/package/test_s3.py
+	tools/ceph/with-ceph.sh $(BIN)/pytest tests/under_faults -k ceph
 
 # These three take Open MPI and libclang, and the last two also MPICH and Slurm: see docs/clusters.md.
 test-mpi:

@@ -23,7 +23,7 @@ ENV = os.environ | {"PYTHONPATH": str(ROOT / "tools"), "PATH": f"{os.environ['PA
 
 
 class Lab:
-    """Hosts are named by single letters. With an S3 store they share the real loopback, where the store is."""
+    """Hosts are named by single letters. With an S3 store they share its loopback."""
 
     def __init__(self, folder: Path, s3_store: str | None = None) -> None:
         self.folder, self.disk = folder, folder / "disk"
@@ -58,7 +58,9 @@ class Lab:
                 group.wait()
         self._hub.communicate()
 
-    def launch(self, hosts: str, *options: object, timeout_s: int = 2, duration_ms: float = FOR_EVER_MS) -> None:
+    def launch(
+        self, hosts: str, *options: object, timeout_s: int = 2, duration_ms: float = FOR_EVER_MS
+    ) -> None:
         """Each host has process ids of its own, so nobody can tell that it is dead but by its silence."""
         for host in hosts:
             self._plug_in(host)
@@ -94,7 +96,11 @@ class Lab:
         for sources, targets in cuts:
             rule = f"ip saddr {{ {', '.join(map(self.address, sources))} }} drop"
             for host in targets:
-                self.call(host, "nft", f"table ip cut {{ chain in {{ type filter hook input priority 0; {rule}; }}; }}")
+                self.call(
+                    host,
+                    "nft",
+                    f"table ip cut {{ chain in {{ type filter hook input priority 0; {rule}; }}; }}",
+                )
         with self.fault("partition", ""):
             yield
         for host in "".join(targets for _, targets in cuts):
@@ -152,7 +158,9 @@ class Lab:
         if self._is_bridged and host not in self._hosts:
             self._hosts.add(host)
             self.call(None, "ip", "netns", "add", host)
-            self.call(None, "sh", "-c", f"ip link add to-{host} up master switch type veth peer eth netns {host}")
+            self.call(
+                None, "sh", "-c", f"ip link add to-{host} up master switch type veth peer eth netns {host}"
+            )
             address = f"ip address add {self.address(host)}/24 dev eth"
             self.call(host, "sh", "-c", f"ip link set lo up && ip link set eth up && {address}")
 
@@ -171,7 +179,9 @@ class Lab:
         return [*hub, "--net", *(["nsenter", f"--net=/run/netns/{host}"] if host else [])]
 
     def _start(self, host: str | None, *command: object) -> subprocess.Popen[bytes]:
-        self._groups.append(subprocess.Popen([*self._enter(host), *map(str, command)], env=ENV, process_group=0))
+        self._groups.append(
+            subprocess.Popen([*self._enter(host), *map(str, command)], env=ENV, process_group=0)
+        )
         return self._groups[-1]
 
 

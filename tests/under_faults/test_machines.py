@@ -73,7 +73,9 @@ def test_blame_for_one_broken_link_does_not_spread(lab: Lab) -> None:
     lab.await_commit(by="abcd")
     with lab.cut("a", "b", both_ways=True):
         lab.await_commit(by=lambda hosts: hosts in (set("acd"), set("bcd")))
-    blamed = [said["reason"] for said in of_kind(lab.record(), "said") if "links to" in said.get("reason", "")]
+    blamed = [
+        said["reason"] for said in of_kind(lab.record(), "said") if "links to" in said.get("reason", "")
+    ]
     assert blamed
     assert not any(f"{host} (pid" in reason for host in "cd" for reason in blamed)
     lab.finish()

@@ -54,7 +54,7 @@ class Observer:
         chores = [
             (lambda: self.ask("status"), status_every_s),
             (self.read_at_random, read_every_s),
-            (lambda: self._latest and self.ask("verify"), verify_every_s),
+            (lambda: self.ask("verify"), verify_every_s),
         ]
         threads = [threading.Thread(target=repeat, args=chore, daemon=True) for chore in chores]
         for thread in threads:

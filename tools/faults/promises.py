@@ -134,7 +134,9 @@ class _Known:
     def __init__(self, record: list[Entry], reference: Reference) -> None:
         claims = [(found["seen_s"], found["end"]) for found in of_kind(record, "slice")]
         for kinds, slack_s in ((("status", "verify"), 0), (("said", "exit"), CLOCK_SLACK_S)):
-            claims += [(told["time_s"] + slack_s, reference.committed(told)) for told in answers(record, *kinds)]
+            claims += [
+                (told["time_s"] + slack_s, reference.committed(told)) for told in answers(record, *kinds)
+            ]
         claims.sort()
         self._times_s = [time_s for time_s, _ in claims]
         self._steps: list[int] = list(accumulate((step for _, step in claims), max, initial=0))

@@ -1,4 +1,4 @@
-"""A record is a folder of files with one JSON object a line. Folders from several machines are read as one."""
+"""A record is a folder of files with one JSON object a line. Those of several machines are read as one."""
 
 import json
 import os
@@ -25,7 +25,7 @@ class Recorder:
         os.close(file)
 
     def fault(self, name: str, time_s: float, until_s: float, silenced: list[str]) -> None:
-        """Notes a fault. From `time_s` to `until_s`, the hosts in `silenced` could send no spike to the rest."""
+        """From `time_s` to `until_s`, the hosts in `silenced` could send no spike to the rest."""
         self.write("fault", name=name, time_s=time_s, until_s=until_s, silenced=silenced)
 
 

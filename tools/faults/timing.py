@@ -11,12 +11,14 @@ from faults.record import Entry, answers, of_kind
 def recoveries(record: list[Entry]) -> Iterator[tuple[Entry, float]]:
     """Each fault that silenced a member, and the time from its start to the next commit.
 
-    Windows that were saved before the fault do not count: the commit must follow a new epoch or the fault's end.
+    Windows saved before the fault do not count: the commit must follow a new epoch or the fault's end.
     """
     statuses = answers(record, "status")
     for fault in of_kind(record, "fault"):
         earlier = [status for status in statuses if status["time_s"] <= fault["time_s"]]
-        if not earlier or not any(m["ranks"] and m["host"] in fault["silenced"] for m in earlier[-1]["machines"]):
+        if not earlier or not any(
+            m["ranks"] and m["host"] in fault["silenced"] for m in earlier[-1]["machines"]
+        ):
             continue
         stuck, recovered_s = earlier[-1], math.inf
         for status in statuses[len(earlier) :]:
@@ -40,14 +42,17 @@ def summary(record: list[Entry]) -> Iterator[str]:
     statuses, faults = answers(record, "status"), of_kind(record, "fault")
     yield f"{len(faults)} faults: {dict(Counter(fault['name'] for fault in faults))}"
     yield f"entries: {dict(Counter(entry['kind'] for entry in record))}"
-    yield f"at the end: {[{key: status[key] for key in ('committed_ms', 'spikes', 'epochs')} for status in statuses[-1:]]}"
+    for last in statuses[-1:]:
+        yield f"at the end: {last['committed_ms']} ms, {last['spikes']} spikes, {last['epochs']} epochs"
     took_s: dict[str, list[float]] = {}
     for fault, seconds in recoveries(record):
         took_s.setdefault(fault["name"], []).append(seconds)
     for name, times_s in took_s.items():
         yield f"to the next commit, {name}: {_spread(times_s)}"
     yield f"to the next commit, all: {_spread([time_s for times_s in took_s.values() for time_s in times_s])}"
-    commits_s = [new["time_s"] for old, new in pairwise(statuses) if new["committed_ms"] > old["committed_ms"]]
+    commits_s = [
+        new["time_s"] for old, new in pairwise(statuses) if new["committed_ms"] > old["committed_ms"]
+    ]
     yield f"between commits: {_spread([b - a for a, b in pairwise(commits_s)])}"
     yield f"between answers of status: {_spread([b['time_s'] - a['time_s'] for a, b in pairwise(statuses)])}"
 
