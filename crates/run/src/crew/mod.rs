@@ -4,6 +4,7 @@
 mod child;
 #[cfg(feature = "mpi")]
 mod recruit;
+mod survey;
 mod tree;
 mod worker;
 
@@ -17,6 +18,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 #[cfg(feature = "mpi")]
 pub use self::recruit::serve_as_recruit;
+use self::survey::Survey;
 use self::tree::Tree;
 pub use self::worker::{WORKER_COMMAND, work};
 use crate::control::{News, Setup, Team};
@@ -73,12 +75,16 @@ async fn oversee(
             Ok(tree) => tree,
             Err(error) => return reports.send(worker::cannot_start(&error)).ok(),
         };
-        let mut ready = false;
+        let (mut ready, mut survey) = (false, None);
         loop {
             let news = tokio::select! {
                 order = orders.recv() => {
+                    let order = order?;
+                    if let Order::Begin(assignment) = &order && may_restart {
+                        survey = Some(Survey::of(assignment));
+                    }
                     // Until the new ports are known, an order can only be meant for the processes that were lost.
-                    Some(order?).filter(|_| ready).into_iter().for_each(|order| tree.order(order));
+                    Some(order).filter(|_| ready).into_iter().for_each(|order| tree.order(order));
                     continue;
                 }
                 news = tree.news() => news,
@@ -94,6 +100,13 @@ async fn oversee(
                     Report::Progress { epoch: pulse.epoch, step: pulse.step, waiting_for: pulse.culprit() }
                 }
             };
+            if let Some(survey) = survey.take_if(|survey| survey.is_called_for(&report)) {
+                // Half a beat, since the leader waits for one before it lays blame.
+                let (found, reports) = (survey.run(setup.timeout / 16), reports.clone());
+                tokio::spawn(async move {
+                    found.await.into_iter().try_for_each(|report| reports.send(report).ok())
+                });
+            }
             ready |= matches!(report, Report::Ready(_));
             let lost = matches!(report, Report::Lost { .. });
             reports.send(report).ok()?;
