@@ -87,7 +87,7 @@ def thousand(lab: Lab) -> None:
 
 def processes(lab: Lab) -> None:
     """A process for each core, against a thread for each."""
-    lab.compare_options(MEDIUM, 2000, "--ranks 1", f"--ranks {len(CORES)}")
+    lab.compare_options(MEDIUM, 1000, "--ranks 1", f"--ranks {len(CORES)}")
 
 
 def patterns(lab: Lab) -> None:
@@ -96,20 +96,20 @@ def patterns(lab: Lab) -> None:
     options = ["", *(f"--placement area {way}" for way in ways), "--placement interleaved"]
     for model in "halvard-medium", "halvard-small", "microcircuit":
         ranks = f"--ranks {len(CORES)} --no-replan"
-        lab.compare_options(find_model(model), 500, *(f"{ranks} {each}" for each in options))
+        lab.compare_options(find_model(model), 300, *(f"{ranks} {each}" for each in options))
 
 
 def hot_spot(lab: Lab) -> None:
-    """After one second the busy area calms down, and another takes its part."""
+    """After 600 ms the busy area calms down, and another takes its part."""
     model = load_model(MEDIUM)
     populations = {population["name"]: population for population in model["populations"]}
     for kind in "EI":
         first, second = populations[f"A07/{kind}"], populations[f"A20/{kind}"]
         extra_pa = first["params"]["I_e"] - second["params"]["I_e"]
-        first["currents"] = [{"amplitude": -extra_pa, "start": 1000}]
-        second["currents"] = [{"amplitude": extra_pa, "start": 1000}]
+        first["currents"] = [{"amplitude": -extra_pa, "start": 600}]
+        second["currents"] = [{"amplitude": extra_pa, "start": 600}]
     ranks = f"--ranks {len(CORES)}"
-    lab.compare_options(lab.save("moving", model), 3000, ranks, f"{ranks} --no-replan")
+    lab.compare_options(lab.save("moving", model), 2000, ranks, f"{ranks} --no-replan")
 
 
 @contextmanager
@@ -132,7 +132,7 @@ def eight_machines(lab: Lab, slowed: int, *options: str) -> Json:
     with tempfile.TemporaryDirectory(dir=lab.folder) as store, rivals(CORES[: slowed * each]):
         run = [str(RANVIER), "run", str(MEDIUM), "--out", store, *options]
         run += (
-            f"--duration 4000 --machines 8 --ranks {each} --address 127.0.0.1 --json --progress none".split()
+            f"--duration 2000 --machines 8 --ranks {each} --address 127.0.0.1 --json --progress none".split()
         )
         pins = [",".join(map(str, CORES[at * each :][:each])) for at in range(8)]
         machines = [subprocess.Popen(["taskset", "-c", pin, *run], stdout=subprocess.PIPE) for pin in pins]
@@ -147,7 +147,7 @@ def slow(lab: Lab) -> None:
         "one slow": partial(eight_machines, lab, 1),
         "one slow, --no-replan": partial(eight_machines, lab, 1, "--no-replan"),
     }
-    lab.compare("halvard-medium on 8 machines, 4000 ms", variants)
+    lab.compare("halvard-medium on 8 machines, 2000 ms", variants)
 
 
 def tables(lab: Lab) -> None:

@@ -3,7 +3,7 @@
 
 use ranvier_model::Step;
 
-use super::{Costs, JITTER, SPIKE_IN_MESSAGE_S, Workload};
+use super::{Costs, JITTER, RELAYED_JITTER, SPIKE_IN_MESSAGE_S, Workload};
 use crate::machine::{Machine, hosts};
 use crate::placement::{Layout, Ownership, Piece};
 use crate::plan::Scheme;
@@ -179,6 +179,9 @@ impl<'a> Forecaster<'a> {
             traffic.wait_for(path_s, computing_s, imports.period, imports.lookahead);
             let ends = [link.source, link.target].map(|end| self.threads(&grouped.groups[end].tree.members));
             traffic.keep_pace(ends[0] + ends[1], imports.lookahead);
+        }
+        if grouped.groups.iter().any(|group| group.tree.members.len() > 2) {
+            traffic.lateness *= RELAYED_JITTER;
         }
         traffic
     }

@@ -15,7 +15,9 @@ const SYNAPTIC_EVENT_S: f64 = 6e-9;
 /// An incoming spike's row of one projection, however short: finding it, and drawing what overhangs the rank.
 const ROW_S: f64 = 150e-9;
 /// The deviation of a core's work in one step, over its mean. Spikes come in clumps, and so do interrupts.
-const JITTER: f64 = 0.4;
+const JITTER: f64 = 0.3;
+/// How much worse that is in a tree: a rank that is late also holds back the spikes that it should pass on.
+const RELAYED_JITTER: f64 = 1.5;
 /// Encoding, carrying and decoding one spike in a message.
 const SPIKE_IN_MESSAGE_S: f64 = 10e-9;
 /// One message over TCP, both ends together.

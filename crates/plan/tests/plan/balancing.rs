@@ -106,7 +106,11 @@ fn settles_from_a_wrong_estimate_and_then_stays() {
         assert!(world.imbalance() > 3.0);
         assert!((1..=3).contains(&world.run(20)));
         assert!(world.imbalance() <= 1.15, "{}", world.imbalance());
-        assert_eq!(world.run(100), 0);
+        // One late refinement is allowed, if it is a true one.
+        let settled_s = world.busiest_s();
+        let refinements = world.run(100);
+        assert!(refinements == 0 || (refinements == 1 && world.busiest_s() < 0.98 * settled_s));
+        assert_eq!(world.run(200), 0);
     }
 }
 

@@ -113,8 +113,8 @@ fn a_misspelt_choice_lists_the_right_ones() {
 }
 
 #[test]
-fn areas_that_share_a_machine_do_not_all_keep_pace() {
+fn picks_what_was_measured_fastest_for_the_labs_model_on_one_machine() {
     let network = example("halvard-medium");
     let plan = Plan::new(&network, &machines(1, 32, 1, 32), &Costs::estimate(&network), &Options::default());
-    assert!(plan.groups().len() > 1 || plan.summary(&network).choices.exchange == ExchangeMode::Direct);
+    assert_eq!(plan.summary(&network).choices.exchange, ExchangeMode::Direct);
 }
