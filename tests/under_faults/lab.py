@@ -61,14 +61,12 @@ class Lab:
     def launch(
         self, hosts: str, *options: object, timeout_s: int = 2, duration_ms: float = FOR_EVER_MS
     ) -> None:
-        """Each host has process ids of its own, so nobody can tell that it is dead but by its silence."""
         for host in hosts:
             self._plug_in(host)
             run = [RANVIER, "run", *MODEL, "--out", self.store, "--duration", duration_ms, *options]
             run += ["--placement", "area", "--timeout", timeout_s]
-            boot = ["unshare", "--uts", "--pid", "--kill-child", "--mount-proc", "sh", "-c"]
             recorded = self._faults("record", "launch", *run, "--address", self.address(host))
-            self._runs[host] = self._start(host, *boot, 'hostname "$0" && exec "$@"', host, *recorded)
+            self._runs[host] = self._start(host, "sh", "-c", 'hostname "$0" && exec "$@"', host, *recorded)
 
     def address(self, host: str) -> str:
         return f"192.0.2.{ord(host)}" if self._is_bridged else "127.0.0.1"
@@ -151,7 +149,8 @@ class Lab:
         assert self._runs["z"].wait(PATIENCE_S) == self._observer.wait(PATIENCE_S) == 0
         reference = Reference.load(store, self.folder / "undisturbed-record")
         assert reference.slices, "the model is too quiet to show anything"
-        assert broken_promises(self.record(), reference) == []
+        broken = broken_promises(self.record(), reference)
+        assert not broken, "\n".join(broken)
         return reference
 
     def _plug_in(self, host: str) -> None:
@@ -179,9 +178,10 @@ class Lab:
         return [*hub, "--net", *(["nsenter", f"--net=/run/netns/{host}"] if host else [])]
 
     def _start(self, host: str | None, *command: object) -> subprocess.Popen[bytes]:
-        self._groups.append(
-            subprocess.Popen([*self._enter(host), *map(str, command)], env=ENV, process_group=0)
-        )
+        """With process ids of its own, so that none outlives the test, and only silence shows a death."""
+        tether = ["setpriv", "--pdeathsig=KILL", "unshare", "--uts", "--pid", "--kill-child", "--mount-proc"]
+        words = [*self._enter(host), *tether, *map(str, command)]
+        self._groups.append(subprocess.Popen(words, env=ENV, process_group=0))
         return self._groups[-1]
 
 

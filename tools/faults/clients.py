@@ -63,8 +63,8 @@ class Observer:
         done.set()
         for thread in threads:
             thread.join()
-        self.ask("verify")
         self.ask("status")
+        self.ask("verify")
 
     def ask(self, verb: str) -> None:
         asked_s = time.time()

@@ -40,6 +40,9 @@ class Reference:
 
 
 def broken_promises(record: list[Entry], reference: Reference) -> list[str]:
+    reached = max(map(reference.committed, answers(record, "status")), default=0)
+    if reached > max((found["end"] for found in reference.slices), default=0):
+        return [f"the undisturbed run has not been read up to step {reached}, so nothing was checked"]
     checks = (same_spikes, commits_last, readers_get_the_commits, no_step_on_partial_input, the_run_finishes)
     return [f"{check.__name__}: {breach}" for check in checks for breach in check(record, reference)]
 

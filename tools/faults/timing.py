@@ -9,16 +9,15 @@ from faults.record import Entry, answers, of_kind
 
 
 def recoveries(record: list[Entry]) -> Iterator[tuple[Entry, float]]:
-    """Each fault that silenced a member, and the time from its start to the next commit.
+    """Each fault that silenced a member or the leader, and the time from its start to the next commit.
 
     Windows saved before the fault do not count: the commit must follow a new epoch or the fault's end.
     """
     statuses = answers(record, "status")
     for fault in of_kind(record, "fault"):
         earlier = [status for status in statuses if status["time_s"] <= fault["time_s"]]
-        if not earlier or not any(
-            m["ranks"] and m["host"] in fault["silenced"] for m in earlier[-1]["machines"]
-        ):
+        needed = {m["host"] for last in earlier[-1:] for m in last["machines"] if m["ranks"] or m["leads"]}
+        if needed.isdisjoint(fault["silenced"]):
             continue
         stuck, recovered_s = earlier[-1], math.inf
         for status in statuses[len(earlier) :]:
