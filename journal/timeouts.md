@@ -53,8 +53,8 @@ Time to the next commit, and machines then at work, for a partition that stays (
 | 3 or 4 of 8 | butterfly | 13 s, 5 or 4 | 13 s, 5 or 4 |
 | 8 of 16 | any | not run | 24 to 25 s, 5 at the least |
 
-The second is kept. Its bad case benches sound machines for 16 s. Larger clusters will need more epochs; having machines probe
-each other would find the sides in one, and was not built.
+The second is kept. Its bad case benches sound machines for 16 s. Larger clusters will need more epochs; real machines showed
+that even eight can, so they now [probe each other](checking-from-outside.md) after a link breaks (3ae94de).
 
 Both rules need a rank with a broken link to keep its other links open. The first rank loop closed them, which would have spread
 the blame over the whole cluster. The simulation has a loop of its own and could not have seen that; we found it by reading

@@ -1,0 +1,67 @@
+# Checking from outside, on real machines
+
+**The problem.** The simulation replaces the rank's loop, the processes, TCP and the store, and was written by those who wrote
+the protocol. So the promises were read again, by someone who had written none of it, as statements about what clients see.
+[The guarantees](../docs/guarantees.md) have the checks and the figures.
+
+## What is recorded
+The follower of the long run printed 200 million spikes. The recorder keeps a hash and a count for each 50 steps and checks the
+order as they pass, so the whole record is 27 MB and any range can be compared.
+
+"Only committed windows" and "commits never go back" turned out to be one check: a spike that was read is a claim that its step is
+committed, and every later `status` must agree with every earlier claim.
+
+A window that was saved just before a fault is often committed just after it. Taken as "the next commit", it would make a recovery
+of 15 s look like 1 s. So only a commit after a new epoch, or after the fault's end, counts.
+
+Promise 4 is the weakest from outside, since positions are reported once a second. In 28 faults the survivors reported theirs, and
+none moved by a step. But a single step on partial input would show only in the digest.
+
+## Can it fail?
+Beside the falsified records in CI, three bugs were planted in the real program, once, by hand:
+
+| bug | what happened |
+|---|---|
+| ranks drop a remote spike now and then, but only after a recovery | `same_spikes` |
+| ranged readers skip the first spike of each batch | `readers_get_the_commits` |
+| ranks run three steps past their horizon | never reached the checker: the engine's own assertion ended the run |
+
+## What was found
+No wrong, lost or repeated spike. The run changed builds twice, each time at a power cut of all machines: f90efc6 for 18 faults,
+b151d84 with a trial change to the balancer for 16, and the change of 3ae94de for 17. The undisturbed run was f90efc6 throughout.
+
+**A partition with two sides took two epochs.** With machines 0, 2 and 4 cut from the other five, the first epoch benched one
+machine of each side, the second found the rest, and the commit came after 25.8 s, with four machines at work. The butterfly
+gives a machine three peers, so broken links show little. A third epoch would have missed the 30 s. Now a machine whose link
+breaks calls every other for half a beat, and reports those that are silent (3ae94de). The same partition then took one epoch and
+16.0 s, with all five at work. Three other splits took one epoch each. That is one trial each, and only on eight machines. A
+one-way cut of three from five kept the three: a call needs both directions, so presumably the suspect was among the five.
+
+**The log took a window without parts.** Since dcbec57 an epoch may have no members, and "a share for each member" is then true
+of a commit with none. No writer makes one, but a reader would have believed it. Found by asking what had replaced the test that
+refused such epochs; refused since 84552e3.
+
+**Plans flap on shared hosts. Not fixed.** Before any fault the run was planned again seven times in 100 s. Each change cost 2 to
+5 s, and a window took 1.3 to 1.9 s before and after. Ranks' busy times differed by about a fifth, in a pattern that held for some
+windows and changed at each rebuild. Of 116 epochs with members, 53 were such changes. Three remedies were tried against the
+balancer's closed-loop tests, and none was committed:
+
+| after a plan that did not pay | result |
+|---|---|
+| double the patience | fails `follows_a_moving_hot_spot` |
+| count only time already lost | 14 or 2 changes against 4 with wandering speeds, by when the rule applies |
+| halve the trust in forecast gains | 9 changes against 10 with speeds redrawn at each rebuild |
+
+The last ran in the middle third: four changes in 25 s, then none for 76 s, and 13 of 34 epochs, against 10 of 32 without it in the
+last third. That is no evidence. No test world flapped as the real one did, so the cause is not understood. `--no-replan` avoids it.
+
+**`status` reads the whole log**, so on Ceph it went from 0.2 s at the start to 1.6 s at 750 records. Not fixed.
+
+**The 30 s has no room for a stalled store.** Silence counts only while the store answers, so a loss during Ceph's 13 s stall took
+29.6 s, and a power cut of everything 31.5 s. Counting through the stall would evict sound machines, so it stays.
+
+## Tests that had been changed
+- *One-way cuts* had come to accept a reset as the cause, which let an end pass without a timer of its own. They now also run with
+  resets dropped, and accept one only in the direction that is open. Without namespaces they passed silently; now they fail.
+- *The simulation* excused any machine that had lost its ranks six times. The promise is six times without a commit, and that is
+  now what it asks. The 10,000 schedules and the seed that had failed pass.
