@@ -67,7 +67,7 @@ impl Block {
             .map(|it| wiring::longest_delay(network, &network.projections[it.projection]));
         let reach = delays.max().unwrap_or(0) + population.input_lag_steps();
         let listed: u64 = lists.iter().map(Listed::len).sum();
-        let add = |(counted, stored), bundle: &Bundle| (counted + bundle.counted, stored + bundle.stored());
+        let add = |(counted, stored), bundle: &Bundle| (counted + bundle.counted, stored + bundle.stored);
         Ok(Self {
             synapses: bundles.iter().fold((listed, listed), add),
             level,

@@ -15,7 +15,7 @@ pub enum SynapseMode {
     /// Stores those that repay it, as far as memory goes.
     #[default]
     Auto,
-    /// Six bytes each.
+    /// Between four and six bytes each.
     Stored,
     /// Next to no memory. Lists, and rules without autapses or multapses, are stored all the same.
     Drawn,

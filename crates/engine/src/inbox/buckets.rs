@@ -3,6 +3,7 @@
 use ranvier_model::Step;
 
 use crate::hints;
+use crate::simd::LANES;
 
 const CHUNK: usize = 256;
 const NONE: u32 = u32::MAX;
@@ -36,6 +37,7 @@ impl Buckets {
         }
     }
 
+    #[inline(never)]
     pub fn append(&mut self, entries: &[u32], steps: &[Step]) {
         let mut done = 0;
         loop {
@@ -43,6 +45,19 @@ impl Buckets {
             let Some(&entry) = entries.get(done) else { return };
             self.grow(steps[done], entry);
             done += 1;
+        }
+    }
+
+    /// Appends the first `len` of `entries` to one list.
+    #[inline(always)]
+    pub fn append_run(&mut self, entries: &[u32; LANES], len: usize, step: Step) {
+        let list = step as usize & (self.ends.len() - 1);
+        let end = self.ends[list] as usize;
+        if end.wrapping_sub(1) % CHUNK < CHUNK - LANES {
+            self.ends[list] += len as u32;
+            self.pool[end..end + LANES].copy_from_slice(entries);
+        } else {
+            self.append(&entries[..len], &[step; LANES]);
         }
     }
 

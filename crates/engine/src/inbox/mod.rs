@@ -13,7 +13,7 @@ use fearless_simd::prelude::*;
 use fearless_simd::u32x16;
 use ranvier_model::{Step, Value};
 
-use buckets::Buckets;
+pub use buckets::Buckets;
 pub use events::Events;
 use spill::Spill;
 pub use weights::{Quantum, Weights};
@@ -92,6 +92,11 @@ impl Inbox {
     /// The number of neurons.
     pub fn size(&self) -> u32 {
         self.layout.size
+    }
+
+    /// A port's buckets, if it has any. The next [`Self::post`] there sees to those that get overfull.
+    pub fn buckets(&mut self, port: usize) -> Option<&mut Buckets> {
+        self.ports[port].buckets.as_mut()
     }
 
     #[inline(always)]

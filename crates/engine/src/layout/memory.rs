@@ -11,9 +11,9 @@ use crate::wiring::{self, Listed, Rows, Stored, Tiling};
 use crate::{Config, SynapseMode};
 
 /// Nanoseconds to draw a synapse, to read a stored one, and to write one to fresh memory.
-const DRAW_NS: f64 = 1.5;
-const READ_NS: f64 = 1.0;
-const STORE_NS: f64 = 8.0;
+const DRAW_NS: f64 = 3.5;
+const READ_NS: f64 = 0.5;
+const STORE_NS: f64 = 10.0;
 /// The rest is left for bursts and for windows on their way to the store.
 const SHARE_OF_MEMORY: f64 = 0.7;
 /// Buckets take this many times their mean contents: they keep the room that the busiest moment needed, and
@@ -52,7 +52,11 @@ pub fn footprint(network: &Network, owned: &[Range<NeuronId>], config: &Config) 
 pub fn choose_stored(network: &Network, blocks: &mut [BlockLayout], config: &Config, mode: SynapseMode) {
     let mut room = config.memory_bytes as f64 * SHARE_OF_MEMORY - bytes(network, blocks);
     let saved_ns_each = |input: &Input| {
-        let draw_ns = DRAW_NS * input.synapses_drawn / input.synapses;
+        let shuffles = matches!(
+            network.projections[input.projection].rule,
+            Rule::FixedIndegree(_) | Rule::PairwiseBernoulli(_)
+        );
+        let draw_ns = if shuffles { 2.0 * DRAW_NS } else { DRAW_NS } * input.synapses_drawn / input.synapses;
         let uses = input.events_per_step / input.synapses * f64::from(config.steps_left);
         uses * (draw_ns - READ_NS) - draw_ns - STORE_NS
     };
@@ -60,7 +64,7 @@ pub fn choose_stored(network: &Network, blocks: &mut [BlockLayout], config: &Con
         blocks.iter_mut().flat_map(|block| &mut block.inputs).filter(|input| !input.stored).collect();
     inputs.sort_by(|a, b| saved_ns_each(b).total_cmp(&saved_ns_each(a)));
     for input in inputs {
-        let bytes = input.synapses * Stored::BYTES_EACH as f64;
+        let bytes = input.stored_bytes(network);
         input.stored = match mode {
             SynapseMode::Auto => saved_ns_each(input) > 0.0 && bytes <= room,
             mode => mode == SynapseMode::Stored,
@@ -77,6 +81,14 @@ fn bytes(network: &Network, blocks: &[BlockLayout]) -> f64 {
                 + block.inputs.iter().map(|input| block.input_bytes(network, input)).sum::<f64>()
         })
         .sum()
+}
+
+impl Input {
+    fn stored_bytes(&self, network: &Network) -> f64 {
+        let projection = &network.projections[self.projection];
+        let mean_row = self.synapses / network.populations[projection.source].neurons.len() as f64;
+        self.synapses * Stored::bytes_each(network, projection, mean_row)
+    }
 }
 
 impl BlockLayout {
@@ -104,8 +116,8 @@ impl BlockLayout {
         let first = network.populations[self.population].neurons.start;
         let tiles = tiling.covering(&(self.neurons.start - first..self.neurons.end - first)).len() as f64;
         let tiles = if input.stored && wiring::can_be_drawn(projection) { 1.0 } else { tiles };
-        let (indexed, bytes_each) = if input.stored {
-            (input.synapses, Stored::BYTES_EACH as f64)
+        let (indexed, stored_bytes) = if input.stored {
+            (input.synapses, input.stored_bytes(network))
         } else {
             (input.synapses_drawn, 0.0)
         };
@@ -116,9 +128,6 @@ impl BlockLayout {
         } else {
             bucket_bytes * projection.delay_ms.quantile(0.5) / network.dt_ms
         };
-        INPUT_BYTES
-            + tiles * Rows::expected_bytes(tiling.sources, indexed / tiles)
-            + input.synapses * bytes_each
-            + waiting
+        INPUT_BYTES + tiles * Rows::expected_bytes(tiling.sources, indexed / tiles) + stored_bytes + waiting
     }
 }

@@ -13,8 +13,8 @@ use crate::Config;
 use crate::inbox::{Gate, Quantum};
 use crate::wiring::{self, Tiling};
 
-/// The share of a core's cache that the slots in use of a thread's rings may take.
-const SHARE_OF_CACHE: f64 = 0.5;
+/// The share of a core's cache that a thread's rings may take. Its twin hyperthread needs as much.
+const SHARE_OF_CACHE: f64 = 0.25;
 /// Beyond the cache, a ring still wins when each of its lines takes this many events in a step.
 const DENSE_EVENTS_PER_LINE: f64 = 2.0;
 
@@ -80,13 +80,13 @@ impl BlockLayout {
                 * f64::from(tiling.targets_before(tiles.end) - tiling.targets_before(tiles.start));
             let events_per_step = synapses * config.spikes_per_step(network, projection.source);
 
-            let slots_in_use = projection.delay_ms.quantile(0.99) / network.dt_ms + 2.0;
-            let in_cache = slots_in_use * 8.0 * f64::from(channels) <= cache_each;
-            let dense =
-                events_per_step >= DENSE_EVENTS_PER_LINE * slots_in_use * cut.neurons.len() as f64 / 8.0;
             let reach = wiring::longest_delay(network, projection) + population.input_lag_steps();
-            let through_ring = (in_cache || dense) && f64::from(reach) < 8.0 * slots_in_use;
-            let through_ring = std::env::var("RING").map_or(through_ring, |ring| ring == "1");
+            let slots = f64::from(reach.next_power_of_two());
+            let slots_in_use = projection.delay_ms.quantile(0.99) / network.dt_ms + 2.0;
+            let in_cache = slots * 8.0 * f64::from(channels) <= cache_each;
+            let lines_in_use = slots_in_use * cut.neurons.len() as f64 / 8.0;
+            let dense = events_per_step >= DENSE_EVENTS_PER_LINE * lines_in_use && slots < 8.0 * slots_in_use;
+            let through_ring = in_cache || dense;
             let gate = Gate { weight: projection.weight, through_ring, reach };
             let port = if matches!(projection.rule, Rule::List(_)) {
                 usize::MAX

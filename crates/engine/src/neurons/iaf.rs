@@ -277,7 +277,7 @@ impl State {
             let own = of(at);
             let moved = *voltage * own.leak + synaptic_mv + (own.steady_pa + injected_pa) * own.mv_per_pa;
             let moved = if moved < own.floor_mv { own.floor_mv } else { moved };
-            *voltage = if step <= through { *voltage } else { moved };
+            *voltage = if step <= through { own.reset_mv } else { moved };
             crossed |= *voltage >= own.threshold_mv;
         }
         if !crossed {

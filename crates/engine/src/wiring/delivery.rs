@@ -5,7 +5,7 @@ use std::ops::Range;
 use fearless_simd::prelude::*;
 use ranvier_model::Step;
 
-use super::{Bundle, Sheaf, Synapses, Wanted};
+use super::{Bundle, Sheaf, Stored, Synapses, Wanted};
 use crate::feed::Feed;
 use crate::inbox::{Events, Inbox};
 
@@ -48,7 +48,7 @@ impl Hit {
     }
 
     fn lines(&self) -> usize {
-        1 + self.row.len().min(160) / 10
+        1 + self.row.len().min(512) / 12
     }
 }
 
@@ -118,12 +118,18 @@ fn post<S: Simd>(
         let (bundle, synapses) = (&bundles[hit.bundle as usize], &hit.sheaf(bundles).synapses);
         let ends_batch = hits.get(at + 1).is_none_or(|next| !hit.shares_batch_with(next, bundles));
         let mut from = hit.row.start;
-        while from < hit.row.end {
+        if let (Synapses::Stored(Stored::Runs(runs)), None) = (synapses, drop_through)
+            && let Some(buckets) = inbox.buckets(bundle.port)
+        {
+            posted += runs.post(hit.row.clone(), hit.step, buckets) as u64;
+            from = hit.row.end;
+        }
+        loop {
             from += match synapses {
                 Synapses::Drawn(_) => wanted.add(simd, &hit.row, from, hit.step, events),
                 Synapses::Stored(stored) => stored.add(simd, &hit.row, from, hit.step, events),
             };
-            if !ends_batch && events.len < Events::CAPACITY {
+            if from == hit.row.end && !ends_batch {
                 break;
             }
             let mut sift = drop_through.is_some();
@@ -137,6 +143,9 @@ fn post<S: Simd>(
             posted += events.len as u64;
             inbox.post(simd, bundle.port, events);
             events.len = 0;
+            if from == hit.row.end {
+                break;
+            }
         }
     }
     posted

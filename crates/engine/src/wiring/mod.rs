@@ -36,6 +36,8 @@ pub struct Bundle {
     /// Its share in the projection's count of synapses. Where a drawn tile lies on several blocks,
     /// nobody knows how it divides, so all of it counts for the block with its first target.
     pub counted: u64,
+    /// How many synapses it holds in memory.
+    pub stored: u64,
 }
 
 /// A drawn tile, or the stored synapses of any number of them.
@@ -82,7 +84,14 @@ impl Bundle {
             longest_delay(network, projection) as i32,
         );
         let numbers = tiling.covering(&block);
-        let stored = |(rows, stored)| Sheaf { rows, synapses: Synapses::Stored(stored) };
+        let mut stored = 0;
+        let mut write = |expected: f64, fill: &dyn Fn(&mut Writer)| {
+            let mut writer = Writer::new(network, projection, expected);
+            fill(&mut writer);
+            let (rows, synapses, count) = writer.finish();
+            stored += count;
+            Sheaf { rows, synapses: Synapses::Stored(synapses) }
+        };
         let mut counted = 0;
         let sheaves = if can_be_drawn(projection) {
             let make = |(number, rows): (u32, Rows)| {
@@ -100,13 +109,11 @@ impl Bundle {
             if store {
                 // Synapse numbers stay inside 32 bits.
                 let parts = (expected / MOST_SYNAPSES).ceil() as usize;
-                let writer = || Writer::new(tiling.sources, expected / parts as f64);
-                let parts = tiles.chunks(tiles.len().div_ceil(parts));
-                parts
-                    .map(|tiles| {
-                        stored(Stored::from_tiles(level, tiles, &delays, block.len() as u32, writer()))
-                    })
-                    .collect()
+                let size = block.len() as u32;
+                let part = |tiles| {
+                    write(expected / parts as f64, &|writer| writer.write_tiles(level, tiles, &delays, size))
+                };
+                tiles.chunks(tiles.len().div_ceil(parts)).map(part).collect()
             } else {
                 tiles
                     .into_iter()
@@ -117,35 +124,25 @@ impl Bundle {
             let make = |number| {
                 let pairs = pairs::draw(projection, &tiling, number, &block);
                 counted += pairs.len() as u64;
-                stored(Stored::from_pairs(level, &pairs, &delays, tiling.sources, block.start))
+                write(pairs.len() as f64, &|writer| writer.write_pairs(level, &pairs, &delays, block.start))
             };
             numbers.map(make).collect()
         };
         let first_source = network.populations[projection.source].neurons.start;
-        Self { source_population: projection.source, first_source, port, delays, sheaves, counted }
-    }
-
-    fn stored_sheaves(&self) -> impl Iterator<Item = (&Rows, &Stored)> {
-        self.sheaves.iter().filter_map(|sheaf| match &sheaf.synapses {
-            Synapses::Stored(stored) => Some((&sheaf.rows, stored)),
-            Synapses::Drawn(_) => None,
-        })
-    }
-
-    /// How many synapses are stored.
-    pub fn stored(&self) -> u64 {
-        self.stored_sheaves().map(|(rows, _)| u64::from(rows.synapses())).sum()
+        Self { source_population: projection.source, first_source, port, delays, sheaves, counted, stored }
     }
 
     /// Shows the stored synapses a source at a time, as the events of a spike at step 0.
     #[inline(always)]
     pub fn each_row<S: Simd>(&self, simd: S, mut show: impl FnMut(NeuronId, &Events)) {
         let mut events = Events::default();
-        for (rows, stored) in self.stored_sheaves() {
+        for Sheaf { rows, synapses } in &self.sheaves {
+            let Synapses::Stored(stored) = synapses else { continue };
             for (source, row) in rows.iter() {
-                for from in row.clone().step_by(Events::CAPACITY) {
+                let mut from = row.start;
+                while from < row.end {
                     events.len = 0;
-                    stored.add(simd, &row, from, 0, &mut events);
+                    from += stored.add(simd, &row, from, 0, &mut events);
                     show(self.first_source + source, &events);
                 }
             }
