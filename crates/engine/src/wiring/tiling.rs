@@ -8,9 +8,9 @@ use ranvier_model::{Network, Projection};
 use crate::random::{Key, Purpose};
 
 /// Narrow tiles waste little at the edge of an owner's range; long rows are cheap to look up.
-const LEAST_MEAN_ROW: f64 = 8.0;
+const LEAST_MEAN_ROW: f64 = 32.0;
 const NARROWEST: f64 = 64.0;
-pub const WIDEST: u32 = 4096;
+pub const WIDEST: u32 = 16_384;
 /// Keeps a tile's synapse numbers well inside 32 bits.
 pub const MOST_SYNAPSES: f64 = (1 << 29) as f64;
 
