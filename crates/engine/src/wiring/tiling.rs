@@ -8,7 +8,7 @@ use ranvier_model::{Network, Projection};
 use crate::random::{Key, Purpose};
 
 /// Narrow tiles waste little at the edge of an owner's range; long rows are cheap to look up.
-const LEAST_MEAN_ROW: f64 = 1e9;
+const LEAST_MEAN_ROW: f64 = 32.0;
 const NARROWEST: f64 = 64.0;
 pub const WIDEST: u32 = 16_384;
 /// Keeps a tile's synapse numbers well inside 32 bits.
