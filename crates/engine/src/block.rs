@@ -105,7 +105,8 @@ impl Block {
         if let Neurons::Iaf(neurons) = &self.neurons
             && step.is_multiple_of(self.trace_interval)
         {
-            let sample = |&neuron| Sample { step, neuron, v_m_mv: neurons.v_m_mv((neuron - first) as usize) };
+            let sample =
+                |&neuron| Sample { step, neuron, v_m_mv: neurons.v_m_mv((neuron - first) as usize).into() };
             self.samples.extend(self.traced.iter().map(sample));
         }
     }
