@@ -105,8 +105,7 @@ impl Block {
         if let Neurons::Iaf(neurons) = &self.neurons
             && step.is_multiple_of(self.trace_interval)
         {
-            let sample =
-                |&neuron| Sample { step, neuron, v_m_mv: neurons.v_m_mv((neuron - first) as usize).into() };
+            let sample = |&neuron| Sample { step, neuron, v_m_mv: neurons.v_m_mv((neuron - first) as usize) };
             self.samples.extend(self.traced.iter().map(sample));
         }
     }

@@ -51,7 +51,7 @@ impl Background {
         strip: &Range<usize>,
         step: Step,
         words: &mut Words,
-        inputs: &mut [[f32; STRIP]],
+        inputs: &mut [[f64; STRIP]],
     ) {
         let Some((_, alias)) = &self.counts else { return };
         let counts = words.of(simd, self.key, first + strip.start as u32, strip.len(), step);
@@ -59,12 +59,12 @@ impl Background {
         let channel_of = |weight: f64| if weight < 0.0 { inputs.len() - 1 } else { 0 };
         if let Value::Constant(weight) = self.drive.weight {
             for (input, &count) in inputs[channel_of(weight)].iter_mut().zip(&*counts) {
-                *input += count.cast_signed() as f32 * weight as f32;
+                *input += f64::from(count.cast_signed()) * weight;
             }
         } else {
             let inhibitory = channel_of(-1.0);
             for (at, (&weight, &count)) in self.weights[strip.clone()].iter().zip(&*counts).enumerate() {
-                inputs[if weight < 0.0 { inhibitory } else { 0 }][at] += count as f32 * weight as f32;
+                inputs[if weight < 0.0 { inhibitory } else { 0 }][at] += f64::from(count) * weight;
             }
         }
     }

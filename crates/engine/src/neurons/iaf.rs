@@ -16,7 +16,7 @@ use crate::random::{Key, Purpose};
 
 /// Silence would let a variable decay into subnormal numbers, which are a hundred times slower.
 const FLUSH_EVERY: Step = 256;
-const NEGLIGIBLE: f32 = 1e-20;
+const NEGLIGIBLE: f64 = 1e-50;
 
 pub struct IafNeurons {
     /// Counted from the start of the population.
@@ -33,12 +33,12 @@ pub struct IafNeurons {
 
 struct State {
     shape: PscShape,
-    voltages_mv: Vec<f32>,
+    voltages_mv: Vec<f64>,
     /// The last step of each neuron's refractory period.
     refractory_through: Vec<Step>,
     /// Each channel's current, and before it its slope if that is alpha-shaped; or the input held for
     /// the end of the refractory period.
-    synaptic: Vec<Vec<f32>>,
+    synaptic: Vec<Vec<f64>>,
 }
 
 /// Excitation and inhibition that decay alike need only one current between them.
@@ -79,7 +79,7 @@ fn all_alike(iaf: &Iaf) -> bool {
 impl IafNeurons {
     /// The memory that one neuron takes.
     pub fn bytes_each(iaf: &Iaf) -> usize {
-        8 + 4 * synaptic_variables(iaf) + if all_alike(iaf) { 0 } else { size_of::<Propagators>() }
+        12 + 8 * synaptic_variables(iaf) + if all_alike(iaf) { 0 } else { size_of::<Propagators>() }
     }
 
     pub fn new(
@@ -124,7 +124,7 @@ impl IafNeurons {
         let distinct = if all_alike(iaf) { 1 } else { neurons.len() };
         let propagators: Vec<_> = neurons.clone().take(distinct).map(propagators_of).collect();
         let initial = |(neuron, own): (u32, &Propagators)| {
-            draw(values.len(), &iaf.initial_v_m_mv, neuron) as f32 - own.rest_mv
+            draw(values.len(), &iaf.initial_v_m_mv, neuron) - own.rest_mv
         };
         let background = |(index, drive)| {
             Background::new(key.child(Purpose::Drive, index), drive, network.dt_ms, neurons.clone())
@@ -160,7 +160,7 @@ impl IafNeurons {
     ) {
         let (size, arrival) = (self.state.voltages_mv.len(), step - self.lag);
         let injected = self.currents.iter().filter(|current| current.steps.contains(&step));
-        let injected_pa = injected.fold(0.0, |sum, current| sum + current.amplitude_pa as f32);
+        let injected_pa = injected.fold(0.0, |sum, current| sum + current.amplitude_pa);
         self.backgrounds.iter_mut().for_each(|background| background.turn_to(arrival));
         let (inputs, words): (_, &mut Words) = (&mut room.inputs[..self.channels], &mut room.words);
 
@@ -168,7 +168,7 @@ impl IafNeurons {
             let strip = start..size.min(start + STRIP);
             for (channel, inputs) in inputs.iter_mut().enumerate() {
                 for (input, sum) in inputs.iter_mut().zip(&mut sums[channel * size..][strip.clone()]) {
-                    *input = self.quantum.weight(std::mem::take(sum)) as f32;
+                    *input = self.quantum.weight(std::mem::take(sum));
                 }
             }
             for background in &self.backgrounds {
@@ -186,13 +186,13 @@ impl IafNeurons {
         }
     }
 
-    pub fn v_m_mv(&self, at: usize) -> f32 {
+    pub fn v_m_mv(&self, at: usize) -> f64 {
         self.state.voltages_mv[at] + self.propagators[at % self.propagators.len()].rest_mv
     }
 
     /// A record is the end of the refractory period, the voltage, and the synaptic variables.
     pub fn record_bytes(&self) -> usize {
-        8 + 4 * self.state.synaptic.len()
+        12 + 8 * self.state.synaptic.len()
     }
 
     pub fn save(&self) -> Vec<u8> {
@@ -213,7 +213,7 @@ impl IafNeurons {
             self.state.refractory_through[at] = Step::from_le_bytes(record.as_chunks().0[0]);
             let variables = [&mut self.state.voltages_mv].into_iter().chain(&mut self.state.synaptic);
             for (field, variable) in record[4..].as_chunks().0.iter().zip(variables) {
-                variable[at] = f32::from_le_bytes(*field);
+                variable[at] = f64::from_le_bytes(*field);
             }
         }
     }
@@ -227,8 +227,8 @@ impl State {
         of: impl Fn(usize) -> &'a Propagators,
         strip: Range<usize>,
         step: Step,
-        injected_pa: f32,
-        inputs: &mut [[f32; STRIP]],
+        injected_pa: f64,
+        inputs: &mut [[f64; STRIP]],
         fire: &mut impl FnMut(usize),
     ) {
         let voltages = &mut self.voltages_mv[strip.clone()];

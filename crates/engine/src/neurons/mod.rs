@@ -32,7 +32,7 @@ pub enum Neurons {
 
 /// A thread's working space.
 pub struct Scratch {
-    inputs: Aligned<[[f32; STRIP]; 2]>,
+    inputs: Aligned<[[f64; STRIP]; 2]>,
     words: Words,
 }
 

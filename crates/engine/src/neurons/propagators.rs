@@ -5,16 +5,16 @@ use ranvier_model::{IafParams, Network, Step};
 /// Voltages are relative to the resting potential, as in NEST.
 #[derive(Clone, Copy)]
 pub struct Propagators {
-    pub rest_mv: f32,
-    pub threshold_mv: f32,
-    pub reset_mv: f32,
-    pub floor_mv: f32,
+    pub rest_mv: f64,
+    pub threshold_mv: f64,
+    pub reset_mv: f64,
+    pub floor_mv: f64,
     pub refractory_steps: Step,
     /// What is left of the voltage after a step.
-    pub leak: f32,
+    pub leak: f64,
     /// What a steady current adds in a step.
-    pub mv_per_pa: f32,
-    pub steady_pa: f32,
+    pub mv_per_pa: f64,
+    pub steady_pa: f64,
     /// Excitatory, then inhibitory.
     pub synapses: [Synaptic; 2],
 }
@@ -22,12 +22,12 @@ pub struct Propagators {
 #[derive(Clone, Copy)]
 pub struct Synaptic {
     /// What is left of the current after a step.
-    pub decay: f32,
-    pub mv_per_pa: f32,
+    pub decay: f64,
+    pub mv_per_pa: f64,
     /// For alpha currents: the slope that makes a weight the peak, and what a slope adds in a step.
-    pub slope_per_pa: f32,
-    pub pa_per_slope: f32,
-    pub mv_per_slope: f32,
+    pub slope_per_pa: f64,
+    pub pa_per_slope: f64,
+    pub mv_per_slope: f64,
 }
 
 impl Propagators {
@@ -38,22 +38,22 @@ impl Propagators {
             let decay = libm::exp(-dt / tau);
             let (mean, moment) = integrals(leak, decay, dt / tau_m - dt / tau);
             Synaptic {
-                decay: decay as f32,
-                mv_per_pa: (dt / params.c_m_pf * mean) as f32,
-                slope_per_pa: (std::f64::consts::E / tau) as f32,
-                pa_per_slope: (dt * decay) as f32,
-                mv_per_slope: (dt * dt / params.c_m_pf * moment) as f32,
+                decay,
+                mv_per_pa: dt / params.c_m_pf * mean,
+                slope_per_pa: std::f64::consts::E / tau,
+                pa_per_slope: dt * decay,
+                mv_per_slope: dt * dt / params.c_m_pf * moment,
             }
         };
         Self {
-            rest_mv: (params.e_l_mv) as f32,
-            threshold_mv: (params.v_th_mv - params.e_l_mv) as f32,
-            reset_mv: (params.v_reset_mv - params.e_l_mv) as f32,
-            floor_mv: (params.v_min_mv - params.e_l_mv) as f32,
+            rest_mv: params.e_l_mv,
+            threshold_mv: params.v_th_mv - params.e_l_mv,
+            reset_mv: params.v_reset_mv - params.e_l_mv,
+            floor_mv: params.v_min_mv - params.e_l_mv,
             refractory_steps: network.ceil_to_steps(params.t_ref_ms),
-            leak: leak as f32,
-            mv_per_pa: (-tau_m / params.c_m_pf * libm::expm1(-dt / tau_m)) as f32,
-            steady_pa: (params.i_e_pa) as f32,
+            leak,
+            mv_per_pa: -tau_m / params.c_m_pf * libm::expm1(-dt / tau_m),
+            steady_pa: params.i_e_pa,
             synapses: [params.tau_syn_ex_ms, params.tau_syn_in_ms].map(synaptic),
         }
     }
