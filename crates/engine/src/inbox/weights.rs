@@ -88,11 +88,11 @@ impl Weights {
     /// Packs a target in the block with the weight that a random word stands for.
     #[inline(always)]
     pub fn entry<S: Simd>(target: u32x16<S>, word: u32x16<S>) -> u32x16<S> {
-        ((random::position(word) << 4) & 0xff00_0000) | target
+        ((random::position(word) << 4) & 0xffff_0000) | target
     }
 
     #[inline(always)]
     pub fn levels<S: Simd>(&self, entries: Wide<u32x16<S>>) -> Wide<i32x16<S>> {
-        self.levels.at(wide!(|i| ((entries[i] >> 4) & 0x0ff0_0000) | 0x8_0000))
+        self.levels.at(wide!(|i| ((entries[i] >> 4) & 0x0fff_f000) | 0x800))
     }
 }

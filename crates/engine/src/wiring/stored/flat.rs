@@ -13,7 +13,7 @@ use crate::simd::{self, LANES};
 pub struct Flat(Vec<u8>);
 
 impl Flat {
-    pub const BYTES_EACH: usize = 4;
+    pub const BYTES_EACH: usize = 6;
 
     pub fn with_capacity(synapses: usize) -> Self {
         Self(hints::roomy((synapses + LANES) * Self::BYTES_EACH))
@@ -24,10 +24,18 @@ impl Flat {
     pub fn push(&mut self, entries: &[u32], delays: &[u32]) -> usize {
         let start = self.0.len();
         self.0.resize(start + entries.len() * Self::BYTES_EACH, 0);
-        for ((bytes, entry), delay) in self.0[start..].as_chunks_mut().0.iter_mut().zip(entries).zip(delays) {
-            assert!(*delay < 256, "this form has no room for long delays");
-            *bytes = (entry | delay << 16).to_ne_bytes();
-        }
+        let (front, back) = self.0[start..].split_at_mut(4 * entries.len());
+        front
+            .as_chunks_mut()
+            .0
+            .iter_mut()
+            .zip(entries)
+            .for_each(|(bytes, entry)| *bytes = entry.to_ne_bytes());
+        back.as_chunks_mut()
+            .0
+            .iter_mut()
+            .zip(delays)
+            .for_each(|(bytes, &delay)| *bytes = (delay as u16).to_ne_bytes());
         entries.len()
     }
 
@@ -38,9 +46,9 @@ impl Flat {
         for done in (0..count).step_by(LANES) {
             let skipped = (from - row.start) as usize + done;
             let entries = u8x64::from_slice(simd, &bytes[4 * skipped..][..4 * LANES]);
-            let entries: u32x16<S> = entries.bitcast();
-            let delays = (entries >> 16) & 0xff;
-            simd::store(entries, &mut events.entries[..], events.len + done);
+            let delays = bytes[4 * row.len() + 2 * skipped..][..2 * LANES].as_chunks().0;
+            let delays = u32x16::from_fn(simd, |lane| u16::from_ne_bytes(delays[lane]).into());
+            simd::store::<S>(entries.bitcast(), &mut events.entries[..], events.len + done);
             simd::store(delays + step, &mut events.steps[..], events.len + done);
         }
         events.len += count;
