@@ -7,7 +7,7 @@ machine's speed.
 ## The first plan: mean-field theory
 A neuron costs 1 ns a step and a synaptic event 2.5 ns. Owning any part of a population costs 15 ns for each incoming
 spike and projection. These are round figures from the microbenchmarks made before the design, and all are in
-`crates/plan/src/cost/mod.rs`. Rates come from Siegert's formula. A short trial run would serve too, but would cost a
+`crates/plan/src/cost/mod.rs`, where measurements have since raised them (`placement-and-patterns.md`). Rates come from Siegert's formula. A short trial run would serve too, but would cost a
 build on a bad plan; we did not try it.
 
 | Hz (commit `b6a155e`) | estimate | simulated |
@@ -49,4 +49,4 @@ a synthetic world whose costs differ from the model's by up to a factor of two, 
 
 In that world the busiest of 32 ranks settles within 1.15 of the mean after at most three new plans, and then none comes
 for 100 windows. With one machine of eight at half speed, a window settles within 1.2 times as long. These are results
-of a test, not of real machines.
+of a test, not of real machines. What real runs showed, and what changed since, is in `balancing-real-runs.md`.

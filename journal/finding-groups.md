@@ -55,4 +55,4 @@ the busy area on one machine and accepts an imbalance of 1.45. For the microcirc
 Leaving a machine idle has to win by 25% and fit in memory, and `--placement area` forbids it.
 
 The forecast knows nothing of fluctuations from step to step, which should favour groups, since they wait for one
-another only every 11 steps. That is reasoned and not measured.
+another only every 11 steps. It proved to matter most of all: see `placement-and-patterns.md`.

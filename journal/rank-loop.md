@@ -43,4 +43,6 @@ prints for a rank, but not in whether a thousand ranks fit. With that first gues
 | halvard-medium, 16 ranks, drawn | 121 | 136 |
 
 Stored synapses are known in advance. With drawn ones most memory is input on its way, which follows the activity, and
-there the estimate was low by 11 to 40%.
+there the estimate was low by 11 to 40%. Buckets keep the room of their busiest moment, so the estimate now takes 2.3 times
+their mean contents, and 8 KiB for each projection on each block (`c14b6fc`). A factor of 1.5 alone still left 22%. Both
+figures are fitted to the examples, whose 26 cases are now within 9%; a model with far stronger bursts may need more.
