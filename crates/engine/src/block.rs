@@ -32,6 +32,7 @@ pub struct Block {
 #[derive(Default)]
 pub struct Scratch {
     wiring: wiring::Scratch,
+    sums: Vec<i64>,
     neurons: neurons::Scratch,
 }
 
@@ -98,7 +99,7 @@ impl Block {
     pub fn step(&mut self, step: Step, scratch: &mut Scratch, fired: &mut Vec<Spike>) {
         let first = self.ids.start;
         dispatch!(self.level, simd => {
-            let sums = self.inbox.collect(simd, step, &mut scratch.wiring.events);
+            let sums = self.inbox.collect(simd, step, &mut scratch.wiring.events, &mut scratch.sums);
             let fire = |at: usize| fired.push(Spike { step, neuron: first + at as NeuronId });
             self.neurons.step(simd, step, sums, &mut scratch.neurons, fire);
         });

@@ -35,7 +35,7 @@ pub struct Gate {
 pub struct Inbox {
     ports: Vec<Port>,
     layout: Layout,
-    /// A power of two of slots.
+    /// A power of two of slots, or none.
     ring: Vec<i64>,
     slots: u32,
     spill: Spill,
@@ -80,13 +80,8 @@ impl Inbox {
     }
 
     pub fn ring_slots(gates: &[Gate]) -> u32 {
-        gates
-            .iter()
-            .filter(|gate| gate.through_ring)
-            .map(|gate| gate.reach)
-            .max()
-            .unwrap_or(1)
-            .next_power_of_two()
+        let reach = gates.iter().filter(|gate| gate.through_ring).map(|gate| gate.reach).max();
+        reach.map_or(0, u32::next_power_of_two)
     }
 
     /// The number of neurons.
@@ -136,10 +131,22 @@ impl Inbox {
     }
 
     /// All the input for `step`. The caller leaves zeros in its place.
+    /// Without a ring it is summed in `spare`, which the thread's other blocks keep in its cache.
     #[inline(always)]
-    pub fn collect<S: Simd>(&mut self, simd: S, step: Step, room: &mut Events) -> &mut [i64] {
+    pub fn collect<'a, S: Simd>(
+        &'a mut self,
+        simd: S,
+        step: Step,
+        room: &mut Events,
+        spare: &'a mut Vec<i64>,
+    ) -> &'a mut [i64] {
         let len = self.layout.sums() as usize;
-        let sums = &mut self.ring[(step & (self.slots - 1)) as usize * len..][..len];
+        let sums = if self.slots == 0 {
+            spare.resize(spare.len().max(len), 0);
+            &mut spare[..len]
+        } else {
+            &mut self.ring[(step & (self.slots - 1)) as usize * len..][..len]
+        };
         self.spill.move_into(step, sums);
         for port in &mut self.ports {
             if let Some(buckets) = &mut port.buckets {
