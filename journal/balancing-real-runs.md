@@ -10,7 +10,7 @@ forgiven on top from 40% to 25%.
 **A hot spot is followed.** When halvard-medium's busy area moves, 32 ranks end at 1.07 and 1.08 of the mean, after 4 and 2
 new plans in 18 and 12 windows. With halvard-small on 8 ranks and a move at 3,000 ms, the first new plan came at 3,200 ms and
 none before, when the ranks shared four cores and so were judged by processor time. Judged by wall time, on a host with a load
-of 30, it made six new plans in 80 windows, four of them before the move: it follows foreign load too, as it is meant to, and
+of 30, it made six new plans in 80 windows, five before the move could show: it follows foreign load too, as it is meant to, and
 cannot know that this will not last.
 
 **Small gains that last.** A machine of eight that recovers from half speed is worth 6%, and with dearer messages in the model
@@ -32,5 +32,7 @@ run show otherwise: its ranks computed hardly slower than the rest, and all rank
 computed. Our reading is that a rank sleeps when it has nothing to do, and then queues for its core, which is booked as waiting
 for a peer. The balancer rated the machine at 0.8 to 0.95, and explained the rest by a latency of 5 ms.
 
-The kernel reports a thread's time in the queue (`/proc/thread-self/schedstat`), and counting that as work should show the
-machine for what it is.
+**Tried, and not kept.** The kernel reports a thread's time in the queue (`/proc/thread-self/schedstat`), so we moved that
+from waiting to work. The machine was then rated at 0.5 and later 0.2 to 0.3, and the latency stayed below 0.1 ms, which bears the
+reading out. But the host had other work too, and the balancer chased it, with 6 new plans in 17 windows. Whether it gains time
+on a quiet host was not measured. That is the next thing to try.

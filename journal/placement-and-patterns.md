@@ -7,7 +7,7 @@ All times are seconds for a biological second on 32 ranks of one thread, over lo
 of an AMD EPYC (Zen 3). Other guests took up to a tenth of its processor time, and one descheduled core stops every rank
 that waits for it. So only large or repeated differences mean anything. Digests were equal throughout.
 
-## First round (`3815161`, one run each)
+## First round (the planner of `3815161`, one run each)
 
 | | halvard-medium | halvard-small | microcircuit |
 |---|---|---|---|
