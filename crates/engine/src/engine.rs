@@ -128,7 +128,10 @@ impl Engine {
     /// The owned neurons' state, in their order.
     pub fn states(&mut self) -> Vec<NeuronStates> {
         self.round(Task::Save, |_| {});
-        self.shared.stations().filter_map(|mut station| station.states.take()).collect()
+        let mut states: Vec<_> =
+            self.shared.stations().filter_map(|mut station| station.states.take()).collect();
+        states.sort_by_key(|states| states.neurons.start);
+        states
     }
 
     /// The voltages recorded since the last call, by step and then by neuron.
@@ -137,7 +140,7 @@ impl Engine {
         for mut station in self.shared.stations() {
             samples.extend(station.block.iter_mut().flat_map(|block| block.samples.drain(..)));
         }
-        samples.sort_by_key(|sample| sample.step);
+        samples.sort_by_key(|sample| (sample.step, sample.neuron));
         samples
     }
 

@@ -74,7 +74,6 @@ impl Shared {
         self.stations[at].lock().expect(POISONED)
     }
 
-    /// In the order of their neurons.
     pub fn stations(&self) -> impl Iterator<Item = MutexGuard<'_, Station>> {
         (0..self.stations.len()).map(|at| self.station(at))
     }

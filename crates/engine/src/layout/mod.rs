@@ -3,6 +3,7 @@
 mod cut;
 mod memory;
 
+use std::cmp::Reverse;
 use std::ops::Range;
 
 use ranvier_model::{Dynamics, Network, NeuronId, Rule};
@@ -44,6 +45,8 @@ pub struct Input {
 pub fn blocks(network: &Network, owned: &[Range<NeuronId>], config: &Config) -> Vec<BlockLayout> {
     let mut blocks = all_drawn(network, owned, config);
     memory::choose_stored(network, &mut blocks, config, config.synapses);
+    // A thread's small blocks come last, where others can take them and so even out the round.
+    blocks.sort_by_key(|block| (block.thread, Reverse(block.neurons.len())));
     blocks
 }
 
