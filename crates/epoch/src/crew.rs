@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
+use std::time::Duration;
 
 use ranvier_model::{NeuronStates, Spike, Step};
 use ranvier_plan::{Plan, Rank};
@@ -27,6 +28,11 @@ pub trait Crew {
 
     /// Whether `other` certainly ran on this host and has ended, so that no timeout is needed to tell.
     fn has_outlived(&self, other: &Process) -> bool;
+
+    /// How long a message takes to one of these machines, if that can be found out in a moment.
+    fn latency(&self, _machines: &[&Listeners]) -> Option<Duration> {
+        None
+    }
 }
 
 /// What a machine tells its ranks.

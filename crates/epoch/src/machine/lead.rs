@@ -95,16 +95,15 @@ impl<C: Crew> Machine<'_, C> {
         };
         let leader = self.leader.as_mut().or(pretender.as_mut());
         let Some(leader) = leader.filter(|_| solitary || self.has_seen_everyone) else { return Ok(None) };
-        let fits = |plan: &Plan, machines: &[_]| self.crew.fits(plan, machines);
-        let (offer, held_up) = match leader.decide(&view, &mut |members| self.planner.plan_for(members, fits))
-        {
-            Decision::Commit(saved) => (Some(Offer::Commit(saved.into_iter().cloned().collect())), None),
-            Decision::Regroup { members, plan, reason } => {
-                (Some(self.epoch(&members, Some(plan), reason)), None)
-            }
-            Decision::Wait(why) => (None, why),
-            Decision::TooSmall(lack) => return Err(Error::TooLarge(lack)),
-        };
+        let (offer, held_up) =
+            match leader.decide(&view, &mut |members| self.planner.plan_for(members, self.crew)) {
+                Decision::Commit(saved) => (Some(Offer::Commit(saved.into_iter().cloned().collect())), None),
+                Decision::Regroup { members, plan, reason } => {
+                    (Some(self.epoch(&members, Some(plan), reason)), None)
+                }
+                Decision::Wait(why) => (None, why),
+                Decision::TooSmall(lack) => return Err(Error::TooLarge(lack)),
+            };
         self.held_up = held_up;
         Ok(offer)
     }

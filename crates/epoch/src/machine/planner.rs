@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 
 use ranvier_model::Network;
-use ranvier_plan::{Balancer, Carrier, Machine, Measured, Options, Plan};
+use ranvier_plan::{Balancer, Carrier, Measured, Options, Plan};
 use ranvier_store::Commit;
 use tokio::time::Instant;
 
-use crate::Timing;
 use crate::notice::Notice;
 use crate::term::Term;
 use crate::timing::mean_s;
+use crate::{Crew, Timing};
 
 /// The balancer holds up commits while it thinks, so it gets no more than one part in this many of the time.
 const REST: u32 = 20;
@@ -41,18 +41,20 @@ impl<'a> Planner<'a> {
         }
     }
 
-    pub fn plan_for(
-        &mut self,
-        members: &[&Notice],
-        fits: impl Fn(&Plan, &[Machine]) -> Result<(), String>,
-    ) -> Result<Plan, String> {
+    pub fn plan_for(&mut self, members: &[&Notice], crew: &impl Crew) -> Result<Plan, String> {
         let ids: Vec<_> = members.iter().map(|notice| notice.id()).collect();
         if let Some(lack) = self.refused.get(&ids) {
             return Err(lack.clone());
         }
+        let listeners: Vec<_> = members.iter().filter_map(|notice| notice.listeners.as_ref()).collect();
+        if let Some(latency) = crew.latency(&listeners) {
+            self.balancer.expect_latency(latency.as_secs_f64());
+        }
         let machines: Vec<_> = members.iter().map(|notice| notice.capacity).collect();
         let plan = self.balancer.plan_for(self.network, &machines, self.options);
-        fits(&plan, &machines).map(|()| plan).inspect_err(|lack| _ = self.refused.insert(ids, lack.clone()))
+        crew.fits(&plan, &machines)
+            .map(|()| plan)
+            .inspect_err(|lack| _ = self.refused.insert(ids, lack.clone()))
     }
 
     /// Takes in a window, and proposes a plan if one would repay the rebuild.

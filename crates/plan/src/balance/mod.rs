@@ -49,6 +49,8 @@ pub struct Measured {
 #[derive(Debug, Default)]
 pub struct Balancer {
     carrier: Carrier,
+    /// What a probe of the network found, or 0.
+    probed_latency_s: f64,
     /// What `windows` were measured on.
     plan: Option<Plan>,
     /// Under this plan, the newest first, each with its length.
@@ -74,6 +76,11 @@ impl Balancer {
     /// The same, for ranks that do not talk over TCP.
     pub fn over(carrier: Carrier) -> Self {
         Self { carrier, ..Self::default() }
+    }
+
+    /// Until a window has been measured, plans reckon with at least this latency between machines.
+    pub fn expect_latency(&mut self, latency_s: f64) {
+        self.probed_latency_s = latency_s;
     }
 
     /// Takes note of a window that ran under `plan`, and returns a better plan if the gain repays a rebuild.
@@ -142,7 +149,9 @@ impl Balancer {
     /// A plan for new members, with what has been learnt. Speeds carry over only if the machines look the same.
     pub fn plan_for(&self, network: &Network, machines: &[Machine], options: &Options) -> Plan {
         if self.windows.is_empty() {
-            return Plan::new(network, machines, &Costs::estimate(network).over(self.carrier), options);
+            let mut costs = Costs::estimate(network).over(self.carrier);
+            costs.latency_s = costs.latency_s.max(self.probed_latency_s);
+            return Plan::new(network, machines, &costs, options);
         }
         let known = self.recent(self.patience());
         let mut machines = machines.to_vec();

@@ -2,16 +2,19 @@
 //! Under MPI they are recruits instead: processes that the launcher started.
 
 mod child;
+mod latency;
 #[cfg(feature = "mpi")]
 mod recruit;
 mod survey;
 mod tree;
 mod worker;
 
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::time::Duration;
 use std::{future, io, thread};
 
-use ranvier_epoch::{Crew, Order, Process, Report};
+use ranvier_epoch::{Crew, Listeners, Order, Process, Report};
 use ranvier_model::Network;
 use ranvier_plan::{Machine, Plan};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -30,6 +33,8 @@ use crate::{Error, host};
 pub struct ProcessCrew {
     network: Arc<Network>,
     resources: Resources,
+    /// Where the ranks listen, unless MPI carries their spikes.
+    ip: Option<IpAddr>,
     orders: UnboundedSender<Order>,
     reports: UnboundedReceiver<Report>,
     /// Last, so that it is joined after `orders` has closed.
@@ -50,13 +55,14 @@ impl ProcessCrew {
         let (orders, order_queue) = unbounded_channel();
         let (report_queue, reports) = unbounded_channel();
         let (network, resources) = (setup.network.clone(), setup.resources.clone());
+        let ip = recruits.is_none().then_some(setup.ip);
         let runtime = worker::runtime()?;
         // The kernel ties children's lives to the thread that started them, so they get one that lasts.
         let foreman = thread::Builder::new().name("crew".to_owned()).spawn(move || {
             worker::leave_signals_to_the_machine();
             runtime.block_on(oversee(setup, recruits, order_queue, &report_queue));
         })?;
-        Ok(Self { network, resources, orders, reports, _foreman: Joined(Some(foreman)) })
+        Ok(Self { network, resources, ip, orders, reports, _foreman: Joined(Some(foreman)) })
     }
 }
 
@@ -137,5 +143,12 @@ impl Crew for ProcessCrew {
 
     fn has_outlived(&self, other: &Process) -> bool {
         host::has_ended(other)
+    }
+
+    fn latency(&self, machines: &[&Listeners]) -> Option<Duration> {
+        let own_ip = self.ip?;
+        let others = machines.iter().filter(|listeners| listeners.ip != own_ip);
+        let addresses = others.filter_map(|it| Some(SocketAddr::new(it.ip, *it.ports.first()?)));
+        latency::one_way(&addresses.collect::<Vec<_>>())
     }
 }

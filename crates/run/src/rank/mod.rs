@@ -26,6 +26,9 @@ use crate::control::{News, Setup, Team};
 use crate::host;
 use crate::pulse::metronome;
 
+/// On a slower network a spin rarely sees the answer, and takes the core from whatever carries it.
+const LATENCY_WORTH_SPINNING_S: f64 = 200e-6;
+
 /// What a rank keeps open beside its links.
 const OTHER_FILES: u64 = 32;
 
@@ -54,9 +57,11 @@ impl Fabric for Listener {
                 peers.len()
             ));
         }
-        let Assignment { epoch, ranks, addresses, secret, .. } = assignment;
+        let Assignment { epoch, plan, ranks, addresses, secret, .. } = assignment;
         let peers: Vec<_> = peers.iter().map(|&peer| (peer, addresses[peer as usize])).collect();
-        Ok(Tcp::connect(self, ranks.start, *epoch, *secret, &peers, setup.timeout, setup.resources.own_cores))
+        let is_near = plan.machines().len() == 1 || plan.costs().latency_s < LATENCY_WORTH_SPINNING_S;
+        let spin = setup.resources.own_cores && is_near;
+        Ok(Tcp::connect(self, ranks.start, *epoch, *secret, &peers, setup.timeout, spin))
     }
 }
 
