@@ -19,8 +19,6 @@ const MAX_MESH_MACHINES: usize = 8;
 const MAX_INTERLEAVED_PIECES: usize = 1 << 16;
 /// Forecasts are rough, so leaving a machine idle has to win by this factor.
 const IDLE_MACHINE_HANDICAP: f64 = 1.25;
-/// On a slow network it may be best to give each group one machine, and only the dearest these few more.
-const SPARE_MACHINES: [usize; 3] = [1, 3, MAX_MESH_MACHINES - 1];
 /// Messages disturb more than their own rank: their mean time counts this much again.
 const MESSAGE_HANDICAP: f64 = 0.5;
 /// The layouts that go on to be tried with every scheme.
@@ -95,10 +93,7 @@ impl Search<'_> {
         strongest.sort_by(|&a, &b| machines[b].power().total_cmp(&machines[a].power()));
 
         let mut layouts: Vec<Layout> = Vec::new();
-        let halvings = successors(Some(machines.len()), |&used| (used > 1).then(|| used.div_ceil(2)));
-        let groups = groupings.iter().map(Vec::len).filter(|&groups| groups > 1).min();
-        let snug = groups.into_iter().flat_map(|groups| SPARE_MACHINES.map(|spare| groups + spare));
-        for used in halvings.chain(snug.filter(|&used| used < machines.len())) {
+        for used in successors(Some(machines.len()), |&used| (used > 1).then(|| used.div_ceil(2))) {
             let mut powers = vec![0.0; machines.len()];
             strongest[..used].iter().for_each(|&host| powers[host] = machines[host].rank_power());
             let powers: Vec<f64> = hosts.iter().map(|&host| powers[host]).collect();
@@ -126,8 +121,6 @@ impl Search<'_> {
             layouts.push(cutter.packed(grouping, &[hosts.len()]));
             if grouping.len() > 1 && machines.len() > 1 {
                 layouts.push(cutter.packed(grouping, &by_machine));
-                let bins = cutter.apportion(grouping, &by_machine);
-                layouts.extend(bins.map(|bins| cutter.packed(grouping, &bins)));
             }
             if grouping.len() >= hosts.len() {
                 layouts.push(cutter.packed(grouping, &vec![1; hosts.len()]));

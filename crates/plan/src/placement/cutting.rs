@@ -57,32 +57,6 @@ impl Cutter<'_> {
         layout.fuse_groups_within_ranks(self.wiring.network)
     }
 
-    /// A bin of whole machines for each group, the dearest first, if there are enough machines of `ranks` each.
-    /// Every spare machine goes to the group that has the most work for each of its own.
-    pub fn apportion(&self, grouping: &Grouping, ranks: &[usize]) -> Option<Vec<usize>> {
-        let mut rest = self.powers;
-        let machines = ranks.iter().filter_map(|&ranks| rest.split_off(..ranks));
-        let ends = machines.scan(0, |end, powers| {
-            *end += powers.len();
-            Some(powers.iter().any(|&power| power > 0.0).then_some(*end))
-        });
-        let mut ends: Vec<usize> = ends.flatten().collect();
-        *ends.last_mut()? = self.powers.len();
-
-        let mut shares: Vec<(f64, usize)> = grouping.iter().map(|group| (self.cost_s(group), 1)).collect();
-        shares.sort_by(|a, b| b.0.total_cmp(&a.0));
-        for _ in 0..ends.len().checked_sub(grouping.len())? {
-            let each_s = |&(cost_s, machines): &(f64, usize)| cost_s / machines as f64;
-            shares.iter_mut().max_by(|a, b| each_s(a).total_cmp(&each_s(b)))?.1 += 1;
-        }
-        let (mut taken, mut start) = (0, 0);
-        let bins = shares.iter().map(|(_, machines)| {
-            taken += machines;
-            ends[taken - 1] - std::mem::replace(&mut start, ends[taken - 1])
-        });
-        Some(bins.collect())
-    }
-
     fn cost_s(&self, populations: &[usize]) -> f64 {
         let whole = |&population: &usize| self.workload.cost_s(population, self.wiring.size(population));
         populations.iter().map(whole).sum()

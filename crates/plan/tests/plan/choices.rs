@@ -53,20 +53,6 @@ fn keeps_short_delays_inside_machines_only_if_the_network_is_slow() {
 }
 
 #[test]
-fn on_a_slow_network_only_the_busy_area_spans_machines() {
-    let network = example("halvard-full");
-    let costs = Costs { latency_s: 1e-3, ..Costs::estimate(&network) };
-    let plan = Plan::new(&network, &machines(39, 8, 1, 8), &costs, &Options::default());
-    let mut hosts = vec![BTreeSet::new(); 32];
-    for rank in 0..plan.ranks() {
-        for neurons in plan.owned(&network, rank) {
-            hosts[network.population_of(neurons.start) / 2].insert(plan.machine_of(rank));
-        }
-    }
-    assert_eq!((0..32).filter(|&area| hosts[area].len() > 1).collect::<Vec<_>>(), [7]);
-}
-
-#[test]
 fn leaves_machines_idle_only_if_that_is_faster_allowed_and_fits() {
     let network = wired("iaf_psc_exp", &[100_000], &[(0, 0, 1000, 1)]);
     let used = |machines: &[Machine], latency_s, placement| {
