@@ -59,8 +59,8 @@ pub struct Balancer {
     age: usize,
     /// For how many windows nothing has spoken against it.
     calm: usize,
-    /// The plan that this balancer last gave up.
-    abandoned: Option<Plan>,
+    /// The plan that this balancer last gave up, and how long a step then took.
+    abandoned: Option<(Plan, f64)>,
     /// How many times patience has been doubled.
     mistakes: u32,
     /// How many times the network has been given another chance.
@@ -133,12 +133,13 @@ impl Balancer {
             let gain: Gain = self.gains(&wiring, plan, &candidate, steady.costs.latency_s).sum();
             return (gain.exceeds(LEAST_STEADY_GAIN) && repays(gain, PERSISTENCE)).then_some(candidate);
         }
-        // Refining a plan is no mistake. Losing all of its lead over the one before, and soon, is.
+        // Refining a plan is no mistake. Soon having no lead over the one before, on paper or on the clock, is.
         let step_s = |plan: &Plan| plan.forecast(&recent.forecaster(&wiring)).time_s;
-        if let Some(before) = self.abandoned.replace(plan.clone())
+        let taken_s = measured.wall_s / f64::from(measured.steps);
+        if let Some((before, before_s)) = self.abandoned.replace((plan.clone(), taken_s))
             && are_alike(before.machines(), machines)
             && self.age <= SHORT_LIFE * patience
-            && step_s(plan) >= (1.0 - LEAST_GAIN) * step_s(&before)
+            && (step_s(plan) / step_s(&before)).max(taken_s / before_s) >= 1.0 - LEAST_GAIN
         {
             self.mistakes += u32::from(patience < MEMORY);
         }

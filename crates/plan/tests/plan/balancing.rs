@@ -16,6 +16,8 @@ struct World {
     speeds: Vec<f64>,
     /// Added to every step while the plan uses several machines.
     waiting_s: f64,
+    /// No window takes less, whatever the plan.
+    least_wall_s: f64,
     build_s: f64,
     steps_left: Step,
     random: u64,
@@ -26,7 +28,19 @@ impl World {
         let plan = Plan::new(&network, &machines, &Costs::at_rates(rates_hz.clone()), &Options::default());
         let (balancer, speeds) = (Balancer::new(), vec![1.0; machines.len()]);
         let (waiting_s, build_s, steps_left, random) = (0.0, 0.5, 1000 * WINDOW, 1);
-        Self { network, machines, balancer, plan, rates_hz, speeds, waiting_s, build_s, steps_left, random }
+        Self {
+            network,
+            machines,
+            balancer,
+            plan,
+            rates_hz,
+            speeds,
+            waiting_s,
+            least_wall_s: 0.0,
+            build_s,
+            steps_left,
+            random,
+        }
     }
 
     fn lab(machines: Vec<Machine>) -> Self {
@@ -85,7 +99,7 @@ impl World {
             sizes.zip(&self.rates_hz).map(|(size, rate_hz)| size * rate_hz * 0.1).collect();
         let spikes = spikes.iter().map(|spikes| (spikes * self.noise()) as u64).collect();
         let waiting_s = if self.machines_used() > 1 { self.waiting_s * f64::from(WINDOW) } else { 0.0 };
-        let wall_s = busy_s.iter().copied().fold(0.0, f64::max) + waiting_s;
+        let wall_s = busy_s.iter().copied().fold(self.least_wall_s, f64::max) + waiting_s;
         let measured = Measured { steps: WINDOW, wall_s, spikes, busy_s, build_s: self.build_s };
         let Self { network, plan, machines, steps_left, .. } = self;
         let better =
@@ -124,6 +138,19 @@ fn follows_a_moving_hot_spot() {
         assert!(world.run(3) == 1 && world.imbalance() < 1.5, "{}", world.imbalance());
         assert!(world.run(27) <= 2 && world.imbalance() <= 1.15, "{}", world.imbalance());
     }
+}
+
+#[test]
+fn tires_of_plans_that_are_better_only_on_paper() {
+    let mut world = World::lab(machines(1, 32, 1, 32));
+    world.least_wall_s = 1.0;
+    let mut plans = 0;
+    for area in 0..20 {
+        world.rates_hz[2 * area..2 * area + 2].fill(0.1);
+        world.rates_hz[62 - 2 * area..64 - 2 * area].fill(8.0);
+        plans += world.run(3);
+    }
+    assert!((1..=6).contains(&plans), "{plans}");
 }
 
 #[test]
