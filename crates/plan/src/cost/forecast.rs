@@ -3,7 +3,7 @@
 
 use ranvier_model::Step;
 
-use super::{Costs, JITTER, RELAYED_JITTER, SPIKE_IN_MESSAGE_S, TOLL_SHARE, Workload};
+use super::{Costs, JITTER, RELAYED_JITTER, SPIKE_IN_MESSAGE_S, Workload};
 use crate::machine::{Machine, hosts};
 use crate::placement::{Layout, Ownership, Piece};
 use crate::plan::Scheme;
@@ -192,16 +192,14 @@ impl<'a> Forecaster<'a> {
             return 0.0;
         }
         let message_s = self.message_s(&gather.populations, gather.period);
-        let cost_s = |from: usize, to: usize| message_s + self.toll_s(tree.members[from], tree.members[to]);
         let mut send = |from: usize, to: usize| {
-            traffic.send(tree.members[from], tree.members[to], cost_s(from, to), gather.period);
+            traffic.send(tree.members[from], tree.members[to], message_s, gather.period);
             self.hop_s(tree.members[from], tree.members[to])
         };
 
         // A parent handles its children's messages one after another.
         let (mut farthest_s, mut serving_s) = (vec![0.0; tree.members.len()], vec![0.0; tree.members.len()]);
         for (child, parent) in tree.branches().rev() {
-            let message_s = cost_s(child, parent);
             let up_s = if child < gather.contributors { send(child, parent) + message_s / 2.0 } else { 0.0 };
             let branch_s = up_s + send(parent, child) + farthest_s[child] + serving_s[child];
             farthest_s[parent] = branch_s.max(farthest_s[parent]);
@@ -212,7 +210,7 @@ impl<'a> Forecaster<'a> {
                 tree.rounds(root).into_iter().filter(|round| round.speaks(root, gather.contributors));
             let round_s = rounds.map(|round| {
                 let hops_s = round.partners.iter().map(|&partner| send(root, partner));
-                greatest(hops_s) + round.partners.iter().map(|&partner| cost_s(root, partner)).sum::<f64>()
+                greatest(hops_s) + message_s * round.partners.len() as f64
             });
             round_s.sum::<f64>()
         });
@@ -227,12 +225,6 @@ impl<'a> Forecaster<'a> {
 
     fn threads(&self, ranks: &[Rank]) -> u32 {
         ranks.iter().map(|&rank| self.machines[self.hosts[rank as usize]].threads).sum()
-    }
-
-    /// What a message costs beyond the usual for leaving its machine.
-    fn toll_s(&self, from: Rank, to: Rank) -> f64 {
-        let is_local = self.hosts[from as usize] == self.hosts[to as usize];
-        if is_local { 0.0 } else { (TOLL_SHARE * self.costs.latency_s - self.costs.message_s).max(0.0) }
     }
 
     /// Inside a machine, noticing a message takes about as long as handling one end of it.

@@ -24,9 +24,6 @@ const SPIKE_IN_MESSAGE_S: f64 = 10e-9;
 const MESSAGE_S: f64 = 15e-6;
 /// One way between machines, until it is measured: a data centre's Ethernet.
 const LATENCY_S: f64 = 100e-6;
-/// A slow network is mostly slow software, which takes a machine's messages one after another. So a message
-/// between machines costs at least this share of the latency.
-const TOLL_SHARE: f64 = 0.15;
 /// One message over MPI, both ends together.
 const MPI_MESSAGE_S: f64 = 1e-6;
 /// One way over a cluster's own fabric, until it is measured.
