@@ -30,7 +30,9 @@ process costs little. Mending the tree in place would be a second way to start.
 
 **Silence is counted in the parent's own ticks,** not by the clock, so a job that is suspended and resumed as a whole
 accuses nobody. Beats come from another thread than the simulation, so a long build is not silence. The price is that a
-rank whose simulating thread hangs while its process lives is named by `status`, but never replaced.
+rank whose simulating thread hangs while its process lives is named by `status`, but never replaced. At first it could
+even be mistaken for another: a wait for a commit was not counted as waiting, so a rank that had run ahead to the end of
+its leash looked just as busy. That was found by reading, and both kinds of wait now count.
 
 **Whom do the others wait for?** At any instant most ranks of a healthy run wait for some peer, so naming the peer would
 name one at random. Each beat carries the share of the last quarter second that the rank spent waiting, and the tree

@@ -20,7 +20,8 @@ struct Reading {
     step: Step,
     /// Since the last pulse.
     waited: Duration,
-    waiting: Option<(Rank, Instant)>,
+    /// For which peer, if not for a commit, and since when.
+    waiting: Option<(Option<Rank>, Instant)>,
 }
 
 impl Gauge {
@@ -38,7 +39,7 @@ impl Gauge {
     }
 
     pub fn begin_wait(&self, peer: Option<Rank>, now: Instant) {
-        self.reading().waiting = peer.zip(Some(now));
+        self.reading().waiting = Some((peer, now));
     }
 
     pub fn end_wait(&self, now: Instant) {
@@ -74,10 +75,32 @@ impl PulseTaker {
             epoch,
             step: *step,
             silent: None,
-            awaited: waiting.map(|(peer, _)| (*step, peer)),
+            awaited: waiting.and_then(|(peer, _)| Some((*step, peer?))),
             busiest: rank,
             least_wait: wait,
             most_wait: wait,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The pulse of a rank that has spent a whole beat computing, or in the wait that is given.
+    fn pulse(rank: Rank, wait: Option<Option<Rank>>) -> Pulse {
+        let (gauge, last) = (Arc::new(Gauge::default()), Instant::now() - crate::pulse::BEAT);
+        gauge.reading().role = Some((1, rank));
+        wait.into_iter().for_each(|peer| gauge.begin_wait(peer, last));
+        PulseTaker { gauge, last }.take().unwrap()
+    }
+
+    #[test]
+    fn a_rank_that_waits_for_a_commit_is_not_taken_for_the_busy_one() {
+        let culprit =
+            |other| Pulse::merge([pulse(0, Some(None)), pulse(1, other)], &(0..2)).unwrap().culprit();
+        assert_eq!(culprit(None), Some(1));
+        assert_eq!(culprit(Some(Some(7))), Some(7));
+        assert_eq!(culprit(Some(None)), None);
     }
 }

@@ -143,13 +143,14 @@ impl<'a, T: Transport> Stepper<'a, T> {
 
     /// Sleeps until there is a frame or an order.
     fn wait(&mut self) -> Result<(), Interruption> {
-        if self.engine.step() == self.leash.limit() {
-            self.receive(LONGEST_WAIT, Phase::Commit)?;
+        let (phase, peer) = if self.engine.step() == self.leash.limit() {
+            (Phase::Commit, None)
         } else {
-            self.post.gauge.begin_wait(self.exchange.waiting_for(), self.stopwatch.now());
-            self.receive(LONGEST_WAIT, Phase::Wait)?;
-            self.post.gauge.end_wait(self.stopwatch.now());
-        }
+            (Phase::Wait, self.exchange.waiting_for())
+        };
+        self.post.gauge.begin_wait(peer, self.stopwatch.now());
+        self.receive(LONGEST_WAIT, phase)?;
+        self.post.gauge.end_wait(self.stopwatch.now());
         self.obey()
     }
 
