@@ -105,12 +105,20 @@ impl<E: Event> Reader<E> {
 
     /// The next events, about 65,000 at most unless one step has more. `None` at the end.
     pub async fn next_batch(&mut self) -> Result<Option<Batch<E>>> {
-        self.next(BATCH_EVENTS).await
-    }
-
-    /// The rest of the current window, or all of the next, however large. `None` at the end.
-    pub async fn next_window(&mut self) -> Result<Option<Batch<E>>> {
-        self.next(usize::MAX).await
+        while self.windows.is_empty() {
+            if self.through >= self.last || !self.await_commit().await? {
+                return Ok(None);
+            }
+            self.fetch().await?;
+        }
+        let window = &mut self.windows[0];
+        let batch = window.take(self.through, BATCH_EVENTS, &self.selection);
+        let (end, batch) = (window.end, batch.inspect_err(|_| self.windows.clear())?);
+        self.through = batch.through;
+        if batch.through == end {
+            self.windows.pop_front();
+        }
+        Ok(Some(batch))
     }
 
     /// All that is left, in memory.
@@ -120,23 +128,6 @@ impl<E: Event> Reader<E> {
             events.extend(batch.events);
         }
         Ok(events)
-    }
-
-    async fn next(&mut self, enough: usize) -> Result<Option<Batch<E>>> {
-        while self.windows.is_empty() {
-            if self.through >= self.last || !self.await_commit().await? {
-                return Ok(None);
-            }
-            self.fetch().await?;
-        }
-        let window = &mut self.windows[0];
-        let batch = window.take(self.through, enough, &self.selection);
-        let (end, batch) = (window.end, batch.inspect_err(|_| self.windows.clear())?);
-        self.through = batch.through;
-        if batch.through == end {
-            self.windows.pop_front();
-        }
-        Ok(Some(batch))
     }
 
     /// Whether there is a committed step that we have not given.

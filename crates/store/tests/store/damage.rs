@@ -62,7 +62,7 @@ async fn a_repair_on_other_ranks_restores_spikes_and_state() {
 
     // A reader gets all that comes before the damage, and goes on once it is mended.
     let mut reader = store.read::<Spike>(history.clone(), &Query::default());
-    let mut seen = reader.next_window().await.unwrap().unwrap().events;
+    let mut seen = reader.next_batch().await.unwrap().unwrap().events;
     assert!(reader.next_batch().await.is_err());
 
     let (mender, mut known) = (open(folder.path()), history.clone());
