@@ -27,7 +27,7 @@ Spikes = tuple[Any, Any]
 
 # A child's peak begins at its parent's size, so it needs a smaller parent than this process.
 PEAK_KIB = """import resource, subprocess, sys
-subprocess.run(sys.argv[1:], check=True)
+subprocess.run(sys.argv[1:], check=True, stderr=sys.stdout)
 print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss)"""
 
 every_format = pytest.mark.parametrize("suffix", [".h5", ".nwb", ".parquet"])
@@ -145,8 +145,9 @@ def test_more_spikes_than_the_buffers_hold(flood: Path, tmp_path: Path, suffix: 
 @every_format
 def test_memory_does_not_follow_the_number_of_spikes(flood: Path, tmp_path: Path, suffix: str) -> None:
     spikes, path = summary_of(RANVIER, "status", flood, "--json")["spikes"], tmp_path / f"out{suffix}"
-    peak_kib = int(output_of(sys.executable, "-c", PEAK_KIB, RANVIER, "export", flood, path))
-    assert peak_kib * 1024 < 3 * spikes
+    *said, peak_kib = output_of(sys.executable, "-c", PEAK_KIB, RANVIER, "export", flood, path).splitlines()
+    assert f"wrote {spikes:,} spikes".encode() in said[-1]
+    assert int(peak_kib) * 1024 < 3 * spikes
     path.unlink()
 
 

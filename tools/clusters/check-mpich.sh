@@ -13,17 +13,20 @@ expect 0 env MPIR_CVAR_NUM_CLIQUES=2 mpirun.mpich -n 4 "${run[@]}" --out moved -
 [[ $(field moved '["machines"].__len__()') == 2 ]] || fail "two cliques did not make two machines"
 same_digest moved
 
-# disturb STORE SIGNAL WHOM CODE: signals the --oldest or the --newest rank of a live run.
+# disturb STORE SIGNAL WHOM CODE: signals the launcher of a live run, or its --oldest or --newest rank.
 disturb() {
   mpirun.mpich -n 3 "${run[@]}" --out "$1" --duration 1e8 --timeout 4 >"$1.log" 2>&1 &
-  local launcher=$!
+  local launcher=$! victim=$!
   eventually has_passed "$1" 0
-  kill "-$2" "$(pgrep "$3" --parent "$(pgrep --parent $launcher)")"
+  [[ $3 == launcher ]] || victim=$(pgrep "$3" --parent "$(pgrep --parent $launcher)")
+  kill "-$2" "$victim"
   expect "$4" wait $launcher
   expect 0 mpirun.mpich -n 2 "${run[@]}" --out "$1" --duration $(($(committed_ms "$1") + 100))
   same_digest "$1"
 }
-# A signal that went through MPICH's launcher would stop the run too, but the launcher then reports 0.
+# MPICH's launcher may report 0 once it has passed a signal on, so the run itself must say that it stopped.
+disturb relayed USR1 launcher '@(0|75)'
+grep --quiet 'the same command resumes' relayed.log || fail "the warning did not stop the run"
 disturb warned USR1 --oldest 75
 disturb killed KILL --newest '[1-9]*'
 disturb hung STOP --newest '[1-9]*'

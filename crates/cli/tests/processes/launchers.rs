@@ -11,12 +11,15 @@ fn srun(task: u32, tasks: u32, nodes: u32) -> String {
 #[test]
 fn one_task_on_each_node_makes_one_run() {
     let lab = Lab::new();
-    let line = "run model --out store --duration 60 --threads 1 --address 127.0.0.1 --min-machines 2";
+    // Interleaved, since the best plan for so small a model may give one machine all of it.
+    let line = "run model --out store --duration 60 --threads 1 --address 127.0.0.1 --min-machines 2 \
+                --placement interleaved";
     let mut second = lab.under(&srun(1, 2, 2)).start(line, "second");
     let summary = lab.under(&srun(0, 2, 2)).json(line);
     assert_eq!(second.exit_code(), Some(0));
     assert_eq!(results(&summary), results(&lab.run("reference", 60.0, "")));
     assert_eq!(lab.status("store")["machines"].as_array().unwrap().len(), 2);
+    assert!(summary["messages_per_step"].as_f64().unwrap() > 0.0);
 }
 
 #[test]

@@ -83,7 +83,7 @@ impl<'a> Neuron<'a> {
         self.state[INJECTED] = median(params.i_e_pa) + currents.map(|it| it.amplitude_pa).sum::<f64>();
         self.state = self.propagator.map(|row| row.iter().zip(self.state).map(|(a, x)| a * x).sum());
         for (current, input) in CURRENTS.into_iter().zip(input) {
-            self.allowed_error_mv += 1e-13 * input.abs();
+            self.allowed_error_mv += 1e-14 * input.abs();
             match self.iaf.shape {
                 PscShape::Exp => self.state[current] += input,
                 PscShape::Alpha => self.state[current + 1] += input,
