@@ -55,7 +55,9 @@ balancer's closed-loop tests, and none was committed:
 The last ran in the middle third: four changes in 25 s, then none for 76 s, and 13 of 34 epochs, against 10 of 32 without it in the
 last third. That is no evidence. No test world flapped as the real one did, so the cause is not understood. `--no-replan` avoids it.
 
-**`status` reads the whole log**, so on Ceph it went from 0.2 s at the start to 1.6 s at 750 records. Not fixed.
+**`status` read the whole log**, so on Ceph it went from 0.2 s at the start to 1.6 s at 750 records. It now reads the log's
+two ends, and bisects for the epoch of the last commit. A test counts the reads; the time on Ceph was not measured again.
+The price is that `status` no longer notices a damaged record in the middle, which is left to `verify`.
 
 **The 30 s has no room for a stalled store.** Silence counts only while the store answers, so a loss during Ceph's 13 s stall took
 29.6 s, and a power cut of everything 31.5 s. Counting through the stall would evict sound machines, so it stays.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ranvier_model::Step;
 use ranvier_plan::Rank;
-use ranvier_store::{History, Store, StoreError};
+use ranvier_store::{Glance, Store, StoreError};
 
 use crate::notice::{Notice, read_notices};
 use crate::pace::Pace;
@@ -20,10 +20,10 @@ pub struct Status {
     pub waited_for: Option<(Rank, Process)>,
     /// The members of the last epoch, then any other machines that are alive.
     pub machines: Vec<Presence>,
-    /// The epochs that had members, oldest first.
-    pub epochs: Vec<Term>,
+    /// The last epoch that had members.
+    pub term: Option<Term>,
     /// The commit point, spike counts and digest.
-    pub history: History,
+    pub log: Glance,
 }
 
 /// What a run is doing.
@@ -54,8 +54,8 @@ pub struct Presence {
     pub step: Option<Step>,
 }
 
-/// Reads the log and all notices once. With one look there is only the wall clock to tell a notice's age by, so
-/// `now_unix_ms` should be within a second or two of the machines' clocks. `has_ended` is as
+/// Glances at the log and reads all notices. With one look there is only the wall clock to tell a notice's age by,
+/// so `now_unix_ms` should be within a second or two of the machines' clocks. `has_ended` is as
 /// [`Crew::has_outlived`](crate::Crew::has_outlived).
 pub async fn status(
     store: &Store,
@@ -65,12 +65,11 @@ pub async fn status(
     // In this order, a run that ends meanwhile is seen as finished and not as stopped.
     let notices = read_notices(store, Vec::new(), true).await?.into_iter().filter_map(|(_, notice)| notice);
     let notices: Vec<_> = notices.filter(|notice| !has_ended(&notice.process)).collect();
-    let history = store.existing_history().await?;
-    let mut epochs = history.epochs().iter().map(Term::of).collect::<Result<Vec<_>, _>>()?;
+    let log = store.glance().await?;
+    let epochs = log.epochs.iter().map(Term::of).collect::<Result<Vec<_>, _>>()?;
     let charter = epochs.last().map(|latest| latest.charter.clone());
-    epochs.retain(|term| !term.members.is_empty());
+    let term = epochs.iter().rfind(|term| !term.members.is_empty());
 
-    let term = epochs.last();
     let timeout = charter.as_ref().map_or(crate::DEFAULT_TIMEOUT, |charter| charter.timeout);
     let pace = Pace::new(timeout, notices.len(), 0);
     let age = |notice: &Notice| Duration::from_millis(now_unix_ms.saturating_sub(notice.unix_ms));
@@ -98,8 +97,8 @@ pub async fn status(
     machines.extend(others.map(|notice| presence(&notice.process, 0..0)));
 
     let leading = alive.iter().find(|notice| Some(notice.id()) == leader);
-    let state = if !alive.iter().any(|notice| notice.until > history.committed()) {
-        if history.is_finished() { State::Finished } else { State::Stopped }
+    let state = if !alive.iter().any(|notice| notice.until > log.committed()) {
+        if log.is_finished() { State::Finished } else { State::Stopped }
     } else if let Some(why) = leading.and_then(|notice| notice.waiting.clone()) {
         State::Waiting(why)
     } else if !silent.is_empty() {
@@ -113,7 +112,7 @@ pub async fn status(
         let rank = first_silent.or_else(|| laggard(term, &alive))?;
         Some((rank, term.member_with(rank)?.process.clone()))
     });
-    Ok(Status { state, waited_for, machines, epochs, history })
+    Ok(Status { state, waited_for, machines, term: term.cloned(), log })
 }
 
 /// The machine that is furthest behind is at the end of any chain of waiting, so it knows best. If it waits for

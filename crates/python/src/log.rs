@@ -54,7 +54,7 @@ impl Log {
     }
 
     fn results<'py>(&self, py: Python<'py>) -> Result<Bound<'py, PyAny>> {
-        plain(py, &Results::of(&self.history(py)))
+        plain(py, &Results::of(&self.history(py).glance()))
     }
 
     fn status<'py>(&self, py: Python<'py>) -> Result<Bound<'py, PyAny>> {

@@ -50,7 +50,7 @@ impl Status {
     /// Looks once.
     pub async fn of(store: &Store) -> Result<Self, Error> {
         let seen = ranvier_epoch::status(store, host::unix_ms(), host::has_ended).await?;
-        let ms = |step| step_to_ms(step, seen.history.genesis().dt_ms);
+        let ms = |step| step_to_ms(step, seen.log.genesis.dt_ms);
         let (state, waiting) = match seen.state {
             State::Running => ("running", None),
             State::Waiting(why) => ("waiting", Some(why)),
@@ -69,12 +69,12 @@ impl Status {
         let (waiting_for_rank, waiting_for_machine) =
             seen.waited_for.map(|(rank, on)| (rank, on.to_string())).unzip();
         Ok(Self {
-            results: Results::of(&seen.history),
+            results: Results::of(&seen.log),
             state,
             waiting,
             waiting_for_rank,
             waiting_for_machine,
-            until_ms: seen.epochs.last().map(|term| ms(term.until)),
+            until_ms: seen.term.map(|term| ms(term.until)),
             machines: seen.machines.into_iter().map(machine).collect(),
         })
     }

@@ -3,7 +3,7 @@
 use indexmap::IndexMap;
 use ranvier_epoch::{Ending, Outcome, Timing};
 use ranvier_model::{Digest, Step};
-use ranvier_store::History;
+use ranvier_store::{Glance, History};
 use serde::Serialize;
 
 /// The time at which a step ends, without the noise of binary fractions: 0.3 and not 0.30000000000000004.
@@ -34,29 +34,29 @@ pub struct Results {
     /// The length of a step.
     pub dt_ms: f64,
     /// How many times the run has been planned: at each launch, recovery and rebalancing.
-    pub epochs: usize,
+    pub epochs: u64,
 }
 
 impl Results {
     /// Sums up a log.
-    pub fn of(history: &History) -> Self {
-        let (genesis, totals) = (history.genesis(), history.totals());
-        let simulated_s = f64::from(history.committed() - genesis.start()) * genesis.dt_ms / 1e3;
+    pub fn of(log: &Glance) -> Self {
+        let (genesis, totals) = (&log.genesis, log.totals());
+        let simulated_s = f64::from(log.committed() - genesis.start()) * genesis.dt_ms / 1e3;
         let rate_hz = |spikes: u64, neurons: usize| ratio(spikes as f64, neurons as f64 * simulated_s);
         let rates = genesis.populations.iter().zip(&totals.counts);
         Self {
-            committed_ms: step_to_ms(history.committed(), genesis.dt_ms),
+            committed_ms: step_to_ms(log.committed(), genesis.dt_ms),
             spikes: totals.spikes(),
             spike_digest: totals.digest,
             neurons: genesis.neuron_count(),
-            synapses: history.commits().last().map_or(0, |commit| Timing::of(commit).synapses),
+            synapses: log.commit.as_ref().map_or(0, |commit| Timing::of(commit).synapses),
             rates_hz: rates
                 .map(|(it, &spikes)| (it.name.clone(), rate_hz(spikes, it.neurons.len())))
                 .collect(),
             mean_rate_hz: rate_hz(totals.spikes(), genesis.neuron_count() as usize),
             seed: genesis.seed,
             dt_ms: genesis.dt_ms,
-            epochs: history.epochs().len(),
+            epochs: log.epochs.last().map_or(0, |epoch| epoch.number),
         }
     }
 }
@@ -105,7 +105,7 @@ impl Summary {
         let simulated_ms = step_to_ms(cost.steps, history.genesis().dt_ms);
         let all_s = cost.update_s + cost.deliver_s + cost.exchange_s + cost.wait_s + cost.commit_s;
         Self {
-            results: Results::of(history),
+            results: Results::of(&history.glance()),
             finished: *ending == Ending::Finished,
             simulated_ms,
             build_s: cost.build_s,

@@ -31,7 +31,7 @@ pub async fn verify(args: Verify) -> Result<Exit> {
     }
 
     let Verdict { history, damage, .. } = &verdict;
-    let (results, windows) = (Results::of(history), history.commits().len());
+    let (results, windows) = (Results::of(&history.glance()), history.commits().len());
     if args.json {
         print_json(&Findings { results, windows, damaged: damage, repaired: &repaired })?;
     } else {

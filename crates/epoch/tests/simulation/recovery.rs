@@ -33,13 +33,13 @@ fn settings(machines: usize) -> Settings {
 async fn running(world: &Rc<World>, settings: &Settings) -> Vec<Rc<Machine>> {
     let mut machines: Vec<_> = (0..settings.machines).map(|_| world.launch(settings)).collect();
     world.pass(0).await;
-    let leader = world.status().await.epochs[0].charter.leader.id;
+    let leader = world.terms().await[0].charter.leader.id;
     machines.sort_by_key(|machine| machine.process.id != leader);
     machines
 }
 
 async fn sizes(world: &World) -> Vec<usize> {
-    world.status().await.epochs.iter().map(|epoch| epoch.members.len()).collect()
+    world.terms().await.iter().map(|epoch| epoch.members.len()).collect()
 }
 
 /// The time to a commit that was not already on its way.
@@ -107,7 +107,7 @@ fn a_leader_that_returns_from_a_long_pause_joins_as_a_follower() {
         machines[0].set_paused(false);
         world.settle().await;
         assert_eq!(sizes(world).await, [3, 2, 3]);
-        assert_ne!(world.status().await.epochs[2].charter.leader, machines[0].process);
+        assert_ne!(world.terms().await[2].charter.leader, machines[0].process);
     });
 }
 
@@ -175,7 +175,7 @@ fn a_spare_takes_part_only_while_it_is_needed() {
         recovery(world).await;
         world.launch(&settings(2));
         world.settle().await;
-        let epochs = world.status().await.epochs;
+        let epochs = world.terms().await;
         let used =
             epochs.iter().map(|epoch| epoch.members.iter().any(|member| member.process == spare.process));
         assert_eq!(used.collect::<Vec<_>>(), [false, true, false]);
@@ -189,7 +189,7 @@ fn a_machine_that_stays_cut_off_is_tried_ever_more_rarely() {
         let cuts = machines[1..].iter().map(|other| (machines[0].index, other.index));
         world.cuts.borrow_mut().extend(cuts);
         world.pass(19_000).await;
-        let epochs = world.status().await.epochs;
+        let epochs = world.terms().await;
         assert!(epochs.len() < 20, "{} epochs", epochs.len());
         let at_work = epochs.iter().rfind(|epoch| epoch.members.len() < 4).unwrap();
         assert_eq!(at_work.members.len(), 3);
@@ -228,7 +228,7 @@ fn a_slow_machine_gets_less_work_once() {
         let before = sizes(world).await.len();
         machines[1].neuron_step_s.set(0.004);
         world.settle().await;
-        let epochs = world.status().await.epochs;
+        let epochs = world.terms().await;
         assert!((1..=2).contains(&(epochs.len() - before)), "{} epochs", epochs.len());
         let last = epochs.last().unwrap();
         let rank = last.members.iter().position(|member| member.process == machines[1].process).unwrap();
@@ -242,7 +242,7 @@ fn only_what_the_log_names_is_left_after_a_recovery() {
     scenario(CLUSTER, async |world| {
         running(world, &settings(3)).await[0].end(Fate::Vanished);
         world.settle().await;
-        let history = world.status().await.history;
+        let history = world.history().await;
         let count = |folder| world.medium.disk().visible.keys().filter(|key| key.starts_with(folder)).count();
         let named = history.commits().iter().flat_map(|commit| commit.spikes.shares.iter().flatten()).count();
         assert_eq!([count("spikes/"), count("state/"), count("notices/")], [named, 2, 0]);

@@ -71,7 +71,7 @@ fn a_second_launch_stands_by_and_takes_over() {
         let second = launch(world, &world.experiment, 3000);
         world.pass(2000).await;
         assert!(second.has_waited("also runs in this store"));
-        assert_eq!(world.status().await.epochs.len(), 1);
+        assert_eq!(world.terms().await.len(), 1);
         first.end(Fate::Killed);
         world.settle().await;
         assert_eq!(second.outcome().history.committed(), 3000);
@@ -91,7 +91,7 @@ fn a_finished_run_is_left_alone_and_a_longer_one_extends_it() {
         launch(world, &world.experiment, 200);
         world.settle().await;
         assert_eq!(world.committed(), 200);
-        assert_eq!(world.status().await.epochs[1].charter.reason, "the run was extended");
+        assert_eq!(world.terms().await[1].charter.reason, "the run was extended");
     });
 }
 

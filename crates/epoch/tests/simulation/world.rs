@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use futures::FutureExt;
-use ranvier_epoch::{Experiment, Settings, Status};
+use ranvier_epoch::{Experiment, Settings, Status, Term};
 use ranvier_model::Step;
+use ranvier_store::History;
 use tokio::task::{JoinHandle, LocalSet};
 use tokio::time::{Instant, sleep};
 
@@ -159,6 +160,17 @@ impl World {
     /// Waits for all machines to exit.
     pub async fn settle(&self) {
         assert!(self.within(Duration::from_secs(3600), || self.alive().is_empty()).await, "stuck");
+    }
+
+    pub async fn history(&self) -> History {
+        self.medium.store(0).existing_history().await.unwrap()
+    }
+
+    /// The epochs that had members, oldest first.
+    pub async fn terms(&self) -> Vec<Term> {
+        let history = self.history().await;
+        let staffed = history.epochs().iter().filter(|epoch| !epoch.members.is_empty());
+        staffed.map(|epoch| Term::of(epoch).unwrap()).collect()
     }
 
     pub async fn status(&self) -> Status {

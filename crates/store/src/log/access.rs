@@ -4,7 +4,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
-use super::{Commit, FORMAT_VERSION, Genesis, History, Record};
+use super::{FORMAT_VERSION, Genesis, History, Record};
 use crate::layout::{LOG, parse_record_name, record_key};
 use crate::seal::{seal, unseal};
 use crate::store::CALLS_IN_FLIGHT;
@@ -53,21 +53,6 @@ impl Store {
     /// Reads the whole log of a run that must exist.
     pub async fn existing_history(&self) -> Result<History> {
         self.history().await?.ok_or_else(|| StoreError::NoRun(self.to_string()))
-    }
-
-    /// The genesis and the last commit, with its totals, from a few reads however long the log is.
-    pub async fn glance(&self) -> Result<(Genesis, Option<Commit>)> {
-        let listed = self.listed_records().await?;
-        if listed == 0 {
-            return Err(StoreError::NoRun(self.to_string()));
-        }
-        let genesis = self.genesis().await?;
-        for number in (1..listed).rev() {
-            if let Record::Commit(commit) = self.durable_record(number).await? {
-                return Ok((genesis, Some(commit)));
-            }
-        }
-        Ok((genesis, None))
     }
 
     /// Takes in the records that are new, and tells whether there were any. Cheap enough to poll.
@@ -130,21 +115,21 @@ impl Store {
         Ok(())
     }
 
-    async fn genesis(&self) -> Result<Genesis> {
+    pub(super) async fn genesis(&self) -> Result<Genesis> {
         match self.durable_record(0).await? {
             Record::Genesis(genesis) => Ok(genesis),
             _ => Err(damaged(0, "is not a genesis")),
         }
     }
 
-    async fn durable_record(&self, number: u64) -> Result<Record> {
+    pub(super) async fn durable_record(&self, number: u64) -> Result<Record> {
         let record = self.existing_record(number).await?;
         self.backend.make_durable(&record_key(number)).await?;
         Ok(record)
     }
 
     /// Reads a record whose name, or whose successor, has been seen.
-    async fn existing_record(&self, number: u64) -> Result<Record> {
+    pub(super) async fn existing_record(&self, number: u64) -> Result<Record> {
         if let Some(record) = self.record(number).await? {
             return Ok(record);
         }
@@ -180,6 +165,6 @@ pub(super) fn believe(history: &mut History, record: Record) -> Result<()> {
     history.apply(record).map_err(|violation| damaged(number, format!("breaks a rule: {violation}")))
 }
 
-fn damaged(number: u64, why: impl Into<String>) -> StoreError {
+pub(super) fn damaged(number: u64, why: impl Into<String>) -> StoreError {
     StoreError::DamagedLog { key: record_key(number), why: why.into() }
 }

@@ -107,7 +107,48 @@ async fn a_long_log_reads_the_same_at_once_and_by_refreshing() {
     assert_eq!(store.refresh(&mut behind).await, Ok(false));
     assert_eq!(behind, history);
     assert_eq!(store.existing_history().await.unwrap(), history);
-    assert_eq!(store.glance().await.unwrap(), (script.genesis(), history.commits().last().cloned()));
+    assert_eq!(store.glance().await.unwrap(), history.glance());
+}
+
+#[tokio::test]
+async fn a_glance_agrees_with_the_whole_log_after_every_record() {
+    let script = Script::small();
+    // Commits, epochs with and without members, and repairs of the first window.
+    for records in ["ecccccc", "nnenecrrrrrecrrcrnrrr", "ececrrrrrrrrrrccneecrc", "ecrrrrecrrrrrrrrrrrc"] {
+        let (_folder, store) = temporary();
+        let mut history = store.found(script.genesis()).await.unwrap();
+        assert_eq!(store.glance().await.unwrap(), history.glance());
+        for record in records.chars() {
+            match record {
+                'c' => script.commit(&store, &mut history, 1, 1).await,
+                'e' => begin(&store, &mut history, 2).await,
+                'n' => begin(&store, &mut history, 0).await,
+                _ => {
+                    let window = script.ranks(WINDOW, 1).into_iter().collect();
+                    store.repair(&mut history, WINDOW, &window).await.unwrap();
+                }
+            }
+            let glance = store.glance().await.unwrap();
+            assert_eq!(glance.epochs, history.glance().epochs, "{records}");
+            assert_eq!((glance.committed(), &glance.totals()), (history.committed(), history.totals()));
+            assert_eq!(glance.is_finished(), history.is_finished());
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_glance_reads_little_of_a_long_log() {
+    let ((folder, writer), script) = (temporary(), Script::small());
+    let mut history = script.run(&writer, 0).await;
+    for _ in 0..300 {
+        begin(&writer, &mut history, 1).await;
+    }
+    script.commit(&writer, &mut history, 3, 1).await;
+
+    let (tap, store) = Tap::on(folder.path());
+    assert_eq!(store.glance().await.unwrap(), history.glance());
+    // The two ends, and a bisection of 304 records.
+    assert!((2..=2 + 9).contains(&tap.dials().whole_reads));
 }
 
 #[tokio::test]

@@ -17,6 +17,7 @@ pub struct Tap {
 #[derive(Default)]
 pub struct Dials {
     pub bytes_read: usize,
+    pub whole_reads: usize,
     pub made_durable: BTreeSet<String>,
     /// The next creation takes effect, but reports an error.
     pub lose_answer: bool,
@@ -66,6 +67,7 @@ impl Backend for Tap {
     }
 
     async fn get(&self, key: &str) -> Result<Option<Bytes>, BackendError> {
+        self.dials().whole_reads += 1;
         self.directory.get(key).await
     }
 
