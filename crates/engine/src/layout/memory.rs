@@ -14,6 +14,9 @@ use crate::{Config, SynapseMode};
 const DRAW_NS: f64 = 3.5;
 const READ_NS: f64 = 0.5;
 const STORE_NS: f64 = 10.0;
+/// Storing a sliver of a large network takes gigabytes and gains nothing: it waits for its inboxes, not for drawing.
+const LEAST_SHARE_STORED: f64 = 0.2;
+const PETTY_BYTES: f64 = 1e9;
 /// The rest is left for bursts and for windows on their way to the store.
 const SHARE_OF_MEMORY: f64 = 0.7;
 /// Buckets take this many times their mean contents: they keep the room that the busiest moment needed, and
@@ -50,7 +53,7 @@ pub fn footprint(network: &Network, owned: &[Range<NeuronId>], config: &Config) 
 
 /// Marks inputs as stored: all, none, or those that save the most time for a byte.
 pub fn choose_stored(network: &Network, blocks: &mut [BlockLayout], config: &Config, mode: SynapseMode) {
-    let mut room = config.memory_bytes as f64 * SHARE_OF_MEMORY - bytes(network, blocks);
+    let room = config.memory_bytes as f64 * SHARE_OF_MEMORY - bytes(network, blocks);
     let saved_ns_each = |input: &Input| {
         let shuffles = matches!(
             network.projections[input.projection].rule,
@@ -63,13 +66,19 @@ pub fn choose_stored(network: &Network, blocks: &mut [BlockLayout], config: &Con
     let mut inputs: Vec<&mut Input> =
         blocks.iter_mut().flat_map(|block| &mut block.inputs).filter(|input| !input.stored).collect();
     inputs.sort_by(|a, b| saved_ns_each(b).total_cmp(&saved_ns_each(a)));
-    for input in inputs {
+    if mode != SynapseMode::Auto {
+        return inputs.into_iter().for_each(|input| input.stored = mode == SynapseMode::Stored);
+    }
+    let (all, mut taken) = (inputs.iter().map(|input| input.synapses).sum::<f64>(), 0.0);
+    inputs.retain(|input| {
         let bytes = input.stored_bytes(network);
-        input.stored = match mode {
-            SynapseMode::Auto => saved_ns_each(input) > 0.0 && bytes <= room,
-            mode => mode == SynapseMode::Stored,
-        };
-        room -= if input.stored { bytes } else { 0.0 };
+        let chosen = saved_ns_each(input) > 0.0 && taken + bytes <= room;
+        taken += if chosen { bytes } else { 0.0 };
+        chosen
+    });
+    let share = inputs.iter().map(|input| input.synapses).sum::<f64>() / all;
+    if share >= LEAST_SHARE_STORED || taken < PETTY_BYTES {
+        inputs.into_iter().for_each(|input| input.stored = true);
     }
 }
 
