@@ -38,7 +38,7 @@ def test_traces_are_the_recorded_voltages(finished: rv.Run) -> None:
 
 def test_each_launch_is_marked_and_each_rank_has_its_bar(model: rv.Model) -> None:
     for duration, ranks in (100, 1), (300, 3):
-        run = rv.run(model, "store", duration, ranks=ranks, threads=1, no_replan=True)
+        run = rv.run(model, "store", duration, window=100, ranks=ranks, threads=1, no_replan=True)
     progress, marks, *_ = rv.plot.recoveries(run).lines
     assert np.unique(progress.get_ydata()).tolist() == [0, 100, 200, 300]
     assert np.unique(marks.get_ydata()).tolist() == [0, 100]

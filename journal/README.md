@@ -1,0 +1,51 @@
+# The journal
+
+One entry for each decision: the problem, what was tried, the numbers, and the wrong guesses.
+
+**Where we started**
+
+- [What other simulators do, and what we take from them](prior-art.md)
+- [The baseline, and the default window](baseline.md)
+- [How we know that the answers are right](checking-the-answers.md)
+- [A model stays a tree until it is checked](model-as-a-tree.md)
+
+**The engine**
+
+- [Rows and tiles: synapses as a pure function](rows-and-tiles.md)
+- [Stored or drawn](stored-or-drawn.md)
+- [Ring or buckets](ring-or-buckets.md)
+- [Sums, weights and the precision of neurons](sums-and-weights.md)
+- [Threads within a rank](threads.md)
+
+**Plans and exchange**
+
+- [One more step of lookahead](extra-step-of-lookahead.md)
+- [Finding groups, and routing between them](finding-groups.md)
+- [Placement and patterns, measured](placement-and-patterns.md)
+- [A slow network](a-slow-network.md)
+- [Estimating cost, measuring it, and knowing when to re-plan](estimating-and-measuring-cost.md)
+- [The balancer meets real runs](balancing-real-runs.md)
+- [A hub copies bytes, and does not merge spikes](forwarding-bytes.md)
+- [The rank's loop, and how far it runs ahead](rank-loop.md)
+- [The processes of one machine](process-tree.md)
+- [Running over MPI without a second program](mpi.md)
+- [MPI's collectives, or our own patterns?](collectives.md)
+
+**Commits and failures**
+
+- [The store as the only durable thing](only-the-store.md)
+- [The commit log: what makes a record true](commit-log.md)
+- [Spike files](spike-files.md)
+- [S3: failing over without a fixed timeout](s3-gateways.md)
+- [Control through the store, not a second mesh](control-through-the-store.md)
+- [Timeouts, and whom to blame](timeouts.md)
+- [Telling a lost peer from a busy one](lost-or-busy.md)
+- [Everyone rolls back, rather than replaying the lost part](rollback.md)
+- [What the simulation found](simulating-faults.md)
+- [Checking from outside, on real machines](checking-from-outside.md)
+
+**For the scientist**
+
+- [Python starts the command, and only reads natively](python-starts-the-command.md)
+- [Exports stream, through an HDF5 writer in Rust](streaming-exports.md)
+- [A report is a few numbers and a script that draws them](one-page-report.md)

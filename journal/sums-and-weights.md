@@ -1,0 +1,42 @@
+# Sums, weights and the precision of neurons
+
+**Sums.** Input must be summed in integers, with a proof that nothing overflows, and yet keep a constant weight to one part
+in 10⁷. Ten thousand inputs of 24 bits need 38, so 32-bit sums were out. Sums have 64 bits, and each population has its own
+*quantum*: the power of two that keeps the worst case, for any seed and with every source firing at once, below 2⁶². The
+proof is on `Quantum`. Its worst case for `fixed_total_number` is that all N synapses end on one neuron. A constant weight
+below about 10⁻¹² of that total would lose digits, and such a model is refused with the least weight that would do.
+
+When both time constants are equal, excitation and inhibition share one sum and one current.
+
+**Any distribution for one cubic.** A weight or delay comes from its quantile function, cut into 32 cubics that halve in
+width toward each tail. With AVX-512 the table lives in registers. Truncation costs nothing, since it only changes the
+table. Draws reach about five standard deviations, and no further.
+
+AVX2 has no such lookup, and there the cubics take a sixth of a drawn run. Four permutes with blends, and then loads with a
+transpose, came out alike. A plain table for each distribution would be quicker there, but a model with thousands of
+distributions would then miss the cache at every event. That was reasoned, not built.
+
+**Bits a weight.** A synapse holds a 16-bit place on its curve, spaced like a float so that the tails keep their detail.
+With 8 bits (bfe6c55, undone in aac57cc) the delay fits in the same word, and a stored synapse is four bytes.
+
+| stored synapses | microcircuit | its build, s | `sparse.toml` |
+|---|---|---|---|
+| **16 bits** (8335893) | 0.28 (0.28 to 0.29) | 0.30 (0.26 to 0.30) | 0.17 (0.16 to 0.18) |
+| 8 bits | 0.30 (0.27 to 0.30) | 0.08 (0.08 to 0.09) | 0.16 (0.16 to 0.19) |
+
+Seconds a biological second on 32 threads of a Xeon (Emerald Rapids), engine only, median of three with the range. Eight bits build
+faster, since flat rows are then the smaller and nothing is sorted, but run no faster. They leave 256 different weights, of
+which one takes 3% of all draws, and no room for delays beyond 255 steps. We keep 16.
+
+**Single or double precision** (7c85a9b, undone in 953ef9d).
+
+Measured in the same way:
+
+| | microcircuit | `sparse.toml` | against NEST |
+|---|---|---|---|
+| **f64** | 0.28 (0.28 to 0.29) | 0.17 (0.16 to 0.18) | all 67 tests pass |
+| f32 | 0.29 (0.27 to 0.29) | 0.15 (0.14 to 0.15) | 32 fail |
+
+Those tests also compare voltages, which f32 cannot hold to 10⁻⁹ mV. But spikes differ too: one random network fired 15,328
+times to NEST's 15,284. Single precision gains an eighth where neurons are most of the work, and nothing on the
+microcircuit. Being able to say "the same spikes as NEST" is worth more. halvard-full was not timed in f32.
