@@ -18,4 +18,5 @@ of 10 s with one window of 10 s were a tenth quicker than with windows of 100 ms
 second for the microcircuit, and 0.315 against 0.355 for halvard-small (55f1919, medians of three). With every core busy,
 the threads that encode and write a window take their turn from one that all the others wait for. A small network gets
 through 100 ms in 30 ms, so nobody needs its commits that often. Since 803180f it commits every 500 ms by default. That
-does not make a commit any cheaper.
+does not make a commit any cheaper. Two series since then put the default's cost at 11% and at 0.3%, so we do not know
+that it is under 5%.
