@@ -56,14 +56,36 @@ The last ran in the middle third: four changes in 25 s, then none for 76 s, and 
 last third. That is no evidence. No test world flapped as the real one did, so the cause is not understood. `--no-replan` avoids it.
 
 **`status` read the whole log**, so on Ceph it went from 0.2 s at the start to 1.6 s at 750 records. It now reads the log's
-two ends, and bisects for the epoch of the last commit. A test counts the reads; the time on Ceph was not measured again.
+two ends, and bisects for the epoch of the last commit. A test counts the reads; the second round has its time on Ceph.
 The price is that `status` no longer notices a damaged record in the middle, which is left to `verify`.
 
 **The 30 s has no room for a stalled store.** Silence counts only while the store answers, so a loss during Ceph's 13 s stall took
 29.6 s, and a power cut of everything 31.5 s. Counting through the stall would evict sound machines, so it stays.
+
+## The second round
+The check was repeated on 4d5056e, again by someone who had written none of it, against the same undisturbed run of f90efc6. One
+binary saw all 34 faults, and every promise was kept. In 21 of them the survivors reported their positions, and none moved.
+
+To strike in the middle of a re-plan, a script on each machine read its own run's progress, and killed or paused the run and its
+ranks when a re-plan's epoch was announced. All nine such epochs ended without a commit, and the next began at the same step. The
+draw never paused a member that did not lead. A rehearsal of that script on 58c12fe, two minutes long, was not checked or counted.
+
+**Plans still flap. Not fixed.** dffd9fe counts a plan as a mistake also when it is faster only on paper. Yet 50 of 97 epochs with
+members were re-plans, against 53 of 116 before, and only four of the 50 came while busy loops slowed a machine. 31 came two windows
+after the epoch before, which is the least that the balancer allows. Before any fault there were four in 61 s, after 2, 2, 5 and 13
+windows, so patience does grow while nothing else happens. The likely cause, read from the code and not tested: only the leader's
+balancer learns, so a new leader starts with the least patience, and a plan given up across a change of members is never counted
+as a mistake. With a fault every half minute, that is most of the run. How often a long calm run re-plans was not measured.
+
+`status` took 0.3 s at the start and 0.6 s at the end, with about 360 records (medians of 50 calls).
+
+Not covered on real machines: MPI, a directory as the store, stored synapses on this commit, and `--min-machines`.
 
 ## Tests that had been changed
 - *One-way cuts* had come to accept a reset as the cause, which let an end pass without a timer of its own. They now also run with
   resets dropped, and accept one only in the direction that is open. Without namespaces they passed silently; now they fail.
 - *The simulation* excused any machine that had lost its ranks six times. The promise is six times without a commit, and that is
   now what it asks. The 10,000 schedules and the seed that had failed pass.
+- *The balancer's tests* came to allow one late refinement (563dda6) and a retreat in two plans (b5ffe33). By reading, both still
+  forbid flapping: the refinement must truly gain 2% and be followed by 200 windows without a plan, and going there and back would
+  take three plans. But their world has one lasting balancer and independent noise of 5%, so they pass while real runs flap.
