@@ -19,7 +19,7 @@ first, as far as memory goes.
 
 **A wrong guess: that a mix helps the largest models.** On halvard-full `auto` stored the 3% of synapses that leave the busy
 area, which carry over a third of all events. That took 29 GiB instead of 16, and 92.3 s a biological second against 92.6
-(one run each, same seed). halvard-medium wholly stored was no faster than drawn either (22.6 s against 19.9, one run each
+(same seed; two more mixed runs took 95 and 130 s). halvard-medium wholly stored was no faster than drawn either (22.6 s against 19.9, one run each
 on a Zen 3, 87617ee). A thread with that many neurons waits for its inboxes, not for the generator. Since 294b690 `auto`
 stores nothing rather than less than a fifth, unless that costs under a gigabyte.
 
