@@ -107,8 +107,8 @@ impl Bundle {
                 .collect();
             let expected = tiling.mean_indegree * block.len() as f64;
             if store {
-                // Synapse numbers stay inside 32 bits.
-                let parts = (expected / MOST_SYNAPSES).ceil() as usize;
+                // Synapse numbers stay inside 32 bits. The quotient underflows to 0 for a tiny probability.
+                let parts = (expected / MOST_SYNAPSES).ceil().max(1.0) as usize;
                 let size = block.len() as u32;
                 let part = |tiles| {
                     write(expected / parts as f64, &|writer| writer.write_tiles(level, tiles, &delays, size))

@@ -91,6 +91,26 @@ fn a_constant_weight_is_kept_to_one_part_in_ten_million_or_refused() {
 }
 
 #[test]
+fn a_vanishing_probability_makes_no_synapses() {
+    for probability in [0.0, 5e-324, 1e-320, 1e-300, 1e-30] {
+        for (allow_autapses, mode) in [
+            (true, SynapseMode::Auto),
+            (true, SynapseMode::Stored),
+            (true, SynapseMode::Drawn),
+            (false, SynapseMode::Auto),
+        ] {
+            let keys = json!({"rule": {"pairwise_bernoulli": probability}, "allow_autapses": allow_autapses});
+            let network = projection(100, None, keys);
+            let config = Config { synapses: mode, ..Config::default() };
+            let owned = [network.populations[0].neurons.clone()];
+            let engine = Engine::build(network.clone(), 1, &owned, &config).unwrap();
+            assert_eq!(engine.tally().synapses, 0);
+            assert!(synapses(&network, 1).is_empty());
+        }
+    }
+}
+
+#[test]
 fn an_indegree_beyond_the_numbering_is_refused() {
     let network = projection(10, Some(1), json!({"rule": {"fixed_total_number": 5e9}}));
     assert!(matches!(check(&network), Err(BuildError::Indegree { projection: 0, .. })));
