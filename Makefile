@@ -1,4 +1,4 @@
-# Needs Rust and Python 3.11 or later. Everything else goes into .venv and target.
+# Needs Rust and Python 3.11 or later, and strace for the tests. Everything else goes into .venv and target.
 
 PYTHON ?= python3
 BIN := $(CURDIR)/.venv/bin

@@ -8,4 +8,5 @@ mod reading;
 mod s3;
 mod state;
 mod suitability;
+mod system_calls;
 mod tap;
