@@ -37,6 +37,7 @@ One entry for each decision: the problem, what was tried, the numbers, and the w
 - [The commit log: what makes a record true](commit-log.md)
 - [Spike files](spike-files.md)
 - [S3: failing over without a fixed timeout](s3-gateways.md)
+- [Parts of more than 5 GB on S3](multipart-upload.md)
 - [Control through the store, not a second mesh](control-through-the-store.md)
 - [Timeouts, and whom to blame](timeouts.md)
 - [Telling a lost peer from a busy one](lost-or-busy.md)

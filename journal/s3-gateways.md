@@ -23,4 +23,4 @@ Amazon's own S3 and TLS endpoints were not tried.
 **Surprises.** A missing bucket has the status of a missing object, and would pass for an empty store; only the text of the error tells
 them apart. And on a machine without root certificates the client refused to start even for an `http://` endpoint (fixed in 0e6a30c).
 
-**Not built:** multipart upload. One machine's part of one window is therefore limited to the service's largest single PUT, usually 5 GB.
+Large parts are sent in pieces, each of which fails over by itself: [multipart upload](multipart-upload.md).

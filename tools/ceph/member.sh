@@ -47,6 +47,9 @@ osd_pool_default_pg_num = 8
 bluestore_block_size = ${CEPH_DISK_SIZE:-4G}
 osd_memory_target = 1G
 
+# Far below the usual 5G, so that a test can exceed it.
+rgw_max_put_size = ${CEPH_LARGEST_PUT:-64M}
+
 # Notice a dead member in seconds, and take it back however often it dies.
 mon_lease = 2
 mon_election_timeout = 2

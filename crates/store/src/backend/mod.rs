@@ -1,7 +1,6 @@
 //! The little that a store asks of its medium.
 
 mod directory;
-mod gateways;
 mod s3;
 
 use std::{fmt, ops::Range};
@@ -38,7 +37,7 @@ pub trait Backend: fmt::Display + Send + Sync {
     /// An unfinished write may show as its name, `~` and a suffix.
     async fn list(&self, folder: &str) -> Result<Vec<String>, BackendError>;
 
-    /// Removes an object, if it exists. A power cut may bring it back.
+    /// Removes an object or an unfinished write, if it exists. A power cut may bring it back.
     async fn delete(&self, key: &str) -> Result<(), BackendError>;
 }
 

@@ -1,14 +1,17 @@
 //! Against real Ceph: `tools/ceph/with-ceph.sh cargo test -p ranvier-store --test store s3 -- --ignored`.
 
-use std::{env, fs, path::Path, process::Command, sync::Arc};
+use std::path::{Path, PathBuf};
+use std::{env, fs, process::Command, sync::Arc};
 
+use bytes::Bytes;
+use futures::future::BoxFuture;
 use ranvier_store::backend::S3;
 use ranvier_store::*;
 use tokio::sync::RwLock;
 
 use crate::fixture::*;
 
-/// The test that harms the cluster has it to itself.
+/// A test that harms the cluster has it to itself.
 static CLUSTER: RwLock<()> = RwLock::const_new(());
 
 fn variable(name: &str) -> String {
@@ -17,6 +20,10 @@ fn variable(name: &str) -> String {
 
 fn fresh_location() -> String {
     format!("{}/runs/{} a", variable("RANVIER_TEST_S3"), fastrand::u64(..))
+}
+
+fn bucket_at(location: &str) -> S3 {
+    S3::from_env(&location["s3://".len()..]).unwrap()
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -31,8 +38,7 @@ async fn one_racer_wins_each_number_across_gateways() {
 async fn a_run_is_saved_read_damaged_repaired_and_collected() {
     let _shared = CLUSTER.read().await;
     let (location, script) = (fresh_location(), Script::new(&[90_000, 10_000], 3, 2e-3));
-    let (store, bucket) =
-        (Store::open(&location).unwrap(), S3::from_env(&location["s3://".len()..]).unwrap());
+    let (store, bucket) = (Store::open(&location).unwrap(), bucket_at(&location));
     store.probe().await.unwrap();
     assert_eq!(store.history().await, Ok(None));
     assert_eq!(store.secret([1; 32]).await, store.secret([2; 32]).await);
@@ -98,18 +104,8 @@ async fn a_run_outlives_a_paused_and_a_killed_member() {
     let _alone = CLUSTER.write().await;
     let (location, script) = (fresh_location(), Script::small());
     let member = Path::new(&variable("RANVIER_TEST_CEPH")).join("1");
-    let signal = |name: &str| {
-        let pids = files(&member).into_iter().filter(|path| path.extension().is_some_and(|it| it == "pid"));
-        let pids = pids.map(|path| fs::read_to_string(path).unwrap().trim().to_owned());
-        assert!(
-            Command::new("sh")
-                .args(["-c", r#"kill "$@""#, "kill", name])
-                .args(pids)
-                .status()
-                .unwrap()
-                .success()
-        );
-    };
+    let mut daemons = files(&member);
+    daemons.retain(|path| path.extension().is_some_and(|it| it == "pid"));
     let endpoints = variable("AWS_ENDPOINT_URL");
     let endpoints: Vec<_> = endpoints.split(',').collect();
     let through = |endpoints: &[&str]| {
@@ -121,7 +117,7 @@ async fn a_run_outlives_a_paused_and_a_killed_member() {
     let mut history = script.run(&through(&endpoints), 2).await;
 
     for (harm, cure) in [("-STOP", Some("-CONT")), ("-KILL", None)] {
-        signal(harm);
+        signal(harm, &daemons);
         let error = through(&endpoints[1..2]).history().await.unwrap_err();
         assert!(error.is_transient() && error.to_string().contains(endpoints[1]), "{error}");
         for _ in 0..2 {
@@ -136,12 +132,139 @@ async fn a_run_outlives_a_paused_and_a_killed_member() {
         let readers: Vec<_> = (0..20).map(|_| through(&endpoints)).collect();
         let seen = readers.iter().map(|store| persist(async || store.existing_history().await));
         assert!(futures::future::join_all(seen).await.iter().all(|seen| *seen == history));
-        cure.map(signal);
+        cure.inspect(|cure| signal(cure, &daemons));
     }
     let store = through(&endpoints);
     assert_eq!(persist(async || spikes(&store).await).await, script.recorded(6 * WINDOW));
     assert_eq!(persist(async || store.verify().await).await.damage, []);
     assert!(Command::new(member.join("start")).status().unwrap().success());
+}
+
+/// More neurons than one PUT to the test cluster can hold the state of. `RANVIER_TEST_NEURONS` tries others.
+#[tokio::test]
+#[ignore = "needs Ceph"]
+async fn a_part_too_large_for_one_put_is_saved_and_loaded() {
+    let _shared = CLUSTER.read().await;
+    let neurons = env::var("RANVIER_TEST_NEURONS").map_or(9_000_000, |count| count.parse().unwrap());
+    let (location, script) = (fresh_location(), Script::new(&[neurons], 1, 1e-7));
+    let store = Store::open(&location).unwrap();
+    let mut history = store.found(script.genesis()).await.unwrap();
+    begin(&store, &mut history, 1).await;
+    script.commit(&store, &mut history, 1, 3).await;
+    assert!(history.state().unwrap().bytes() > 2 * (64 << 20));
+    assert_eq!(store.collect(&history).await, Ok(0));
+    assert_eq!(store.verify().await.unwrap().damage, []);
+    let everyone = script.everyone();
+    script.assert_holds(&store.load_state(&history, &everyone).await.unwrap(), WINDOW, &everyone);
+}
+
+#[tokio::test]
+#[ignore = "needs Ceph"]
+async fn an_abandoned_upload_shows_no_object_and_is_collected_once_its_epoch_is_over() {
+    let _shared = CLUSTER.read().await;
+    let location = fresh_location();
+    let (store, bucket) = (Store::open(&location).unwrap(), bucket_at(&location));
+    let mut history = Script::small().run(&store, 0).await;
+    drop(begin_upload(&bucket).await);
+    assert_eq!(bucket.get(LARGE_PART).await, Ok(None));
+    assert_eq!((store.collect_state(&history).await, open_uploads(&location)), (Ok(0), 1));
+    begin(&store, &mut history, 1).await;
+    assert_eq!((store.collect_state(&history).await, open_uploads(&location)), (Ok(1), 0));
+    assert_eq!(bucket.list("state").await, Ok(Vec::new()));
+}
+
+#[tokio::test]
+#[ignore = "needs Ceph"]
+async fn an_upload_that_is_discarded_half_way_can_be_made_again() {
+    let _shared = CLUSTER.read().await;
+    let location = fresh_location();
+    let bucket = bucket_at(&location);
+    let (upload, marker) = begin_upload(&bucket).await;
+    bucket.delete(&marker).await.unwrap();
+    let outcome = upload.await;
+    assert!(matches!(outcome, Err(BackendError::Transient(_))), "{outcome:?}");
+    assert_eq!(bucket.get(LARGE_PART).await, Ok(None));
+
+    bucket.put(LARGE_PART, large_chunks()).await.unwrap();
+    assert_holds_large_part(&bucket).await;
+    assert_eq!((bucket.list("state/epoch-1").await.unwrap().len(), open_uploads(&location)), (1, 0));
+}
+
+#[tokio::test]
+#[ignore = "needs Ceph"]
+async fn an_upload_outlives_its_gateway_and_is_not_harmed_when_that_wakes() {
+    let _alone = CLUSTER.write().await;
+    let bucket = bucket_at(&fresh_location());
+    let cluster = PathBuf::from(variable("RANVIER_TEST_CEPH"));
+    let gateways = [0, 1, 2].map(|member| cluster.join(format!("{member}/client.rgw{member}.pid")));
+    // The first round leaves the client with the last gateway, so the second pauses the one in use.
+    for paused in [&gateways[..2], &gateways[2..]] {
+        let (upload, _) = begin_upload(&bucket).await;
+        signal("-STOP", paused);
+        // On a busy machine the gateways that are awake may miss a ping too.
+        if let Err(error) = upload.await {
+            assert!(matches!(error, BackendError::Transient(_)), "{error}");
+            persist(async || Ok(bucket.put(LARGE_PART, large_chunks()).await?)).await;
+        }
+        signal("-CONT", paused);
+        assert_holds_large_part(&bucket).await;
+        for name in bucket.list("state/epoch-1").await.unwrap() {
+            bucket.delete(&format!("state/epoch-1/{name}")).await.unwrap();
+        }
+    }
+}
+
+const LARGE_PART: &str = "state/epoch-1/0000001000-0.part";
+
+/// 150 MB, in chunks whose ends are not those of an upload's pieces.
+fn large_chunks() -> Vec<Bytes> {
+    (0..15).map(|chunk| vec![chunk; 10_000_000].into()).collect()
+}
+
+async fn assert_holds_large_part(bucket: &S3) {
+    let found = bucket.get_range(LARGE_PART, 0..1 << 28).await.unwrap().unwrap();
+    assert!(found == large_chunks().concat());
+}
+
+/// Drives an upload until it shows as an unfinished write. Gives the rest of it, and the name that showed.
+async fn begin_upload(bucket: &S3) -> (BoxFuture<'_, Result<(), BackendError>>, String) {
+    let mut upload = bucket.put(LARGE_PART, large_chunks());
+    loop {
+        assert!(futures::poll!(&mut upload).is_pending());
+        if let Some(name) = bucket.list("state/epoch-1").await.unwrap().pop() {
+            return (upload, format!("state/epoch-1/{name}"));
+        }
+    }
+}
+
+/// How many multipart uploads the service holds for the store at `location`. Our client cannot ask that.
+fn open_uploads(location: &str) -> usize {
+    let (bucket, prefix) = location["s3://".len()..].split_once('/').unwrap();
+    let gateway = variable("AWS_ENDPOINT_URL").split(',').next().unwrap().to_owned();
+    let user = format!("{}:{}", variable("AWS_ACCESS_KEY_ID"), variable("AWS_SECRET_ACCESS_KEY"));
+    let output = Command::new("curl")
+        .args([
+            "--silent",
+            "--fail",
+            "--noproxy",
+            "*",
+            "--aws-sigv4",
+            "aws:amz:us-east-1:s3",
+            "--user",
+            &user,
+        ])
+        .args(["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD", &format!("{gateway}/{bucket}?uploads=")])
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stdout).unwrap().matches(&format!("<Key>{prefix}/")).count()
+}
+
+fn signal(name: &str, pid_files: &[PathBuf]) {
+    let pids = pid_files.iter().map(|path| fs::read_to_string(path).unwrap().trim().to_owned());
+    assert!(
+        Command::new("sh").args(["-c", r#"kill "$@""#, "kill", name]).args(pids).status().unwrap().success()
+    );
 }
 
 /// Tries again after transient errors, as a run does.

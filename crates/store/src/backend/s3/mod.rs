@@ -1,5 +1,8 @@
 //! A store in an S3 bucket, behind one or more gateways.
 
+mod gateways;
+mod multipart;
+
 use std::{fmt, ops::Range};
 
 use async_trait::async_trait;
@@ -9,7 +12,7 @@ use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{ClientConfigKey, Error, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig};
 
-use super::gateways::{Failure, Gateways, root_cause};
+use self::gateways::{Failure, Gateways, root_cause};
 use super::{Backend, BackendError, Creation};
 
 /// The objects under a prefix. It needs a runtime with I/O and time enabled.
@@ -71,6 +74,11 @@ impl S3 {
         Path::parse(&path).unwrap_or_else(|_| path.into())
     }
 
+    async fn delete_object(&self, key: &str) -> Result<(), BackendError> {
+        let path = &self.path(key);
+        self.call(0, |s3| async move { if_found(s3.delete(path).await) }).await.map(drop)
+    }
+
     /// Makes a call that moves about `bytes`, and says what went wrong in the user's terms.
     async fn call<'a, T, F: Future<Output = Result<T, Error>>>(
         &'a self,
@@ -91,6 +99,9 @@ impl S3 {
             )),
             Failure::Rejected(why) => BackendError::Permanent(format!("{self} rejects a request ({why})")),
             Failure::Full => BackendError::Transient(format!("the store {self} is full; free some space")),
+            Failure::NoUpload => {
+                BackendError::Transient(format!("an upload to {self} was discarded, and must begin again"))
+            }
             Failure::Unanswered(why) => {
                 let hint = if self.has_key { "" } else { "; AWS_ACCESS_KEY_ID is not set" };
                 BackendError::Transient(format!("the store {self} is slow or unreachable ({why}){hint}"))
@@ -103,6 +114,9 @@ impl S3 {
 impl Backend for S3 {
     async fn put(&self, key: &str, chunks: Vec<Bytes>) -> Result<(), BackendError> {
         let (path, payload) = (self.path(key), PutPayload::from_iter(chunks));
+        if payload.content_length() > multipart::PIECE_BYTES {
+            return self.put_multipart(key, payload).await;
+        }
         self.call(payload.content_length() as u64, |s3| s3.put(&path, payload.clone())).await.map(drop)
     }
 
@@ -161,8 +175,8 @@ impl Backend for S3 {
     }
 
     async fn delete(&self, key: &str) -> Result<(), BackendError> {
-        let path = &self.path(key);
-        self.call(0, |s3| async move { if_found(s3.delete(path).await) }).await.map(drop)
+        self.abort_if_marker(key).await?;
+        self.delete_object(key).await
     }
 }
 

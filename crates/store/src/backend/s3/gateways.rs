@@ -34,6 +34,8 @@ pub enum Failure {
     Denied(String),
     Rejected(String),
     Full,
+    /// A multipart upload was aborted, or was completed by a call whose answer was lost.
+    NoUpload,
     /// Another gateway might do better.
     Unanswered(String),
 }
@@ -48,6 +50,7 @@ impl Failure {
         let why = || code.map_or_else(|| root_cause(error), String::from);
         match (status, code) {
             (_, Some("NoSuchBucket")) => Self::NoBucket,
+            (_, Some("NoSuchUpload" | "InvalidPart")) => Self::NoUpload,
             (Some(507), _) | (_, Some("QuotaExceeded")) => Self::Full,
             (Some(408 | 409 | 429), _) | (_, Some("RequestTimeout" | "IncompleteBody")) => {
                 Self::Unanswered(why())
