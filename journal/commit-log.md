@@ -11,6 +11,9 @@ check the logic, but no power was cut and no NFS server was used for this entry.
 - *A lost record looks like the end of the log,* and the next writer would fork history in the hole. Opening lists the folder; polling
   reads one number past the end. Our first `refresh` stopped when the last number of a batch was absent, and so took a hole there for the
   end; the test that removes each record in turn caught it (fixed in 5968256). Losing the very last record cannot be told from the log alone.
+- *A lost `log/` looks like an empty store.* We missed this at first: a new run began at epoch 1 again, and so wrote over the old one's
+  parts. Now parts of an epoch that the log does not know are an error. A marker file would not protect older stores, and can be lost too.
+  Only launches check for a lost end, since a copy of a live store rightly has parts that are newer than its log, and must stay readable.
 - *NFS remembers that a name was absent.* Each read opens the folder first, which makes the client ask the server.
 
 **Our own directory backend, not `object_store`'s.** We need a sync without a write, a write without a sync, a private file, and errors that

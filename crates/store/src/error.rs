@@ -32,6 +32,14 @@ pub enum StoreError {
         /// What is wrong with it.
         why: String,
     },
+    /// There are parts that only a longer log can have named.
+    #[error("{location} {why}")]
+    LostLog {
+        /// The directory or URL.
+        location: String,
+        /// What shows it, and what to do.
+        why: String,
+    },
     /// A committed part is not what its commit says.
     #[error("the part {key} {why}; `ranvier verify --repair` recomputes it")]
     DamagedPart {

@@ -3,6 +3,7 @@
 mod faults;
 mod lab;
 mod launchers;
+mod lost_log;
 #[cfg(feature = "mpi")]
 mod mpi;
 mod reading;

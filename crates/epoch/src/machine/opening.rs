@@ -89,6 +89,7 @@ async fn attempt(
         if history.committed() >= settings.until {
             return Ok((history, host.secret));
         }
+        store.check_log_is_complete(&history).await?;
         let ((), secret) = try_join(store.probe(), store.secret(host.secret)).await?;
         return Ok((history, secret));
     }

@@ -41,7 +41,7 @@ impl Store {
 
     /// Reads the whole log. `None` if no run has been founded.
     pub async fn history(&self) -> Result<Option<History>> {
-        let listed = self.listed_records().await?;
+        let listed = self.records_unless_lost().await?;
         if listed == 0 {
             return Ok(None);
         }

@@ -47,7 +47,7 @@ impl History {
 impl Store {
     /// Reads the log of a run that must exist from its end, as far as is needed.
     pub async fn glance(&self) -> Result<Glance> {
-        let last = self.listed_records().await?.checked_sub(1);
+        let last = self.records_unless_lost().await?.checked_sub(1);
         let last = last.ok_or_else(|| StoreError::NoRun(self.to_string()))?;
         let mut glance = Glance { genesis: self.genesis().await?, commit: None, epochs: Vec::new() };
         for number in (1..=last).rev() {

@@ -3,6 +3,7 @@
 mod access;
 mod glance;
 mod history;
+mod loss;
 mod record;
 
 pub use access::Appended;

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use ranvier_model::{Dynamics, Network, NeuronId, NeuronStates, Population, Sample, Spike, Step};
 use ranvier_store::*;
@@ -194,6 +195,33 @@ pub fn files(path: &Path) -> Vec<PathBuf> {
     let mut found: Vec<_> = entries.flat_map(|entry| files(&entry.unwrap().path())).collect();
     found.sort();
     found
+}
+
+/// Takes a run's log away from its end, and checks that the loss is noticed at each stage.
+pub async fn lose_the_log(backend: Arc<dyn Backend>) {
+    let (store, script) = (Store::new(backend.clone(), 1), Script::small());
+    let mut history = script.run(&store, 1).await;
+    let stale = history.clone();
+    script.commit(&store, &mut history, 1, 1).await;
+    begin(&store, &mut history, 1).await;
+    script.commit(&store, &mut history, 1, 1).await;
+    store.collect(&history).await.unwrap();
+    // A history that is merely behind the log is no sign of a loss.
+    for history in [&history, &stale] {
+        assert_eq!(store.check_log_is_complete(history).await, Ok(()));
+    }
+
+    for number in (0..history.records()).rev() {
+        backend.delete(&format!("log/{number:010}.json")).await.unwrap();
+        let outcome = async { store.check_log_is_complete(&store.existing_history().await?).await };
+        match outcome.await.unwrap_err() {
+            StoreError::DamagedPart { .. } => assert_eq!(number, history.records() - 1),
+            error => assert!(matches!(error, StoreError::LostLog { .. }), "{error}"),
+        }
+    }
+    assert!(matches!(store.glance().await, Err(StoreError::LostLog { .. })));
+    assert!(matches!(store.found(script.genesis()).await, Err(StoreError::LostLog { .. })));
+    assert!(backend.list("log").await.unwrap().is_empty());
 }
 
 /// Has many writers offer each number of the log at once, and checks that each time exactly one wins.

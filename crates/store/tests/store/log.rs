@@ -177,6 +177,22 @@ async fn a_lost_or_damaged_record_is_not_the_end_of_the_log() {
 }
 
 #[tokio::test]
+async fn a_log_that_is_lost_from_its_end_is_noticed() {
+    let (folder, _) = temporary();
+    lose_the_log(Tap::on(folder.path()).0).await;
+}
+
+#[tokio::test]
+async fn what_a_failed_fork_or_a_deleted_run_leaves_is_no_lost_log() {
+    let ((folder, store), (_parent_folder, parent), script) = (temporary(), temporary(), Script::small());
+    script.run(&store, 1).await;
+    files(folder.path()).iter().for_each(|file| fs::remove_file(file).unwrap());
+    store.fork(script.genesis(), &parent, &script.run(&parent, 1).await).await.unwrap();
+    fs::remove_file(folder.path().join("log/0000000000.json")).unwrap();
+    assert_eq!(store.history().await, Ok(None));
+}
+
+#[tokio::test]
 async fn an_epoch_without_members_ends_the_last_and_commits_nothing() {
     let ((_folder, store), script) = (temporary(), Script::small());
     let mut history = script.run(&store, 1).await;

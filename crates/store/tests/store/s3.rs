@@ -35,6 +35,13 @@ async fn one_racer_wins_each_number_across_gateways() {
 
 #[tokio::test]
 #[ignore = "needs Ceph"]
+async fn a_log_that_is_lost_from_its_end_is_noticed() {
+    let _shared = CLUSTER.read().await;
+    lose_the_log(Arc::new(S3::from_env(&fresh_location()["s3://".len()..]).unwrap())).await;
+}
+
+#[tokio::test]
+#[ignore = "needs Ceph"]
 async fn a_run_is_saved_read_damaged_repaired_and_collected() {
     let _shared = CLUSTER.read().await;
     let (location, script) = (fresh_location(), Script::new(&[90_000, 10_000], 3, 2e-3));

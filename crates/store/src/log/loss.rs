@@ -1,0 +1,90 @@
+//! Noticing that the end of the log is lost, or all of it.
+//!
+//! A hole in the log shows in its numbers. A lost end does not, but the parts give it away: an epoch writes
+//! parts only once its record is durable, and a state is deleted only once a later commit is. Whoever took the
+//! rest for the whole log would write over committed spikes, or collect them as garbage.
+
+use std::collections::HashSet;
+
+use futures::future::try_join;
+
+use super::History;
+use crate::layout::{SPIKES, STATE, parse_part_name};
+use crate::part::damaged;
+use crate::{Author, Result, Store, StoreError};
+
+impl Store {
+    /// Checks, before anything is added to a run, that its parts show no sign of records that the log has lost.
+    /// The run may be live.
+    pub async fn check_log_is_complete(&self, history: &History) -> Result<()> {
+        let (orphan, missing) =
+            try_join(self.folder_of_epoch_after(history.epochs().len()), self.missing_state(history)).await?;
+        if orphan.is_none() && missing.is_none() {
+            return Ok(());
+        }
+        // A live run leaves the same signs, but then the log has grown.
+        if self.listed_records().await? > history.records() {
+            return Ok(());
+        }
+        if let Some(folder) = orphan {
+            let why = format!(
+                "has lost the end of its log, for `{folder}` belongs to no epoch in it; restore `log` from a \
+                 backup, or delete the folders of that epoch and later ones from `{SPIKES}` and `{STATE}` to \
+                 compute their windows again"
+            );
+            return Err(StoreError::LostLog { location: self.to_string(), why });
+        }
+        let why = "is missing (if the log has lost its last records, restore those instead)";
+        missing.map_or(Ok(()), |key| Err(damaged(&key, why)))
+    }
+
+    /// How many records there are at least. It is 0 only where no run has been founded.
+    pub(super) async fn records_unless_lost(&self) -> Result<u64> {
+        let listed = self.listed_records().await?;
+        if listed > 0 {
+            return Ok(listed);
+        }
+        let Some(folder) = self.folder_of_epoch_after(0).await? else { return Ok(0) };
+        // Another machine may have founded the run since the first listing.
+        match self.listed_records().await? {
+            0 => Err(StoreError::LostLog {
+                location: self.to_string(),
+                why: format!(
+                    "has lost its log, but still holds results in `{folder}`; restore `log` from a backup, or \
+                     use another store"
+                ),
+            }),
+            listed => Ok(listed),
+        }
+    }
+
+    /// The folder of the earliest epoch, beyond the first `epochs`, that has written parts.
+    async fn folder_of_epoch_after(&self, epochs: usize) -> Result<Option<String>> {
+        let (spikes, state) = try_join(self.backend.list(SPIKES), self.backend.list(STATE)).await?;
+        let mut later = Vec::new();
+        for (folder, names) in [(SPIKES, spikes), (STATE, state)] {
+            later.extend(names.iter().filter_map(|name| match name.parse() {
+                Ok(Author::Epoch(number)) if number > epochs as u64 => {
+                    Some((number, format!("{folder}/{name}")))
+                }
+                _ => None,
+            }));
+        }
+        later.sort_unstable();
+        for (_, folder) in later {
+            if self.backend.list(&folder).await?.iter().any(|name| parse_part_name(name).is_some()) {
+                return Ok(Some(folder));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The key of a part of the last commit's state that is not in the store.
+    async fn missing_state(&self, history: &History) -> Result<Option<String>> {
+        let Some(commit) = history.commits().last() else { return Ok(None) };
+        let folder = format!("{STATE}/{}", commit.state.author);
+        let names = self.backend.list(&folder).await?;
+        let present: HashSet<_> = names.iter().map(|name| format!("{folder}/{name}")).collect();
+        Ok(commit.state.files(STATE).map(|(key, _)| key).find(|key| !present.contains(key)))
+    }
+}
