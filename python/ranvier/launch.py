@@ -52,6 +52,7 @@ class Options(Layout, total=False):
         seed: With the model, this decides every synapse and every spike. The default is 1.
         window: The simulated time between commits, in ms. The default is 100, or 500 for a small model.
         start_from: Begin where this other run has come to. Only stimulus and recording may differ.
+            A store that began from another run is refused.
         launcher: What starts the command on each machine, such as `["srun", "--ntasks-per-node=1"]`.
         transport: What carries the spikes.
         min_machines: Wait rather than go on with fewer.

@@ -22,7 +22,7 @@ pub struct Experiment {
     pub seed: u64,
     /// The engine's numerics version.
     pub numerics: u32,
-    /// A run whose last commit this one starts from. Read only if the store is new.
+    /// A run whose last commit this one starts from. If the store holds a run, it must be its parent.
     pub parent: Option<Parent>,
 }
 

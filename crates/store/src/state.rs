@@ -111,8 +111,7 @@ impl Store {
                 let copy = part_key(STATE, author, state.end, state.shares.len());
                 state.shares.push(self.write_part(&copy, sections.iter().collect()).await?);
             }
-            genesis.parent =
-                Some(Parent { location: parent.to_string(), digest: lineage.totals().digest, state });
+            genesis.parent = Some(Parent::new(parent.to_string(), lineage, state));
         }
         self.found(genesis).await
     }

@@ -25,7 +25,7 @@ pub async fn run(args: Run, command: Vec<OsString>, launched: Instant) -> Result
     if args.transport.map_or(!is_mpirun, |transport| transport == Transport::Tcp) {
         return machine(args, Company::Tcp(launcher), interrupts, command, launched).await;
     }
-    let purpose = format!("{:?} {} {}", args.model, args.out, args.duration);
+    let purpose = format!("{:?}", (&args.model, &args.from, &args.out, args.duration));
     let (job, node) = MpiJob::join(launcher.and_then(|launcher| launcher.tasks), &purpose)?;
     let exit = match node {
         Some(node) => machine(args, Company::Mpi(node), interrupts, command, launched).await?,

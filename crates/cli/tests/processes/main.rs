@@ -6,6 +6,7 @@ mod launchers;
 mod lost_log;
 #[cfg(feature = "mpi")]
 mod mpi;
+mod parents;
 mod reading;
 mod refusals;
 mod resuming;

@@ -157,6 +157,9 @@ fn copies_that_would_not_make_one_run_are_refused() {
     assert!(refusal(&mpirun(&lab, "-n 2"), "--ranks 3").contains("the launcher decides"));
     let other = format!("-n 1 {} run model --out other --duration 10 : -n 1", env!("CARGO_BIN_EXE_ranvier"));
     assert!(refusal(&mpirun(&lab, &other), "").contains("job array"));
+    lab.run("warm", 5.0, "");
+    let forked = other.replace("--out other", "--out store --from warm");
+    assert!(refusal(&mpirun(&lab, &forked), "").contains("job array"));
     let foreign = lab.under("env PMI_RANK=0 PMI_SIZE=4 MPI_LOCALNRANKS=4");
     assert!(refusal(&foreign, "").contains("4 copies were started"));
 }

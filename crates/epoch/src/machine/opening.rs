@@ -1,10 +1,11 @@
 //! Before a machine takes part: founding the run, or making sure that the one in the store is the same.
 
+use std::path::Path;
 use std::time::Duration;
 
 use futures::future::try_join;
 use ranvier_model::Model;
-use ranvier_store::{Genesis, History, Store};
+use ranvier_store::{Genesis, History, ParentMatch, Store, StoreError};
 
 use super::errands::{is_passing, too_slow};
 use crate::{Error, Event, Experiment, Host, Parent, Settings};
@@ -35,13 +36,51 @@ impl Experiment {
         found
     }
 
-    fn accept(&self, history: History) -> Result<History, Error> {
-        let mut differences = self.differences(history.genesis(), |theirs| theirs.differences(&self.model));
-        if let (Some(parent), None) = (&self.parent, &history.genesis().parent) {
+    /// Refuses a store that holds another run. A fork may be accepted with a warning for the user.
+    async fn accept(&self, theirs: &Genesis) -> Result<Option<String>, Error> {
+        let mut differences = self.differences(theirs, |model| model.differences(&self.model));
+        if let (Some(parent), None) = (&self.parent, &theirs.parent) {
             differences.push(format!("it began at time 0, not from {}", parent.location));
         }
-        if differences.is_empty() { Ok(history) } else { Err(Error::Different(differences)) }
+        if !differences.is_empty() {
+            return Err(Error::Different(differences));
+        }
+        match &theirs.parent {
+            Some(recorded) => self.accept_parent(recorded).await,
+            None => Ok(None),
+        }
     }
+
+    /// Compares the parent that this launch names with the `recorded` one, from which the run did begin.
+    async fn accept_parent(&self, recorded: &ranvier_store::Parent) -> Result<Option<String>, Error> {
+        let origin = format!("{} at {} ms", recorded.location, self.ms(recorded.state.end));
+        let warn = |remark: &str| Ok(Some(format!("this run began from {origin}, {remark}")));
+        let Some(Parent { store, location }) = &self.parent else { return warn("not at time 0") };
+        let Some(history) = store.history().await? else {
+            // A fork has its own copy of the state, so the same command resumes it after the parent is deleted.
+            if Path::new(&store.to_string()) == Path::new(&recorded.location) {
+                return warn("and that run is no longer there to compare with");
+            }
+            let reason = StoreError::NoRun(store.to_string()).to_string();
+            return Err(Error::Parent { location: location.clone(), reason });
+        };
+        match recorded.compare(&history) {
+            ParentMatch::Same => Ok(None),
+            ParentMatch::Advanced => {
+                warn(&format!("although that run has since gone on to {} ms", self.ms(history.committed())))
+            }
+            ParentMatch::Different => Err(Error::Different(vec![format!(
+                "the one now in {location} is not the run that it began from, which was in {origin}"
+            )])),
+        }
+    }
+}
+
+/// A store that this machine may take part in.
+struct Opened {
+    history: History,
+    secret: [u8; 32],
+    warning: Option<String>,
 }
 
 /// Gives the run's history and secret, waiting for as long as the store is away. Writes nothing to a store that
@@ -60,10 +99,12 @@ pub(super) async fn open(
         let error = match tokio::time::timeout(patience, attempt(store, experiment, settings, host)).await {
             Ok(Err(Error::Store(error))) if is_passing(&error) => error,
             Ok(result) => {
-                if told && result.is_ok() {
+                let Opened { history, secret, warning } = result?;
+                if told {
                     on_event(Event::Resumed);
                 }
-                return result;
+                warning.into_iter().map(Event::Warning).for_each(on_event);
+                return Ok((history, secret));
             }
             Err(_) => {
                 patience = (patience * 2).min(most_patience);
@@ -83,15 +124,15 @@ async fn attempt(
     experiment: &Experiment,
     settings: &Settings,
     host: &Host,
-) -> Result<(History, [u8; 32]), Error> {
+) -> Result<Opened, Error> {
     if let Some(history) = store.history().await? {
-        let history = experiment.accept(history)?;
+        let warning = experiment.accept(history.genesis()).await?;
         if history.committed() >= settings.until {
-            return Ok((history, host.secret));
+            return Ok(Opened { history, secret: host.secret, warning });
         }
         store.check_log_is_complete(&history).await?;
         let ((), secret) = try_join(store.probe(), store.secret(host.secret)).await?;
-        return Ok((history, secret));
+        return Ok(Opened { history, secret, warning });
     }
     let lineage = match &experiment.parent {
         Some(parent) => Some((&parent.store, lineage(experiment, settings, parent).await?)),
@@ -105,7 +146,9 @@ async fn attempt(
         }
     };
     let (history, secret) = try_join(founding, store.secret(host.secret)).await?;
-    Ok((experiment.accept(history)?, secret))
+    // Another machine may have founded the run first, with another model or another parent.
+    let warning = experiment.accept(history.genesis()).await?;
+    Ok(Opened { history, secret, warning })
 }
 
 async fn lineage(experiment: &Experiment, settings: &Settings, parent: &Parent) -> Result<History, Error> {

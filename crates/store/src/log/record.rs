@@ -87,10 +87,14 @@ pub struct Roster {
 /// Where a forked run came from.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Parent {
-    /// Its store, for people: it is never read again.
+    /// Where its store was. The fork does not need it any more.
     pub location: String,
     /// The digest of its spikes up to the fork.
     pub digest: Digest,
+    /// The digest of its model, seed, numerics version and own parent. Older stores lack it.
+    pub fingerprint: Option<Digest>,
+    /// The step at which it was to end. Older stores lack it, as do forks of a run without a commit.
+    pub until: Option<Step>,
     /// Our copy of its state, kept for ever.
     pub state: Parts,
 }

@@ -70,3 +70,25 @@ async fn a_fork_outlives_its_parent_and_keeps_its_first_state() {
     let inherited = history.genesis().parent.as_ref().unwrap().digest;
     assert_eq!(inherited, lineage.totals().digest);
 }
+
+#[tokio::test]
+async fn a_fork_from_before_fingerprints_knows_its_parent_by_its_spikes() {
+    let [(_a, parent), (_b, other), (_c, child)] = [(); 3].map(|()| temporary());
+    let script = Script::small();
+    let mut lineage = script.run(&parent, 2).await;
+    let history = child.fork(script.genesis(), &parent, &lineage).await.unwrap();
+    let mut recorded = serde_json::json!(history.genesis().parent);
+    let fields = recorded.as_object_mut().unwrap();
+    // Forks that exist hold such values, so a change would make them refuse their parents.
+    assert_eq!(fields.remove("fingerprint").unwrap(), "dec55f2ec1308f729c588f32d1505e25");
+    fields.remove("until").unwrap();
+    let recorded: Parent = serde_json::from_value(recorded).unwrap();
+
+    assert_eq!(recorded.compare(&lineage), ParentMatch::Same);
+    script.commit(&parent, &mut lineage, 1, 1).await;
+    assert_eq!(recorded.compare(&lineage), ParentMatch::Advanced);
+    assert_eq!(
+        recorded.compare(&Script::new(&[1000], 2, 0.001).run(&other, 2).await),
+        ParentMatch::Different
+    );
+}

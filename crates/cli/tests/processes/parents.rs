@@ -1,0 +1,113 @@
+//! A run that began with `--from` is resumed only from the parent that it began with.
+
+use std::fs;
+
+use crate::lab::{Lab, eventually, results};
+
+/// A stimulus that is over when the warm-up ends.
+const OTHER_STIMULUS: &str = r#"--set populations.A/E.currents=[{"amplitude":100,"stop":30}]"#;
+
+/// Warms up to 40 ms in `warm`, and takes `child` from there to 60 ms.
+fn with_child() -> Lab {
+    let lab = Lab::new();
+    lab.run("warm", 40.0, "--window 20");
+    lab.run("child", 60.0, "--from warm");
+    lab
+}
+
+fn redo(lab: &Lab, store: &str, duration_ms: f64, options: &str) {
+    fs::remove_dir_all(lab.path(store)).unwrap();
+    lab.run(store, duration_ms, options);
+}
+
+/// The run is refused both as it stands, finished, and when it would have to go on.
+fn assert_refused(lab: &Lab, parent: &str, reason: &str) {
+    let before = lab.status("child");
+    for duration_ms in [60, 200] {
+        let message = lab.refusal(&format!("run model --out child --duration {duration_ms} --from {parent}"));
+        assert!(message.contains(reason), "{message}");
+    }
+    assert_eq!(lab.status("child"), before);
+}
+
+/// The warnings of a launch that takes `child` 10 ms further.
+fn warnings(lab: &Lab, options: &str) -> String {
+    let end_ms = lab.committed_ms("child") + 10.0;
+    let line = format!("run model --out child --duration {end_ms} --threads 1 --progress none {options}");
+    let output = lab.command(&line).output().unwrap();
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success() && lab.committed_ms("child") == end_ms, "{stderr}");
+    stderr
+}
+
+#[test]
+fn another_parent_is_refused() {
+    let lab = with_child();
+    lab.run("other", 40.0, OTHER_STIMULUS);
+    assert_refused(&lab, "other", "other is not the run that it began from");
+    assert_refused(&lab, "child", "child is not the run that it began from");
+    assert_refused(&lab, "no/such/store", "there is no run in");
+    assert!(lab.refusal("run model --out warm --duration 60 --from other").contains("began at time 0"));
+}
+
+#[test]
+fn a_warm_up_that_was_redone_differently_is_refused() {
+    let lab = with_child();
+    // The last one passes through the very state that the child began from.
+    for (duration_ms, options) in [(40.0, OTHER_STIMULUS), (20.0, ""), (50.0, ""), (50.0, "--window 20")] {
+        redo(&lab, "warm", duration_ms, options);
+        assert_refused(&lab, "warm", "warm is not the run that it began from");
+    }
+}
+
+#[test]
+fn parents_without_spikes_are_told_apart_also_by_their_own_parents() {
+    let lab = Lab::with_model("[[populations]]\nname = 'E'\nsize = 1\nmodel = 'iaf_psc_exp'");
+    lab.run("first", 10.0, "--set populations.E.params.I_e=100");
+    assert_eq!(lab.run("second", 10.0, "--set populations.E.params.I_e=200")["spikes"], 0);
+    lab.run("child", 60.0, "--from first");
+    assert_refused(&lab, "second", "second is not the run that it began from");
+
+    lab.run("after-first", 20.0, "--from first");
+    lab.run("after-second", 20.0, "--from second");
+    redo(&lab, "child", 60.0, "--from after-first");
+    assert_refused(&lab, "after-second", "after-second is not the run that it began from");
+}
+
+#[test]
+fn the_same_parent_is_accepted_wherever_it_is_and_however_it_was_computed() {
+    let lab = with_child();
+    assert_eq!(warnings(&lab, "--from warm"), "");
+    fs::rename(lab.path("warm"), lab.path("moved")).unwrap();
+    assert_eq!(warnings(&lab, "--from moved"), "");
+    redo(&lab, "moved", 40.0, "--ranks 2 --window 7");
+    assert_eq!(warnings(&lab, "--from moved"), "");
+    assert_eq!(results(&lab.status("child")), results(&lab.run("at-once", 90.0, "--from moved")));
+}
+
+#[test]
+fn a_fork_says_where_it_began_unless_the_command_does() {
+    let lab = with_child();
+    let origin = format!("warning: this run began from {} at 40 ms", lab.path("warm").display());
+    let assert_warns = |options, reason| {
+        let warnings = warnings(&lab, options);
+        assert!(warnings.starts_with(&origin) && warnings.contains(reason), "{warnings}");
+        assert_eq!(warnings.lines().count(), 1);
+    };
+    assert_warns("", "not at time 0");
+    lab.run("warm", 50.0, "");
+    assert_warns("--from warm", "has since gone on to 50 ms");
+    fs::remove_dir_all(lab.path("warm")).unwrap();
+    assert_warns("--from warm", "is no longer there");
+}
+
+#[test]
+fn a_machine_with_another_parent_does_not_join() {
+    let lab = with_child();
+    lab.run("other", 40.0, OTHER_STIMULUS);
+    let options = "--machines 2 --address 127.0.0.1 --duration 60 --threads 1";
+    let _first = lab.start(&format!("run model --out shared {options} --from warm"), "summary");
+    eventually("a run", || !lab.status("shared").is_null());
+    let message = lab.refusal(&format!("run model --out shared {options} --from other"));
+    assert!(message.contains("other is not the run that it began from"), "{message}");
+}

@@ -1,0 +1,69 @@
+//! Telling the run that a fork began from, wherever its store is now, from any other.
+
+use ranvier_model::{Digest, Step};
+use serde_json::json;
+
+use super::{Genesis, History, Parent, Parts};
+
+/// How a run compares with the one that a fork began from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ParentMatch {
+    /// A fork that was made of it now would begin from the same state.
+    Same,
+    /// It is that run, but it has committed more since.
+    Advanced,
+    /// It is another run.
+    Different,
+}
+
+impl Parent {
+    /// Describes the run with this `history` at its last commit, whose state was copied to `state`.
+    pub(crate) fn new(location: String, history: &History, state: Parts) -> Self {
+        Self {
+            location,
+            digest: history.totals().digest,
+            fingerprint: Some(history.genesis().fingerprint()),
+            until: history.until_when_committed(state.end),
+            state,
+        }
+    }
+
+    /// Compares the run that has this `history` with the one that is described here.
+    pub fn compare(&self, history: &History) -> ParentMatch {
+        let (genesis, step) = (history.genesis(), self.state.end);
+        // The spikes alone are not enough: two warm-ups that stay below threshold have the same.
+        let same_genesis = self.fingerprint.is_none_or(|ours| ours == genesis.fingerprint());
+        let same_spikes = match history.commit_ending(step) {
+            Some(commit) => commit.totals.digest == self.digest,
+            None => step == genesis.start() && self.digest == Digest::default(),
+        };
+        // A warm-up that was deleted and run again for longer also passes the fork's step, but on its way
+        // to another end.
+        let same_end = self.until.is_none() || self.until == history.until_when_committed(step);
+        if !(same_genesis && same_spikes) {
+            ParentMatch::Different
+        } else if history.committed() == step {
+            ParentMatch::Same
+        } else if same_end {
+            ParentMatch::Advanced
+        } else {
+            ParentMatch::Different
+        }
+    }
+}
+
+impl Genesis {
+    /// A digest of all that decides the results. Stores hold it, so its definition must not change.
+    fn fingerprint(&self) -> Digest {
+        let parent = self.parent.as_ref().map(|parent| (parent.fingerprint, parent.digest, parent.state.end));
+        let text = json!([self.model, self.seed, self.numerics, parent]).to_string();
+        text.bytes().zip(0..).map(|(byte, position)| Digest::of(&[position, byte.into()])).sum()
+    }
+}
+
+impl History {
+    /// The step at which the run was to end when it committed `step`.
+    fn until_when_committed(&self, step: Step) -> Option<Step> {
+        self.commit_ending(step).map(|commit| self.epochs()[commit.epoch as usize - 1].until)
+    }
+}
