@@ -27,4 +27,4 @@ pub use listing::{synapse_digest, synapses};
 pub use simd::Instructions;
 
 /// Raised by any change to the bits of a synapse, a spike or a saved state.
-pub const NUMERICS_VERSION: u32 = 1;
+pub const NUMERICS_VERSION: u32 = 2;

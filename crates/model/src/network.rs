@@ -51,7 +51,7 @@ pub struct Trace {
 pub enum Dynamics {
     /// Leaky integrate-and-fire neurons.
     Iaf(Box<Iaf>),
-    /// Each neuron fires in a step with probability `rate * dt`. The spans do not overlap.
+    /// Each neuron fires in a step with probability `rate * dt`. The spans are in order, and do not overlap.
     PoissonSource(Vec<RateSpan>),
     /// Each neuron fires at its own ascending steps, all of them 1 or later.
     SpikeSource(Vec<Vec<Step>>),
@@ -115,7 +115,7 @@ pub struct RateSpan {
 /// Poisson background input.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Drive {
-    /// The spans do not overlap.
+    /// The spans are in order, and do not overlap.
     pub rates: Vec<RateSpan>,
     /// Drawn once for each neuron.
     pub weight: Value,

@@ -1,15 +1,17 @@
 //! Leaky integrate-and-fire neurons with exponential, alpha or delta currents.
 //!
-//! NEST adds the input that arrives in a step to the currents after it has moved the voltage. Adding it
-//! at the start of the next step gives the same numbers, and leaves spikes one step more to travel.
+//! NEST adds the input that arrives in a step to the currents after it has moved the voltage. Adding the
+//! synapses' part at the start of the next step gives the same numbers, and leaves spikes one step more to
+//! travel. The Poisson drive is added in its own step, so that a saved state holds all of the drive so far.
 
 use std::ops::Range;
 
 use fearless_simd::prelude::*;
-use ranvier_model::{Current, Iaf, IafParams, Network, PscShape, Step, Value};
+use ranvier_model::{Drive, Iaf, IafParams, Network, PscShape, Step, Value};
 
-use super::drive::Background;
+use super::drive::DriveSampler;
 use super::propagators::Propagators;
+use super::stimulus::Stimulus;
 use super::{STRIP, Words};
 use crate::inbox::Quantum;
 use crate::random::{Key, Purpose};
@@ -19,14 +21,12 @@ const FLUSH_EVERY: Step = 256;
 const NEGLIGIBLE: f64 = 1e-50;
 
 pub struct IafNeurons {
-    /// Counted from the start of the population.
-    first: u32,
     /// One for all, or one each.
     propagators: Vec<Propagators>,
-    backgrounds: Vec<Background>,
-    currents: Vec<Current>,
+    stimulus: Stimulus,
+    drives: Vec<Drive>,
+    sampler: DriveSampler,
     quantum: Quantum,
-    lag: Step,
     channels: usize,
     state: State,
 }
@@ -82,14 +82,7 @@ impl IafNeurons {
         12 + 8 * synaptic_variables(iaf) + if all_alike(iaf) { 0 } else { size_of::<Propagators>() }
     }
 
-    pub fn new(
-        network: &Network,
-        key: Key,
-        iaf: &Iaf,
-        neurons: Range<u32>,
-        quantum: Quantum,
-        lag: Step,
-    ) -> Self {
+    pub fn new(network: &Network, key: Key, iaf: &Iaf, neurons: Range<u32>, quantum: Quantum) -> Self {
         let draw = |which: usize, value: &Value, neuron| {
             value.quantile(key.child(Purpose::Parameter, which as u32).uniform(neuron))
         };
@@ -126,23 +119,18 @@ impl IafNeurons {
         let initial = |(neuron, own): (u32, &Propagators)| {
             draw(values.len(), &iaf.initial_v_m_mv, neuron) - own.rest_mv
         };
-        let background = |(index, drive)| {
-            Background::new(key.child(Purpose::Drive, index), drive, network.dt_ms, neurons.clone())
-        };
         let state = State {
             shape: iaf.shape,
             voltages_mv: neurons.clone().zip(propagators.iter().cycle()).map(initial).collect(),
             refractory_through: vec![0; neurons.len()],
             synaptic: vec![vec![0.0; neurons.len()]; synaptic_variables(iaf)],
         };
-        let backgrounds = (0..).zip(&iaf.drives).map(background).collect();
         Self {
-            first: neurons.start,
             propagators,
-            backgrounds,
-            currents: iaf.currents.clone(),
+            stimulus: Stimulus::new(&iaf.drives, &iaf.currents),
+            drives: iaf.drives.clone(),
+            sampler: DriveSampler::new(key, network.dt_ms, neurons),
             quantum,
-            lag,
             channels: channels(iaf),
             state,
         }
@@ -158,10 +146,9 @@ impl IafNeurons {
         room: &mut super::Scratch,
         fire: &mut impl FnMut(usize),
     ) {
-        let (size, arrival) = (self.state.voltages_mv.len(), step - self.lag);
-        let injected = self.currents.iter().filter(|current| current.steps.contains(&step));
-        let injected_pa = injected.fold(0.0, |sum, current| sum + current.amplitude_pa);
-        self.backgrounds.iter_mut().for_each(|background| background.turn_to(arrival));
+        let (size, segment) = (self.state.voltages_mv.len(), self.stimulus.at(step));
+        let (injected_pa, drive) = (segment.current_pa, &mut room.drive[..self.channels]);
+        self.sampler.enter(segment, &self.drives);
         let (inputs, words): (_, &mut Words) = (&mut room.inputs[..self.channels], &mut room.words);
 
         for start in (0..size).step_by(STRIP) {
@@ -171,12 +158,12 @@ impl IafNeurons {
                     *input = self.quantum.weight(std::mem::take(sum));
                 }
             }
-            for background in &self.backgrounds {
-                background.add(simd, self.first, &strip, arrival, words, inputs);
-            }
+            self.sampler.sample(simd, &strip, step, words, drive);
             match &self.propagators[..] {
-                &[shared] => self.state.step(|_| &shared, strip, step, injected_pa, inputs, fire),
-                each => self.state.step(|at| &each[start + at], strip, step, injected_pa, inputs, fire),
+                &[shared] => self.state.step(|_| &shared, strip, step, injected_pa, (inputs, drive), fire),
+                each => {
+                    self.state.step(|at| &each[start + at], strip, step, injected_pa, (inputs, drive), fire)
+                }
             }
         }
         if step.is_multiple_of(FLUSH_EVERY) {
@@ -228,7 +215,7 @@ impl State {
         strip: Range<usize>,
         step: Step,
         injected_pa: f64,
-        inputs: &mut [[f64; STRIP]],
+        (inputs, drive): (&mut [[f64; STRIP]], &[[f64; STRIP]]),
         fire: &mut impl FnMut(usize),
     ) {
         let voltages = &mut self.voltages_mv[strip.clone()];
@@ -236,13 +223,14 @@ impl State {
 
         // Each channel's input becomes what the channel adds to the voltage.
         for (channel, inputs) in inputs.iter_mut().enumerate() {
+            let drive = &drive[channel];
             match (self.shape, &mut self.synaptic[..]) {
                 (PscShape::Exp, currents) => {
                     for (at, (input, current)) in
                         inputs.iter_mut().zip(&mut currents[channel][strip.clone()]).enumerate()
                     {
                         let (synapse, pa) = (&of(at).synapses[channel], *current + *input);
-                        (*input, *current) = (pa * synapse.mv_per_pa, pa * synapse.decay);
+                        (*input, *current) = (pa * synapse.mv_per_pa, pa * synapse.decay + drive[at]);
                     }
                 }
                 (PscShape::Alpha, variables) => {
@@ -252,18 +240,18 @@ impl State {
                         let synapse = &of(at).synapses[channel];
                         let (rise, pa) = (*slope + *input * synapse.slope_per_pa, *current);
                         *input = rise * synapse.mv_per_slope + pa * synapse.mv_per_pa;
-                        (*slope, *current) =
-                            (rise * synapse.decay, rise * synapse.pa_per_slope + pa * synapse.decay);
+                        *slope = rise * synapse.decay + drive[at] * synapse.slope_per_pa;
+                        *current = rise * synapse.pa_per_slope + pa * synapse.decay;
                     }
                 }
                 (PscShape::Delta { .. }, [held]) => {
                     let variables = held[strip.clone()].iter_mut().zip(&*refractory_through);
                     for (at, (input, (held, &through))) in inputs.iter_mut().zip(variables).enumerate() {
-                        *input += *held;
+                        *input = *input + drive[at] + *held;
                         *held = if step <= through { *input * of(at).leak } else { 0.0 };
                     }
                 }
-                (PscShape::Delta { .. }, _) => {}
+                (PscShape::Delta { .. }, _) => inputs.iter_mut().zip(drive).for_each(|(sum, mv)| *sum += mv),
             }
         }
         if let [excitation, inhibition] = inputs {

@@ -3,6 +3,7 @@
 mod drive;
 mod iaf;
 mod propagators;
+mod stimulus;
 
 use std::ops::Range;
 
@@ -33,6 +34,7 @@ pub enum Neurons {
 /// A thread's working space.
 pub struct Scratch {
     inputs: Aligned<[[f64; STRIP]; 2]>,
+    drive: Aligned<[[f64; STRIP]; 2]>,
     words: Words,
 }
 
@@ -40,7 +42,11 @@ struct Words(Aligned<[u32; STRIP + Key::FILL]>);
 
 impl Default for Scratch {
     fn default() -> Self {
-        Self { inputs: Aligned([[0.0; STRIP]; 2]), words: Words(Aligned([0; _])) }
+        Self {
+            inputs: Aligned([[0.0; STRIP]; 2]),
+            drive: Aligned([[0.0; STRIP]; 2]),
+            words: Words(Aligned([0; _])),
+        }
     }
 }
 
@@ -66,14 +72,7 @@ impl Neurons {
         let population = &network.populations[population];
         let neurons = neurons.start - population.neurons.start..neurons.end - population.neurons.start;
         match &population.dynamics {
-            Dynamics::Iaf(iaf) => Self::Iaf(Box::new(IafNeurons::new(
-                network,
-                key,
-                iaf,
-                neurons,
-                quantum,
-                population.input_lag_steps(),
-            ))),
+            Dynamics::Iaf(iaf) => Self::Iaf(Box::new(IafNeurons::new(network, key, iaf, neurons, quantum))),
             Dynamics::PoissonSource(rates) => Self::Poisson {
                 key: key.child(Purpose::Firing, 0),
                 neurons,
@@ -104,7 +103,8 @@ impl Neurons {
         match self {
             Self::Iaf(neurons) => neurons.step(simd, step, sums, room, &mut fire),
             Self::Poisson { key, neurons, rates, dt_ms } => {
-                let Some(span) = rates.iter().find(|span| span.steps.contains(&step)) else { return };
+                let next = rates.get(rates.partition_point(|span| span.steps.end <= step));
+                let Some(span) = next.filter(|span| span.steps.start <= step) else { return };
                 let chance = (span.rate_hz * *dt_ms / 1000.0 * (1u64 << 32) as f64).round() as u64;
                 for start in (0..neurons.len()).step_by(STRIP) {
                     let count = STRIP.min(neurons.len() - start);

@@ -9,6 +9,7 @@ mod reference;
 mod rules;
 mod specimen;
 mod statistics;
+mod stimulus;
 mod values;
 
 use std::ops::Range;
