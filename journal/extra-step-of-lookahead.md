@@ -11,6 +11,10 @@ says so.
 **It is exact.** Runs with and without it gave the same digests, and the engine's tests compare with a naive simulator that
 takes one step at a time. The engine also refuses a spike that comes too late for its lookahead.
 
+**It was not exact across a fork.** The Poisson drive took the same short cut, and was drawn a step after it arrived. Within
+one run nobody can tell. But a state saved at 100 ms then lacked the last step's drive, and a fork drew that at its own new
+rate: the change came at 99.9 ms. The drive needs no time to travel, so it is now added in its own step.
+
 **What it gains.** We took the step away again in the planner alone, with a one-line patch on `a3cc3c5` that was not kept.
 Seconds for a biological second on 32 ranks over loopback, three alternating runs, on a noisy virtual machine with 32 cores
 of an AMD EPYC:

@@ -6,6 +6,16 @@ in 10⁷. Ten thousand inputs of 24 bits need 38, so 32-bit sums were out. Sums 
 proof is on `Quantum`. Its worst case for `fixed_total_number` is that all N synapses end on one neuron. A constant weight
 below about 10⁻¹² of that total would lose digits, and such a model is refused with the least weight that would do.
 
+**Wide weights were distorted, and we had not noticed.** A curve gave a weight as one of 2³⁰ levels below its heaviest draw.
+For `lognormal(0, 4)` a level was 2.0, so 64% of the weights sat on the lowest. Only constants were checked against the
+quantum, so `normal(0.5, 0.05)` became 0 beside a heavy projection. And a cubic cannot follow a quantile function that grows
+fifteenfold within a segment: a new test showed that wide lognormal *delays* were off too, by 0.2% of their mass.
+
+Refusing all of these would have been the smallest change, but lognormal weights are common. So a curve now gives a float,
+which is rounded straight to quanta. For a lognormal with a `std` above 0.5 the cubics follow the logarithm, and a short series
+takes the exponential. A free in-degree is bounded by Chernoff's inequality, at a chance of e⁻³⁰⁰, and not by all N synapses,
+which gives a large projection back some 20 bits. What still cannot be kept is refused, for every distribution and for lists.
+
 When both time constants are equal, excitation and inhibition share one sum and one current.
 
 **Any distribution for one cubic.** A weight or delay comes from its quantile function, cut into 32 cubics that halve in

@@ -2,11 +2,11 @@
 
 use std::str::FromStr;
 
-use ranvier_model::{ModelError, Network, Rule, Step, Value};
+use ranvier_model::{ModelError, Network, Step, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::Instructions;
-use crate::inbox::Quantum;
+use crate::inbox::{Quantum, coarsest_quantum};
 use crate::wiring::{MOST_SYNAPSES, Tiling};
 
 /// Whether synapses are kept in memory or drawn again at each spike.
@@ -84,10 +84,11 @@ pub enum BuildError {
     )]
     Indegree { projection: usize, indegree: f64 },
     #[error(
-        "projections[{projection}].weight: {weight:e} is too small to be summed exactly beside the other input \
-         of {target}: make it 0, or at least {least:.1e}"
+        "projections[{projection}].weight: {weight} would be distorted, since the heaviest input of {target} \
+         makes its sums count in steps of {quantum:.1e}: bring the lightest and the heaviest weights closer \
+         together, with \"min\" and \"max\" if they are drawn"
     )]
-    TinyWeight { projection: usize, target: String, weight: f64, least: f64 },
+    TinyWeight { projection: usize, target: String, weight: Value, quantum: f64 },
     #[error("the saved state does not fit neurons {first} to {last} of this model")]
     State { first: u32, last: u32 },
     #[error("cannot start a thread ({0}): use fewer --threads or --ranks")]
@@ -97,22 +98,21 @@ pub enum BuildError {
 /// Refuses the few valid models that exceed the engine's number formats.
 pub fn check(network: &Network) -> Result<(), BuildError> {
     for (target, incoming) in network.populations.iter().zip(incoming(network)) {
-        // Half a quantum is then one part in 10⁷.
-        let least = Quantum::new(network, &incoming).weight(5_000_000);
+        let quantum = Quantum::new(network, &incoming).0;
         for projection in incoming {
             let indegree = Tiling::new(network, 0, projection).mean_indegree;
-            match (&network.projections[projection].rule, network.projections[projection].weight) {
-                _ if indegree > MOST_SYNAPSES => return Err(BuildError::Indegree { projection, indegree }),
-                (Rule::List(_), _) => {}
-                (_, Value::Constant(weight)) if weight != 0.0 && weight.abs() < least => {
-                    return Err(BuildError::TinyWeight {
-                        projection,
-                        target: target.name.clone(),
-                        weight,
-                        least,
-                    });
-                }
-                _ => {}
+            if indegree > MOST_SYNAPSES {
+                return Err(BuildError::Indegree { projection, indegree });
+            }
+            let (weight, coarsest) =
+                (network.projections[projection].weight, coarsest_quantum(&network.projections[projection]));
+            if weight != Value::Constant(0.0) && quantum > coarsest {
+                return Err(BuildError::TinyWeight {
+                    projection,
+                    target: target.name.clone(),
+                    weight,
+                    quantum,
+                });
             }
         }
     }

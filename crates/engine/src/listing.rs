@@ -3,7 +3,6 @@
 use std::ops::Range;
 
 use fearless_simd::dispatch;
-use fearless_simd::prelude::*;
 use ranvier_model::{Digest, Network, NeuronId, Rule, Synapse};
 
 use crate::inbox::{Events, Quantum, Weights};
@@ -40,10 +39,11 @@ pub fn synapses(
                 let bundle = Bundle::new(level, network, seed, index, &block, true, 0);
                 dispatch!(level, simd => bundle.each_row(simd, |source, events| {
                     for start in (0..events.len).step_by(WIDE) {
-                        let levels = weights.levels(simd::load_wide(simd, &events.entries[..], start)).map(|levels| levels.to_array());
-                        for (at, &level) in (start..events.len).zip(levels.as_flattened()) {
+                        let mut counts = [0; WIDE];
+                        weights.counts(simd::load_wide(simd, &events.entries[..], start), &mut counts);
+                        for (at, count) in (start..events.len).zip(counts) {
                             let target = block.start + (events.entries[at] & Events::NOWHERE);
-                            let weight = quantum.weight(i64::from(level) * weights.quanta);
+                            let weight = quantum.weight(count);
                             emit(Synapse { source, target, weight, delay_steps: events.steps[at] });
                         }
                     }

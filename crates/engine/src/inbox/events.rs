@@ -10,6 +10,8 @@ pub struct Events {
     pub entries: Aligned<[u32; Self::ROOM]>,
     /// The step that takes each in.
     pub steps: Aligned<[Step; Self::ROOM]>,
+    /// Room for the weights, as counts of quanta.
+    pub counts: Aligned<[i64; Self::ROOM]>,
     pub len: usize,
 }
 
@@ -39,6 +41,11 @@ impl Events {
 
 impl Default for Events {
     fn default() -> Self {
-        Self { entries: Aligned([0; Self::ROOM]), steps: Aligned([0; Self::ROOM]), len: 0 }
+        Self {
+            entries: Aligned([0; Self::ROOM]),
+            steps: Aligned([0; Self::ROOM]),
+            counts: Aligned([0; Self::ROOM]),
+            len: 0,
+        }
     }
 }

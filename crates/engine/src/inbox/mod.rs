@@ -16,7 +16,7 @@ use ranvier_model::{Step, Value};
 pub use buckets::Buckets;
 pub use events::Events;
 use spill::Spill;
-pub use weights::{Quantum, Weights};
+pub use weights::{Quantum, Weights, coarsest_quantum};
 
 use crate::simd::{self, WIDE, Wide, wide};
 
@@ -100,22 +100,20 @@ impl Inbox {
         let Some(buckets) = buckets else {
             let (last_slot, slot_len) = (self.slots - 1, self.layout.sums());
             for at in (0..events.len).step_by(WIDE) {
-                let (sums, levels) =
-                    unpack(weights, self.layout, simd::load_wide(simd, &events.entries[..], at));
+                let sums = unpack(
+                    weights,
+                    self.layout,
+                    simd::load_wide(simd, &events.entries[..], at),
+                    &mut events.counts[at..],
+                );
                 let steps = simd::load_wide(simd, &events.steps[..], at);
                 simd::store_wide(
                     wide!(|i| (steps[i] & last_slot) * slot_len + sums[i]),
                     &mut events.steps[..],
                     at,
                 );
-                simd::store_wide(levels, &mut events.entries[..], at);
             }
-            return accumulate(
-                &mut self.ring,
-                &events.steps[..events.len],
-                &events.entries[..],
-                weights.quanta,
-            );
+            return accumulate(&mut self.ring, &events.steps[..events.len], &events.counts[..]);
         };
         buckets.append(&events.entries[..events.len], &events.steps[..]);
         while let Some(step) = buckets.overfull.pop() {
@@ -170,34 +168,28 @@ fn drain<S: Simd>(
 ) {
     while let Some((entries, len)) = buckets.pop(step) {
         for at in (0..len).step_by(WIDE) {
-            let (places, levels) = unpack(weights, layout, simd::load_wide(simd, entries, at));
+            let places = unpack(weights, layout, simd::load_wide(simd, entries, at), &mut room.counts[at..]);
             simd::store_wide(places, &mut room.steps[..], at);
-            simd::store_wide(levels, &mut room.entries[..], at);
         }
-        accumulate(sums, &room.steps[..len], &room.entries[..], weights.quanta);
+        accumulate(sums, &room.steps[..len], &room.counts[..]);
     }
 }
 
-/// Each entry's sum within a slot, and its level.
+/// Each entry's sum within a slot. Its count of quanta goes to `counts`.
 #[inline(always)]
 fn unpack<S: Simd>(
     weights: &Weights,
     layout: Layout,
     entries: Wide<u32x16<S>>,
-) -> (Wide<u32x16<S>>, Wide<u32x16<S>>) {
-    let levels = weights.levels(entries);
-    let channels = wide!(|i| (levels[i] >> 31).cast_unsigned() & layout.inhibitory_offset);
-    (wide!(|i| (entries[i] & Events::NOWHERE) + channels[i]), wide!(|i| levels[i].cast_unsigned()))
+    counts: &mut [i64],
+) -> Wide<u32x16<S>> {
+    weights.counts(entries, counts);
+    let signs = wide!(|i| u32x16::from_fn(entries[0].simd, |lane| (counts[16 * i + lane] >> 63) as u32));
+    wide!(|i| (entries[i] & Events::NOWHERE) + (signs[i] & layout.inhibitory_offset))
 }
 
 /// Kept out of line: scalar code is quickest here, and inside a kernel it might be vectorised.
 #[inline(never)]
-fn accumulate(sums: &mut [i64], places: &[u32], levels: &[u32], quanta: i64) {
-    let mut add =
-        |(&place, &level): (&u32, &u32)| sums[place as usize] += i64::from(level.cast_signed()) * quanta;
-    let (eights, rest) = places.as_chunks::<8>();
-    for (places, levels) in eights.iter().zip(levels.as_chunks::<8>().0) {
-        places.iter().zip(levels).for_each(&mut add);
-    }
-    rest.iter().zip(&levels[8 * eights.len()..]).for_each(add);
+fn accumulate(sums: &mut [i64], places: &[u32], counts: &[i64]) {
+    places.iter().zip(counts).for_each(|(&place, count)| sums[place as usize] += count);
 }

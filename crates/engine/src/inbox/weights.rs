@@ -1,11 +1,11 @@
 //! Weights as whole numbers, so that their sum does not depend on the order of arrival.
 
 use fearless_simd::prelude::*;
-use fearless_simd::{i32x16, u32x16};
+use fearless_simd::u32x16;
 use ranvier_model::{Network, Projection, Rule, Value};
 
 use crate::random::{self, Curve};
-use crate::simd::{Wide, wide};
+use crate::simd::{WIDE, Wide, wide};
 use crate::wiring::Tiling;
 
 /// The weight that one count of a population's sums stands for: a power of two.
@@ -13,8 +13,9 @@ use crate::wiring::Tiling;
 /// No sum can overflow. A synapse adds to a given sum at most once, since its source fires at most once
 /// in a step. So a sum is at most the number of synapses that could end on one neuron times their
 /// heaviest weights, and the quantum makes that less than 2⁶². The spare bit covers the rounding.
+/// A single weight is less than 2⁵⁰ quanta, so that floats convert to counts quickly.
 #[derive(Clone, Copy)]
-pub struct Quantum(f64);
+pub struct Quantum(pub f64);
 
 impl Quantum {
     /// For the target of these projections.
@@ -22,7 +23,7 @@ impl Quantum {
         let bound = |&index: &usize| {
             let projection = &network.projections[index];
             let (least, most) = extremes(projection);
-            greatest_indegree(network, index) * least.abs().max(most.abs())
+            greatest_indegree(network, index).max(4096.0) * least.abs().max(most.abs())
         };
         Self(power_of_two_above(incoming.iter().map(bound).sum::<f64>().max(1e-100)) / (1u64 << 62) as f64)
     }
@@ -37,15 +38,19 @@ impl Quantum {
     }
 }
 
-/// Holds for every seed, not only for likely ones.
+/// By Chernoff's bound, the chance that a free in-degree passes this is below e⁻³⁰⁰. That is too little
+/// for any of 2⁶⁴ seeds to do it to any neuron.
 fn greatest_indegree(network: &Network, index: usize) -> f64 {
     let projection = &network.projections[index];
     match projection.rule {
         Rule::FixedIndegree(indegree) => indegree.into(),
         Rule::PairwiseBernoulli(_) | Rule::AllToAll => Tiling::new(network, 0, index).sources.into(),
         Rule::OneToOne => 1.0,
-        // A tile numbers its synapses in 32 bits.
-        _ => network.expected_synapses(projection).min(u32::MAX.into()),
+        Rule::List(_) => network.expected_synapses(projection),
+        Rule::FixedTotalNumber(_) | Rule::FixedOutdegree(_) => {
+            let mean = Tiling::new(network, 0, index).mean_indegree;
+            mean + 30.0 * mean.sqrt() + 300.0
+        }
     }
 }
 
@@ -64,25 +69,30 @@ fn power_of_two_above(x: f64) -> f64 {
     libm::scalbn(1.0, libm::frexp(x).1)
 }
 
-/// A distribution of weights. A synapse holds a 16-bit place on its curve; the curve gives a level,
-/// and the level times `quanta` is what the synapse adds to a sum.
-pub struct Weights {
-    levels: Curve,
-    pub quanta: i64,
+/// The largest quantum with which a projection's weights still follow their distribution.
+pub fn coarsest_quantum(projection: &Projection) -> f64 {
+    let weight = &projection.weight;
+    let (least, most) = extremes(projection);
+    // Half a quantum is then one part in 10⁷ of a constant, or of a list's heaviest weight.
+    let for_constant = least.abs().max(most.abs()) / 5e6;
+    let for_spread = (weight.quantile(0.75) - weight.quantile(0.25)) / 1e3;
+    match (&projection.rule, weight) {
+        (Rule::List(_), _) | (_, Value::Constant(_)) => for_constant,
+        // Its lightest weights lie far below its spread. All but 2% of them are kept to within 1%.
+        (_, Value::Lognormal { .. }) => {
+            let light = weight.quantile(0.02).abs().min(weight.quantile(0.98).abs());
+            (light / 50.0).min(for_spread.max(light / 5e6))
+        }
+        _ => for_spread.max(for_constant),
+    }
 }
+
+/// A distribution of weights. A synapse holds a 16-bit place on its curve, which gives its count of quanta.
+pub struct Weights(Curve);
 
 impl Weights {
     pub fn new(weight: &Value, quantum: Quantum) -> Self {
-        let (least, most) = drawn_extremes(weight);
-        let quanta =
-            (power_of_two_above(least.abs().max(most.abs())) / quantum.0 / f64::from(1 << 30)).max(1.0);
-        let level = quanta * quantum.0;
-        let (lowest, highest) = ((least / level).ceil() as i32, (most / level).floor() as i32);
-        if lowest >= highest {
-            let sign = if least < 0.0 { -1 } else { 1 };
-            return Self { levels: Curve::new(|_| 0.0, sign, sign), quanta: quantum.count(least.abs()) };
-        }
-        Self { levels: Curve::new(|p| weight.quantile(p) / level, lowest, highest), quanta: quanta as i64 }
+        Self(Curve::new(weight, quantum.0))
     }
 
     /// Packs a target in the block with the weight that a random word stands for.
@@ -92,7 +102,14 @@ impl Weights {
     }
 
     #[inline(always)]
-    pub fn levels<S: Simd>(&self, entries: Wide<u32x16<S>>) -> Wide<i32x16<S>> {
-        self.levels.at(wide!(|i| ((entries[i] >> 4) & 0x0fff_f000) | 0x800))
+    pub fn counts<S: Simd>(&self, entries: Wide<u32x16<S>>, counts: &mut [i64]) {
+        // Adding this to a number below 2⁵¹ rounds it, and leaves it in the low bits of the sum.
+        const ROUNDER: f64 = (3u64 << 51) as f64;
+        let heights = self.0.at(wide!(|i| ((entries[i] >> 4) & 0x0fff_f000) | 0x800));
+        let heights = wide!(|i| heights[i].to_array());
+        for (count, &height) in counts[..WIDE].iter_mut().zip(heights.as_flattened()) {
+            *count =
+                (f64::from(height) + ROUNDER).to_bits() as i64 - ROUNDER.to_bits() as i64 + self.0.origin;
+        }
     }
 }

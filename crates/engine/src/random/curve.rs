@@ -3,8 +3,11 @@
 //! A quantile function is steep at its ends, so each half is cut into 16 segments that halve toward
 //! the tail. Those are the octaves of a float, which makes finding the segment a conversion.
 
+use std::ops::RangeInclusive;
+
 use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, i32x16, u32x16};
+use ranvier_model::{Step, Value};
 
 use crate::simd::{Table, Wide, wide};
 
@@ -22,43 +25,105 @@ pub fn position<S: Simd>(word: u32x16<S>) -> u32x16<S> {
     ((depth * STRETCH + FLOOR).to_bits() & 0x07ff_ffff) | ((word >> 4) & 0x0800_0000)
 }
 
-/// A quantile function with whole-number results.
+/// Above this deviation a lognormal is too steep for cubics, which then follow its logarithm.
+const STEEPEST_LOGNORMAL: f64 = 0.5;
+/// Taylor's series of 2^x around x = 0.5, from the constant up. It errs by less than 4e-6 from 0 to 1.
+const EXP2: [f32; 6] =
+    [std::f32::consts::SQRT_2, 0.980_258_1, 0.339_731_6, 0.078_494_66, 0.013_602_09, 0.001_885_65];
+
+/// A quantile function, in some unit and from some origin.
 pub struct Curve {
     /// Each segment's coefficients, from the constant up.
     cubics: Table,
-    pub least: i32,
-    pub most: i32,
+    /// If the cubics give the binary logarithm of the result's magnitude: the result's sign.
+    exponential: Option<f32>,
+    least: f32,
+    most: f32,
+    /// A whole number near the median, which is left out so that a narrow distribution keeps its digits.
+    pub origin: i64,
 }
 
 impl Curve {
     /// Results stay between the quantiles of this probability and its complement: 5.3 sigma of a normal.
     pub const RAREST: f64 = 1.0 / (1 << 24) as f64;
 
-    /// Approximates `quantile`, cut toward zero and kept within `least..=most`.
-    pub fn new(quantile: impl Fn(f64) -> f64, least: i32, most: i32) -> Self {
+    /// Approximates `value` in multiples of `unit`.
+    pub fn new(value: &Value, unit: f64) -> Self {
+        let quantile = |p| value.quantile(p) / unit;
+        let exponential = match *value {
+            Value::Lognormal { std, negative, .. } if std > STEEPEST_LOGNORMAL => {
+                Some(if negative { -1.0 } else { 1.0 })
+            }
+            _ => None,
+        };
+        let origin = if exponential.is_some() { 0.0 } else { quantile(0.5).round() };
+        let height = |p| {
+            if exponential.is_some() {
+                libm::log2(quantile(p).abs().max(1e-30))
+            } else {
+                quantile(p) - origin
+            }
+        };
         let cubics = std::array::from_fn(|segment| {
             let heights = NODES.map(|t| {
                 let depth = f64::from(FLOOR) * ((1.5 + t) * f64::from(1 << (segment % 16)) - 1.0);
                 let tail = 0.5 * depth / (2.0 - f64::from(FLOOR));
-                quantile(if segment < 16 { tail } else { 1.0 - tail })
+                height(if segment < 16 { tail } else { 1.0 - tail })
             });
             cubic_through(heights).map(|coefficient| coefficient as f32)
         });
-        Self { cubics: Table::new(cubics), least, most }
+        // Rounded inward, so that no result passes a bound of the distribution.
+        let [least, most] = [Self::RAREST, 1.0 - Self::RAREST].map(|p| (quantile(p) - origin) as f32);
+        let (least, most) = if least < most { (least.next_up(), most.next_down()) } else { (least, most) };
+        Self { cubics: Table::new(cubics), exponential, least, most, origin: origin as i64 }
+    }
+
+    /// The results, counted from [`Self::origin`].
+    #[inline(always)]
+    pub fn at<S: Simd>(&self, positions: Wide<u32x16<S>>) -> Wide<f32x16<S>> {
+        if self.least == self.most {
+            return [f32x16::splat(positions[0].simd, self.least); 4];
+        }
+        let mut heights = wide!(|i| {
+            let [constant, linear, square, cube] = self.cubics.rows(positions[i] >> 23);
+            let t = f32x16::from_bits((positions[i] & 0x007f_ffff) | 0x3f80_0000) - 1.5;
+            ((cube * t + square) * t + linear) * t + constant
+        });
+        if let Some(sign) = self.exponential {
+            heights = wide!(|i| exp2(heights[i]) * sign);
+        }
+        wide!(|i| heights[i].max(self.least).min(self.most))
+    }
+}
+
+/// Whole steps from a curve of delays.
+pub struct Delays {
+    curve: Curve,
+    steps: RangeInclusive<i32>,
+}
+
+impl Delays {
+    pub fn new(delay_ms: &Value, dt_ms: f64, steps: RangeInclusive<Step>) -> Self {
+        Self { curve: Curve::new(delay_ms, dt_ms), steps: *steps.start() as i32..=*steps.end() as i32 }
     }
 
     #[inline(always)]
     pub fn at<S: Simd>(&self, positions: Wide<u32x16<S>>) -> Wide<i32x16<S>> {
-        if self.least == self.most {
-            return [i32x16::splat(positions[0].simd, self.least); 4];
-        }
-        wide!(|i| {
-            let [constant, linear, square, cube] = self.cubics.rows(positions[i] >> 23);
-            let t = f32x16::from_bits((positions[i] & 0x007f_ffff) | 0x3f80_0000) - 1.5;
-            let height = ((cube * t + square) * t + linear) * t + constant;
-            height.to_int::<i32x16<S>>().max(self.least).min(self.most)
-        })
+        let (heights, half_up) = (self.curve.at(positions), self.curve.origin as f32 + 0.5);
+        wide!(|i| (heights[i] + half_up)
+            .to_int::<i32x16<S>>()
+            .max(*self.steps.start())
+            .min(*self.steps.end()))
     }
+}
+
+/// 2^x, from the float's exponent and a series for the rest. Results below 2⁻³² come out as that.
+#[inline(always)]
+fn exp2<S: Simd>(x: f32x16<S>) -> f32x16<S> {
+    let whole: i32x16<S> = (x.max(-32.0) + 32.0).to_int::<i32x16<S>>() - 32;
+    let t = x.max(-32.0) - whole.to_float::<f32x16<S>>() - 0.5;
+    let rest = ((((t * EXP2[5] + EXP2[4]) * t + EXP2[3]) * t + EXP2[2]) * t + EXP2[1]) * t + EXP2[0];
+    f32x16::from_bits(rest.to_bits() + (whole << 23).cast_unsigned())
 }
 
 /// The cubic with these heights at the nodes, from its even and its odd part.

@@ -8,6 +8,6 @@ mod threefry;
 
 pub use alias::Alias;
 pub use counts::{Pmf, Urn, binomial};
-pub use curve::{Curve, position};
+pub use curve::{Curve, Delays, position};
 pub use shuffle::Shuffle;
 pub use threefry::{Key, Purpose, Stream, below};

@@ -23,7 +23,7 @@ use stored::Writer;
 pub use tiling::{MOST_SYNAPSES, Tiling, WIDEST};
 
 use crate::inbox::Events;
-use crate::random::Curve;
+use crate::random::{Curve, Delays};
 
 /// One projection's synapses onto one block.
 pub struct Bundle {
@@ -31,7 +31,7 @@ pub struct Bundle {
     first_source: NeuronId,
     /// The inbox's port for its weights.
     port: usize,
-    delays: Curve,
+    delays: Delays,
     sheaves: Vec<Sheaf>,
     /// Its share in the projection's count of synapses. Where a drawn tile lies on several blocks,
     /// nobody knows how it divides, so all of it counts for the block with its first target.
@@ -78,10 +78,10 @@ impl Bundle {
         let (projection, tiling) = (&network.projections[index], Tiling::new(network, seed, index));
         let first = network.populations[projection.target].neurons.start;
         let block = neurons.start - first..neurons.end - first;
-        let delays = Curve::new(
-            |p| projection.delay_ms.quantile(p) / network.dt_ms + 0.5,
-            *network.delay_steps(projection).start() as i32,
-            longest_delay(network, projection) as i32,
+        let delays = Delays::new(
+            &projection.delay_ms,
+            network.dt_ms,
+            *network.delay_steps(projection).start()..=longest_delay(network, projection),
         );
         let numbers = tiling.covering(&block);
         let mut stored = 0;

@@ -8,7 +8,7 @@ use ranvier_model::{Rule, Step};
 
 use super::Tiling;
 use crate::inbox::{Events, Weights};
-use crate::random::{self, Curve, Key, Purpose, Shuffle};
+use crate::random::{self, Delays, Key, Purpose, Shuffle};
 use crate::simd::{self, Aligned, LANES, WIDE, wide};
 
 /// Everything that a tile's synapses are a function of, besides the distributions.
@@ -106,7 +106,7 @@ impl Recipe {
     /// Gives each wanted synapse its target and weight, and adds its delay to its step.
     /// A target outside the block comes out as [`Events::NOWHERE`] or beyond the block's size.
     #[inline(always)]
-    pub fn draw<S: Simd>(&self, simd: S, delays: &Curve, wanted: &mut Wanted, events: &mut Events) {
+    pub fn draw<S: Simd>(&self, simd: S, delays: &Delays, wanted: &mut Wanted, events: &mut Events) {
         self.aim(&wanted.numbers[..events.len], &mut wanted.row_starts[..]);
         for at in (0..events.len).step_by(WIDE) {
             let numbers = simd::load_wide(simd, &wanted.numbers[..], at);

@@ -1,5 +1,6 @@
 //! Weights, delays and parameters follow their distributions, tails included.
 
+use ranvier_engine::{BuildError, check};
 use ranvier_model::Synapse;
 use serde_json::{Value as Json, json};
 use statrs::distribution::{ContinuousCDF, Normal};
@@ -50,6 +51,51 @@ fn weights_follow_their_distributions() {
 }
 
 #[test]
+fn wide_weights_keep_their_distribution() {
+    for (std, negative) in [(2, false), (3, true), (4, false)] {
+        let weight = json!({"lognormal": {"mean": 0, "std": std, "negative": negative}});
+        let keys = json!({"rule": {"fixed_total_number": 1_000_000}, "weight": weight});
+        let network = projection(1000, Some(1000), keys);
+        check(&network).unwrap();
+        // Logarithms, since the comparison looks for quantiles only between -10⁹ and 10⁹. Weights below e⁻⁹
+        // are a few quanta, 13 decades under the heaviest, so only their number is compared.
+        let logarithms = synapses(&network, 1).into_iter().map(|synapse| synapse.weight.abs().ln());
+        let normal = Normal::new(0.0, std.into()).unwrap();
+        assert_follows(&weight.to_string(), logarithms.map(|x| x.max(-9.0)), |x| {
+            if x < -9.0 { 0.0 } else { normal.cdf(x) }
+        });
+    }
+}
+
+#[test]
+fn light_weights_beside_heavy_ones_are_kept_or_refused() {
+    let light = json!({"normal": {"mean": 0.5, "std": 0.05}});
+    let outcomes = [1e3, 1e6, 1e9, 1e12, 1e15].map(|heavy| {
+        let wire = |total: u64, weight: &Json| {
+            json!({"source": "A", "target": "A", "rule": {"fixed_total_number": total}, "weight": weight, "delay": 1})
+        };
+        let populations = json!([{"name": "A", "size": 100, "model": "iaf_psc_exp"}]);
+        let projections = [wire(1_000_000, &json!(-heavy)), wire(100_000, &light)];
+        let network = network(json!({"populations": populations, "projections": projections}));
+        if let Err(error) = check(&network) {
+            assert!(matches!(error, BuildError::TinyWeight { projection: 1, .. }));
+            return "refused";
+        }
+        let weights = synapses(&network, 1).into_iter().map(|synapse| synapse.weight).filter(|&it| it >= 0.0);
+        assert_follows(&format!("beside {heavy}"), weights, cdf(&light));
+        "kept"
+    });
+    assert_eq!(outcomes, ["kept", "kept", "kept", "refused", "refused"]);
+}
+
+#[test]
+fn weights_too_wide_to_be_summed_are_refused() {
+    let weight = json!({"lognormal": {"mean": -10, "std": 6}});
+    let network = projection(1000, None, json!({"rule": {"fixed_indegree": 1000}, "weight": weight}));
+    assert!(matches!(check(&network), Err(BuildError::TinyWeight { projection: 0, .. })));
+}
+
+#[test]
 fn delays_follow_their_distributions_to_the_nearest_step() {
     for delay in [
         json!({"normal": {"mean": 1.5, "std": 0.75, "min": 0.05}}),
@@ -59,6 +105,7 @@ fn delays_follow_their_distributions_to_the_nearest_step() {
         json!({"uniform": {"min": 0.12, "max": 0.16}}),
         json!({"uniform": {"min": 1, "max": 6400}}),
         json!({"lognormal": {"mean": 1.5, "std": 0.8, "min": 0.5}}),
+        json!({"lognormal": {"mean": 1, "std": 5, "min": 0.05, "max": 6400}}),
     ] {
         let steps = drawn(3_000_000, json!({"delay": delay})).into_iter().map(|it| f64::from(it.delay_steps));
         let in_ms = cdf(&delay);

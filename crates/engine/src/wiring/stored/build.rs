@@ -9,7 +9,7 @@ use ranvier_model::{Network, Projection};
 
 use super::{Flat, Runs, Stored};
 use crate::inbox::{Events, Weights};
-use crate::random::{self, Curve};
+use crate::random::{self, Delays};
 use crate::simd::{self, LANES, WIDE, wide};
 use crate::wiring::pairs::Pair;
 use crate::wiring::{Recipe, Rows, Wanted};
@@ -49,7 +49,7 @@ impl Writer {
 
     /// Draws the synapses of a block's tiles once. A source's rows become one, without what overhangs
     /// the block's `size` neurons.
-    pub fn write_tiles(&mut self, level: Level, tiles: &[(Rows, Recipe)], delays: &Curve, size: u32) {
+    pub fn write_tiles(&mut self, level: Level, tiles: &[(Rows, Recipe)], delays: &Delays, size: u32) {
         let mut spools: Vec<_> = tiles.iter().map(|(rows, recipe)| Spool::new(rows, recipe)).collect();
         dispatch!(level, simd => {
             while let Some(source) = spools.iter_mut().filter_map(|spool| Some(spool.to_copy.peek()?.0)).min() {
@@ -63,7 +63,7 @@ impl Writer {
     }
 
     /// Stores pairs that are ordered by source, onto the block that starts at `first_target`.
-    pub fn write_pairs(&mut self, level: Level, pairs: &[Pair], delays: &Curve, first_target: u32) {
+    pub fn write_pairs(&mut self, level: Level, pairs: &[Pair], delays: &Delays, first_target: u32) {
         let mut next_sources = pairs.iter().skip(1).map(|pair| pair.source);
         dispatch!(level, simd => for pairs in pairs.chunks(WIDE) {
             let field = |of: fn(&Pair) -> u32| {
@@ -141,7 +141,14 @@ impl<'a> Spool<'a> {
 
     /// Hands the next `count` synapses to the writer.
     #[inline(always)]
-    fn unwind<S: Simd>(&mut self, simd: S, delays: &Curve, mut count: usize, size: u32, writer: &mut Writer) {
+    fn unwind<S: Simd>(
+        &mut self,
+        simd: S,
+        delays: &Delays,
+        mut count: usize,
+        size: u32,
+        writer: &mut Writer,
+    ) {
         while count > 0 {
             if self.copied == self.batch.len {
                 self.refill(simd, delays);
@@ -160,7 +167,7 @@ impl<'a> Spool<'a> {
     }
 
     #[inline(always)]
-    fn refill<S: Simd>(&mut self, simd: S, delays: &Curve) {
+    fn refill<S: Simd>(&mut self, simd: S, delays: &Delays) {
         (self.copied, self.batch.len) = (0, 0);
         while self.batch.len < Events::CAPACITY {
             let (row, next) = &mut self.drawing;
