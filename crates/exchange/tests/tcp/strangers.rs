@@ -1,5 +1,6 @@
 //! Whoever does not know the secret gets nothing in, gets nothing out, and keeps nobody out.
 
+use std::collections::HashSet;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::thread;
@@ -93,4 +94,77 @@ fn a_flood_of_silent_callers_is_bounded_and_starves_no_peer() {
     beside(&mut zero, || flood.drain(..150).for_each(|oldest| assert!(rest_of(oldest).is_empty())));
     assert_linked(&mut zero, &mut End::new(&mut b, 1, &addresses));
     flood.into_iter().for_each(|stream| assert!(rest_of(stream).is_empty()));
+}
+
+/// The handshake as it looks on the wire.
+struct Overheard {
+    challenge: [u8; 16],
+    hello: [u8; 52],
+    welcome: [u8; 32],
+}
+
+fn read<const N: usize>(stream: &mut TcpStream) -> [u8; N] {
+    let mut bytes = [0; N];
+    stream.read_exact(&mut bytes).unwrap();
+    bytes
+}
+
+/// Passes a true handshake between ranks 1 and 0 on, and keeps a copy.
+fn overhear_a_handshake() -> Overheard {
+    let relay = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let ([mut a, mut b], addresses) = listeners();
+    let mut zero = End::new(&mut a, 0, &addresses);
+    let mut one = End::new(&mut b, 1, &[relay.local_addr().unwrap(), addresses[1]]);
+    let listener = thread::spawn(move || {
+        let (mut caller, _) = relay.accept().unwrap();
+        let mut answerer = TcpStream::connect(addresses[0]).unwrap();
+        let challenge = read(&mut answerer);
+        caller.write_all(&challenge).unwrap();
+        let hello = read(&mut caller);
+        answerer.write_all(&hello).unwrap();
+        Overheard { challenge, hello, welcome: read(&mut answerer) }
+    });
+    run_until(&mut [&mut zero, &mut one], |_| listener.is_finished());
+    listener.join().unwrap()
+}
+
+#[test]
+fn an_overheard_hello_does_not_let_a_stranger_in() {
+    let Overheard { hello, .. } = overhear_a_handshake();
+    let ([mut port, _peer], addresses) = listeners();
+    let mut zero = End::new(&mut port, 0, &addresses);
+    let was_welcomed = beside(&mut zero, || {
+        let mut stream = TcpStream::connect(addresses[0]).unwrap();
+        read::<16>(&mut stream);
+        stream.write_all(&hello).unwrap();
+        stream.read_exact(&mut [0]).is_ok()
+    });
+    assert!(!was_welcomed);
+}
+
+#[test]
+fn an_overheard_welcome_does_not_draw_frames_out() {
+    let Overheard { challenge, welcome, .. } = overhear_a_handshake();
+    let stranger = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let ([mut port], [address]) = listeners();
+    let mut one = End::new(&mut port, 1, &[stranger.local_addr().unwrap(), address]);
+    one.send(0, b"private");
+    let was_sent_a_frame = beside(&mut one, || {
+        let (mut stream, _) = stranger.accept().unwrap();
+        stream.write_all(&challenge).unwrap();
+        read::<52>(&mut stream);
+        stream.write_all(&welcome).unwrap();
+        stream.read_exact(&mut [0]).is_ok()
+    });
+    assert!(!was_sent_a_frame);
+    assert_eq!(one.accused(), [0]);
+}
+
+#[test]
+fn no_two_callers_get_the_same_challenge() {
+    let ([mut port, _peer], addresses) = listeners();
+    let mut zero = End::new(&mut port, 0, &addresses);
+    let challenge = |_| read::<16>(&mut TcpStream::connect(addresses[0]).unwrap());
+    let challenges: HashSet<_> = beside(&mut zero, || (0..100).map(challenge).collect());
+    assert_eq!(challenges.len(), 100);
 }

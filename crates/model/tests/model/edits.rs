@@ -55,25 +55,6 @@ fn overrides_change_what_they_name_and_no_more() {
     assert_eq!(edited("dt=0.05").unwrap().differences(&original)[0], "dt is 0.05, not 0.1");
 }
 
-#[test]
-fn a_continuation_changes_only_stimulus_and_recording() {
-    let table = [
-        ("populations.*.params.I_e=1", true),
-        ("populations.0.poisson=[]; populations.0.currents=[]", true),
-        ("populations.thalamus.params.rate=1; populations.cue.params.times=[[], [5]]", true),
-        ("populations.*.record.spikes=false; populations.*.record.V_m.neurons=1", true),
-        ("dt=0.05", false),
-        ("populations.thalamus.size=11", false),
-        ("populations.*.params.I_e=1; populations.1.params.tau_m=11", false),
-        ("projections.4.weight=1", false),
-        ("projections.0.allow_autapses=true", false),
-    ];
-    for (overrides, allowed) in table {
-        let outcome = edited(overrides).unwrap().may_continue(&edited("").unwrap());
-        assert_eq!(outcome.is_ok(), allowed, "{overrides}: {outcome:?}");
-    }
-}
-
 fn indegrees(network: &Network) -> Vec<f64> {
     let each = network.projections.iter();
     each.map(|all| network.expected_synapses(all) / network.populations[all.target].neurons.len() as f64)

@@ -1,5 +1,6 @@
 //! The model format, as its users meet it.
 
+mod continuing;
 mod edits;
 mod errors;
 mod examples;

@@ -1,0 +1,137 @@
+//! What a run that starts from another's saved state may change: the stimulus and the recording, and nothing else.
+
+use crate::{cases, edited};
+
+/// Each change to the circuit, with the start of the reason for which it is refused.
+const REFUSED: &str = r#"
+dt=0.05
+dt is 0.05, not 0.1
+
+projections=[]
+the number of projections is 0, not 5
+
+projections.2.source=cue
+projections.2 is cue->V1/I, not thalamus->V1/I
+
+projections.2.target=L2.3
+projections.2 is thalamus->L2.3, not thalamus->V1/I
+
+projections.0.rule.fixed_indegree=11
+projections.V1/E->V1/E.rule is fixed_indegree 11, not fixed_indegree 10
+
+projections.0.rule={"fixed_outdegree": 10}
+projections.V1/E->V1/E.rule is fixed_outdegree 10, not fixed_indegree 10
+
+projections.0.allow_autapses=true
+projections.V1/E->V1/E.allow_autapses is true, not false
+
+projections.0.allow_multapses=true
+projections.V1/E->V1/E.allow_multapses is true, not false
+
+projections.4.weight=1
+projections.cue->L2.3.weight is 1, not 0
+
+projections.4.delay=1
+projections.cue->L2.3.delay is 1, not
+
+populations.thalamus.size=11
+populations.thalamus.size is 11, not 10
+
+populations.2.model=iaf_psc_exp
+populations.L2.3.model is iaf_psc_exp, not iaf_psc_alpha
+
+populations.thalamus.model=iaf_psc_exp; populations.thalamus.params=null
+populations.thalamus.model is iaf_psc_exp, not poisson_source
+
+populations.cue.model=poisson_source; populations.cue.params={"rate": 1}
+populations.cue.model is poisson_source, not spike_source
+
+populations.thalamus.model=spike_source; populations.thalamus.params={"times": [[],[],[],[],[],[],[],[],[],[]]}
+populations.thalamus.model is spike_source, not poisson_source
+
+populations.V1/I.params.refractory_input=false
+populations.V1/I.params.refractory_input is false, not true
+
+populations.*.params.I_e=1; populations.V1/I.params.tau_m=11
+populations.V1/I.params.tau_m is 11, not 10
+"#;
+
+/// Each change that is allowed. It still makes another model, which differs as said.
+const ALLOWED: &str = r#"
+populations.L2.3.params.I_e=1
+populations.L2.3.params.I_e is 1, not 0
+
+populations.L2.3.initial.V_m=-60
+populations.L2.3.initial.V_m is -60, not -70
+
+populations.L2.3.poisson=[{"rate": 5, "weight": 1}, {"rate": 6, "weight": 2, "start": 3}]
+populations.L2.3.poisson is 5 Hz with weight 1 and 6 Hz from 3 ms with weight 2, not none
+
+populations.V1/E.currents=[]
+populations.V1/E.currents is none, not 100 pA from 0.3 to 0.7 ms
+
+populations.thalamus.params.rate=1
+populations.thalamus.params.rate is 1 Hz from 700 to 710 ms, not 120 Hz from 700 to 710 ms
+
+populations.cue.params.times=[[], [1.1, 0.01, 0.3]]
+populations.cue.params.times is 3 spikes
+
+populations.cue.params.times=[[1.2, 0.01, 0.3], []]
+populations.cue.params.times is 3 spikes
+
+populations.V1/I.record.spikes=true
+populations.V1/I.record.spikes is true, not false
+
+populations.V1/I.record.V_m.neurons=[0, 2]
+populations.V1/I.record.V_m is 2 neurons
+
+populations.V1/I.record.V_m.interval=1
+populations.V1/I.record.V_m is 2 neurons
+"#;
+
+/// Why the model with these overrides may not continue the one with those of `parent`.
+fn refusal(overrides: &str, parent: &str) -> String {
+    let outcome = edited(overrides).unwrap().may_continue(&edited(parent).unwrap());
+    outcome.expect_err(overrides).to_string()
+}
+
+#[test]
+fn a_continuation_keeps_the_circuit() {
+    for (overrides, reason) in cases(REFUSED) {
+        let refusal = refusal(overrides, "");
+        assert!(refusal.contains(reason), "{overrides}: {refusal}");
+    }
+}
+
+#[test]
+fn a_continuation_keeps_every_parameter_of_a_neuron_but_its_current() {
+    let parameters = ["C_m", "tau_m", "tau_syn_ex", "tau_syn_in", "t_ref"].map(|name| (name, 7));
+    let voltages = [("E_L", -60), ("V_reset", -60), ("V_th", -60), ("V_min", -90)];
+    for (name, value) in parameters.into_iter().chain(voltages) {
+        let place = format!("populations.L2.3.params.{name}");
+        let refusal = refusal(&format!("{place}={value}"), "");
+        assert!(refusal.contains(&format!("{place} is {value}, not")), "{refusal}");
+    }
+}
+
+#[test]
+fn a_continuation_keeps_the_populations_that_nothing_connects() {
+    let named = |names: &[&str]| {
+        let each = names.iter().map(|name| format!(r#"{{"name":"{name}","size":1,"model":"iaf_psc_exp"}}"#));
+        format!("projections=[]; populations=[{}]", each.collect::<Vec<_>>().join(","))
+    };
+    let parent = named(&["A", "B"]);
+    assert!(refusal(&named(&["A"]), &parent).contains("the number of populations is 1, not 2"));
+    assert!(refusal(&named(&["B", "A"]), &parent).contains("populations.0.name is B, not A"));
+}
+
+#[test]
+fn a_continuation_may_change_stimulus_and_recording() {
+    let parent = edited("").unwrap();
+    for (overrides, difference) in cases(ALLOWED) {
+        let child = edited(overrides).unwrap();
+        child.may_continue(&parent).expect(overrides);
+        let differences = child.differences(&parent);
+        assert!(matches!(&differences[..], [only] if only.starts_with(difference)), "{differences:?}");
+    }
+}
