@@ -171,7 +171,7 @@ fn one_machine_listens_only_on_loopback() {
 }
 
 #[test]
-fn ranks_that_do_not_depend_on_a_stopped_one_run_ahead() {
+fn ranks_that_do_not_depend_on_a_stopped_one_run_16_windows_ahead_and_no_further() {
     let island = |name| {
         format!(
             "[[populations]]\nname = '{name}'\nsize = 100\nmodel = 'iaf_psc_exp'\nparams.I_e = 400\n\
@@ -186,7 +186,7 @@ fn ranks_that_do_not_depend_on_a_stopped_one_run_ahead() {
     let (stopped, epochs) = (jobs[0].workers()[0], lab.status("store")["epochs"].clone());
     kill(stopped, Signal::SIGSTOP).unwrap();
 
-    eventually("the other island to be ten windows ahead of the rank that status names", || {
+    eventually("the other island to be 16 windows ahead of the rank that status names", || {
         let status = lab.status("store");
         let (mut its, mut other) = (&status["machines"][0], &status["machines"][1]);
         if other["pid"] == jobs[0].pid().as_raw() {
@@ -194,7 +194,12 @@ fn ranks_that_do_not_depend_on_a_stopped_one_run_ahead() {
         }
         let [ahead_ms, committed_ms] =
             [&other["simulated_ms"], &status["committed_ms"]].map(|ms| ms.as_f64());
-        status["waiting_for_rank"] == its["first_rank"] && ahead_ms >= committed_ms.map(|ms| ms + 20.0)
+        let limit_ms = committed_ms.map(|ms| ms + 32.0);
+        let is_named = status["waiting_for_rank"] == its["first_rank"];
+        // Heartbeats are read after the log, so they can be newer than it while commits still land.
+        let is_settled = is_named && committed_ms == Some(lab.committed_ms("store"));
+        assert!(!is_settled || ahead_ms <= limit_ms, "{status}");
+        is_settled && ahead_ms == limit_ms
     });
     kill(stopped, Signal::SIGCONT).unwrap();
     lab.await_commit("store");

@@ -11,3 +11,4 @@ mod reading;
 mod refusals;
 mod resuming;
 mod sameness;
+mod secret;

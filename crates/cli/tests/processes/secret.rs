@@ -1,0 +1,72 @@
+//! Ranks know each other by a secret that only the run's store holds.
+
+use std::fs;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::time::Duration;
+
+use nix::sys::signal::{Signal, kill};
+use ranvier_epoch::Term;
+use ranvier_exchange::Transport;
+use ranvier_exchange::tcp::{Listener, Tcp};
+use ranvier_store::Store;
+
+use crate::lab::{Lab, eventually};
+
+fn secret_of(lab: &Lab, store: &str) -> [u8; 32] {
+    fs::read(lab.path(store).join("secret")).unwrap().try_into().unwrap()
+}
+
+#[test]
+fn each_run_has_a_random_secret_of_its_own() {
+    let lab = Lab::new();
+    let [first, second] = ["first", "second"].map(|store| {
+        lab.run(store, 1.0, "");
+        secret_of(&lab, store)
+    });
+    // Random secrets agree in half of their bytes once in 10³⁰ times.
+    assert!(first.iter().zip(&second).filter(|(a, b)| a == b).count() < 16, "{first:?} {second:?}");
+}
+
+/// The latest epoch in `store`, if it has members.
+fn epoch_with_members(store: &str) -> Option<Term> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let history = runtime.block_on(async { Store::open(store).unwrap().history().await.unwrap() })?;
+    Some(Term::of(history.epoch()?).unwrap()).filter(|term| !term.members.is_empty())
+}
+
+/// The transport's own tests show that no other secret gets a rank to talk. This one shows which secret does.
+#[test]
+fn a_rank_talks_to_whoever_has_the_secret_in_the_store() {
+    let lab = Lab::new();
+    let options = "--machines 2 --min-machines 2 --ranks 2 --address 127.0.0.1 --timeout 1000 \
+                   --exchange direct --placement interleaved";
+    // The second rank of the first machine is stopped before the epoch begins, so that the test can take its place.
+    let first = lab.start_run("store", options);
+    eventually("the first machine's ranks to listen", || {
+        let notices = fs::read_dir(lab.path("store/notices")).into_iter().flatten().flatten();
+        notices
+            .filter_map(|notice| fs::read(notice.path()).ok())
+            .any(|notice| String::from_utf8_lossy(&notice).contains("\"ports\""))
+    });
+    kill(first.workers()[1], Signal::SIGSTOP).unwrap();
+    let _second = lab.start_run("store", options);
+    let mut term = None;
+    eventually("an epoch", || {
+        term = epoch_with_members(lab.path("store").to_str().unwrap());
+        term.is_some()
+    });
+    let term = term.unwrap();
+
+    let is_first = |member: &ranvier_epoch::Member| member.process.pid.cast_signed() == first.pid().as_raw();
+    let place = term.members.iter().position(is_first).unwrap();
+    let (rank, listeners) = (term.ranks_of(place).start, &term.members[place].listeners);
+    let peers = [(rank, SocketAddr::new(listeners.ip, listeners.ports[0]))];
+    let mut listener = Listener::bind(Ipv4Addr::LOCALHOST.into(), None).unwrap();
+    let (secret, timeout) = (secret_of(&lab, "store"), Duration::from_secs(1000));
+    let mut tcp = Tcp::connect(&mut listener, rank + 1, term.number, secret, &peers, timeout, false);
+    eventually("a frame from the rank", || {
+        let mut has_come = false;
+        tcp.receive(Duration::from_millis(10), &mut |_, _| has_come = true).unwrap();
+        has_come
+    });
+}
