@@ -16,7 +16,7 @@ tests' equal digests also check that they change nothing.
 
 **Running ahead of the commits.** Three windows are plenty when a window takes seconds. A small model's window passes in a
 few milliseconds, less than a sync or a poll of S3. So a rank may have 16 uncommitted while those of its machine come to
-less than 64 MiB. That hides a store's latency, but not a lack of throughput: records are appended one at a time, so a
+less than 64 MiB, and a tenth of its memory. That hides a store's latency, but not a lack of throughput: records are appended one at a time, so a
 model whose window is quicker than one append is bound by the store, and wants a longer `--window`. A new epoch throws
 away what ran ahead, but that is only much when the store was the limit anyway.
 
@@ -46,3 +46,19 @@ Stored synapses are known in advance. With drawn ones most memory is input on it
 there the estimate was low by 11 to 40%. Buckets keep the room of their busiest moment, so the estimate now takes 2.3 times
 their mean contents, and 8 KiB for each projection on each block (`c14b6fc`). A factor of 1.5 alone still left 22%. Both
 figures are fitted to the examples, whose 26 cases are now within 9%; a model with far stronger bursts may need more.
+
+**Memory for what is recorded.** No example records many voltages, so fitting to the examples hid that the estimate left
+them out: 10,000 traced neurons were planned at 16 MiB and took 3,778. Counting them was not enough, for two reasons.
+
+- The peak depended on timing. Encoding a sample takes longer than computing it, so raw windows queued for the encoder, up
+  to the limit on running ahead: a rank took 6.6 times a window's samples with windows of 100 ms, and 27 times with 2 ms.
+  The queue gained nothing, since the encoder sets the pace either way. Now the loop waits until the encoder is free, and a
+  rank holds up to six copies of a window's spikes and samples.
+- A true estimate would only have refused the run, for a window that nobody had asked for. So the default window is
+  shortened until the samples take a quarter of the memory. A fixed cap on samples was the alternative, but it would make
+  a large model save its whole state more often on machines with room to spare. A `--window` that is given is kept, or refused.
+
+The estimate is now tested through the command, against the kernel's peak for each rank, on generated models. The 30th of
+these found another gap: synapses that cannot be drawn are gathered and sorted while they are built, which takes several times
+the room that they end in. A list's input was overestimated instead, by a slot of sums for each step of its delay,
+though only steps with an event take one.

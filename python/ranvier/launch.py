@@ -29,7 +29,8 @@ class Layout(TypedDict, total=False):
         threads: In each process. The default is the machine's cores divided by its ranks.
         machines: How many copies of the command meet through the store.
         memory: To use on each machine, such as `"48GiB"`. The default is what is available.
-        synapses: Whether they are kept in memory, or drawn again at each spike.
+        synapses: Whether they are kept in memory, or drawn again at each spike. Lists, and rules that
+            forbid autapses or multapses, are always kept.
         exchange: Whether spikes go from rank to rank, or within groups and through forwarders.
         placement: Whether densely wired populations stay together, or each rank has a slice of all.
         pattern: How the ranks of a group share their spikes.
@@ -50,7 +51,8 @@ class Options(Layout, total=False):
 
     Attributes:
         seed: With the model, this decides every synapse and every spike. The default is 1.
-        window: The simulated time between commits, in ms. The default is 100, or 500 for a small model.
+        window: The simulated time between commits, in ms. The default is 100, or 500 for a small model,
+            and less if voltage traces need the memory.
         start_from: Begin where this other run has come to. Only stimulus and recording may differ.
             A store that began from another run is refused.
         launcher: What starts the command on each machine, such as `["srun", "--ntasks-per-node=1"]`.
@@ -115,12 +117,19 @@ def start(model: Model | Place, out: Place, duration: float, **options: Unpack[O
         return Job(command, store, inputs)
 
 
-def plan(model: Model | Place, duration: float | None = None, **layout: Unpack[Layout]) -> dict[str, Any]:
+def plan(
+    model: Model | Place,
+    duration: float | None = None,
+    *,
+    window: float | None = None,
+    **layout: Unpack[Layout],
+) -> dict[str, Any]:
     """Say what a run would need, before anything is allocated.
 
     Args:
         model: Or the path of its file.
         duration: The run's length in ms, which decides whether storing synapses pays.
+        window: The simulated time between commits in ms, on which the memory depends.
         **layout: Any of [`Layout`][ranvier.launch.Layout]. Other machines are taken to be like this one.
 
     Returns:
@@ -129,7 +138,7 @@ def plan(model: Model | Place, duration: float | None = None, **layout: Unpack[L
     """
     _check_names(layout, Layout.__annotations__)
     with contextlib.ExitStack() as inputs:
-        flags = _command.flags({"duration": duration, **layout})
+        flags = _command.flags({"duration": duration, "window": window, **layout})
         return parse(_command.call(["plan", _model_file(model, inputs), *flags, "--json"], RunError))
 
 

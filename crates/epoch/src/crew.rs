@@ -40,7 +40,7 @@ pub trait Crew {
 pub enum Order {
     /// Drop whatever is being done, and take part in this epoch.
     Begin(Box<Assignment>),
-    /// Everything up to this step is committed, so ranks may go on to [`WINDOWS_AHEAD`] windows past it.
+    /// Everything up to this step is committed, so ranks may go on: see [`WINDOWS_AHEAD`].
     Committed(Step),
     /// Drop whatever is being done, and wait.
     Halt,

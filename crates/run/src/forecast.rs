@@ -8,9 +8,10 @@ use ranvier_model::{Network, Step};
 use ranvier_plan::{Options, Plan, Rank};
 use serde::Serialize;
 
-use crate::launch::{end_step, window_steps};
-use crate::resources::{Layout, Resources};
+use crate::launch::end_step;
+use crate::resources::{Layout, Need, Resources};
 use crate::summary::mib;
+use crate::windows::window_steps;
 use crate::{Error, host};
 
 /// The plan that a run would begin with, if all its machines were like this one.
@@ -38,8 +39,12 @@ pub struct Forecast {
     pub threads: u32,
     /// `stored`, `drawn` or `mixed`.
     pub synapse_mode: &'static str,
-    /// The share of a rank's synapses that are stored, on average.
+    /// The share of the synapses that are stored.
     pub stored_share: f64,
+    /// The share that is stored whatever is asked for, because it cannot be drawn again.
+    pub always_stored_share: f64,
+    /// The simulated time between commits.
+    pub window_ms: f64,
     /// Of the largest rank.
     pub memory_per_rank_mib: f64,
     /// Of the average rank.
@@ -82,9 +87,15 @@ pub struct DryRun {
 
 impl Rehearsal {
     /// Allocates nothing that grows with the network's neurons or synapses.
-    pub fn new(network: Arc<Network>, layout: &Layout, duration_ms: f64) -> Result<Self, Error> {
+    pub fn new(
+        network: Arc<Network>,
+        layout: &Layout,
+        duration_ms: f64,
+        window_ms: Option<f64>,
+    ) -> Result<Self, Error> {
         let steps = end_step(&network, duration_ms)?;
-        let resources = Resources::new(&network, layout, window_steps(&network, None).min(steps))?;
+        let window = window_steps(&network, window_ms, layout.usable_memory_bytes());
+        let resources = Resources::new(&network, layout, window.min(steps))?;
         let plan = resources.first_plan(&network, layout);
         Ok(Self { network, resources, plan, steps })
     }
@@ -95,9 +106,9 @@ impl Rehearsal {
         let summary = plan.summary(network);
         let needs = resources.needs(network, plan, *steps);
         let (largest_rank, largest) = (0..).zip(&needs).max_by_key(|(_, need)| need.expected_bytes).unzip();
-        let working = (0..).zip(&needs).filter(|(rank, _)| !plan.owned(network, *rank).is_empty());
-        let stored_share =
-            working.map(|(_, need)| need.stored_share).sum::<f64>() / f64::from(summary.working_ranks);
+        let total = |part: fn(&Need) -> f64| needs.iter().map(part).sum::<f64>();
+        let share = |part| if total(part) > 0.0 { total(part) / total(|need| need.synapses) } else { 0.0 };
+        let stored_share = share(|need| need.stored_synapses);
         let rates = network.populations.iter().zip(plan.rates_hz());
         let spikes_hz: f64 =
             rates.map(|(population, rate_hz)| population.neurons.len() as f64 * rate_hz).sum();
@@ -110,11 +121,13 @@ impl Rehearsal {
             working_ranks: summary.working_ranks,
             threads: resources.machine.threads,
             synapse_mode: match stored_share {
-                0.999.. => "stored",
-                0.001.. => "mixed",
-                _ => "drawn",
+                0.0 => "drawn",
+                0.999_999.. => "stored",
+                _ => "mixed",
             },
             stored_share,
+            always_stored_share: share(|need| need.always_stored_synapses),
+            window_ms: network.time_ms(resources.window_steps),
             memory_per_rank_mib: largest.map_or(0.0, |need| mib(need.expected_bytes)),
             mean_memory_per_rank_mib: needs.iter().map(|need| mib(need.expected_bytes)).sum::<f64>()
                 / needs.len() as f64,

@@ -19,15 +19,11 @@ use crate::control::Setup;
 use crate::crew::ProcessCrew;
 use crate::node::{Node, desertion};
 use crate::resources::{Layout, Resources};
+use crate::windows::window_steps;
 use crate::{Error, host};
 
 /// Leaves room to add any delay or lookahead to a step.
-const LAST_STEP: Step = 4_000_000_000;
-const DEFAULT_WINDOW_MS: f64 = 100.0;
-/// A small network gets through the usual window so soon that saving would take a tenth of its time.
-const SMALL_NETWORK_WINDOW_MS: f64 = 500.0;
-/// In synapses, with each neuron counted as a thousand.
-const SMALL_NETWORK: f64 = 1e9;
+pub const LAST_STEP: Step = 4_000_000_000;
 
 /// Everything that `ranvier run` is told, except the model.
 #[derive(Clone, Debug)]
@@ -140,8 +136,8 @@ impl Launch {
                 "--min-machines {min_machines} exceeds --machines {machines}; {fix}"
             )));
         }
-        let defaults =
-            Settings::new(end_step(network, self.duration_ms)?, window_steps(network, self.window_ms));
+        let window = window_steps(network, self.window_ms, self.layout.usable_memory_bytes());
+        let defaults = Settings::new(end_step(network, self.duration_ms)?, window);
         Ok(Settings {
             machines,
             min_machines: min_machines.max(1),
@@ -196,12 +192,4 @@ pub fn end_step(network: &Network, duration_ms: f64) -> Result<Step, Error> {
             ))
         },
     )
-}
-
-pub fn window_steps(network: &Network, window_ms: Option<f64>) -> Step {
-    let synapses: f64 =
-        network.projections.iter().map(|projection| network.expected_synapses(projection)).sum();
-    let small = synapses + 1000.0 * f64::from(network.neuron_count()) < SMALL_NETWORK;
-    let default_ms = if small { SMALL_NETWORK_WINDOW_MS } else { DEFAULT_WINDOW_MS };
-    network.round_to_steps(window_ms.unwrap_or(default_ms)).clamp(1, LAST_STEP)
 }

@@ -21,6 +21,7 @@ mod repair;
 mod resources;
 mod status;
 mod summary;
+mod windows;
 mod wiring;
 
 pub use crew::{WORKER_COMMAND, work};

@@ -3,11 +3,12 @@
 use std::ops::Range;
 
 use ranvier_engine::{Config, SynapseMode, footprint};
-use ranvier_model::{Network, NeuronId, Spike, Step};
+use ranvier_model::{Network, NeuronId, Step};
 use ranvier_plan::{Costs, Machine, Options, Plan, Rank};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
+use crate::windows::WindowMemory;
 use crate::{Error, host};
 
 const MOST_RANKS: u32 = 1 << 20;
@@ -15,10 +16,6 @@ const MOST_RANKS: u32 = 1 << 20;
 const PROCESS_BYTES: u64 = 3 << 20;
 /// The program's own pages. They show in every process's resident size, but a machine holds them once.
 const PROGRAM_BYTES: u64 = 8 << 20;
-/// About the saved state of one neuron.
-const STATE_BYTES: f64 = 24.0;
-/// A rank fills one window while it encodes and sends the last.
-const WINDOWS_IN_RANK: f64 = 3.0;
 /// The share of the memory that `auto` may fill with synapses. The rest is for bursts and for saving.
 const AUTO_SHARE: f64 = 0.8;
 /// A thread with fewer has less to do than it costs to meet the others.
@@ -50,6 +47,13 @@ impl Default for Layout {
     }
 }
 
+impl Layout {
+    /// The memory that the run may take on this machine.
+    pub(crate) fn usable_memory_bytes(&self) -> u64 {
+        self.memory_bytes.unwrap_or_else(host::memory_bytes)
+    }
+}
+
 /// A [`Layout`] applied to this machine.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Resources {
@@ -67,8 +71,14 @@ pub struct Need {
     pub least_bytes: u64,
     /// Its resident size, with the synapses that it will choose to store.
     pub expected_bytes: u64,
-    /// The share of its synapses that those are.
-    pub stored_share: f64,
+    /// The part of `least_bytes` that is for its windows.
+    pub window_bytes: u64,
+    /// The synapses onto its neurons.
+    pub synapses: f64,
+    /// Those of them that it will store.
+    pub stored_synapses: f64,
+    /// Those that it stores in any mode, because they cannot be drawn again.
+    pub always_stored_synapses: f64,
 }
 
 impl Resources {
@@ -81,7 +91,7 @@ impl Resources {
         let cores = layout.cores.unwrap_or_else(host::cores);
         let useful = network.neuron_count() / LEAST_NEURONS_A_THREAD;
         let threads = layout.threads.unwrap_or((cores.min(useful) / ranks).max(1));
-        let memory_bytes = layout.memory_bytes.unwrap_or_else(host::memory_bytes);
+        let memory_bytes = layout.usable_memory_bytes();
         let machine = Machine { ranks, threads, cores, memory_bytes, speed: 1.0 };
         Ok(Self { machine, synapses, own_cores: ranks.saturating_mul(threads) <= cores, window_steps })
     }
@@ -100,8 +110,8 @@ impl Resources {
         owned: &[Range<NeuronId>],
         steps_left: Step,
     ) -> Config {
-        let mut config =
-            self.even_config(&self.machine, plan, steps_left, self.overhead_bytes(network, plan, owned));
+        let windows = WindowMemory::of(network, plan.rates_hz(), owned, self.window_steps);
+        let mut config = self.even_config(&self.machine, plan, steps_left, windows);
         // The ranks fit together, so one that needs more than an even share may have it.
         config.memory_bytes = match self.synapses {
             SynapseMode::Auto => config.memory_bytes.max(footprint(network, owned, &config).drawn_bytes),
@@ -112,20 +122,24 @@ impl Resources {
 
     pub fn need(&self, network: &Network, plan: &Plan, steps_left: Step, rank: Rank) -> Need {
         let owned = plan.owned(network, rank);
-        let overhead = self.overhead_bytes(network, plan, &owned);
-        let config = self.even_config(&plan.machines()[plan.machine_of(rank)], plan, steps_left, overhead);
+        let windows = WindowMemory::of(network, plan.rates_hz(), &owned, self.window_steps);
+        let config = self.even_config(&plan.machines()[plan.machine_of(rank)], plan, steps_left, windows);
         let engine = footprint(network, &owned, &config);
         let (least, expected, stored_share) = match self.synapses {
             SynapseMode::Auto => (engine.drawn_bytes, engine.auto_bytes, engine.auto_stored_share),
             SynapseMode::Stored => (engine.stored_bytes, engine.stored_bytes, 1.0),
-            SynapseMode::Drawn => (engine.drawn_bytes, engine.drawn_bytes, 0.0),
+            SynapseMode::Drawn => (engine.drawn_bytes, engine.drawn_bytes, engine.always_stored_share),
         };
-        // The machine holds about as many of the rank's windows again while it saves them.
-        let saving = overhead - PROCESS_BYTES;
+        let window_bytes = windows.total_bytes();
         Need {
-            least_bytes: least.saturating_add(overhead + saving),
-            expected_bytes: expected.saturating_add(overhead + PROGRAM_BYTES),
-            stored_share,
+            least_bytes: least.saturating_add(PROCESS_BYTES).saturating_add(window_bytes),
+            expected_bytes: expected
+                .saturating_add(PROCESS_BYTES + PROGRAM_BYTES)
+                .saturating_add(windows.rank_bytes),
+            window_bytes,
+            synapses: engine.synapses,
+            stored_synapses: engine.synapses * stored_share,
+            always_stored_synapses: engine.synapses * engine.always_stored_share,
         }
     }
 
@@ -138,10 +152,18 @@ impl Resources {
     pub fn check_fit(&self, network: &Network, plan: &Plan) -> Result<(), String> {
         let mut needs = self.needs(network, plan, 0).into_iter();
         for machine in plan.machines() {
-            let least: f64 =
-                needs.by_ref().take(machine.ranks as usize).map(|need| need.least_bytes as f64).sum();
+            let needs: Vec<_> = needs.by_ref().take(machine.ranks as usize).collect();
+            let total = |part: fn(&Need) -> f64| needs.iter().map(part).sum::<f64>();
+            let least = total(|need| need.least_bytes as f64);
             if least > machine.memory_bytes as f64 {
                 let fix = match self.synapses {
+                    _ if total(|need| need.window_bytes as f64) > least / 2.0 && self.window_steps > 1 => {
+                        "use a shorter --window, more machines, or a smaller model (--scale)"
+                    }
+                    _ if total(|need| need.always_stored_synapses) > total(|need| need.synapses) / 2.0 => {
+                        "use more machines, or a smaller model (--scale); the synapses of lists, and of rules \
+                         that forbid autapses or multapses, are always stored"
+                    }
                     SynapseMode::Stored => "use --synapses auto, or more machines",
                     _ if machine.ranks > 1 => {
                         "use fewer --ranks, more machines, or a smaller model (--scale)"
@@ -157,27 +179,18 @@ impl Resources {
         Ok(())
     }
 
-    fn even_config(&self, machine: &Machine, plan: &Plan, steps_left: Step, overhead_bytes: u64) -> Config {
+    fn even_config(&self, machine: &Machine, plan: &Plan, steps_left: Step, windows: WindowMemory) -> Config {
         let even_share = machine.memory_bytes as f64 * AUTO_SHARE / f64::from(machine.ranks);
         Config {
             threads: machine.threads as usize,
             synapses: self.synapses,
-            memory_bytes: (even_share as u64).saturating_sub(overhead_bytes),
+            memory_bytes: (even_share as u64)
+                .saturating_sub(PROCESS_BYTES)
+                .saturating_sub(windows.total_bytes()),
             rates_hz: plan.rates_hz().to_vec(),
             steps_left,
             spin: self.own_cores,
             ..Config::default()
         }
-    }
-
-    /// What a rank holds beside its engine.
-    fn overhead_bytes(&self, network: &Network, plan: &Plan, owned: &[Range<NeuronId>]) -> u64 {
-        let window_s = f64::from(self.window_steps) * network.dt_ms / 1e3;
-        let pieces = owned.iter().flat_map(|range| network.pieces(range.clone()));
-        let window_bytes = pieces.map(|(population, neurons)| {
-            let spikes = plan.rates_hz()[population] * window_s;
-            neurons.len() as f64 * (STATE_BYTES + spikes * size_of::<Spike>() as f64)
-        });
-        PROCESS_BYTES + (WINDOWS_IN_RANK * window_bytes.sum::<f64>()) as u64
     }
 }

@@ -77,7 +77,7 @@ pub struct Layout {
     /// Memory to use on this machine, such as 48GiB [default: what is available]
     #[arg(long, value_name = "SIZE", value_parser = bytes)]
     pub memory: Option<u64>,
-    /// Keep synapses in memory, or draw them again at each spike
+    /// Keep synapses in memory, or draw them again at each spike where their rule allows it
     #[arg(long, value_name = "auto|stored|drawn", default_value = "auto")]
     pub synapses: SynapseMode,
     /// Send spikes from rank to rank, or within groups and through forwarders
@@ -101,7 +101,7 @@ pub struct Run {
     /// The end time; a later one extends a finished run
     #[arg(long, value_name = "MS", value_parser = positive, allow_negative_numbers = true)]
     pub duration: f64,
-    /// Simulated time between commits [default: 100]
+    /// Simulated time between commits [default: 100; 500 for a small model; less if its voltages need the memory]
     #[arg(long, value_name = "MS", value_parser = positive, allow_negative_numbers = true)]
     pub window: Option<f64>,
     /// Begin where another run has come to; only stimulus and recording may differ
@@ -227,6 +227,9 @@ pub struct Plan {
     /// The run's length, which decides whether storing synapses pays
     #[arg(long, value_name = "MS", default_value_t = 10_000.0, value_parser = positive)]
     pub duration: f64,
+    /// Simulated time between commits, on which the memory depends [default: as for `run`]
+    #[arg(long, value_name = "MS", value_parser = positive, allow_negative_numbers = true)]
+    pub window: Option<f64>,
     /// Really build this one rank, by itself, and report its build time and peak memory
     #[arg(long, value_name = "RANK")]
     pub dry_run: Option<u32>,

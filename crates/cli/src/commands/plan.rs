@@ -12,7 +12,7 @@ use crate::output::{count, print_json, print_table, size};
 
 pub fn plan(args: Plan) -> Result<Exit> {
     let network = Arc::new(args.model.load()?.check()?);
-    let rehearsal = Rehearsal::new(network, &args.layout.into(), args.duration)?;
+    let rehearsal = Rehearsal::new(network, &args.layout.into(), args.duration, args.window)?;
     match (args.dry_run, args.json) {
         (None, true) => print_json(&rehearsal.forecast())?,
         (None, false) => print_table(forecast_table(rehearsal.forecast()))?,
@@ -31,6 +31,10 @@ fn forecast_table(forecast: Forecast) -> impl Iterator<Item = (&'static str, Str
         ExchangeMode::Group => format!("group ({})", choices.pattern),
         other => other.to_string(),
     };
+    let mut storage = format!("{} ({:.0}% in memory)", forecast.synapse_mode, 100.0 * forecast.stored_share);
+    if forecast.always_stored_share > 0.0 {
+        storage += "; lists, and rules that forbid autapses or multapses, are always stored";
+    }
     let rows = [
         ("network", format!("{neurons} neurons, {synapses} synapses, about {:.1} Hz", forecast.mean_rate_hz)),
         (
@@ -40,8 +44,9 @@ fn forecast_table(forecast: Forecast) -> impl Iterator<Item = (&'static str, Str
                 choices.placement
             ),
         ),
-        ("synapses", format!("{} ({:.0}% in memory)", forecast.synapse_mode, 100.0 * forecast.stored_share)),
+        ("synapses", storage),
         ("memory", format!("{mean} a rank; {largest} in the largest, rank {largest_rank}")),
+        ("window", format!("{} ms between commits", forecast.window_ms)),
         ("groups", groups.to_string()),
         ("exchange", format!("{exchange}, {messages_per_step:.1} messages a step")),
         ("time", format!("roughly {:.2} s a biological second", forecast.wall_s_per_bio_s)),

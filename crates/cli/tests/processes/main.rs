@@ -4,6 +4,7 @@ mod faults;
 mod lab;
 mod launchers;
 mod lost_log;
+mod memory;
 #[cfg(feature = "mpi")]
 mod mpi;
 mod parents;

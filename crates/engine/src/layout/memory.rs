@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ranvier_model::{Dynamics, Network, NeuronId, Rule};
+use ranvier_model::{Dynamics, Network, NeuronId, Rule, Synapse};
 
 use super::{BlockLayout, Input};
 use crate::inbox::{Inbox, MOST_ENTRIES_PER_SUM};
@@ -24,6 +24,8 @@ const SHARE_OF_MEMORY: f64 = 0.7;
 const SURGE: f64 = 2.3;
 /// A projection's delays and bookkeeping on one block, and the unfilled ends of its buckets.
 const INPUT_BYTES: f64 = 8192.0;
+/// A stable sort takes at least half as much room again as what it sorts.
+const SORTING_ROOM: f64 = 1.5;
 
 /// The memory that an engine is expected to take.
 #[derive(Clone, Copy, Debug)]
@@ -36,19 +38,32 @@ pub struct Footprint {
     pub auto_bytes: u64,
     /// The share of the synapses that this mix stores.
     pub auto_stored_share: f64,
+    /// The share that is stored in any mode, because it cannot be drawn again.
+    pub always_stored_share: f64,
+    /// How many synapses these are shares of.
+    pub synapses: f64,
 }
 
 /// Predicts an engine's memory without building it.
 pub fn footprint(network: &Network, owned: &[Range<NeuronId>], config: &Config) -> Footprint {
     let mut blocks = super::all_drawn(network, owned, config);
-    let drawn_bytes = bytes(network, &blocks) as u64;
+    let (drawn_bytes, always_stored) = (bytes(network, &blocks) as u64, stored_synapses(&blocks));
     choose_stored(network, &mut blocks, config, SynapseMode::Auto);
-    let auto_bytes = bytes(network, &blocks) as u64;
-    let inputs = || blocks.iter().flat_map(|block| &block.inputs);
-    let stored: f64 = inputs().filter(|input| input.stored).map(|input| input.synapses).sum();
-    let auto_stored_share = stored / inputs().map(|input| input.synapses).sum::<f64>().max(1.0);
+    let (auto_bytes, auto_stored) = (bytes(network, &blocks) as u64, stored_synapses(&blocks));
     choose_stored(network, &mut blocks, config, SynapseMode::Stored);
-    Footprint { drawn_bytes, stored_bytes: bytes(network, &blocks) as u64, auto_bytes, auto_stored_share }
+    let (stored_bytes, synapses) = (bytes(network, &blocks) as u64, stored_synapses(&blocks));
+    let [auto_stored_share, always_stored_share] =
+        [auto_stored, always_stored].map(|stored| if stored > 0.0 { stored / synapses } else { 0.0 });
+    Footprint { drawn_bytes, stored_bytes, auto_bytes, auto_stored_share, always_stored_share, synapses }
+}
+
+fn stored_synapses(blocks: &[BlockLayout]) -> f64 {
+    blocks
+        .iter()
+        .flat_map(|block| &block.inputs)
+        .filter(|input| input.stored)
+        .map(|input| input.synapses)
+        .sum()
 }
 
 /// Marks inputs as stored: all, none, or those that save the most time for a byte.
@@ -83,13 +98,21 @@ pub fn choose_stored(network: &Network, blocks: &mut [BlockLayout], config: &Con
 }
 
 fn bytes(network: &Network, blocks: &[BlockLayout]) -> f64 {
-    blocks
-        .iter()
-        .map(|block| {
-            block.own_bytes(network)
-                + block.inputs.iter().map(|input| block.input_bytes(network, input)).sum::<f64>()
-        })
-        .sum()
+    // A thread builds one input at a time, and the allocator may keep the room that the largest took.
+    let building = blocks.chunk_by(|a, b| a.thread == b.thread).map(|blocks| {
+        let each = blocks
+            .iter()
+            .flat_map(|block| block.inputs.iter().map(|input| block.building_bytes(network, input)));
+        each.fold(0.0, f64::max)
+    });
+    building.sum::<f64>()
+        + blocks
+            .iter()
+            .map(|block| {
+                block.own_bytes(network)
+                    + block.inputs.iter().map(|input| block.input_bytes(network, input)).sum::<f64>()
+            })
+            .sum::<f64>()
 }
 
 impl Input {
@@ -111,13 +134,29 @@ impl BlockLayout {
             * (state + 8.0 * f64::from(self.channels) * f64::from(Inbox::ring_slots(&self.gates)))
     }
 
+    /// Synapses that cannot be drawn row by row are first gathered, and sorted by source.
+    fn building_bytes(&self, network: &Network, input: &Input) -> f64 {
+        let projection = &network.projections[input.projection];
+        if wiring::can_be_drawn(projection) {
+            return 0.0;
+        }
+        if matches!(projection.rule, Rule::List(_)) {
+            return SORTING_ROOM * input.synapses * size_of::<Synapse>() as f64;
+        }
+        let tiling = Tiling::new(network, 0, input.projection);
+        let in_one_tile = input.synapses.min(tiling.mean_indegree * tiling.targets_of(0).len() as f64);
+        SORTING_ROOM * in_one_tile * size_of::<wiring::Pair>() as f64
+    }
+
     /// Rows, stored synapses, and events on their way.
     fn input_bytes(&self, network: &Network, input: &Input) -> f64 {
         let (projection, tiling) =
             (&network.projections[input.projection], Tiling::new(network, 0, input.projection));
         let slot_bytes = 8.0 * f64::from(self.channels) * self.neurons.len() as f64;
         if matches!(projection.rule, Rule::List(_)) {
-            let slots = projection.delay_ms.extremes().1 / network.dt_ms;
+            // Only a step for which some event is due takes a slot of sums.
+            let share_with_events = -libm::expm1(-input.events_per_step);
+            let slots = share_with_events * projection.delay_ms.extremes().1 / network.dt_ms;
             return Rows::expected_bytes(tiling.sources, input.synapses)
                 + input.synapses * Listed::BYTES_EACH
                 + slots * slot_bytes;

@@ -16,6 +16,7 @@ use ranvier_model::{Network, NeuronId, Projection, Rule, Step};
 
 pub use delivery::{Scratch, deliver};
 pub use listed::Listed;
+pub use pairs::Pair;
 use recipe::{Recipe, Wanted};
 pub use rows::Rows;
 pub use stored::Stored;

@@ -1,14 +1,18 @@
 //! Where windows end, and how far past the last commit a rank may go. That bounds every queue in a run.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
-use ranvier_epoch::{Assignment, WINDOWS_AHEAD};
+use ranvier_epoch::WINDOWS_AHEAD;
 use ranvier_model::Step;
+use ranvier_plan::Machine;
 
 /// Small windows pass in less time than a sync or a poll of the store takes, so more of them may be uncommitted.
 const SMALL_WINDOWS_AHEAD: usize = 16;
 /// Windows count as small while the uncommitted ones of a machine's ranks stay below this.
-const SMALL_BACKLOG_BYTES: usize = 64 << 20;
+const SMALL_BACKLOG_BYTES: u64 = 64 << 20;
+/// On a machine with little memory they must also stay below this share of it.
+const SMALL_BACKLOG_SHARE: f64 = 0.1;
 
 pub struct Leash {
     window: Step,
@@ -22,8 +26,11 @@ pub struct Leash {
 }
 
 impl Leash {
-    pub fn new(&Assignment { start, until, window, .. }: &Assignment, machine_ranks: u32) -> Self {
-        let small_backlog_bytes = SMALL_BACKLOG_BYTES / machine_ranks as usize;
+    /// For a rank of `machine` that is at step `start` and ends at step `until`.
+    pub fn new(Range { start, end: until }: Range<Step>, window: Step, machine: &Machine) -> Self {
+        let machine_bytes =
+            SMALL_BACKLOG_BYTES.min((machine.memory_bytes as f64 * SMALL_BACKLOG_SHARE) as u64);
+        let small_backlog_bytes = (machine_bytes / u64::from(machine.ranks)) as usize;
         let mut leash = Self {
             window,
             until,
@@ -60,6 +67,47 @@ impl Leash {
         if self.backlog.len() < allowed {
             self.limit =
                 (self.finished - self.finished % self.window).saturating_add(self.window).min(self.until);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+
+    fn machine(ranks: u32, memory_mib: u64) -> Machine {
+        Machine { ranks, threads: 1, cores: 1, memory_bytes: memory_mib << 20, speed: 1.0 }
+    }
+
+    /// Finishes windows of this size for as long as the limit moves on, and gives their ends.
+    fn run_to_the_limit(leash: &mut Leash, bytes: usize) -> Vec<Step> {
+        let mut ends = Vec::new();
+        while leash.limit() > leash.finished {
+            ends.push(leash.limit());
+            leash.finish(bytes);
+        }
+        ends
+    }
+
+    #[test]
+    fn without_commits_a_rank_finishes_3_large_windows_or_up_to_16_small_ones() {
+        let windows = |machine, bytes| run_to_the_limit(&mut Leash::new(0..1000, 10, &machine), bytes).len();
+        assert_eq!(windows(machine(1, 4096), 100 * MIB), 3);
+        assert_eq!(windows(machine(1, 4096), 8 * MIB), 8);
+        assert_eq!(windows(machine(1, 4096), MIB), 16);
+        assert_eq!(windows(machine(16, 4096), MIB), 4);
+        assert_eq!(windows(machine(1, 100), MIB), 10);
+    }
+
+    #[test]
+    fn each_commit_allows_one_more_window_up_to_the_end() {
+        let mut leash = Leash::new(25..67, 10, &machine(1, 4096));
+        assert_eq!(run_to_the_limit(&mut leash, 100 * MIB), [30, 40, 50]);
+        for (committed, ends) in [(25, &[][..]), (30, &[60]), (60, &[67]), (67, &[])] {
+            leash.commit(committed);
+            assert_eq!(run_to_the_limit(&mut leash, 100 * MIB), ends);
         }
     }
 }

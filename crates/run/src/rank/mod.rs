@@ -93,7 +93,8 @@ impl RankThreads {
             ));
         }
         let (orders, order_queue) = mpsc::channel();
-        let (finished, window_queue) = mpsc::channel();
+        // No window waits to be encoded: that would hold it in its largest form, and save no time.
+        let (finished, window_queue) = mpsc::sync_channel(0);
         let (report_queue, reports) = unbounded_channel();
         report_queue.send(Report::Ready(listeners)).ok();
 
@@ -140,7 +141,7 @@ struct Finished {
 pub struct Post {
     setup: Setup,
     orders: mpsc::Receiver<Order>,
-    finished: mpsc::Sender<Finished>,
+    finished: mpsc::SyncSender<Finished>,
     reports: UnboundedSender<Report>,
     gauge: Arc<Gauge>,
 }

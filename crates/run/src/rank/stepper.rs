@@ -72,7 +72,11 @@ impl<'a, T: Transport> Stepper<'a, T> {
             post,
             epoch: assignment.epoch,
             recorder: Recorder::new(&post.setup.network, assignment.tail.clone()),
-            leash: Leash::new(assignment, post.setup.resources.machine.ranks),
+            leash: Leash::new(
+                assignment.start..assignment.until,
+                assignment.window,
+                &post.setup.resources.machine,
+            ),
             stopwatch: Stopwatch::start(began, post.setup.resources.own_cores),
             engine,
             exchange,
@@ -126,7 +130,7 @@ impl<'a, T: Transport> Stepper<'a, T> {
         if until == self.leash.limit() { self.hand_over() } else { Ok(()) }
     }
 
-    /// Gives the finished window to the thread that encodes it.
+    /// Gives the finished window to the thread that encodes it, as soon as that is done with the last.
     fn hand_over(&mut self) -> Result<(), Interruption> {
         self.stopwatch.lap(Phase::Exchange);
         let window = self.recorder.cut(&mut self.engine);
@@ -138,7 +142,9 @@ impl<'a, T: Transport> Stepper<'a, T> {
         self.stopwatch.lap(Phase::Commit);
         let effort = self.stopwatch.effort(self.engine.tally(), self.exchange.messages_sent());
         let finished = Finished { epoch: self.epoch, end: self.engine.step(), window, effort };
-        self.post.finished.send(finished).map_err(|_| Interruption::Dismissed)
+        self.post.finished.send(finished).map_err(|_| Interruption::Dismissed)?;
+        self.stopwatch.lap(Phase::Commit);
+        Ok(())
     }
 
     /// Sleeps until there is a frame or an order.

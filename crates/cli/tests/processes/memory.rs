@@ -1,0 +1,174 @@
+//! What `plan` foretells of memory, against what the kernel says that a run's processes took.
+
+use nix::unistd::Pid;
+use procfs::process::Process;
+use ranvier_model::ListColumns;
+use serde_json::{Value, json};
+
+use crate::lab::{FOR_EVER_MS, Job, Lab, eventually};
+
+/// Enough for each stage on the way to the store to have held a window while the others did.
+const WINDOWS_TO_PEAK: f64 = 4.0;
+
+fn plan(lab: &Lab, options: &str) -> Value {
+    lab.json(&format!("plan model --duration {FOR_EVER_MS} {options}"))
+}
+
+fn number(json: &Value, field: &str) -> f64 {
+    json[field].as_f64().expect(field)
+}
+
+/// A run that has been going for long enough to have reached its peak, and at least until `least_ms`.
+fn settled_run(lab: &Lab, options: &str, least_ms: f64) -> Job {
+    let plan = plan(lab, options);
+    assert_eq!(plan["lack"], Value::Null);
+    let until_ms = least_ms.max(WINDOWS_TO_PEAK * number(&plan, "window_ms"));
+    let job = lab.start_run("store", &format!("--no-replan {options}"));
+    eventually("some commits", || lab.committed_ms("store") >= until_ms);
+    job
+}
+
+fn peak_mib(pid: Pid) -> f64 {
+    Process::new(pid.as_raw()).unwrap().status().unwrap().vmhwm.unwrap() as f64 / 1024.0
+}
+
+/// An estimate that is too low gets a run killed, and one that is too high only gets it refused, so the limits
+/// are uneven. The allowance is for the program's own pages, whose number depends on how it was built.
+fn assert_foretold(lab: &Lab, options: &str, least_ms: f64, case: &str) {
+    const ALLOWANCE_MIB: f64 = 8.0;
+    let planned_mib = number(&plan(lab, options), "memory_per_rank_mib");
+    let job = settled_run(lab, options, least_ms);
+    let measured_mib = job.workers().into_iter().map(peak_mib).fold(0.0, f64::max);
+    let report =
+        format!("{planned_mib:.0} MiB were planned and {measured_mib:.0} taken, with {options}: {case}");
+    println!("{report}");
+    assert!(measured_mib <= 1.25 * planned_mib + ALLOWANCE_MIB, "{report}");
+    assert!(planned_mib <= 2.0 * measured_mib + ALLOWANCE_MIB, "{report}");
+}
+
+/// Neurons that each fire at about 35 Hz, out of step with each other.
+fn neurons(name: &str, size: u32) -> Value {
+    json!({
+        "name": name, "size": size, "model": "iaf_psc_exp", "params": {"I_e": 400},
+        "initial": {"V_m": {"uniform": {"min": -70, "max": -55}}},
+    })
+}
+
+fn traced(size: u32) -> Lab {
+    let mut population = neurons("traced", size);
+    population["record"] = json!({"V_m": {"neurons": size}});
+    Lab::with_model(&json!({"populations": [population]}).to_string())
+}
+
+/// A model that takes some tens of MiB, for any mix of the reasons that there are, and the options to run it with.
+/// Its synapses are too weak to change its rates: this tests the accounting, not the guess of the activity.
+fn generated(seed: u64) -> (Value, String) {
+    let mut random = fastrand::Rng::with_seed(seed);
+    let size = random.u32(5_000..30_000);
+    let mut cells = neurons("cells", size);
+    cells["model"] = json!(random.choice(["iaf_psc_exp", "iaf_psc_alpha", "iaf_psc_delta"]));
+    if random.bool() {
+        cells["record"] =
+            json!({"V_m": {"neurons": random.u32(500..4000), "interval": random.choice([0.1, 0.5])}});
+    }
+    let (sources, rate_hz) = random.choice([(100, 20), (5_000, 5), (20_000, 500)]).unwrap();
+    let noise =
+        json!({"name": "noise", "size": sources, "model": "poisson_source", "params": {"rate": rate_hz}});
+    let from_noise = json!({
+        "source": "noise", "target": "cells", "rule": {"fixed_indegree": 2}, "weight": 1e-4,
+        "delay": random.choice([1, 50]),
+    });
+    let recurrent = (0..random.usize(0..4)).map(|_| {
+        let indegree = random.u32(20..300);
+        let rules = [
+            json!({"fixed_indegree": indegree}),
+            json!({"fixed_outdegree": indegree}),
+            json!({"fixed_total_number": indegree * size}),
+            json!({"pairwise_bernoulli": f64::from(indegree) / f64::from(size)}),
+        ];
+        let weights = [json!(1e-5), json!({"uniform": {"min": -1e-5, "max": 1e-5}})];
+        let delays = [json!(1.5), json!({"uniform": {"min": 0.5, "max": random.choice([3, 30])}})];
+        json!({
+            "source": "cells", "target": "cells", "rule": random.choice(rules), "weight": random.choice(weights),
+            "delay": random.choice(delays), "allow_autapses": random.u8(..4) > 0,
+        })
+    });
+    let projections: Value = recurrent.chain([from_noise]).collect();
+    let options = format!(
+        "--ranks {} --threads {} --synapses {} --window {}",
+        random.u32(1..=2),
+        random.u32(1..=2),
+        random.choice(["auto", "stored", "drawn"]).unwrap(),
+        random.choice([20, 50]).unwrap(),
+    );
+    (json!({"populations": [cells, noise], "projections": projections}), options)
+}
+
+/// `MODELS=200` tries more of them.
+#[test]
+fn the_plan_foretells_the_peak_of_generated_models() {
+    // The model of seed 29 takes much of its memory for sorting synapses that cannot be drawn.
+    for seed in (0..std::env::var("MODELS").map_or(10, |count| count.parse().unwrap())).chain([29]) {
+        let (model, options) = generated(seed);
+        assert_foretold(&Lab::with_model(&model.to_string()), &options, 0.0, &model.to_string());
+    }
+}
+
+#[test]
+fn the_plan_counts_voltage_traces() {
+    assert_foretold(&traced(5_000), "--threads 1 --window 20", 0.0, "5,000 traces");
+}
+
+#[test]
+fn many_traces_get_a_window_that_keeps_the_run_within_its_memory() {
+    let lab = traced(10_000);
+    let job = settled_run(&lab, "--threads 1 --memory 100MiB", 100.0);
+    let taken_mib: f64 = job.workers().into_iter().chain([job.pid()]).map(peak_mib).sum();
+    assert!(taken_mib < 100.0, "{taken_mib} MiB");
+
+    let refusal = lab.refusal("run model --out long --duration 1000 --memory 100MiB --window 100");
+    assert!(refusal.contains("--window"), "{refusal}");
+}
+
+#[test]
+fn the_plan_foretells_lists_that_are_tiny_have_long_delays_or_are_large() {
+    for (size, synapses, delay_ms) in [(200_000, 1, 300), (5_000, 5_000, 100), (2_000, 1_000_000, 1)] {
+        let list = json!({
+            "source": "cells", "target": "cells", "rule": {"list": "list.parquet"}, "weight": 1e-4, "delay": delay_ms,
+        });
+        let model = json!({"populations": [neurons("cells", size)], "projections": [list]});
+        let lab = Lab::with_model(&model.to_string());
+        let ends: Vec<u32> = (0..synapses).map(|synapse| synapse % size).collect();
+        ListColumns { source: &ends, target: &ends, ..ListColumns::default() }
+            .write(&lab.path("list.parquet"))
+            .unwrap();
+        assert_foretold(
+            &lab,
+            "--threads 1 --window 50 --memory 1GiB",
+            400.0,
+            &format!("{synapses} listed synapses"),
+        );
+    }
+}
+
+#[test]
+fn the_plan_says_stored_where_synapses_cannot_be_drawn() {
+    let lab = Lab::new();
+    for (change, mode) in [
+        ("name=plain", "drawn"),
+        ("projections.0.allow_autapses=false", "mixed"),
+        ("projections.0.allow_multapses=false", "mixed"),
+        (
+            r#"projections=[{"source":"A/E","target":"A/E","rule":"all_to_all","allow_autapses":false,"weight":1,"delay":1}]"#,
+            "stored",
+        ),
+    ] {
+        let line = format!("plan model --synapses drawn --set {change}");
+        let (plan, built) =
+            (lab.json(&format!("{line} --ranks 3")), lab.json(&format!("{line} --dry-run 0")));
+        assert_eq!(plan["synapse_mode"], mode, "{change}");
+        let built_share = number(&built, "stored_synapses") / number(&built, "synapses");
+        assert!((number(&plan, "stored_share") - built_share).abs() < 0.01, "{plan} {built}");
+        assert_eq!(lab.stdout(&line).contains("always stored"), mode != "drawn");
+    }
+}
