@@ -22,7 +22,7 @@ The options were weighed by reasoning. Only the last was built.
 is enough, since there is no quorum. Taking over is a record like any other. And the whole protocol runs in a test with one
 simulated part, the backend.
 
-**What it costs.** The run is only as available as its store: three windows after the store stops, so does the run. And the
+**What it costs.** The run is only as available as its store: 3 to 16 windows after the store stops, so does the run. And the
 store has to be honest about syncs and conditional writes. A launch can probe only the second.
 
 **How much hangs on the one primitive** was measured. With create-if-absent replaced by a plain write, about one simulated

@@ -3,7 +3,7 @@
 **The problem.** When one machine of a hundred is lost, the other ninety-nine hold good state. Do they have to throw it away?
 This was decided by reasoning, and only the first option was built.
 
-**Global rollback.** A new epoch: everyone rebuilds for a new plan and loads the last commit. It loses at most three windows
+**Global rollback.** A new epoch: everyone rebuilds for a new plan and loads the last commit. It loses at most three windows (16 small ones)
 and one build.
 
 **Replay of the lost part.** Survivors keep the spikes that they sent since the last commit. A replacement builds the lost
