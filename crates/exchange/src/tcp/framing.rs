@@ -99,6 +99,8 @@ fn split_frames<'a>(mut bytes: &'a [u8], each: &mut impl FnMut(&[u8])) -> io::Re
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::net::UnixStream;
+
     use proptest::collection::vec;
     use proptest::prelude::*;
 
@@ -110,6 +112,29 @@ mod tests {
         let mut each = |frame: &[u8]| frames.push(frame.to_vec());
         let end = Inbox::default().drain(&mut stream, true, &mut vec![0; chunk], &mut each);
         (frames, end.unwrap_err().kind())
+    }
+
+    #[test]
+    fn a_stream_with_nothing_more_to_read_is_not_broken() {
+        let (mut near, mut far) = UnixStream::pair().unwrap();
+        near.set_nonblocking(true).unwrap();
+        far.write_all(b"\x04\0\0\0full").unwrap();
+        // The frame fills the scratch space exactly, so that it takes a second read to find the stream empty.
+        let mut frames = 0;
+        Inbox::default().drain(&mut near, false, &mut [0; 8], &mut |_| frames += 1).unwrap();
+        assert_eq!(frames, 1);
+    }
+
+    #[test]
+    fn a_broken_stream_is_not_taken_for_a_busy_one() {
+        let (mut near, far) = UnixStream::pair().unwrap();
+        near.write_all(b"never read, so that closing resets the stream").unwrap();
+        drop(far);
+        let reading = Inbox::default().drain(&mut near, true, &mut [0; 8], &mut |_| {});
+        assert_eq!(reading.unwrap_err().kind(), ErrorKind::ConnectionReset);
+        let mut outbox = Outbox::default();
+        outbox.push(b"frame");
+        assert_eq!(outbox.flush(&mut near).unwrap_err().kind(), ErrorKind::BrokenPipe);
     }
 
     proptest! {

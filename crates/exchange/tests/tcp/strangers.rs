@@ -168,3 +168,13 @@ fn no_two_callers_get_the_same_challenge() {
     let challenges: HashSet<_> = beside(&mut zero, || (0..100).map(challenge).collect());
     assert_eq!(challenges.len(), 100);
 }
+
+#[test]
+fn a_rank_that_has_all_its_peers_hangs_up_without_a_challenge() {
+    let ([mut a, mut b], addresses) = listeners();
+    let (mut zero, mut one) = (End::new(&mut a, 0, &addresses), End::new(&mut b, 1, &addresses));
+    assert_linked(&mut zero, &mut one);
+    let was_challenged =
+        beside(&mut zero, || TcpStream::connect(addresses[0]).unwrap().read_exact(&mut [0]).is_ok());
+    assert!(!was_challenged);
+}

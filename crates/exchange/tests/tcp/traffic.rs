@@ -1,6 +1,7 @@
 //! Peers that are bursting, busy, late or dead.
 
 use std::io::ErrorKind;
+use std::net::TcpListener;
 use std::thread;
 
 use ranvier_exchange::MAX_FRAME_BYTES;
@@ -104,6 +105,25 @@ fn a_port_that_refuses_is_named_by_caller_and_answerer() {
         let mut end = End::new(&mut port, me, &[closed.local_addr().unwrap().as_socket().unwrap(); 2]);
         run_until(&mut [&mut end], |ends| !ends[0].lost.is_empty());
         assert_eq!((end.lost[0].peer, end.lost[0].cause.kind()), (1 - me, ErrorKind::ConnectionRefused));
+    }
+}
+
+#[test]
+fn all_peers_are_called_at_once_but_only_64_are_probed_at_once() {
+    // The highest rank calls all the others, and the lowest only probes them.
+    for (me, expected) in [(100, 100), (0, 64)] {
+        let peers = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+        peers.set_nonblocking(true).unwrap();
+        let ([mut port], _) = listeners();
+        let mut end = End::new(&mut port, me, &[peers.local_addr().unwrap(); 101]);
+        let mut unanswered = Vec::new();
+        let mut count_calls = || {
+            end.turn();
+            unanswered.extend(peers.incoming().map_while(Result::ok));
+            unanswered.len()
+        };
+        until(|| count_calls() >= expected);
+        repeat_for(TIMEOUT / 4, || assert_eq!(count_calls(), expected));
     }
 }
 
