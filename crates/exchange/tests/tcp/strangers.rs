@@ -178,3 +178,17 @@ fn a_rank_that_has_all_its_peers_hangs_up_without_a_challenge() {
         beside(&mut zero, || TcpStream::connect(addresses[0]).unwrap().read_exact(&mut [0]).is_ok());
     assert!(!was_challenged);
 }
+
+#[test]
+fn a_stranger_that_answers_a_probe_is_sent_nothing() {
+    let stranger = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let ([mut port], [address]) = listeners();
+    let mut zero = End::new(&mut port, 0, &[address, stranger.local_addr().unwrap()]);
+    zero.send(1, b"private");
+    let was_sent_something = beside(&mut zero, || {
+        let (mut stream, _) = stranger.accept().unwrap();
+        stream.write_all(&[0; 16]).unwrap();
+        stream.read_exact(&mut [0]).is_ok()
+    });
+    assert!(!was_sent_something && zero.lost.is_empty());
+}
