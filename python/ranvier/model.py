@@ -2,6 +2,7 @@
 
 import copy
 import os
+import warnings
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple, Self
@@ -56,12 +57,12 @@ class Model:
     @classmethod
     def load(cls, path: str | os.PathLike[str]) -> Self:
         """Read a model file, in JSON or TOML."""
-        return cls()._adopt(parse(_native.load(path)))
+        return cls()._adopt(_with_warnings(parse(_native.load(path))))
 
     @classmethod
     def from_dict(cls, tree: Mapping[str, Any]) -> Self:
         """Take what a model file would hold."""
-        return cls()._adopt(checked(tree))
+        return cls()._adopt(_with_warnings(checked(tree)))
 
     def to_dict(self) -> dict[str, Any]:
         """Return a copy of what a model file would hold."""
@@ -170,8 +171,8 @@ class Model:
             source: The presynaptic population.
             target: The postsynaptic population.
             rule: Who connects to whom.
-            weight: In pA, or mV onto `iaf_psc_delta`. Negative inhibits. Only a list can do without.
-            delay: In ms, rounded to the nearest step. Only a list can do without.
+            weight: In pA, or mV onto `iaf_psc_delta`. Negative inhibits. Not for a list with its own.
+            delay: In ms, rounded to the nearest step. Not for a list with its own.
             allow_autapses: Whether a neuron may connect to itself.
             allow_multapses: Whether the `Fixed` rules may connect a pair twice.
         """
@@ -187,6 +188,8 @@ class Model:
         )
         # Checking only what it touches keeps a model of ten thousand projections quick to write.
         alone = checked({"dt": self.dt, "populations": list(ends.values()), "projections": [projection]})
+        if ignored := _native.ignored_keys(to_json(alone)):
+            raise ModelError(ignored[0])
         self._tree.setdefault("projections", []).extend(alone["projections"])
 
     def set(self, path: str | Mapping[str, object], value: object = ...) -> Self:
@@ -266,6 +269,13 @@ class Model:
 
     def _storable(self, value: object) -> object:
         return FromParquet(self._lists.write(value)) if isinstance(value, FromArrays) else value
+
+
+def _with_warnings(tree: Tree) -> Tree:
+    """Point out, at the line that loads a model, the parts of it that have no effect."""
+    for message in _native.ignored_keys(to_json(tree)):
+        warnings.warn(message, stacklevel=3)
+    return tree
 
 
 def _record(spikes: bool, **trace: object) -> Tree | None:

@@ -82,7 +82,7 @@ class FromParquet(Rule):
 class FromArrays(Rule):
     """A synapse for each entry. Neurons count from 0 within their populations.
 
-    Without a `weight` or a `delay` here, the projection's own holds for all.
+    Without a `weight` or a `delay` here, the projection's own holds for all. Giving both is an error.
     """
 
     source: ArrayLike

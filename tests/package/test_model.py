@@ -1,5 +1,8 @@
 import gc
 import inspect
+import json
+import subprocess
+import sys
 import tomllib
 from collections.abc import Callable
 from pathlib import Path
@@ -71,6 +74,30 @@ def test_lists_from_arrays_and_from_parquet_give_those_synapses() -> None:
         model.connect(model.add_population("A", 3), model.add_population("B", 2), rule, delay=0.3)
         found = sorted(np.array(model.synapses()).T.tolist())
         assert found == [[0, 4, -2, 0.3], [1, 3, 4, 0.3], [2, 4, 1.5, 0.3]]
+
+
+def test_a_weight_that_a_list_would_overrule_is_refused_or_in_a_file_pointed_out(model: rv.Model) -> None:
+    model, rule = model.copy(), rv.FromArrays([0], [5], weight=[7])
+    with pytest.raises(rv.ModelError, match="weight: this has no effect"):
+        model.connect("cue", "V2/E", rule, weight=1, delay=1)
+    model.connect("cue", "V2/E", rule, delay=1)
+    with pytest.raises(rv.ModelError, match="weight: this has no effect"):
+        model.set("projections.*.weight", 1)
+
+    model.save("model.json")
+    tree = json.loads(Path("model.json").read_text())
+    tree["projections"][-1]["weight"] = 1
+    Path("model.json").write_text(json.dumps(tree))
+    with pytest.warns(UserWarning, match="weight: this has no effect") as caught:
+        loaded = [rv.Model.load("model.json"), rv.Model.from_dict(tree)]
+    assert [warning.filename for warning in caught] == [__file__] * 2
+    for same in loaded:
+        np.testing.assert_array_equal(same.synapses("V2/E"), model.synapses("V2/E"))
+    plan = subprocess.run(
+        [sys.executable, "-m", "ranvier", "plan", "model.json"], capture_output=True, text=True
+    )
+    assert plan.returncode == 0
+    assert "(cue->V2/E): this has no effect" in plan.stderr
 
 
 def test_a_list_from_arrays_outlives_its_model_and_moves_with_its_file(model: rv.Model) -> None:

@@ -34,6 +34,7 @@ impl Model {
         };
         let mut model = Self { tree: read().map_err(|error| error.in_file(file.clone()))?, file };
         model.reread_lists()?;
+        model.check_ignored_keys()?;
         Ok(model)
     }
 

@@ -68,7 +68,7 @@ impl From<ranvier_run::Error> for Error {
 }
 
 /// The author of a script never saw the JSON, so its lines and indices are left out.
-fn for_a_script(ModelError { place, problem, fix, .. }: &ModelError) -> String {
+pub fn for_a_script(ModelError { place, problem, fix, .. }: &ModelError) -> String {
     let keys = match place.path.as_slice() {
         [_, Key::Index(_), within @ ..] => within,
         whole => whole,

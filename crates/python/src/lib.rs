@@ -20,7 +20,9 @@ mod native {
     #[pymodule_export]
     use crate::log::Log;
     #[pymodule_export]
-    use crate::model::{check, load, overridden, projections, scaled, suggest, synapses, text, write_list};
+    use crate::model::{
+        check, ignored_keys, load, overridden, projections, scaled, suggest, synapses, text, write_list,
+    };
 
     #[pymodule_export]
     const VERSION: &str = env!("CARGO_PKG_VERSION");

@@ -10,7 +10,7 @@ use pyo3::types::PyTuple;
 use ranvier_model::{ListColumns, Model, ModelError, NeuronId, Projection};
 use ranvier_run::step_to_ms;
 
-use crate::error::Result;
+use crate::error::{Result, for_a_script};
 use crate::waiting::check_signals;
 
 /// Synapses are made for this many targets between two looks at the signals.
@@ -26,6 +26,12 @@ pub fn load(py: Python, path: PathBuf) -> Result<String> {
 #[pyfunction]
 pub fn check(py: Python, model: &str) -> Result<String> {
     py.detach(|| checked(Model::from_json(model)?))
+}
+
+/// A message for each weight and delay that a list's column overrules.
+#[pyfunction]
+pub fn ignored_keys(model: &str) -> Result<Vec<String>> {
+    Ok(Model::from_json(model)?.ignored_keys().iter().map(for_a_script).collect())
 }
 
 /// Applies `PATH=VALUE` overrides, and checks the outcome of all together.

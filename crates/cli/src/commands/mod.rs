@@ -20,12 +20,14 @@ pub use self::status::status;
 pub use self::synapses::synapses;
 pub use self::verify::verify;
 use crate::args::{Layout, ModelArgs};
+use crate::output::note;
 
 impl ModelArgs {
     /// Overrides speak of the model as it is written, so scaling comes last.
     fn load(&self) -> Result<Model, ModelError> {
         let mut model = Model::load(&self.path)?;
         self.set.iter().try_for_each(|assignment| model.set(assignment))?;
+        model.ignored_keys().iter().for_each(|warning| note(format_args!("warning: {warning}")));
         match self.scale {
             Some(factor) => model.scaled(factor),
             None => Ok(model),

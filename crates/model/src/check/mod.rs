@@ -7,6 +7,7 @@ mod value;
 
 use std::collections::HashMap;
 
+pub(crate) use self::value::value;
 use crate::error::Result;
 use crate::node::Node;
 use crate::{Network, schema};

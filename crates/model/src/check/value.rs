@@ -10,7 +10,7 @@ pub(super) const LARGEST: f64 = 1e15;
 /// Drawing again would take 10^15 tries to pass a bound this many standard deviations out.
 const FARTHEST_BOUND_STDS: f64 = 8.0;
 
-pub(super) fn value(node: Node) -> Result<Value> {
+pub(crate) fn value(node: Node) -> Result<Value> {
     let value = if node.json.is_object() {
         match node.choice("distribution", schema::DISTRIBUTIONS)? {
             ("uniform", table) => uniform(table.table(schema::UNIFORM)?)?,

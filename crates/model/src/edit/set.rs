@@ -13,6 +13,7 @@ impl Model {
     ///
     /// An item of a list is chosen by its name, its index, or a pattern with `*` and `?`. Matches that have
     /// no place for the rest of the path are passed over, but if all are, that is an error.
+    /// So is any match whose `weight` or `delay` would be overruled by a column of its list.
     /// VALUE is JSON or a bare string, and `null` removes a key. After an error the model is as it was.
     pub fn set(&mut self, assignment: &str) -> Result<()> {
         let in_override = |error: ModelError| {
@@ -31,6 +32,7 @@ impl Model {
             .assign(&mut edited.tree, &path)
             .map_err(in_override)?;
         edited.summarise_lists(Summarise::New)?;
+        edited.refuse_new_ignored_keys(self)?;
         *self = edited;
         Ok(())
     }

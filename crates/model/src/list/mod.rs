@@ -1,5 +1,6 @@
 //! Synapses given one by one, in a Parquet file.
 
+mod ignored;
 mod reader;
 mod summary;
 mod writer;

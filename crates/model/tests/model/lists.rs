@@ -123,6 +123,53 @@ fn bad_lists_are_refused() {
     assert!(pairs(&[0, 1], &[0]).write(&path).is_err());
 }
 
+/// Writes a list of one synapse that has both optional columns.
+fn write_both_columns(folder: &Path) {
+    let list = ListColumns { weight: Some(&[2.0]), delay_ms: Some(&[1.0]), ..pairs(&[0], &[0]) };
+    list.write(&folder.join(LIST)).unwrap();
+}
+
+#[test]
+fn an_override_that_a_column_would_hide_is_refused() {
+    let folder = tempdir().unwrap();
+    write_both_columns(folder.path());
+    let original = load(folder.path(), "delay.uniform = { min = 1, max = 2 }").unwrap();
+    for assignment in [
+        "projections.5.weight=3",
+        "projections.5.delay=banana",
+        "projections.5.delay.uniform.max=3",
+        "projections.*.weight=3",
+    ] {
+        let mut model = original.clone();
+        let message = model.set(assignment).unwrap_err().to_string();
+        assert!(message.contains("projections.5.") && message.contains("has no effect"), "{message}");
+        assert_eq!(model, original);
+    }
+    for assignment in ["projections.5.delay=null", "projections.0.weight=3", "dt=0.05"] {
+        original.clone().set(assignment).unwrap();
+    }
+
+    ListColumns { delay_ms: Some(&[1.0]), ..pairs(&[0], &[0]) }.write(&folder.path().join(LIST)).unwrap();
+    let mut model = load(folder.path(), "weight = 2").unwrap();
+    model.set("projections.*.weight=3").unwrap();
+    assert_eq!(read(&model, 80..100).unwrap(), [(0, 80, 3.0, 10)]);
+}
+
+#[test]
+fn a_key_beside_its_column_must_be_a_value_except_in_a_model_that_has_run() {
+    let folder = tempdir().unwrap();
+    write_both_columns(folder.path());
+    let message = load(folder.path(), "delay = 'banana'").and_then(|it| it.check()).unwrap_err().to_string();
+    assert!(message.contains("projections.5.delay") && message.contains("banana"), "{message}");
+
+    let model = load(folder.path(), "delay = 123.5").unwrap();
+    let saved = Model::from_json(&model.to_json().replace("123.5", "\"banana\"")).unwrap();
+    for model in [model, saved] {
+        assert_eq!(read(&model, 80..100).unwrap(), [(0, 80, 2.0, 10)]);
+        assert_eq!(model.ignored_keys().len(), 1);
+    }
+}
+
 #[test]
 fn a_damaged_list_causes_no_panic() {
     let folder = tempdir().unwrap();
