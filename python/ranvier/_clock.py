@@ -1,4 +1,4 @@
-"""Between steps and milliseconds."""
+"""Between steps and milliseconds. The arithmetic is native, so that times equal those of the exports."""
 
 import math
 from dataclasses import dataclass
@@ -6,6 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from ranvier import _native
 from ranvier.errors import UsageError
 
 
@@ -21,8 +22,7 @@ class Clock:
 
     def all_ms(self, steps: NDArray[np.integer]) -> NDArray[np.float64]:
         """Return the times at which steps end."""
-        # Dividing gives 0.3 where multiplying gives 0.30000000000000004.
-        return np.asarray(steps / (1 / self.dt))
+        return _native.times_ms(self.dt, np.asarray(steps, np.uint32))
 
     def span(self, start: float | None, stop: float | None, first: int, last: int) -> tuple[int, int]:
         """Return the steps that bound the times in (start, stop], as far as they lie in (first, last]."""
@@ -31,5 +31,5 @@ class Clock:
             raise UsageError(
                 f"no time lies between start={start} and stop={stop}; give the earlier one as start"
             )
-        after, through = (math.floor(min(max(ms / self.dt + 1e-6, first), last)) for ms in (start, stop))
+        after, through = (min(max(_native.last_step_by(self.dt, ms), first), last) for ms in (start, stop))
         return after, through

@@ -1,6 +1,7 @@
 """Populations, and how calls choose among them."""
 
 import re
+from bisect import bisect_left
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import TypeAlias
@@ -57,13 +58,23 @@ def select(populations: Mapping[str, Population], selection: Selection) -> list[
     if selection is None:
         return list(populations.values())
     chosen: dict[str, Population] = {}
-    for wanted in [selection] if isinstance(selection, str | Population) else selection:
+    for wanted in terms(selection):
         for name in _matches(populations, name_of(wanted)):
             part = wanted._part if isinstance(wanted, Population) else None
             found = populations[name] if part is None else populations[name][part.start : part.stop]
             if chosen.setdefault(name, found) != found:
                 raise UsageError(f'"{name}" is chosen twice, with different neurons; read them one at a time')
     return [chosen[name] for name in populations if name in chosen]
+
+
+def terms(selection: str | Population | Iterable[str | Population]) -> list[str | Population]:
+    """Return the populations, names and patterns that a selection consists of."""
+    return [selection] if isinstance(selection, str | Population) else list(selection)
+
+
+def hold_any(populations: Iterable[Population], neurons: Sequence[int]) -> bool:
+    """Return whether any of the neurons, which are in ascending order, is in one of the populations."""
+    return any(bisect_left(neurons, first) < bisect_left(neurons, end) for first, end in bounds(populations))
 
 
 def name_of(population: str | Population) -> str:

@@ -5,6 +5,7 @@ import os
 import time
 from collections.abc import Callable, Iterator
 from datetime import UTC, datetime
+from functools import cached_property
 from typing import Any, Literal
 
 import numpy as np
@@ -17,7 +18,7 @@ from ranvier.activity import Rates, Spikes, Voltages
 from ranvier.errors import DamagedStoreError, NoRunError, StoreError, StoreUnavailableError, UsageError
 from ranvier.history import Epoch, Timing, Window
 from ranvier.model import Model
-from ranvier.population import Population, Selection, bounds, locate, select
+from ranvier.population import Population, Selection, bounds, hold_any, locate, name_of, select, terms
 
 POLL_S = 0.05
 
@@ -61,6 +62,11 @@ class Run:
         """A copy of what was simulated, overrides included."""
         return Model.from_dict(parse(self._log.model()))
 
+    @cached_property
+    def traced(self) -> list[int]:
+        """The neurons whose voltage is kept, by their model-wide numbers."""
+        return self._log.traced()
+
     @property
     def committed(self) -> float:
         """The time through which all is saved."""
@@ -96,8 +102,11 @@ class Run:
     def voltages(
         self, populations: Selection = None, start: float | None = None, stop: float | None = None
     ) -> Voltages:
-        """Read the voltages that the model asked for with `record_V_m`."""
-        chosen, (after, through) = select(self.populations, populations), self._span(start, stop)
+        """Read the voltages that the model asked for with `record_V_m`.
+
+        It is an error to ask for a population, an area or a pattern in which no neuron was traced.
+        """
+        chosen, (after, through) = self._with_traces(populations), self._span(start, stop)
         steps, neurons, values = self._log.samples(after, through, bounds(chosen))
         return Voltages(
             steps, neurons, chosen, self._clock.ms(after), self._clock.ms(through), self.dt, values
@@ -118,8 +127,9 @@ class Run:
             populations: Whose.
             start: From when.
             stop: Until when.
-            bin: The bins' length, rounded to the grid. The default is the windows that touch the range.
-                Those are counted already, so no spike is read, and none need have been recorded.
+            bin: The bins' length, rounded to the grid. The default is the windows, cut to the range.
+                Whole windows are counted already, so no spike of theirs is read, and none need have
+                been recorded.
             by: Whether the populations of an area are taken together.
         """
         if by not in ("population", "area"):
@@ -247,6 +257,16 @@ class Run:
             raise UsageError(f'the spikes of "{min(lost)}" were not recorded; `rates()` has their counts')
         return chosen
 
+    def _with_traces(self, selection: Selection) -> list[Population]:
+        fix = "give the population `record_V_m`, and run the model into a new store"
+        if not self.traced:
+            raise UsageError(f"no voltage of any neuron was recorded; {fix}")
+        wanted = None if selection is None else terms(selection)
+        for term in wanted or []:
+            if not hold_any(select(self.populations, term), self.traced):
+                raise UsageError(f'no voltage of the chosen neurons of "{name_of(term)}" was recorded; {fix}')
+        return select(self.populations, wanted)
+
     def _spikes(self, chosen: list[Population], after: int, through: int) -> Spikes:
         steps, neurons = self._log.spikes(after, through, bounds(chosen))
         return Spikes(steps, neurons, chosen, self._clock.ms(after), self._clock.ms(through), self.dt)
@@ -259,7 +279,20 @@ class Run:
         windows = [it for it in self._log.windows(after) if it["start"] < through and after < through]
         edges = [windows[0]["start"] if windows else after, *(it["end"] for it in windows)]
         counts = np.array([it["counts"] for it in windows], np.int64).reshape(-1, len(self.populations))
-        return np.array(edges), counts.T[np.isin(list(self.populations), [it.name for it in chosen])]
+        counts = counts.T[np.isin(list(self.populations), [it.name for it in chosen])]
+
+        # The log counts only whole windows, so one that the range cuts is counted from its spikes.
+        cut_edges = np.clip(edges, after, through)
+        for cut in np.flatnonzero(np.diff(cut_edges) < np.diff(edges)):
+            if lost := {it.name for it in chosen}.difference(self.recorded):
+                start, stop = self._clock.ms(edges[0]), self._clock.ms(edges[-1])
+                raise UsageError(
+                    f'the spikes of "{min(lost)}" were not recorded, so only whole windows can be counted; '
+                    f"give start={start:.15g} and stop={stop:.15g}, or choose other populations"
+                )
+            _, neurons = self._log.spikes(cut_edges[cut], cut_edges[cut + 1], bounds(chosen))
+            counts[:, cut] = np.bincount(locate(chosen, neurons), minlength=len(chosen))
+        return cut_edges, counts
 
     def _count_spikes(
         self, chosen: list[Population], after: int, through: int, bin_ms: float

@@ -1,6 +1,7 @@
 import multiprocessing
 import shutil
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
@@ -88,7 +89,36 @@ def test_voltages_are_those_that_the_command_prints(finished: rv.Run) -> None:
     times, values = voltages.traces()[161]
     np.testing.assert_array_equal([times, values], [np.arange(10.5, 60.5, 0.5), expected[2, 2::4]])
     assert voltages.to_dataframe().V_m.tolist() == expected[2].tolist()
-    assert finished.voltages("cue").traces() == {}
+
+
+def test_voltages_that_were_not_recorded_are_refused(finished: rv.Run) -> None:
+    for selection in "cue", ["V1/E", "cue"], finished.populations["V1/E"][2:7]:
+        with pytest.raises(rv.UsageError, match=r"no voltage .* was recorded; .*record_V_m"):
+            finished.voltages(selection)
+    assert list(finished.voltages("*").traces()) == finished.traced == [1, 7, 161, 167, 201, 207]
+    assert list(finished.voltages(finished.populations["V1/E"][7:8]).traces()) == [7]
+    assert len(finished.voltages("V1/E", 500, 600)) == 0
+
+
+def test_a_run_without_traces_says_so() -> None:
+    model = rv.Model()
+    model.add_population("E", 1)
+    run = rv.run(model, "store", 1, threads=1)
+    with pytest.raises(rv.UsageError, match="record_V_m"):
+        run.voltages()
+    assert "record_V_m" in rv.plot.voltages(run).texts[0].get_text()
+
+
+@pytest.mark.parametrize("dt", [0.3, 0.07, 1 / 3])
+def test_times_are_the_same_everywhere(dt: float) -> None:
+    model = rv.Model(dt=dt)
+    model.add_poisson_source("P", 1, 1000 / dt)
+    run = rv.run(model, "store", 997 * dt, threads=1)
+    run.export("all.parquet")
+    times = run.spikes().times.tolist()
+    assert times == pyarrow.parquet.read_table("all.parquet")["time_ms"].to_pylist()
+    assert times[-1] == run.committed == run.summary["committed_ms"] == run.status()["committed_ms"]
+    assert run.spikes(start=times[10], stop=times[20]).times.tolist() == times[11:21]
 
 
 def test_rates_from_spikes_and_from_the_log_agree(finished: rv.Run) -> None:
@@ -100,6 +130,22 @@ def test_rates_from_spikes_and_from_the_log_agree(finished: rv.Run) -> None:
     assert ragged.hz[0] == pytest.approx(
         [finished.spikes("V2/E", *it).rate for it in [(45, 75), (75, 105), (105, 110)]]
     )
+
+
+@pytest.mark.parametrize("edges", [[60, 90], [30.3, 50, 100, 120], [50, 100, 100.1], [149.9, 150]])
+def test_rates_cover_just_the_range(finished: rv.Run, edges: list[float]) -> None:
+    rates = finished.rates(["V1/E", "cue"], edges[0], edges[-1])
+    assert rates.edges.tolist() == edges
+    expected = [[finished.spikes(name, *it).rate for it in pairwise(edges)] for name in rates.names]
+    np.testing.assert_allclose(rates.hz, expected)
+
+
+def test_rates_of_unrecorded_spikes_need_whole_windows(finished: rv.Run) -> None:
+    with pytest.raises(rv.UsageError, match=r'"noise" .* give start=50 and stop=150'):
+        finished.rates("noise", 60, 120)
+    assert finished.rates("noise", 50, 150).edges.tolist() == [50, 100, 150]
+    assert finished.rates("noise", 150, 999).edges.tolist() == [150, 200]
+    assert rv.plot.rates(finished, "noise", 60, 120).get_xlim() == (50, 150)
 
 
 def test_an_export_holds_the_chosen_spikes(finished: rv.Run) -> None:

@@ -26,13 +26,6 @@ pub struct Experiment {
     pub parent: Option<Parent>,
 }
 
-impl Experiment {
-    /// A step's time for messages, without the error of multiplication.
-    pub(crate) fn ms(&self, step: Step) -> f64 {
-        (f64::from(step) * self.network.dt_ms * 1e6).round() / 1e6
-    }
-}
-
 /// Another run.
 #[derive(Clone)]
 pub struct Parent {

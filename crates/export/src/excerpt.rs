@@ -2,11 +2,9 @@
 
 use std::ops::Range;
 
-use ranvier_model::{Model, ModelError, Network, NeuronId, Spike, Step};
+use ranvier_model::{Model, ModelError, Network, NeuronId, Spike, Step, TimeGrid};
 use ranvier_store::{Commit, Event, History, Query, Reader, Roster, Store, StoreError};
 use serde_json::{Value, json};
-
-use crate::clock::Clock;
 
 /// A fixed part of a run. It reads the same each time, also while the run goes on.
 #[derive(Debug)]
@@ -49,7 +47,7 @@ impl Excerpt {
 
     /// The time at which a step ends.
     pub fn ms(&self, step: Step) -> f64 {
-        self.clock().ms(step)
+        self.time_grid().ms(step)
     }
 
     /// Its populations in the model's order, each with its index there.
@@ -97,8 +95,8 @@ impl Excerpt {
         Ok(counts)
     }
 
-    pub(crate) fn clock(&self) -> Clock {
-        Clock::new(self.history.genesis().dt_ms)
+    pub(crate) fn time_grid(&self) -> TimeGrid {
+        self.history.genesis().time_grid()
     }
 
     /// What every file says of its origin. Silent neurons, and the span, cannot be told from spikes alone.

@@ -2,7 +2,6 @@
 //!
 //! All writers stream: their memory does not grow with the number of spikes.
 
-mod clock;
 mod draft;
 mod error;
 mod excerpt;

@@ -27,11 +27,11 @@ pub async fn write(excerpt: &Excerpt, draft: &Draft) -> Result<u64> {
         arrays.insert(index, lay_out(&report.create_group(&names[index])?, population, counts[index])?);
     }
 
-    let clock = excerpt.clock();
+    let grid = excerpt.time_grid();
     let write = |index: usize, offset, spikes: &[Spike]| {
         let ([timestamps, node_ids], first) = (&arrays[&index], populations[index].neurons.start);
         let (times_ms, ids): (Vec<f64>, Vec<u64>) =
-            spikes.iter().map(|spike| (clock.ms(spike.step), u64::from(spike.neuron - first))).unzip();
+            spikes.iter().map(|spike| (grid.ms(spike.step), u64::from(spike.neuron - first))).unzip();
         hdf5::write_at(timestamps, offset, &times_ms)?;
         Ok(hdf5::write_at(node_ids, offset, &ids)?)
     };

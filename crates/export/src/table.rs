@@ -57,10 +57,10 @@ type Group<'a, 'f> = SerializedRowGroupWriter<'a, &'f File>;
 fn write_group(mut group: Group, excerpt: &Excerpt, spikes: &[Spike]) -> Result<(), ParquetError> {
     let populations = excerpt.history().genesis().populations.iter();
     let names: Vec<ByteArray> = populations.map(|population| population.name.as_str().into()).collect();
-    let clock = excerpt.clock();
+    let grid = excerpt.time_grid();
     write_column::<Int32Type>(&mut group, spikes, |spike| spike.step.cast_signed())?;
     write_column::<Int32Type>(&mut group, spikes, |spike| spike.neuron.cast_signed())?;
-    write_column::<DoubleType>(&mut group, spikes, |spike| clock.ms(spike.step))?;
+    write_column::<DoubleType>(&mut group, spikes, |spike| grid.ms(spike.step))?;
     write_column::<ByteArrayType>(&mut group, spikes, |spike| {
         names[excerpt.population_of(spike.neuron)].clone()
     })?;

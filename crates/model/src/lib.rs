@@ -17,6 +17,7 @@ mod network;
 mod node;
 mod schema;
 mod syntax;
+mod time_grid;
 mod value;
 
 pub use activity::{NeuronId, NeuronStates, Sample, Spike, Step};
@@ -25,4 +26,5 @@ pub use error::{ErrorKind, Key, ModelError, Place, nearest_name};
 pub use list::ListColumns;
 pub use model::Model;
 pub use network::*;
+pub use time_grid::TimeGrid;
 pub use value::Value;

@@ -7,6 +7,7 @@ mod error;
 mod log;
 mod model;
 mod records;
+mod time_grid;
 mod waiting;
 
 use pyo3::prelude::*;
@@ -23,6 +24,8 @@ mod native {
     use crate::model::{
         check, ignored_keys, load, overridden, projections, scaled, suggest, synapses, text, write_list,
     };
+    #[pymodule_export]
+    use crate::time_grid::{last_step_by, times_ms};
 
     #[pymodule_export]
     const VERSION: &str = env!("CARGO_PKG_VERSION");

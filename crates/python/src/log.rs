@@ -5,7 +5,7 @@ use std::sync::Arc;
 use numpy::{IntoPyArray, PyArray1};
 use pyo3::prelude::*;
 use pythonize::pythonize;
-use ranvier_model::{NeuronId, Sample, Spike, Step};
+use ranvier_model::{Model, NeuronId, Sample, Spike, Step};
 use ranvier_run::{Results, Status};
 use ranvier_store::{Event, History, Query, Store};
 use serde::Serialize;
@@ -51,6 +51,10 @@ impl Log {
 
     fn model(&self, py: Python) -> String {
         self.history(py).genesis().model.to_string()
+    }
+
+    fn traced(&self, py: Python) -> Result<Vec<NeuronId>> {
+        Ok(Model::from_tree(self.history(py).genesis().model.clone())?.traced_neurons()?)
     }
 
     fn results<'py>(&self, py: Python<'py>) -> Result<Bound<'py, PyAny>> {

@@ -8,7 +8,6 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
 use ranvier_model::{ListColumns, Model, ModelError, NeuronId, Projection};
-use ranvier_run::step_to_ms;
 
 use crate::error::{Result, for_a_script};
 use crate::waiting::check_signals;
@@ -100,8 +99,7 @@ pub fn synapses<'py>(
 ) -> Result<Bound<'py, PyTuple>> {
     let (source, target, weight, delay_ms) = py.detach(|| -> Result<_> {
         let network = Model::from_json(model)?.check()?;
-        let delays_ms: Vec<_> =
-            (0..=network.memory_steps()).map(|it| step_to_ms(it, network.dt_ms)).collect();
+        let delays_ms: Vec<_> = (0..=network.memory_steps()).map(|it| network.time_ms(it)).collect();
         let mut columns: (Vec<_>, Vec<_>, Vec<_>, Vec<_>) = Default::default();
         for piece in targets.into_iter().flat_map(pieces) {
             check_signals()?;

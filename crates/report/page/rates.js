@@ -74,11 +74,12 @@ function showRates(section, { edges_ms, by_area, from_spikes, series }) {
   if (!asCurves) legend(section, [[HEAT.css, `${rough(high)} Hz, on a log scale`, `${rough(low)} or less`]]);
 }
 
-function showMeans(section, { edges_ms, means }) {
+function showMeans(section, { edges_ms, estimated, means }) {
   if (edges_ms.length < 2) return section.remove();
   caption(
     section,
     `For each population, recorded or not, from ${exact(edges_ms[0])} to ${exact(edges_ms.at(-1))} ms.`,
+    estimated ? "Where spikes were not read, a window that this span cuts counts with its mean rate." : "",
   );
   const few = means.length <= 16;
   const margins = MARGINS.with(0, 18).with(2, few ? 40 : 66);

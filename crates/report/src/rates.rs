@@ -28,6 +28,8 @@ pub struct Rates {
     by_area: bool,
     /// Whether spikes were read. If not, and for what was not recorded, a window's count is spread evenly.
     from_spikes: bool,
+    /// Whether the span cuts a window whose count is spread evenly, so that some means are only estimates.
+    estimated: bool,
     series: Vec<Series>,
     means: Vec<Mean>,
 }
@@ -56,10 +58,12 @@ impl Rates {
         let from_spikes = to_read <= MOST_SPIKES_READ;
 
         let mut histogram = Histogram::new(excerpt, &bands, from_spikes);
+        let mut estimated = false;
         for (commit, common) in excerpt.windows() {
             for (index, _) in excerpt.populations().filter(|(_, it)| !(from_spikes && it.recorded)) {
                 let each_step = commit.activity.counts[index] as f64 / f64::from(commit.end() - commit.start);
                 histogram.add(index, common.clone(), each_step);
+                estimated |= common != (commit.start..commit.end());
             }
         }
         if from_spikes {
@@ -87,7 +91,14 @@ impl Rates {
             Mean { rate_hz: rate_hz(spikes, &band, span.end - span.start), band }
         });
         let edges_ms = edges.iter().map(|&step| excerpt.ms(step)).collect();
-        Ok(Self { edges_ms, by_area, from_spikes, series: series.collect(), means: means.collect() })
+        Ok(Self {
+            edges_ms,
+            by_area,
+            from_spikes,
+            estimated,
+            series: series.collect(),
+            means: means.collect(),
+        })
     }
 }
 

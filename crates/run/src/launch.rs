@@ -184,7 +184,7 @@ impl Launch {
 
 /// The last step of a run that ends at `duration_ms`.
 pub fn end_step(network: &Network, duration_ms: f64) -> Result<Step, Error> {
-    let (dt_ms, longest_ms) = (network.dt_ms, f64::from(LAST_STEP) * network.dt_ms);
+    let (dt_ms, longest_ms) = (network.dt_ms, network.time_ms(LAST_STEP));
     Some(network.ceil_to_steps(duration_ms)).filter(|steps| (1..=LAST_STEP).contains(steps)).ok_or_else(
         || {
             Error::Refused(format!(

@@ -34,5 +34,5 @@ pub use node::Node;
 pub use repair::repair;
 pub use resources::Layout;
 pub use status::{MachineStatus, Status};
-pub use summary::{Results, Summary, step_to_ms};
+pub use summary::{Results, Summary};
 pub use wiring::Wiring;

@@ -5,7 +5,7 @@ use ranvier_plan::Rank;
 use ranvier_store::Store;
 use serde::Serialize;
 
-use crate::{Error, Results, host, step_to_ms};
+use crate::{Error, Results, host};
 
 /// One look at the log and at the machines' notices.
 #[derive(Clone, Debug, Serialize)]
@@ -50,7 +50,7 @@ impl Status {
     /// Looks once.
     pub async fn of(store: &Store) -> Result<Self, Error> {
         let seen = ranvier_epoch::status(store, host::unix_ms(), host::has_ended).await?;
-        let ms = |step| step_to_ms(step, seen.log.genesis.dt_ms);
+        let ms = |step| seen.log.genesis.time_grid().ms(step);
         let (state, waiting) = match seen.state {
             State::Running => ("running", None),
             State::Waiting(why) => ("waiting", Some(why)),

@@ -2,15 +2,9 @@
 
 use indexmap::IndexMap;
 use ranvier_epoch::{Ending, Outcome, Timing};
-use ranvier_model::{Digest, Step};
+use ranvier_model::Digest;
 use ranvier_store::{Glance, History};
 use serde::Serialize;
-
-/// The time at which a step ends, without the noise of binary fractions: 0.3 and not 0.30000000000000004.
-pub fn step_to_ms(step: Step, dt_ms: f64) -> f64 {
-    let ms = f64::from(step) * dt_ms;
-    format!("{ms:.13e}").parse().unwrap_or(ms)
-}
 
 /// What is committed. All but `epochs` depends only on the model, the seed and the time.
 #[derive(Clone, Debug, Serialize)]
@@ -41,11 +35,11 @@ impl Results {
     /// Sums up a log.
     pub fn of(log: &Glance) -> Self {
         let (genesis, totals) = (&log.genesis, log.totals());
-        let simulated_s = f64::from(log.committed() - genesis.start()) * genesis.dt_ms / 1e3;
+        let simulated_s = genesis.time_grid().seconds(log.committed() - genesis.start());
         let rate_hz = |spikes: u64, neurons: usize| ratio(spikes as f64, neurons as f64 * simulated_s);
         let rates = genesis.populations.iter().zip(&totals.counts);
         Self {
-            committed_ms: step_to_ms(log.committed(), genesis.dt_ms),
+            committed_ms: genesis.time_grid().ms(log.committed()),
             spikes: totals.spikes(),
             spike_digest: totals.digest,
             neurons: genesis.neuron_count(),
@@ -102,7 +96,7 @@ pub struct Summary {
 impl Summary {
     /// Sums up a launch of this process.
     pub fn of(Outcome { ending, history, cost }: &Outcome) -> Self {
-        let simulated_ms = step_to_ms(cost.steps, history.genesis().dt_ms);
+        let simulated_ms = history.genesis().time_grid().ms(cost.steps);
         let all_s = cost.update_s + cost.deliver_s + cost.exchange_s + cost.wait_s + cost.commit_s;
         Self {
             results: Results::of(&history.glance()),

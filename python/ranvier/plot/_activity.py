@@ -22,7 +22,7 @@ from ranvier.plot._style import (
     ramp,
     say_empty,
 )
-from ranvier.population import Population, Selection, locate, select
+from ranvier.population import Population, Selection, hold_any, locate, select
 from ranvier.reading import Run
 
 if TYPE_CHECKING:
@@ -105,7 +105,10 @@ def rates(
     """
     chosen = select(run.populations, populations)
     by = by or ("area" if len(chosen) > len(SERIES) and len({it.area for it in chosen}) > 1 else "population")
-    found = run.rates(chosen, start, stop, bin=bin or _bin_ms(run, chosen, start, stop), by=by)
+    bin = bin or _bin_ms(run, chosen, start, stop)
+    if bin is None:
+        start, stop = _whole_windows(run, start, stop)
+    found = run.rates(chosen, start, stop, bin=bin, by=by)
     ax = axes(ax, height=4 if len(found.names) < 24 else 5.5)
     if not found.hz.size:
         return say_empty(ax, "nothing is committed in this range")
@@ -153,10 +156,13 @@ def voltages(
         ax: Where.
     """
     ax = axes(ax, height=3.5)
-    found = run.voltages(populations, start, stop)
+    chosen = [it for it in select(run.populations, populations) if hold_any([it], run.traced)]
+    if not chosen:
+        return say_empty(ax, "no voltage was recorded here; see record_V_m")
+    found = run.voltages(chosen, start, stop)
     traces = found.traces()
     if not traces:
-        return say_empty(ax, "no voltage was recorded here; see record_V_m")
+        return say_empty(ax, "no voltage sample is committed in this range")
     recorded = np.array(list(traces), np.uint32)
     shown = recorded[np.linspace(0, len(recorded) - 1, min(neurons, len(recorded))).round().astype(int)]
     top, height = max(traces[it][1].max() for it in shown), max(np.ptp(traces[it][1]) for it in shown) or 1
@@ -173,8 +179,18 @@ def voltages(
     return ax
 
 
+def _whole_windows(run: Run, start: float | None, stop: float | None) -> tuple[float | None, float | None]:
+    """Widen a range to the windows that it touches, whose rates are known without reading a spike."""
+    for window in run.windows():
+        if start is not None and window.start < start < window.stop:
+            start = window.start
+        if stop is not None and window.start < stop < window.stop:
+            stop = window.stop
+    return start, stop
+
+
 def _bin_ms(run: Run, chosen: list[Population], start: float | None, stop: float | None) -> float | None:
-    coarse = run.rates(chosen, start, stop)
+    coarse = run.rates(chosen, *_whole_windows(run, start, stop))
     spikes = np.array([it.size for it in chosen]) @ coarse.hz @ np.diff(coarse.edges) / 1e3
     if spikes > MOST_SPIKES_TO_BIN or not set(coarse.names).issubset(run.recorded):
         return None

@@ -5,27 +5,28 @@ use std::time::Duration;
 
 use anyhow::Result;
 use ranvier_model::{Sample, Spike};
-use ranvier_store::{Event, Query, Store, StoreError};
+use ranvier_store::{Event, Genesis, Query, Store, StoreError};
 
 use crate::Exit;
-use crate::args::Read;
+use crate::args::{Read, Selection};
 use crate::output::{Csv, note};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 pub async fn spikes(args: Read) -> Result<Exit> {
-    print(args, "step,neuron", true, |csv, spike: Spike| csv.row([spike.step, spike.neuron], &[])).await
+    let row = |csv: &mut Csv, spike: Spike| csv.row([spike.step, spike.neuron], &[]);
+    print(args, "step,neuron", |selection, genesis| selection.query(genesis, true), row).await
 }
 
 pub async fn voltages(args: Read) -> Result<Exit> {
     let row = |csv: &mut Csv, sample: Sample| csv.row([sample.step, sample.neuron], &[sample.v_m_mv]);
-    print(args, "step,neuron,v_m", false, row).await
+    print(args, "step,neuron,v_m", Selection::voltage_query, row).await
 }
 
 async fn print<E: Event>(
     args: Read,
     header: &str,
-    needs_recording: bool,
+    query: impl FnOnce(&Selection, &Genesis) -> Result<Query>,
     row: impl Fn(&mut Csv, E) -> io::Result<()>,
 ) -> Result<Exit> {
     let store = Store::open(&args.selection.store)?;
@@ -36,7 +37,7 @@ async fn print<E: Event>(
         }
         history => history?,
     };
-    let query = Query { follow: args.follow, ..args.selection.query(history.genesis(), needs_recording)? };
+    let query = Query { follow: args.follow, ..query(&args.selection, history.genesis())? };
     let mut reader = store.read(history, &query);
     let mut csv = Csv::new(header)?;
     csv.flush()?;

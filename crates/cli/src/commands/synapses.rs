@@ -4,7 +4,7 @@ use std::io::{self, Write};
 
 use anyhow::Result;
 use ranvier_model::{MAX_DELAY_STEPS, Synapse};
-use ranvier_run::{Wiring, step_to_ms};
+use ranvier_run::Wiring;
 
 use crate::Exit;
 use crate::args::Synapses;
@@ -18,7 +18,7 @@ pub fn synapses(args: Synapses) -> Result<Exit> {
         return Ok(Exit::Done);
     }
     let longest = network.memory_steps().min(MAX_DELAY_STEPS);
-    let delays_ms: Vec<_> = (0..=longest).map(|steps| step_to_ms(steps, network.dt_ms)).collect();
+    let delays_ms: Vec<_> = (0..=longest).map(|steps| network.time_ms(steps)).collect();
     let mut csv = Csv::new("source,target,weight,delay")?;
     wiring.try_for_each(|Synapse { source, target, weight, delay_steps }| -> Result<()> {
         Ok(csv.row([source, target], &[weight, delays_ms[delay_steps as usize]])?)

@@ -5,9 +5,8 @@ use std::fmt;
 use std::time::{Duration, Instant};
 
 use indicatif::HumanDuration;
-use ranvier_model::{Network, Step};
+use ranvier_model::{Network, Step, TimeGrid};
 use ranvier_plan::Rank;
-use ranvier_run::step_to_ms;
 use serde::Serialize;
 
 /// Speed is judged over about this long.
@@ -30,7 +29,7 @@ pub struct Standing {
 
 pub struct Tracker {
     pub standing: Standing,
-    dt_ms: f64,
+    grid: TimeGrid,
     neurons: u32,
     /// When each simulated time was reached, in this epoch.
     trail: VecDeque<(Instant, f64)>,
@@ -40,11 +39,11 @@ pub struct Tracker {
 
 impl Tracker {
     pub fn new(network: &Network, duration_ms: f64) -> Self {
-        let until_ms = step_to_ms(network.ceil_to_steps(duration_ms), network.dt_ms);
+        let until_ms = network.time_ms(network.ceil_to_steps(duration_ms));
         let standing = Standing { until_ms, ..Standing::default() };
         Self {
             standing,
-            dt_ms: network.dt_ms,
+            grid: TimeGrid::new(network.dt_ms),
             neurons: network.neuron_count(),
             trail: VecDeque::new(),
             spikes: None,
@@ -53,7 +52,7 @@ impl Tracker {
 
     /// A new epoch throws away what was not committed.
     pub fn restart(&mut self, step: Step) {
-        let start_ms = step_to_ms(step, self.dt_ms);
+        let start_ms = self.grid.ms(step);
         self.spikes =
             self.spikes.filter(|_| start_ms == self.standing.committed_ms).or((step == 0).then_some(0));
         self.trail.clear();
@@ -63,7 +62,7 @@ impl Tracker {
 
     pub fn reach(&mut self, step: Step, now: Instant) {
         let standing = &mut self.standing;
-        standing.simulated_ms = standing.simulated_ms.max(step_to_ms(step, self.dt_ms));
+        standing.simulated_ms = standing.simulated_ms.max(self.grid.ms(step));
         self.trail.push_back((now, standing.simulated_ms));
         while self.trail.get(1).is_some_and(|&(then, _)| now - then > RECENT) {
             self.trail.pop_front();
@@ -76,7 +75,7 @@ impl Tracker {
     }
 
     pub fn commit(&mut self, step: Step, spikes: u64, now: Instant) {
-        let committed_ms = step_to_ms(step, self.dt_ms);
+        let committed_ms = self.grid.ms(step);
         let window_s = (committed_ms - self.standing.committed_ms) / 1e3;
         if let Some(before) = self.spikes.replace(spikes).filter(|_| window_s > 0.0) {
             self.standing.mean_rate_hz =

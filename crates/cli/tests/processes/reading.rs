@@ -37,6 +37,7 @@ fn voltages_come_at_the_model_s_interval() {
     let csv = lab.stdout("voltages store --from 3");
     let places: Vec<_> = csv.lines().map(|row| row.rsplit_once(',').unwrap().0).collect();
     assert_eq!(places, ["step,neuron", "40,0", "40,399", "50,0", "50,399"]);
+    assert!(lab.refusal("voltages store --population A/I").contains("not record any voltage of \"A/I\""));
 }
 
 #[test]

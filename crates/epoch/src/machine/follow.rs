@@ -131,7 +131,7 @@ impl<C: Crew> Machine<'_, C> {
     /// Every machine reads the same commit, and so they all stop. Sources fire as they are told, and are exempt.
     fn check_rates(&self, commit: &Commit) -> Result<(), Error> {
         let Some(limit_hz) = self.settings.max_rate_hz else { return Ok(()) };
-        let window_s = self.experiment.ms(commit.end() - commit.start) / 1e3;
+        let window_s = self.experiment.network.time_ms(commit.end() - commit.start) / 1e3;
         let fastest = (self.experiment.network.populations.iter().zip(&commit.activity.counts))
             .filter(|(population, _)| matches!(population.dynamics, Dynamics::Iaf(_)))
             .map(|(population, &count)| {
@@ -143,7 +143,7 @@ impl<C: Crew> Machine<'_, C> {
                 population: population.name.clone(),
                 rate_hz,
                 limit_hz,
-                end_ms: self.experiment.ms(commit.end()),
+                end_ms: self.experiment.network.time_ms(commit.end()),
             }),
             _ => Ok(()),
         }

@@ -53,7 +53,7 @@ impl Experiment {
 
     /// Compares the parent that this launch names with the `recorded` one, from which the run did begin.
     async fn accept_parent(&self, recorded: &ranvier_store::Parent) -> Result<Option<String>, Error> {
-        let origin = format!("{} at {} ms", recorded.location, self.ms(recorded.state.end));
+        let origin = format!("{} at {} ms", recorded.location, self.network.time_ms(recorded.state.end));
         let warn = |remark: &str| Ok(Some(format!("this run began from {origin}, {remark}")));
         let Some(Parent { store, location }) = &self.parent else { return warn("not at time 0") };
         let Some(history) = store.history().await? else {
@@ -66,9 +66,10 @@ impl Experiment {
         };
         match recorded.compare(&history) {
             ParentMatch::Same => Ok(None),
-            ParentMatch::Advanced => {
-                warn(&format!("although that run has since gone on to {} ms", self.ms(history.committed())))
-            }
+            ParentMatch::Advanced => warn(&format!(
+                "although that run has since gone on to {} ms",
+                self.network.time_ms(history.committed())
+            )),
             ParentMatch::Different => Err(Error::Different(vec![format!(
                 "the one now in {location} is not the run that it began from, which was in {origin}"
             )])),
@@ -163,7 +164,7 @@ async fn lineage(experiment: &Experiment, settings: &Settings, parent: &Parent) 
         return refuse(obstacles.join("; "));
     }
     if history.committed() >= settings.until {
-        let reached_ms = experiment.ms(history.committed());
+        let reached_ms = experiment.network.time_ms(history.committed());
         return refuse(format!(
             "it has reached {reached_ms} ms, and the duration is an end time, so give a later one"
         ));

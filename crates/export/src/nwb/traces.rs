@@ -47,10 +47,10 @@ fn lay_out(group: &H5Group, excerpt: &Excerpt, population: &str, trace: &Trace) 
     group.set_attr_string("description", &description)?;
     group.set_attr_string("comments", &json!(trace.neurons).to_string())?;
 
-    let (clock, span, interval) = (excerpt.clock(), excerpt.span(), trace.interval_steps);
+    let (grid, span, interval) = (excerpt.time_grid(), excerpt.span(), trace.interval_steps);
     let start = hdf5::array::<f64>(group, "starting_time", &[])?;
-    start.write_raw(&[clock.seconds((span.start / interval + 1).saturating_mul(interval))])?;
-    hdf5::set_number(&start, "rate", 1e3 / clock.ms(interval))?;
+    start.write_raw(&[grid.seconds((span.start / interval + 1).saturating_mul(interval))])?;
+    hdf5::set_number(&start, "rate", 1e3 / grid.ms(interval))?;
     hdf5::set_text(&start, "unit", "seconds")?;
 
     let samples = span.end / interval - span.start / interval;

@@ -35,12 +35,12 @@ pub async fn write(excerpt: &Excerpt, table: &H5Group, scratch: File) -> Result<
         transpose.extend(batch.events.iter().map(|spike| (rows.of_spike(spike), spike.step)))?;
     }
 
-    let (clock, spikes) = (excerpt.clock(), transpose.len());
+    let (grid, spikes) = (excerpt.time_grid(), transpose.len());
     let times = hdf5::array::<f64>(table, "spike_times", &[spikes])?;
     declare_column(&times, "VectorData", "When the neuron fired, in seconds.")?;
-    hdf5::set_number(&times, "resolution", clock.seconds(1))?;
+    hdf5::set_number(&times, "resolution", grid.seconds(1))?;
     let write = |offset, steps: &[Step]| {
-        let times_s: Vec<_> = steps.iter().map(|&step| clock.seconds(step)).collect();
+        let times_s: Vec<_> = steps.iter().map(|&step| grid.seconds(step)).collect();
         Ok(hdf5::write_at(&times, offset, &times_s)?)
     };
     let ends = transpose.finish(write).await?;
@@ -84,7 +84,7 @@ fn describe_neurons(&Rows { excerpt, ref skipped, count }: &Rows, table: &H5Grou
     let interval_ends = index_of(table, "obs_intervals", count)?;
 
     let Range { start, end } = excerpt.span();
-    let span_s = [start, end].map(|step| excerpt.clock().seconds(step));
+    let span_s = [start, end].map(|step| excerpt.time_grid().seconds(step));
     for (index, population) in excerpt.recorded() {
         for first in population.neurons.clone().step_by(PIECE_ROWS) {
             let neurons: Vec<_> = (first..population.neurons.end).take(PIECE_ROWS).map(i64::from).collect();

@@ -16,6 +16,14 @@ use crate::{Network, schema};
 const DEFAULT_DT_MS: f64 = 0.1;
 
 pub(crate) fn network(model: Node) -> Result<Network> {
+    let (mut network, indices) = unconnected(model)?;
+    network.projections =
+        model.each_of("projections", |node| projection::projection(node, &network, &indices))?;
+    Ok(network)
+}
+
+/// The network without its projections, and the index of each population by its name.
+pub(crate) fn unconnected(model: Node<'_>) -> Result<(Network, HashMap<&str, usize>)> {
     model.table(schema::MODEL)?;
     let dt = |dt: Node| dt.number_that(|ms| (1e-9..=1e9).contains(&ms), "a step in ms above 0, such as 0.1");
     let limit = |limit: Node| limit.number_that(|hz| hz > 0.0, "a rate in Hz above 0");
@@ -39,8 +47,5 @@ pub(crate) fn network(model: Node) -> Result<Network> {
     if network.populations.is_empty() {
         return populations.refuse("there are no populations", "add one");
     }
-
-    network.projections =
-        model.each_of("projections", |node| projection::projection(node, &network, &indices))?;
-    Ok(network)
+    Ok((network, indices))
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use crate::error::{ModelError, Result};
 use crate::node::Node;
-use crate::{MAX_DELAY_STEPS, Network, RateSpan, Step, schema};
+use crate::{MAX_DELAY_STEPS, Network, RateSpan, Step, TimeGrid, schema};
 
 impl Network {
     /// The longest run. It leaves room to add delays to any step.
@@ -25,10 +25,9 @@ impl Network {
         Ok(steps.round() as Step)
     }
 
-    /// The time at which `step` ends, without the stray digits of a product: 0.3, not 0.30000000000000004.
+    /// The time at which `step` ends on this network's [`TimeGrid`].
     pub fn time_ms(&self, step: Step) -> f64 {
-        let ms = f64::from(step) * self.dt_ms;
-        format!("{ms:.14e}").parse().unwrap_or(ms)
+        TimeGrid::new(self.dt_ms).ms(step)
     }
 
     /// The first step that begins at `ms` or later.

@@ -2,7 +2,7 @@
 
 use std::ops::{AddAssign, Range};
 
-use ranvier_model::{Digest, Network, NeuronId, Step};
+use ranvier_model::{Digest, Network, NeuronId, Step, TimeGrid};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -55,6 +55,11 @@ impl Genesis {
         let version = env!("CARGO_PKG_VERSION").into();
         let populations = populations.collect();
         Self { model, seed, numerics, version, dt_ms: network.dt_ms, populations, parent: None }
+    }
+
+    /// Gives the times of its steps.
+    pub fn time_grid(&self) -> TimeGrid {
+        TimeGrid::new(self.dt_ms)
     }
 
     /// The step at which the run's first window starts.

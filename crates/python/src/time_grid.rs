@@ -1,0 +1,20 @@
+//! Python's times come from the same [`TimeGrid`] as those of the command and the exports.
+
+use numpy::{IntoPyArray, PyArray1, PyReadonlyArray1};
+use pyo3::prelude::*;
+use ranvier_model::{Step, TimeGrid};
+
+#[pyfunction]
+pub fn times_ms<'py>(
+    py: Python<'py>,
+    dt_ms: f64,
+    steps: PyReadonlyArray1<Step>,
+) -> Bound<'py, PyArray1<f64>> {
+    let grid = TimeGrid::new(dt_ms);
+    steps.as_array().mapv(|step| grid.ms(step)).into_pyarray(py)
+}
+
+#[pyfunction]
+pub fn last_step_by(dt_ms: f64, ms: f64) -> Step {
+    TimeGrid::new(dt_ms).last_step_by(ms)
+}
