@@ -20,6 +20,11 @@ The first version had a hole: a script that was killed left its run holding all 
 is started through `_tether.py`, which asks the kernel for SIGTERM when the script ends, and so the run commits and
 stops (eb873b9). A `preexec_fn` would do it without a second interpreter, but is unsafe beside threads.
 
+A second hole: the command shared the script's process group, so a Ctrl-C meant for a slow plot, or a notebook's
+interrupt, ended every job of `start`. Those now have a session of their own, and `wait` passes a Ctrl-C on to their
+whole group. `run` stays in the script's group, so that Ctrl-Z pauses it, and Ctrl-C reaches it from any thread.
+The price is that a launcher given to `start` cannot ask for a password on the terminal.
+
 Success is read from the summary and not from the exit code, because a launcher reports a failure when one machine
 died, although the run outlived it.
 

@@ -45,15 +45,20 @@ class Job:
     """A run that goes on while your script does. `start` makes one.
 
     As a context manager it waits for the run at the end of the block, or aborts it after an exception.
-    If Python ends first, the run commits and stops.
+    If Python ends first, the run commits and stops. A Ctrl-C that interrupts other work leaves it running.
 
     Attributes:
         store: Where it commits.
         pid: Of the command, or of its launcher.
     """
 
-    def __init__(self, command: list[str], store: str, inputs: contextlib.ExitStack) -> None:
+    def __init__(
+        self, command: list[str], store: str, inputs: contextlib.ExitStack, *, background: bool
+    ) -> None:
         self.store = store
+        # A terminal or a notebook sends Ctrl-C to Python's whole process group. So a job in the background
+        # has a session, and with it a group, of its own. One in the foreground stays where Ctrl-Z pauses it.
+        self._background = background
         self._news: queue.SimpleQueue[dict[str, Any]] = queue.SimpleQueue()
         self._progress: dict[str, Any] | None = None
         self._failure: dict[str, Any] | None = None
@@ -111,7 +116,12 @@ class Job:
         """End at once. Only what was not yet committed is lost."""
         self._ended_by_us = True
         for number, patience_s in ESCALATION:
-            self._process.send_signal(number)
+            if not self._background:
+                self._process.send_signal(number)
+            elif self.running:
+                # To the whole group, as a terminal would, since a launcher may not pass the signal on.
+                with contextlib.suppress(ProcessLookupError):
+                    os.killpg(self.pid, number)
             if self._over.wait(patience_s):
                 return
 
@@ -134,7 +144,13 @@ class Job:
             with (
                 inputs,
                 Popen(
-                    tethered, stdin=DEVNULL, stdout=PIPE, stderr=PIPE, text=True, errors="replace"
+                    tethered,
+                    stdin=DEVNULL,
+                    stdout=PIPE,
+                    stderr=PIPE,
+                    text=True,
+                    errors="replace",
+                    start_new_session=self._background,
                 ) as process,
             ):
                 started.set_result(process)

@@ -95,11 +95,15 @@ def run(
         progress: Whether to show a bar; in a batch log, plain lines.
         **options: Any of [`Options`][ranvier.launch.Options] and [`Layout`][ranvier.launch.Layout].
     """
-    return start(model, out, duration, **options).wait(progress=progress)
+    return _launch(model, out, duration, options, background=False).wait(progress=progress)
 
 
 def start(model: Model | Place, out: Place, duration: float, **options: Unpack[Options]) -> Job:
-    """Begin what `run` does, and return at once."""
+    """Begin what `run` does, and return at once. Ctrl-C ends the job only while you wait for it."""
+    return _launch(model, out, duration, options, background=True)
+
+
+def _launch(model: Model | Place, out: Place, duration: float, options: Options, *, background: bool) -> Job:
     _check_names(options, Options.__annotations__)
     launcher, parent = options.pop("launcher", None) or [], options.pop("start_from", None)
     if isinstance(launcher, str):
@@ -114,7 +118,7 @@ def start(model: Model | Place, out: Place, duration: float, **options: Unpack[O
     with contextlib.ExitStack() as inputs:
         path = _model_file(model, inputs, shared if launcher else None, lists=shared)
         command = [*launcher, *_command.COMMAND, "run", path, *flags, "--json", "--progress=json"]
-        return Job(command, store, inputs)
+        return Job(command, store, inputs, background=background)
 
 
 def plan(

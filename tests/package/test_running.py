@@ -143,6 +143,37 @@ def test_ctrl_c_leaves_no_process_and_a_store_that_resumes(model: rv.Model, whol
     assert rv.run(model, "store", run.committed + 10, threads=1).finished
 
 
+@pytest.mark.parametrize("launcher", [[], ["sh", "-c", '"$@"; exit', "launcher"]])
+def test_ctrl_c_ends_a_started_job_only_while_it_is_waited_for(model: rv.Model, launcher: list[str]) -> None:
+    model.save("model.json")
+    mark = str(Path("mark").absolute())
+    script = f"""if True:
+        import contextlib, os, signal, threading, ranvier
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        job = ranvier.start("model.json", "store", {FOR_EVER}, threads=1, launcher={launcher})
+        next(job.follow())
+        with contextlib.suppress(KeyboardInterrupt):
+            os.killpg(0, signal.SIGINT)
+            threading.Event().wait()
+        # A run that had been interrupted could not commit this much more.
+        later = ranvier.open("store").committed + 5000
+        next(job.follow(start=later))
+        print("it went on", flush=True)
+        threading.Timer(0.5, os.killpg, [0, signal.SIGINT]).start()
+        job.wait()
+    """
+    done = subprocess.run(
+        [sys.executable, "-c", script],
+        env={**os.environ, "MARK": mark},
+        capture_output=True,
+        process_group=0,
+        timeout=300,
+    )
+    assert done.stdout == b"it went on\n"
+    assert done.stderr.endswith(b"KeyboardInterrupt\n")
+    assert processes_with(mark) == []
+
+
 def test_a_run_stops_when_its_script_is_killed(model: rv.Model) -> None:
     model.save("model.json")
     script = (

@@ -12,6 +12,7 @@ from typing import Any
 
 import h5py
 import libsonata
+import neo
 import numpy as np
 import pyarrow.parquet
 import pynwb
@@ -180,9 +181,17 @@ def test_nwb_holds_the_voltage_traces(awkward: Path, tmp_path: Path, population:
         (series,) = io.read().acquisition.values()
         assert population in series.description
         assert (series.unit, series.conversion) == ("volts", 1e-3)
-        assert json.loads(series.comments) == sorted(set(neurons))
+        assert json.loads(series.comments)["neurons"] == sorted(set(neurons))
         assert_array_equal(series.data[:].ravel(), v_m_mv)
         np.testing.assert_allclose(series.get_timestamps(), np.unique(steps) / 1e4, rtol=1e-12)
+
+
+def test_neo_reads_spikes_and_voltages_from_nwb(awkward: Path, tmp_path: Path) -> None:
+    [block] = neo.NWBIO(str(export(awkward, tmp_path / "out.nwb")), mode="r").read_all_blocks()
+    [segment] = block.segments
+    assert sum(map(len, segment.spiketrains)) == len(columns_of("spikes", awkward)[0])
+    v_m_mv = np.concatenate([signal.rescale("mV").magnitude.ravel() for signal in segment.analogsignals])
+    np.testing.assert_allclose(np.sort(v_m_mv), np.sort(columns_of("voltages", awkward)[2]))
 
 
 def test_parquet_names_steps_populations_and_its_origin(awkward: Path, tmp_path: Path) -> None:

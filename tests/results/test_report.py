@@ -137,6 +137,11 @@ def test_mean_rates_include_what_was_not_recorded(report: Opener, forked: Path) 
     assert "from 100 ms" in page.inner_text("header")
 
 
+def test_the_page_says_when_a_mean_rate_is_an_estimate(report: Opener, awkward: Path) -> None:
+    assert "cuts counts with its mean rate" in report(awkward, "--from", 40).inner_text("#means")
+    assert "cuts" not in report(awkward, "--from", 30).inner_text("#means")
+
+
 def test_a_long_run_takes_its_rates_from_the_log(report: Opener, flood: Path) -> None:
     page = report(flood)
     rates = numbers(page)["rates"]

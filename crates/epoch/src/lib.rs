@@ -17,6 +17,7 @@ mod machine;
 mod notice;
 mod outcome;
 mod pace;
+mod rate_limit;
 mod settings;
 mod status;
 mod term;

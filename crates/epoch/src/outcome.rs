@@ -124,15 +124,17 @@ pub enum Error {
     TooLarge(String),
     /// The rate limit was passed. The window that passed it is committed.
     #[error(
-        "{population} fired at {rate_hz:.1} Hz in the window ending at {end_ms} ms, above the limit of {limit_hz} Hz"
+        "{population} fired at {rate_hz:.1} Hz over the {span_ms} ms ending at {end_ms} ms, above the limit of {limit_hz} Hz"
     )]
     Runaway {
         /// The fastest population.
         population: String,
-        /// Its mean rate over the window.
+        /// Its mean rate over that time.
         rate_hz: f64,
         /// The limit.
         limit_hz: f64,
+        /// The length of the window, together with earlier ones if it was short.
+        span_ms: f64,
         /// The window's end.
         end_ms: f64,
     },

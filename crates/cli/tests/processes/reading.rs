@@ -103,3 +103,17 @@ fn the_plan_follows_the_memory_at_hand() {
     assert!(plan("--synapses stored --machines 16")["lack"].is_null());
     assert_eq!(plan("--synapses drawn")["synapse_mode"], "drawn");
 }
+
+#[test]
+fn a_model_without_synapses_prints_no_negative_zero() {
+    let lab = Lab::with_model(r#"{"populations": [{"name": "A", "size": 1, "model": "iaf_psc_exp"}]}"#);
+    for line in ["plan model", "plan model --dry-run 0", "run model --out store --duration 1", "status store"]
+    {
+        for printed in [lab.stdout(line), lab.stdout(&format!("{line} --json"))] {
+            assert!(
+                !printed.contains(":-0") && !printed.contains(" -0") && !printed.contains("(-0"),
+                "{printed}"
+            );
+        }
+    }
+}

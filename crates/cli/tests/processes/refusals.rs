@@ -69,3 +69,21 @@ fn a_runaway_population_is_named() {
         "run model --out store --duration 500 --set rate_limit=100 --set populations.B/E.params.I_e=5000";
     assert!(Lab::new().refusal(line).contains("B/E"));
 }
+
+#[test]
+fn one_spike_in_a_short_window_is_no_runaway() {
+    // It fires at 63 Hz, first in the step that ends at 13.9 ms.
+    let lab = Lab::with_model(
+        r#"{"rate_limit": 100, "populations": [{"name": "A", "size": 1, "model": "iaf_psc_exp", "params": {"I_e": 500}}]}"#,
+    );
+    assert_eq!(lab.run("last", 13.9, "--window 13.8")["spikes"], 1);
+    assert_eq!(lab.run("resumed", 13.8, "--window 14")["spikes"], 0);
+    assert_eq!(lab.run("forked", 13.9, "--from resumed")["spikes"], 1);
+    assert_eq!(lab.run("resumed", 20.0, "--window 14")["spikes"], 1);
+    assert_eq!(lab.run("every-step", 14.0, "--window 0.1")["spikes"], 1);
+    // A real runaway is found in a run that is shorter than its window, and in windows that hold one spike.
+    for (store, window_ms) in [("long", 500), ("short", 1)] {
+        let options = format!("--duration 50 --window {window_ms} --set populations.A.params.I_e=5000");
+        assert!(lab.refusal(&format!("run model --out {store} {options}")).contains("above the limit"));
+    }
+}

@@ -1,13 +1,13 @@
 //! Taking in the log's new records.
 
-use ranvier_model::{Dynamics, Step};
+use ranvier_model::Step;
 use ranvier_store::{Commit, History};
 use tokio::time::Instant;
 
 use super::Machine;
 use crate::leader::Leader;
 use crate::timing::mean_s;
-use crate::{Charter, Cost, Crew, Error, Event, Term, Timing};
+use crate::{Charter, Cost, Crew, Error, Event, Term, Timing, rate_limit};
 
 /// What a machine keeps at hand while an errand holds the history.
 pub(super) struct Ledger {
@@ -70,8 +70,8 @@ impl<C: Crew> Machine<'_, C> {
     pub(super) fn follow_log(&mut self) -> Result<(), Error> {
         let history = self.log.try_lock().expect("no errand is in the log's lane");
         self.ledger.records = history.records();
-        for commit in &history.commits()[self.ledger.commits..] {
-            self.follow_commit(commit)?;
+        for index in self.ledger.commits..history.commits().len() {
+            self.follow_commit(&history, index)?;
         }
         let new_epochs = &history.epochs()[self.ledger.epoch as usize..];
         let Some(latest) = new_epochs.last().map(Term::of).transpose()? else { return Ok(()) };
@@ -113,11 +113,15 @@ impl<C: Crew> Machine<'_, C> {
         (self.ledger.epoch, self.ledger.charter) = (latest.number, Some(latest.charter));
     }
 
-    fn follow_commit(&mut self, commit: &Commit) -> Result<(), Error> {
+    fn follow_commit(&mut self, history: &History, index: usize) -> Result<(), Error> {
+        let commit = &history.commits()[index];
         let timing = Timing::of(commit);
         self.ledger.account(commit, &timing, self.host.launched);
         (self.on_event)(Event::Committed { step: commit.end(), spikes: commit.totals.spikes() });
-        self.check_rates(commit)?;
+        if let Some(limit_hz) = self.settings.max_rate_hz {
+            let window = history.epochs()[commit.epoch as usize - 1].window_steps;
+            rate_limit::check(&self.experiment.network, limit_hz, window, &history.commits()[..=index])?;
+        }
         self.release();
         if let (Some(leader), Some(term)) = (&mut self.leader, &self.ledger.term) {
             let proposal =
@@ -126,26 +130,5 @@ impl<C: Crew> Machine<'_, C> {
             self.chores.committed();
         }
         Ok(())
-    }
-
-    /// Every machine reads the same commit, and so they all stop. Sources fire as they are told, and are exempt.
-    fn check_rates(&self, commit: &Commit) -> Result<(), Error> {
-        let Some(limit_hz) = self.settings.max_rate_hz else { return Ok(()) };
-        let window_s = self.experiment.network.time_ms(commit.end() - commit.start) / 1e3;
-        let fastest = (self.experiment.network.populations.iter().zip(&commit.activity.counts))
-            .filter(|(population, _)| matches!(population.dynamics, Dynamics::Iaf(_)))
-            .map(|(population, &count)| {
-                (population, count as f64 / population.neurons.len() as f64 / window_s)
-            })
-            .max_by(|(_, a), (_, b)| a.total_cmp(b));
-        match fastest {
-            Some((population, rate_hz)) if rate_hz > limit_hz => Err(Error::Runaway {
-                population: population.name.clone(),
-                rate_hz,
-                limit_hz,
-                end_ms: self.experiment.network.time_ms(commit.end()),
-            }),
-            _ => Ok(()),
-        }
     }
 }

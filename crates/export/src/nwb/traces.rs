@@ -45,7 +45,10 @@ fn lay_out(group: &H5Group, excerpt: &Excerpt, population: &str, trace: &Trace) 
     declare(group, "core", "TimeSeries")?;
     let description = format!("Membrane potentials in {population}. The comments name each column's neuron.");
     group.set_attr_string("description", &description)?;
-    group.set_attr_string("comments", &json!(trace.neurons).to_string())?;
+    // Neo takes comments that are JSON for its own, and fails unless they name a block and a segment.
+    // It puts the spike trains into those called "default".
+    let comments = json!({"neurons": trace.neurons, "block": "default", "segment": "default"});
+    group.set_attr_string("comments", &comments.to_string())?;
 
     let (grid, span, interval) = (excerpt.time_grid(), excerpt.span(), trace.interval_steps);
     let start = hdf5::array::<f64>(group, "starting_time", &[])?;
