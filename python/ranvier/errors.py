@@ -31,7 +31,7 @@ class ModelError(RanvierError, ValueError):
 
 
 class UnknownNameError(ModelError):
-    """No population, parameter, rule or neuron model has this name. The message gives the nearest."""
+    """No population, parameter, rule or neuron model has this name. The message says what to give."""
 
 
 class UsageError(RanvierError, ValueError):

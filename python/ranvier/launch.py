@@ -20,6 +20,23 @@ Place: TypeAlias = str | os.PathLike[str]
 
 INPUTS = ".ranvier-inputs"
 
+# Options that people expect, mostly from NEST's kernel. They are no misspellings, so a guess would mislead.
+ADVICE = {
+    name: advice
+    for names, advice in {
+        "overwrite overwrite_files force": "a store is never overwritten, so delete it or give another `out`",
+        "resume": "remove it, since the same call always resumes",
+        "local_num_threads": "give threads=",
+        "total_num_virtual_procs num_processes": "give ranks= and threads=",
+        "rng_seed": "give seed=",
+        "resolution dt": "the step belongs to the model, so give Model(dt=)",
+        "data_path data_prefix": "results go to the store that `out` names",
+        "print_time progress": "give progress= to `run`, or to a job's `wait`",
+        "set scale": "change the model with its `set` or `scaled`",
+    }.items()
+    for name in names.split()
+}
+
 
 class Layout(TypedDict, total=False):
     """Who computes what. None of these changes a spike.
@@ -148,6 +165,10 @@ def plan(
 
 def _check_names(options: Mapping[str, object], valid: Mapping[str, object]) -> None:
     for name in options.keys() - valid.keys():
+        if name in ADVICE:
+            raise UsageError(f'unknown option "{name}"; {ADVICE[name]}')
+        if name in Options.__annotations__:
+            raise UsageError(f'"{name}" is an option of a run, and a plan does not take it; remove it')
         raise UsageError(_native.suggest("option", name, list(valid)))
 
 

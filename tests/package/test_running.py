@@ -7,6 +7,7 @@ import sys
 import time
 from collections import Counter
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pytest
@@ -234,6 +235,22 @@ def test_failures_have_their_own_errors(model: rv.Model, finished: rv.Run) -> No
         rv.run(model, "store", 100, launcher=["no-srun"])
     with pytest.raises(rv.RunError, match="no allocation"):
         rv.run(model, "store", 100, launcher=["sh", "-c", "echo no allocation >&2; exit 2"])
+
+
+@pytest.mark.parametrize(
+    ("option", "advice"),
+    [
+        ("overwrite", "a store is never overwritten"),
+        ("local_num_threads", "give threads="),
+        ("rng_seed", "give seed="),
+        ("resolution", "Model.dt="),
+        ("colour", "choose from ranks, threads"),
+    ],
+)
+def test_an_unknown_option_gets_no_wild_guess(model: rv.Model, option: str, advice: str) -> None:
+    options: dict[str, Any] = {option: 1}
+    with pytest.raises(rv.UsageError, match=advice):
+        rv.run(model, "store", 100, **options)
 
 
 def test_a_plan_knows_the_size_of_a_model_that_is_never_built(model: rv.Model) -> None:

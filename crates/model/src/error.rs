@@ -65,15 +65,17 @@ impl ModelError {
         Self::new(ErrorKind::Invalid, problem, fix)
     }
 
-    /// There is no `what` (a key, a population...) called `name`. Suggests the nearest of the `valid` ones.
+    /// There is no `what` (a key, a population...) called `name`. Suggests one of the `valid` names if it is
+    /// close enough for a slip of the pen, and otherwise lists them.
     pub fn unknown(what: &str, name: &str, valid: &[&str]) -> Self {
-        const SHORT_LIST: usize = 12;
-        let fix = match nearest_name(name, valid.iter().copied()) {
-            None => "remove it".to_owned(),
-            Some(nearest) if valid.len() > SHORT_LIST || likeness(name, nearest) >= 0.5 => {
-                format!("did you mean {nearest:?}?")
+        const MOST_LISTED: usize = 24;
+        let fix = match (misspelt_name(name, valid), valid.len()) {
+            (Some(meant), _) => format!("did you mean {meant:?}?"),
+            (None, 0) => "remove it".to_owned(),
+            (None, 1..=MOST_LISTED) => format!("choose from {}", valid.join(", ")),
+            (None, all) => {
+                format!("choose from {} and {} more", valid[..MOST_LISTED].join(", "), all - MOST_LISTED)
             }
-            Some(_) => format!("choose from {}", valid.join(", ")),
         };
         Self::new(ErrorKind::UnknownName, format!("unknown {what} {name:?}"), fix)
     }
@@ -90,9 +92,12 @@ impl ModelError {
 }
 
 /// The candidate that `name` is most likely a misspelling of; the first, if there is a tie.
-pub fn nearest_name<'a>(name: &str, candidates: impl IntoIterator<Item = &'a str>) -> Option<&'a str> {
-    let scored = candidates.into_iter().map(|candidate| (likeness(name, candidate), candidate));
-    scored.min_by(|a, b| b.0.total_cmp(&a.0)).map(|(_, candidate)| candidate)
+fn misspelt_name<'a>(name: &str, candidates: &[&'a str]) -> Option<&'a str> {
+    /// At most two letters in five may be wrong.
+    const LEAST_LIKENESS: f64 = 0.6;
+    let scored = candidates.iter().map(|&candidate| (likeness(name, candidate), candidate));
+    let close = scored.filter(|(likeness, _)| *likeness >= LEAST_LIKENESS);
+    close.min_by(|a, b| b.0.total_cmp(&a.0)).map(|(_, candidate)| candidate)
 }
 
 fn likeness(a: &str, b: &str) -> f64 {

@@ -13,6 +13,7 @@ mod edit;
 mod error;
 mod list;
 mod model;
+mod nest;
 mod network;
 mod node;
 mod schema;
@@ -22,7 +23,7 @@ mod value;
 
 pub use activity::{NeuronId, NeuronStates, Sample, Spike, Step};
 pub use digest::Digest;
-pub use error::{ErrorKind, Key, ModelError, Place, nearest_name};
+pub use error::{ErrorKind, Key, ModelError, Place};
 pub use list::ListColumns;
 pub use model::Model;
 pub use network::*;

@@ -5,7 +5,8 @@ use std::ops::RangeInclusive;
 use serde_json::Value as Json;
 
 use crate::error::{Key, ModelError, Place, Result};
-use crate::schema::Keys;
+use crate::nest;
+use crate::schema::{self, Keys};
 
 /// A part of a model. It carries no path: one is searched for only when there is an error to report.
 #[derive(Clone, Copy)]
@@ -49,9 +50,22 @@ impl<'a> Node<'a> {
             return self.expected(&format!("a table with keys from {}", keys.join(", ")));
         };
         match table.iter().find(|(key, _)| !keys.contains(&key.as_str())) {
-            Some((key, json)) => Err(Self { json, ..self }.blame(ModelError::unknown("key", key, keys))),
+            Some((key, json)) => Err(Self { json, ..self }.blame(self.unknown_key(key, keys))),
             None => Ok(self),
         }
+    }
+
+    fn unknown_key(self, key: &str, valid: Keys) -> ModelError {
+        let path = path_to(self.json, self.root).unwrap_or_default();
+        let model = match path.as_slice() {
+            [Key::Name(list), Key::Index(index), ..] => self.root[list][index]["model"].as_str(),
+            _ => None,
+        };
+        let names = path.iter().filter_map(|key| match key {
+            Key::Name(name) => Some(name.as_str()),
+            Key::Index(_) => None,
+        });
+        schema::unknown_key(&names.collect::<Vec<_>>(), model.unwrap_or(""), key, valid)
     }
 
     /// Reads a table of one key, which chooses a kind of `what`.
@@ -65,7 +79,12 @@ impl<'a> Node<'a> {
     }
 
     pub fn one_of(self, what: &str, name: &'a str, valid: Keys) -> Result<&'a str> {
-        if valid.contains(&name) { Ok(name) } else { Err(self.blame(ModelError::unknown(what, name, valid))) }
+        if valid.contains(&name) {
+            return Ok(name);
+        }
+        let error =
+            nest::explain_choice(what, name).unwrap_or_else(|| ModelError::unknown(what, name, valid));
+        Err(self.blame(error))
     }
 
     pub fn get(self, key: &str) -> Option<Self> {

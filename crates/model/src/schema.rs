@@ -1,5 +1,8 @@
 //! The keys that each table of a model file may hold. Checks refuse others, and overrides add no others.
 
+use crate::error::{ErrorKind, ModelError};
+use crate::nest;
+
 pub(crate) type Keys = &'static [&'static str];
 
 pub(crate) const MODEL: Keys = &["name", "dt", "populations", "projections", "rate_limit"];
@@ -68,4 +71,20 @@ pub(crate) fn keys_at(path: &[&str], model: &str) -> Keys {
         [.., "lognormal"] => LOGNORMAL,
         _ => &[],
     }
+}
+
+/// The error for a `key` that is none of the `valid` ones of the table at `path`, with `path` and `model` as in
+/// [`keys_at`]. It is called a misspelling only if it means nothing elsewhere, in a model or in NEST.
+pub(crate) fn unknown_key(path: &[&str], model: &str, key: &str, valid: &[&str]) -> ModelError {
+    let owner = POPULATION_MODELS.iter().find(|other| params(other).contains(&key));
+    let (problem, fix) = match (path, owner) {
+        (["populations", "params"], Some(owner)) => {
+            (format!("{model} has no {key}"), format!("remove it, or use {owner}"))
+        }
+        (["populations"] | ["populations", "initial"], _) if params(model).contains(&key) => {
+            (format!("{key:?} is a parameter"), "move it into \"params\"".to_owned())
+        }
+        _ => return nest::explain_key(path, key).unwrap_or_else(|| ModelError::unknown("key", key, valid)),
+    };
+    ModelError::new(ErrorKind::UnknownName, problem, fix)
 }

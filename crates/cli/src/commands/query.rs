@@ -1,7 +1,7 @@
 //! `--from`, `--to` and `--population`, which mean the same to every command that reads results.
 
 use anyhow::{Result, bail, ensure};
-use ranvier_model::{Model, nearest_name};
+use ranvier_model::{Model, ModelError};
 use ranvier_store::{Genesis, Query};
 
 use crate::args::Selection;
@@ -13,12 +13,11 @@ impl Selection {
         ensure!(from_ms <= to_ms, "--from {from_ms} is later than --to {to_ms}; swap them");
         let last_step_by = |ms| genesis.time_grid().last_step_by(ms);
         let neurons = self.population.iter().map(|name| {
-            let names = genesis.populations.iter().map(|population| population.name.as_str());
-            let Some(population) = genesis.populations.iter().find(|population| population.name == *name)
-            else {
+            let Some(population) = genesis.population(name) else {
+                let names: Vec<_> = genesis.populations.iter().map(|it| it.name.as_str()).collect();
                 bail!(
-                    "the run has no population {name:?}; did you mean {:?}?",
-                    nearest_name(name, names).unwrap_or("")
+                    "the run has no population {name:?}; {}",
+                    ModelError::unknown("population", name, &names).fix
                 );
             };
             ensure!(

@@ -40,7 +40,7 @@ pub(super) fn population(node: Node, network: &Network) -> Result<Population> {
 fn dynamics(node: Node, size: u32, network: &Network) -> Result<Dynamics> {
     let model = node.require("model")?;
     let model = model.one_of("model", model.text()?, schema::POPULATION_MODELS)?;
-    node.optional("params", |params| check_keys(params, model))?;
+    node.optional("params", |params| params.table(schema::params(model)))?;
     if model.starts_with("iaf") {
         return Ok(Dynamics::Iaf(Box::new(iaf(node, model, network)?)));
     }
@@ -63,18 +63,6 @@ fn dynamics(node: Node, size: u32, network: &Network) -> Result<Dynamics> {
         return times.refuse(problem, "give one list for each neuron, empty if it is silent");
     }
     Ok(Dynamics::SpikeSource(trains))
-}
-
-/// Tells a parameter of another model from a misspelt one.
-fn check_keys(params: Node, model: &str) -> Result<()> {
-    for other in schema::POPULATION_MODELS {
-        for key in schema::params(other).iter().filter(|key| !schema::params(model).contains(key)) {
-            if let Some(param) = params.get(key) {
-                return param.refuse(format!("{model} has no {key}"), format!("remove it, or use {other}"));
-            }
-        }
-    }
-    params.table(schema::params(model)).map(drop)
 }
 
 fn iaf(node: Node, model: &str, network: &Network) -> Result<Iaf> {

@@ -78,7 +78,8 @@ impl<'a> Walk<'a> {
         let allowed = schema::keys_at(&self.keys, self.model);
         if !table.contains_key(key) && !allowed.contains(&key) {
             let present: Vec<_> = table.keys().map(String::as_str).collect();
-            return Err(ModelError::unknown("key", key, if allowed.is_empty() { &present } else { allowed }));
+            let valid = if allowed.is_empty() { &present } else { allowed };
+            return Err(schema::unknown_key(&self.keys, self.model, key, valid));
         }
         if rest.is_empty() && self.value.is_null() {
             table.shift_remove(key);

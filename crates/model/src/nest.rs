@@ -1,0 +1,159 @@
+//! Names that are right in NEST and wrong here. They are no misspellings, so the nearest of our own names would
+//! mislead: `V_m` is one letter from `C_m`. Each gets the real problem and its fix instead.
+
+use wildmatch::WildMatch;
+
+use crate::error::{ErrorKind, ModelError};
+
+/// Some of NEST's names, with what they are and what to do about them.
+struct Advice {
+    /// Separated by spaces. `*` stands for any text.
+    names: &'static str,
+    /// Completes a sentence that begins with the name.
+    problem: &'static str,
+    fix: &'static str,
+}
+
+const fn advice(names: &'static str, problem: &'static str, fix: &'static str) -> Advice {
+    Advice { names, problem, fix }
+}
+
+const OUR_NEURONS: &str = "the neuron models are iaf_psc_exp, iaf_psc_alpha and iaf_psc_delta";
+
+const MODELS: &[Advice] = &[
+    advice(
+        "poisson_generator* inhomogeneous_poisson_generator",
+        "is a device of NEST",
+        "give the target population \"poisson\" input, or use a poisson_source if targets are to share spikes",
+    ),
+    advice("spike_generator spike_train_injector", "is a device of NEST", "use a spike_source"),
+    advice(
+        "dc_generator step_current_generator",
+        "is a device of NEST",
+        "give the target population \"currents\"",
+    ),
+    advice(
+        "*_generator",
+        "is a device of NEST that Ranvier does not have",
+        "input can be \"poisson\", \"currents\", a poisson_source or a spike_source",
+    ),
+    advice(
+        "spike_recorder spike_detector",
+        "is a device of NEST",
+        "remove it, since spikes are recorded by default",
+    ),
+    advice(
+        "voltmeter multimeter",
+        "is a device of NEST",
+        "give the population record.V_m (record_V_m= in Python)",
+    ),
+    advice(
+        "parrot_neuron*",
+        "repeats its input, which no model does here",
+        "use a poisson_source or a spike_source",
+    ),
+    advice("*_cond_* *_cond", "has conductance-based synapses, which Ranvier does not have", OUR_NEURONS),
+    advice(
+        "iaf_psc_exp_* iaf_psc_alpha_* iaf_psc_delta_* iaf_bw_* iaf_ch* iaf_tum_* aeif_* eprop_* gif_* glif_* hh_* \
+         *mat2_* pp_* ht_neuron izhikevich",
+        "is a neuron model of NEST that Ranvier does not have",
+        OUR_NEURONS,
+    ),
+];
+
+const NEURON_PARAMS: &[Advice] = &[
+    advice("V_m", "is a state, not a parameter", "give its first value as initial.V_m (V_m= in Python)"),
+    advice(
+        "tau_minus* tau_Ca beta_Ca Ca post_trace",
+        "serves plasticity, and synapses here are static",
+        "remove it",
+    ),
+    advice("g_L", "is a parameter of NEST's conductance-based models", "give tau_m, which is C_m / g_L"),
+    advice("E_ex E_in E_rev", "is a reversal potential, and synapses here are current-based", "remove it"),
+    advice("I_syn_ex I_syn_in", "is a synaptic current, which always starts at 0", "remove it"),
+    advice(
+        "rho delta",
+        "sets the escape noise of NEST's iaf_psc_exp, and thresholds here are sharp",
+        "remove it",
+    ),
+    advice(
+        "V_peak Delta_T tau_w a b w",
+        "belongs to NEST's adaptive models, which Ranvier does not have",
+        "remove it",
+    ),
+    advice("t_spike", "is the time of the last spike, which cannot be set", "remove it"),
+];
+
+const SOURCE_PARAMS: &[Advice] = &[
+    advice(
+        "spike_times",
+        "is the name in NEST",
+        "give a spike_source \"times\", with a list for each neuron",
+    ),
+    advice(
+        "rate_times rate_values",
+        "is the name in NEST",
+        "make \"rate\" a table of \"times\" and \"values\"",
+    ),
+    advice("origin", "shifts a device of NEST in time", "add it to the times themselves"),
+    advice(
+        "precise_times allow_offgrid_times",
+        "has no use, since times are rounded up to the grid",
+        "remove it",
+    ),
+];
+
+const TOP_KEYS: &[Advice] = &[
+    advice("resolution", "is the name in NEST", "give \"dt\""),
+    advice("rng_seed seed", "belongs to a run, not to its model", "give --seed (seed= in Python)"),
+];
+
+const PROJECTION_KEYS: &[Advice] = &[
+    advice(
+        "conn_spec syn_spec",
+        "is an argument of NEST's Connect",
+        "give \"rule\", \"weight\" and \"delay\" directly",
+    ),
+    advice(
+        "indegree outdegree N p",
+        "belongs inside the rule",
+        "write it as in \"rule\": {\"fixed_indegree\": 100}",
+    ),
+    advice("synapse_model", "has no use, since all synapses are static", "remove it"),
+    advice("receptor_type", "has no use, since the sign of the weight chooses the receptor", "remove it"),
+    advice("autapses multapses", "is the name in NEST 2", "give \"allow_autapses\" or \"allow_multapses\""),
+];
+
+const RULES: &[Advice] = &[advice(
+    "*_pairwise_bernoulli pairwise_bernoulli_* pairwise_poisson third_factor_* conngen",
+    "is a rule of NEST that Ranvier does not have",
+    "compute its synapses, and give them as a list",
+)];
+
+/// The error for a `what` ("model" or "rule") called `name`, if that is one of NEST's.
+pub(crate) fn explain_choice(what: &str, name: &str) -> Option<ModelError> {
+    match what {
+        "model" => explain(MODELS, name),
+        "rule" => explain(RULES, name),
+        _ => None,
+    }
+}
+
+/// The error for a `key` of the table at `path`, which leaves out indices, if that is one of NEST's.
+pub(crate) fn explain_key(path: &[&str], key: &str) -> Option<ModelError> {
+    match path {
+        [] => explain(TOP_KEYS, key),
+        ["populations"] | ["populations", "params"] => {
+            explain(NEURON_PARAMS, key).or_else(|| explain(SOURCE_PARAMS, key))
+        }
+        ["projections"] => explain(PROJECTION_KEYS, key),
+        _ => None,
+    }
+}
+
+/// The first entry that matches wins.
+fn explain(table: &[Advice], name: &str) -> Option<ModelError> {
+    let matches = |pattern| WildMatch::new(pattern).matches(name);
+    let Advice { problem, fix, .. } = table.iter().find(|advice| advice.names.split(' ').any(matches))?;
+    Some(ModelError::new(ErrorKind::UnknownName, format!("{name:?} {problem}"), *fix))
+}
