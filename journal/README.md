@@ -36,6 +36,7 @@ One entry for each decision: the problem, what was tried, the numbers, and the w
 - [The store as the only durable thing](only-the-store.md)
 - [The commit log: what makes a record true](commit-log.md)
 - [Recognising a fork's parent](recognising-a-parent.md)
+- [A store owns its connection lists](owning-the-lists.md)
 - [Spike files](spike-files.md)
 - [S3: failing over without a fixed timeout](s3-gateways.md)
 - [Parts of more than 5 GB on S3](multipart-upload.md)

@@ -1,7 +1,13 @@
-"""Connection lists that were given as arrays. Ranks read files, so each becomes one."""
+"""The connection lists of a model that have no file of the user's behind them.
 
+A list from arrays is held in memory, as the bytes of a Parquet file, so it goes wherever its model is copied
+or pickled to. A list of a run is left in that run's store. Either becomes a file only while one is needed.
+"""
+
+import base64
 import shutil
 import uuid
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -9,46 +15,115 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from ranvier import _native
-from ranvier._tree import Tree
+from ranvier._tree import Tree, parse, to_json
 from ranvier.errors import ModelError
 from ranvier.rules import FromArrays
 
+# The keys that `Model.to_dict` adds to a list's summary, so that `Model.from_dict` finds the synapses.
+CONTENTS, STORE = "parquet_base64", "store"
+
 
 class Lists:
-    """Files that last as long as some model uses them."""
+    """A model's tree has a summary of each list. This has the synapses, or knows the store that does."""
 
     def __init__(self) -> None:
-        self._folder: TemporaryDirectory[str] | None = None
+        self._sources: dict[tuple[str, str], bytes | str] = {}
 
-    def write(self, arrays: FromArrays) -> Path:
-        """Write a list, sorted by target."""
-        self._folder = self._folder or TemporaryDirectory(prefix="ranvier-lists-")
-        path = Path(self._folder.name, f"{uuid.uuid4()}.parquet")
-        source, target = _neurons("source", arrays.source), _neurons("target", arrays.target)
-        _native.write_list(
-            path, source, target, _reals("weight", arrays.weight), _reals("delay", arrays.delay)
-        )
-        return path
+    def add(self, arrays: FromArrays) -> Tree:
+        """Hold a list, sorted by target, and return its rule."""
+        neurons = _neurons("source", arrays.source), _neurons("target", arrays.target)
+        values = _reals("weight", arrays.weight), _reals("delay", arrays.delay)
+        with TemporaryDirectory(prefix="ranvier-") as folder:
+            path = Path(folder, "synapses.parquet")
+            summary = parse(_native.write_list(path, *neurons, *values))
+            self._sources[_identity(summary)] = path.read_bytes()
+        return {"list": {**summary, "file": _file_name(summary)}}
+
+    def of(self, tree: Tree) -> "Lists":
+        """Return those that `tree` uses, and take out of it what `embed` or `point_to_store` put in."""
+        used = Lists()
+        for summary in _summaries(tree):
+            source = summary.pop(STORE, None)
+            if CONTENTS in summary:
+                source = base64.b64decode(summary.pop(CONTENTS))
+            if source := source or self._sources.get(_identity(summary)):
+                used._sources[_identity(summary)] = source
+        return used
+
+    def embed(self, tree: Tree) -> Tree:
+        """Add to `tree` all that it takes to get the lists back, as plain text, and return it."""
+        for summary in _summaries(tree):
+            match self._sources.get(_identity(summary)):
+                case bytes(contents):
+                    summary[CONTENTS] = base64.b64encode(contents).decode()
+                case str(store):
+                    summary[STORE] = store
+        return tree
+
+    def as_files(self, tree: Tree, folder: Path) -> Tree:
+        """Return the model with lists that can be read for as long as the temporary `folder` lasts."""
+        return _with_lists(tree, lambda summary: {**summary, "file": str(self._file(summary, folder))})
 
     def copy_out(self, tree: Tree, folder: Path, home: Path) -> Tree:
         """Copy our lists to `folder`, and return the model as a file in the folder `home` should hold it."""
-        if "projections" not in tree:
-            return tree
-        return {**tree, "projections": [self._copy_out(it, folder, home) for it in tree["projections"]]}
 
-    def _copy_out(self, projection: Tree, folder: Path, home: Path) -> Tree:
-        if not isinstance(rule := projection["rule"], dict) or "list" not in rule:
-            return projection
-        path = Path(rule["list"]["file"])
-        if self._folder and path.is_relative_to(self._folder.name):
-            # Named by its rows and never rewritten, since a live run may be reading it.
-            kept = folder / f"synapses-{rule['list']['digest']}.parquet"
-            if not kept.exists():
-                folder.mkdir(parents=True, exist_ok=True)
-                Path(shutil.copyfile(path, folder / f".{path.name}")).rename(kept)
-            path = kept
-        name = path.relative_to(home) if path.is_relative_to(home) else path
-        return {**projection, "rule": {"list": str(name)}}
+        def name(summary: Tree) -> str:
+            path = (
+                self._keep(summary, folder) if _identity(summary) in self._sources else Path(summary["file"])
+            )
+            return str(path.relative_to(home) if path.is_relative_to(home) else path)
+
+        return _with_lists(tree, name)
+
+    def _keep(self, summary: Tree, folder: Path) -> Path:
+        # Named by its rows and never rewritten, since a live run may be reading it.
+        kept = folder / _file_name(summary)
+        if not kept.exists():
+            folder.mkdir(parents=True, exist_ok=True)
+            with TemporaryDirectory(prefix=".ranvier-", dir=folder) as drafts:
+                Path(shutil.copyfile(self._file(summary, Path(drafts)), Path(drafts, kept.name))).rename(kept)
+        return kept
+
+    def _file(self, summary: Tree, folder: Path) -> Path:
+        match self._sources.get(_identity(summary)):
+            case bytes(contents):
+                path = folder / f"{uuid.uuid4()}.parquet"
+                path.write_bytes(contents)
+                return path
+            case str(store):
+                return _native.fetch_list(store, to_json(summary), folder)
+        return Path(summary["file"])
+
+
+def point_to_store(tree: Tree, store: str) -> Tree:
+    """Return a run's model with a note at each list that its synapses are in `store`."""
+    return _with_lists(tree, lambda summary: {**summary, STORE: store})
+
+
+def _summaries(tree: Tree) -> Iterator[Tree]:
+    return (it["rule"]["list"] for it in tree.get("projections", []) if _is_listed(it))
+
+
+def _with_lists(tree: Tree, change: Callable[[Tree], object]) -> Tree:
+    if "projections" not in tree:
+        return tree
+    projections = [
+        {**it, "rule": {"list": change(it["rule"]["list"])}} if _is_listed(it) else it
+        for it in tree["projections"]
+    ]
+    return {**tree, "projections": projections}
+
+
+def _is_listed(projection: Tree) -> bool:
+    return isinstance(projection["rule"], dict) and "list" in projection["rule"]
+
+
+def _identity(summary: Tree) -> tuple[str, str]:
+    return summary["digest"], summary["layout"]
+
+
+def _file_name(summary: Tree) -> str:
+    return f"synapses-{summary['digest']}.parquet"
 
 
 def _neurons(name: str, values: ArrayLike) -> NDArray[np.uint32]:

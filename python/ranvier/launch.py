@@ -4,8 +4,7 @@ import contextlib
 import os
 import shutil
 import tempfile
-import uuid
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Literal, TypeAlias, TypedDict, Unpack
 
@@ -17,8 +16,6 @@ from ranvier.model import Model
 from ranvier.reading import Run
 
 Place: TypeAlias = str | os.PathLike[str]
-
-INPUTS = ".ranvier-inputs"
 
 # Options that people expect, mostly from NEST's kernel. They are no misspellings, so a guess would mislead.
 ADVICE = {
@@ -130,10 +127,12 @@ def _launch(model: Model | Place, out: Place, duration: float, options: Options,
     store = _command.location(out)
     parent = parent.store if isinstance(parent, Run) else parent and _command.location(parent)
     flags = _command.flags({"out": store, "duration": duration, "from": parent, **options})
-    # Other machines must see the inputs, and a repair needs the lists for as long as the store lasts.
-    shared = Path.cwd() / INPUTS if "://" in store else Path(store, INPUTS)
+    # Other machines must see the model file, and may not share this one's temporary folder.
+    shared = Path.cwd() if "://" in store else Path(store)
     with contextlib.ExitStack() as inputs:
-        path = _model_file(model, inputs, shared if launcher else None, lists=shared)
+        path = _model_file(
+            model, inputs, shared if launcher else None, [store, str(parent)] if parent else [store]
+        )
         command = [*launcher, *_command.COMMAND, "run", path, *flags, "--json", "--progress=json"]
         return Job(command, store, inputs, background=background)
 
@@ -173,18 +172,35 @@ def _check_names(options: Mapping[str, object], valid: Mapping[str, object]) -> 
 
 
 def _model_file(
-    model: Model | Place, inputs: contextlib.ExitStack, folder: Path | None = None, lists: Path | None = None
+    model: Model | Place, inputs: contextlib.ExitStack, shared: Path | None = None, stores: Sequence[str] = ()
 ) -> str:
-    """Return the path of a valid model file that lasts as long as `inputs`."""
+    """Return the path of a valid model file that lasts as long as `inputs`.
+
+    A `Model` is written below the folder `shared`, or else to the system's temporary folder.
+    A file may name lists that only one of `stores` still has.
+    """
     if not isinstance(model, Model):
-        Model.load(model)
+        _native.check_launch(model, list(stores))
         return _command.location(model)
-    folder = folder or Path(inputs.enter_context(tempfile.TemporaryDirectory(prefix="ranvier-")))
-    path = folder / f"model-{uuid.uuid4()}.json"
     try:
-        folder.mkdir(parents=True, exist_ok=True)
-        model.save(path, lists=lists)
+        if shared:
+            inputs.enter_context(_folder_unless_unused(shared))
+        folder = inputs.enter_context(tempfile.TemporaryDirectory(prefix=".ranvier-inputs-", dir=shared))
+        path = Path(folder, "model.json")
+        path.write_text(model._to_json(path.parent), encoding="utf-8")
     except OSError as error:
         raise StoreError(f"cannot write {error.filename}: {error.strerror}; choose another place") from None
-    inputs.callback(path.unlink, missing_ok=True)
     return str(path)
+
+
+@contextlib.contextmanager
+def _folder_unless_unused(folder: Path) -> Iterator[None]:
+    """Make a folder and those above it. Afterwards remove the ones that we made, if they are empty."""
+    missing = [it for it in (folder, *folder.parents) if not it.exists()]
+    try:
+        folder.mkdir(parents=True, exist_ok=True)
+        yield
+    finally:
+        for made in missing:
+            with contextlib.suppress(OSError):
+                made.rmdir()

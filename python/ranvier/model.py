@@ -5,6 +5,7 @@ import os
 import warnings
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import Any, NamedTuple, Self
 
 import numpy as np
@@ -15,7 +16,7 @@ from ranvier._lists import Lists
 from ranvier._tree import Tree, checked, given, parse, to_json
 from ranvier.errors import ModelError
 from ranvier.population import Population, Selection, bounds, name_of, select, unknown
-from ranvier.rules import FromArrays, FromParquet, Rule
+from ranvier.rules import FromArrays, Rule
 from ranvier.values import Current, Poisson, Schedule, Value
 
 
@@ -65,13 +66,16 @@ class Model:
         return cls()._adopt(_with_warnings(checked(tree)))
 
     def to_dict(self) -> dict[str, Any]:
-        """Return a copy of what a model file would hold."""
-        return copy.deepcopy(self._tree)
+        """Return a copy of what a model file would hold, for `from_dict`.
+
+        Lists that were given as arrays are inside it, as text. To get a model file with those, use `save`.
+        """
+        return self._lists.embed(copy.deepcopy(self._tree))
 
     def save(self, path: str | os.PathLike[str], *, lists: str | os.PathLike[str] | None = None) -> None:
         """Write a model file: TOML if its name ends so, or else JSON.
 
-        Lists that were given as arrays are written beside it, or into the folder `lists`.
+        Lists that came from arrays or from a store are written beside it, or into the folder `lists`.
         """
         path = Path(path).absolute()
         tree = self._lists.copy_out(self._tree, Path(lists).absolute() if lists else path.parent, path.parent)
@@ -212,7 +216,7 @@ class Model:
 
     def copy(self) -> Self:
         """Return a model that can be changed without changing this one."""
-        return copy.copy(self)._adopt(self.to_dict())
+        return copy.copy(self)._adopt(copy.deepcopy(self._tree))
 
     def connectivity(self) -> Connectivity:
         """Sum up the projections, without making a synapse."""
@@ -224,17 +228,21 @@ class Model:
 
     def synapses(self, target: Selection = None, *, seed: int = 1) -> Synapses:
         """Return the synapses that a run with this seed has onto `target`. Each takes 24 bytes."""
-        return Synapses(
-            *_native.synapses(to_json(self._tree), seed, bounds(select(self._populations, target)))
-        )
+        targets = bounds(select(self._populations, target))
+        with TemporaryDirectory(prefix="ranvier-") as folder:
+            return Synapses(*_native.synapses(self._to_json(Path(folder)), seed, targets))
 
     def __repr__(self) -> str:
         populations, projections = len(self._populations), len(self._tree.get("projections", []))
         parts = f"{self._size():,} neurons, {populations} populations, {projections} projections"
         return f"<Model {self.name!r}: {parts}>"
 
+    def _to_json(self, folder: Path) -> str:
+        """Spell out the model, with lists that can be read for as long as the temporary `folder` lasts."""
+        return to_json(self._lists.as_files(self._tree, folder))
+
     def _adopt(self, tree: Tree) -> Self:
-        self._tree = tree
+        self._tree, self._lists = tree, self._lists.of(tree)
         self._populations: dict[str, Population] = {}
         self._kinds: dict[str, str] = {}
         for entry in tree["populations"]:
@@ -268,7 +276,7 @@ class Model:
         return _stand_in(name, self._populations[name].size, self._kinds[name])
 
     def _storable(self, value: object) -> object:
-        return FromParquet(self._lists.write(value)) if isinstance(value, FromArrays) else value
+        return self._lists.add(value) if isinstance(value, FromArrays) else value
 
 
 def _with_warnings(tree: Tree) -> Tree:

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from ranvier import _command, _native
 from ranvier._clock import Clock
+from ranvier._lists import point_to_store
 from ranvier._tree import parse
 from ranvier.activity import Rates, Spikes, Voltages
 from ranvier.errors import DamagedStoreError, NoRunError, StoreError, StoreUnavailableError, UsageError
@@ -59,8 +60,8 @@ class Run:
 
     @property
     def model(self) -> Model:
-        """A copy of what was simulated, overrides included."""
-        return Model.from_dict(parse(self._log.model()))
+        """A copy of what was simulated, overrides included. It reads its connection lists from the store."""
+        return Model.from_dict(point_to_store(parse(self._log.model()), self.store))
 
     @cached_property
     def traced(self) -> list[int]:

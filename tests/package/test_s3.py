@@ -7,6 +7,8 @@ import pytest
 
 import ranvier as rv
 
+from .support import printed
+
 
 @pytest.mark.skipif("RANVIER_TEST_S3" not in os.environ, reason="`make test-s3` runs this beside a real Ceph")
 def test_a_run_on_s3_is_followed_read_and_continued(model: rv.Model) -> None:
@@ -17,6 +19,10 @@ def test_a_run_on_s3_is_followed_read_and_continued(model: rv.Model) -> None:
         followed = np.concatenate([window.neurons for window in job.follow()])
     np.testing.assert_array_equal(followed, here.spikes(stop=200).neurons)
     np.testing.assert_array_equal(rv.open(url).spikes("V2", 70, 130).steps, here.spikes("V2", 70, 130).steps)
-    assert [path.suffix for path in Path(".ranvier-inputs").iterdir()] == [".parquet"]
+    assert [path.name for path in Path().iterdir()] == ["here"]
+    np.testing.assert_array_equal(rv.open(url).model.synapses(), model.synapses())
+    assert len(printed("synapses", url)[0]) == len(model.synapses().source)
     child = rv.run(rv.open(url).model, "child", 300, start_from=url, threads=1)
     np.testing.assert_array_equal(child.spikes().neurons, here.spikes(start=200).neurons)
+    assert rv.run(rv.open(url).model, url, 300, threads=1).digest == here.digest
+    rv.open(url).verify()

@@ -24,7 +24,7 @@ mod value;
 pub use activity::{NeuronId, NeuronStates, Sample, Spike, Step};
 pub use digest::Digest;
 pub use error::{ErrorKind, Key, ModelError, Place};
-pub use list::ListColumns;
+pub use list::{ListColumns, Summary as ListSummary};
 pub use model::Model;
 pub use network::*;
 pub use time_grid::TimeGrid;

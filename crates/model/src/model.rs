@@ -22,6 +22,16 @@ pub struct Model {
 impl Model {
     /// Reads a JSON or TOML file, and the connection lists that it names.
     pub fn load(path: &Path) -> Result<Self> {
+        Self::load_summarising(path, list::Summarise::All)
+    }
+
+    /// As [`Model::load`], but a list whose file is gone is taken to be the one that the same projection of
+    /// `earlier` read from a file of that name. The caller needs a copy of it from elsewhere.
+    pub fn load_again(path: &Path, earlier: &Self) -> Result<Self> {
+        Self::load_summarising(path, list::Summarise::Existing(&earlier.tree))
+    }
+
+    fn load_summarising(path: &Path, which: list::Summarise) -> Result<Self> {
         let file = Some(path.to_owned());
         let read = || {
             let text = std::fs::read_to_string(path).map_err(|error| {
@@ -33,7 +43,7 @@ impl Model {
             if is_json { syntax::parse_json(&text) } else { syntax::parse_toml(&text) }
         };
         let mut model = Self { tree: read().map_err(|error| error.in_file(file.clone()))?, file };
-        model.reread_lists()?;
+        model.summarise_lists(which)?;
         model.check_ignored_keys()?;
         Ok(model)
     }
@@ -53,11 +63,6 @@ impl Model {
         let mut model = Self { tree, file: None };
         model.summarise_lists(list::Summarise::New)?;
         Ok(model)
-    }
-
-    /// Brings the summaries of all connection lists up to date with their files.
-    pub fn reread_lists(&mut self) -> Result<()> {
-        self.summarise_lists(list::Summarise::All)
     }
 
     pub(crate) fn summarise_lists(&mut self, which: list::Summarise) -> Result<()> {

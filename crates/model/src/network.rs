@@ -174,10 +174,19 @@ pub enum Rule {
 /// Where listed synapses are found.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ConnectionList {
-    /// A Parquet file that every machine can read.
+    /// A Parquet file. Any file with the same `id` may take its place.
     pub path: PathBuf,
     /// Its number of rows.
     pub synapses: u64,
+    /// What the file holds.
+    pub id: ListId,
+}
+
+/// Tells the file of a connection list by its contents, wherever it lies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListId {
+    /// Of the rows, whatever their order and encoding.
+    pub digest: Digest,
     /// Of the file's footer. It tells a rank, which reads only a part, that the file was replaced.
     pub layout: Digest,
 }

@@ -47,9 +47,10 @@ impl From<StoreError> for Error {
         let message = error.to_string();
         Self(match error {
             StoreError::NoRun(_) => raise::NoRunError::new_err(message),
-            StoreError::DamagedLog { .. } | StoreError::LostLog { .. } | StoreError::DamagedPart { .. } => {
-                raise::DamagedStoreError::new_err(message)
-            }
+            StoreError::DamagedLog { .. }
+            | StoreError::LostLog { .. }
+            | StoreError::DamagedPart { .. }
+            | StoreError::LostList { .. } => raise::DamagedStoreError::new_err(message),
             _ if error.is_transient() => raise::StoreUnavailableError::new_err(message),
             _ => raise::StoreError::new_err(message),
         })

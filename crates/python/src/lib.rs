@@ -4,6 +4,7 @@
 //! `python/ranvier/_native.pyi` gives the types of all that is exported.
 
 mod error;
+mod lists;
 mod log;
 mod model;
 mod records;
@@ -19,10 +20,12 @@ mod native {
     use pyo3::prelude::*;
 
     #[pymodule_export]
+    use crate::lists::{fetch_list, write_list};
+    #[pymodule_export]
     use crate::log::Log;
     #[pymodule_export]
     use crate::model::{
-        check, ignored_keys, load, overridden, projections, scaled, suggest, synapses, text, write_list,
+        check, check_launch, ignored_keys, load, overridden, projections, scaled, suggest, synapses, text,
     };
     #[pymodule_export]
     use crate::time_grid::{last_step_by, times_ms};

@@ -3,14 +3,15 @@
 use std::ops::Range;
 use std::path::PathBuf;
 
-use numpy::{IntoPyArray, PyReadonlyArray1};
+use numpy::IntoPyArray;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
-use ranvier_model::{ListColumns, Model, ModelError, NeuronId, Projection};
+use ranvier_model::{Model, ModelError, NeuronId, Projection};
+use ranvier_run::ModelSource;
 
 use crate::error::{Result, for_a_script};
-use crate::waiting::check_signals;
+use crate::waiting::{check_signals, wait};
 
 /// Synapses are made for this many targets between two looks at the signals.
 const TARGETS_AT_ONCE: NeuronId = 1 << 14;
@@ -19,6 +20,13 @@ const TARGETS_AT_ONCE: NeuronId = 1 << 14;
 #[pyfunction]
 pub fn load(py: Python, path: PathBuf) -> Result<String> {
     py.detach(|| checked(Model::load(&path)?))
+}
+
+/// Checks a file as `ranvier run` will, which takes a list that is gone from one of `stores`.
+#[pyfunction]
+pub fn check_launch(py: Python, path: PathBuf, stores: Vec<String>) -> Result<()> {
+    let stores: Vec<_> = stores.iter().map(String::as_str).collect();
+    wait(py, async || Ok(ModelSource::open(&path, &stores).await?.model.check().map(drop)?))
 }
 
 /// Gives the model back, with a summary in the place of each new list.
@@ -59,24 +67,6 @@ pub fn text(model: &str, toml: bool) -> PyResult<String> {
 #[pyfunction]
 pub fn suggest(what: &str, name: &str, valid: Vec<String>) -> String {
     ModelError::unknown(what, name, &valid.iter().map(String::as_str).collect::<Vec<_>>()).to_string()
-}
-
-#[pyfunction]
-pub fn write_list(
-    py: Python,
-    path: PathBuf,
-    source: PyReadonlyArray1<u32>,
-    target: PyReadonlyArray1<u32>,
-    weight: Option<PyReadonlyArray1<f64>>,
-    delay_ms: Option<PyReadonlyArray1<f64>>,
-) -> PyResult<()> {
-    let columns = ListColumns {
-        source: source.as_slice()?,
-        target: target.as_slice()?,
-        weight: weight.as_ref().map(|column| column.as_slice()).transpose()?,
-        delay_ms: delay_ms.as_ref().map(|column| column.as_slice()).transpose()?,
-    };
-    Ok(py.detach(|| columns.write(&path)).map_err(crate::error::Error::from)?)
 }
 
 /// For each projection: its source, its target, how many synapses to expect, and their mean weight.
@@ -124,6 +114,6 @@ fn checked(model: Model) -> Result<String> {
     Ok(model.to_json())
 }
 
-fn value_error(error: impl ToString) -> PyErr {
+pub fn value_error(error: impl ToString) -> PyErr {
     PyValueError::new_err(error.to_string())
 }

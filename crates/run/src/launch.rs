@@ -99,7 +99,7 @@ impl Launch {
 
         let host = self.host(&resources)?;
         let setup = Setup {
-            network: network.clone(),
+            network: with_lists_in(&store, &network),
             seed: self.seed,
             numerics: NUMERICS_VERSION,
             resources,
@@ -180,6 +180,21 @@ impl Launch {
             secret,
         })
     }
+}
+
+/// The network for the ranks, which read their lists whenever they rebuild. A store in a directory has copies
+/// before the first epoch begins, and nobody edits or deletes those as they may the originals.
+fn with_lists_in(store: &Store, network: &Arc<Network>) -> Arc<Network> {
+    if network.lists().next().is_none() {
+        return network.clone();
+    }
+    let mut network = Network::clone(network);
+    for list in network.lists_mut() {
+        if let Some(copy) = store.list_path(&list.id) {
+            list.path = copy;
+        }
+    }
+    Arc::new(network)
 }
 
 /// The last step of a run that ends at `duration_ms`.

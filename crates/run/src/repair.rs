@@ -3,21 +3,26 @@
 use std::sync::Arc;
 
 use ranvier_engine::{Engine, NUMERICS_VERSION};
-use ranvier_model::{Model, Step};
+use ranvier_model::Step;
 use ranvier_store::{Content, SavedState, Store, Verdict};
-use serde::Deserialize;
 
-use crate::Error;
 use crate::rank::Recorder;
 use crate::resources::{Layout, Resources};
+use crate::{Error, ModelSource};
 
-/// Replaces the damaged windows of `verdict`, on all cores of this process.
+/// Replaces the damaged windows of `verdict`, on all cores of this process, and its damaged connection lists
+/// from the files that they came from.
 ///
 /// Old states are not kept, so it simulates from the run's start to the last damaged window, and tells
 /// `on_window` the end of each on the way. The store accepts a window only if it has the committed digest.
 pub async fn repair(store: &Store, verdict: &Verdict, mut on_window: impl FnMut(Step)) -> Result<(), Error> {
     let Verdict { history, damage, .. } = verdict;
     let genesis = history.genesis();
+    let (network, _downloads) = ModelSource::of_run(store, genesis)?.network().await?;
+    let (lists, damage): (Vec<_>, Vec<_>) = damage.iter().partition(|damage| damage.content == Content::List);
+    if !lists.is_empty() {
+        store.repair_lists(&network).await?;
+    }
     let Some(last_damaged) = damage.iter().map(|damage| damage.end).max() else { return Ok(()) };
     if damage.iter().any(|damage| damage.content == Content::FirstState) {
         let fix = "run again into a new store, with --from";
@@ -30,7 +35,7 @@ pub async fn repair(store: &Store, verdict: &Verdict, mut on_window: impl FnMut(
         )));
     }
 
-    let network = Arc::new(Model::deserialize(&genesis.model).map_err(std::io::Error::from)?.check()?);
+    let network = Arc::new(network);
     let layout = Layout::default();
     let resources = Resources::new(&network, &layout, history.epoch().map_or(1, |epoch| epoch.window_steps))?;
     let plan = resources.first_plan(&network, &layout);

@@ -7,7 +7,9 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use ranvier_model::Step;
 
-use crate::layout::{DRAFT_MARK, LOG, NOTICES, SPIKES, STATE, parse_part_name, parse_record_name, target_of};
+use crate::layout::{
+    DRAFT_MARK, LISTS, LOG, NOTICES, SPIKES, STATE, parse_part_name, parse_record_name, target_of,
+};
 use crate::store::CALLS_IN_FLIGHT;
 use crate::{Author, History, Result, Store};
 
@@ -23,6 +25,13 @@ impl Store {
         let mut dead = self.dead_parts(STATE, history).await?;
         dead.extend(self.dead_parts(SPIKES, history).await?);
         dead.extend(self.keys_where(LOG, |name| is_dead_draft(history, name)).await?);
+        if !history.genesis().lists.is_empty() {
+            // A copy that is still under way is not needed either, once another has taken its name.
+            let lists = self.backend.list(LISTS).await?;
+            let is_overtaken =
+                |name: &&String| name.contains(DRAFT_MARK) && lists.iter().any(|it| it == target_of(name));
+            dead.extend(lists.iter().filter(is_overtaken).map(|name| format!("{LISTS}/{name}")));
+        }
         // The one guess: if such a machine is alive after all, it loses its first beat and posts another.
         let machines = self.notice_names().await?;
         let is_forsaken =

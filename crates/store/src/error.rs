@@ -1,5 +1,7 @@
 //! What can go wrong, in words for the person who launched the run.
 
+use std::path::PathBuf;
+
 use ranvier_model::Step;
 
 use crate::{BackendError, Violation};
@@ -47,6 +49,20 @@ pub enum StoreError {
         key: String,
         /// What is wrong with it.
         why: String,
+    },
+    /// Neither the store nor the file that a connection list came from has that list.
+    #[error(
+        "the connection list {} is gone or has changed, and {location} has no sound copy of it in {key}; \
+         put the file back in either place",
+        original.display()
+    )]
+    LostList {
+        /// The file that the model was read with.
+        original: PathBuf,
+        /// The store's directory or URL.
+        location: String,
+        /// The name of the copy in the store.
+        key: String,
     },
     /// The log has moved on, and the state that was asked for is gone. Refresh the history.
     #[error("the state at step {0} has been replaced by a later one")]

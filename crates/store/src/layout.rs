@@ -2,7 +2,7 @@
 
 use std::{fmt, str::FromStr};
 
-use ranvier_model::Step;
+use ranvier_model::{ListId, Step};
 use serde::{Deserialize, Serialize};
 
 use crate::Parts;
@@ -10,6 +10,7 @@ use crate::Parts;
 pub const LOG: &str = "log";
 pub const SPIKES: &str = "spikes";
 pub const STATE: &str = "state";
+pub const LISTS: &str = "connection-lists";
 pub const NOTICES: &str = "notices";
 pub const PROBES: &str = "probes";
 pub const SECRET: &str = "secret";
@@ -87,6 +88,10 @@ pub fn window_glob(folder: &str, parts: &Parts) -> String {
 /// The end of the part's window.
 pub fn parse_part_name(name: &str) -> Option<Step> {
     name.strip_suffix(".part")?.split_once('-')?.0.parse().ok()
+}
+
+pub fn list_key(id: &ListId) -> String {
+    format!("{LISTS}/{}-{}.parquet", id.digest, id.layout)
 }
 
 pub fn notice_key(machine: &str) -> String {

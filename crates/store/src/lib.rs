@@ -11,6 +11,7 @@ pub mod backend;
 mod collect;
 mod error;
 mod layout;
+mod lists;
 mod log;
 mod notices;
 mod part;

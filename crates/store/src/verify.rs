@@ -4,7 +4,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use ranvier_model::{NeuronId, Sample, Spike, Step};
 use serde::Serialize;
 
-use crate::layout::{SPIKES, STATE, window_glob};
+use crate::layout::{SPIKES, STATE, list_key, window_glob};
 use crate::part::{Event, Kind, Section, Selection, malformed};
 use crate::{Activity, Commit, Genesis, History, Parts, Result, Store, StoreError};
 
@@ -29,7 +29,7 @@ pub struct Damage {
     pub key: String,
     /// What is wrong with it.
     pub why: String,
-    /// The last step of its window.
+    /// The last step of its window. For a list, the step at which the run began.
     pub end: Step,
     /// What it held.
     pub content: Content,
@@ -45,6 +45,8 @@ pub enum Content {
     LastState,
     /// The state that a forked run began from. This store alone cannot recompute it.
     FirstState,
+    /// A connection list. Only the file that it was copied from can replace it.
+    List,
 }
 
 impl Store {
@@ -60,6 +62,7 @@ impl Store {
         if let Some(first) = history.first_state() {
             damage.extend(self.verify_state(genesis, first, Content::FirstState).await?);
         }
+        damage.extend(self.verify_lists(genesis).await?);
         let windows: Vec<_> =
             history.commits().iter().map(|commit| self.verify_window(genesis, commit)).collect();
         damage.extend(stream::iter(windows).buffered(WINDOWS_IN_FLIGHT).try_concat().await?);
@@ -73,10 +76,22 @@ impl Store {
         damage.retain(|damage| match damage.content {
             Content::Spikes => spikes(&latest, damage.end) == spikes(&history, damage.end),
             Content::LastState => !superseded,
-            Content::FirstState => true,
+            Content::FirstState | Content::List => true,
         });
         damage.sort_by_key(|damage| damage.end);
         Ok(Verdict { history, damage, state_checked })
+    }
+
+    async fn verify_lists(&self, genesis: &Genesis) -> Result<Vec<Damage>> {
+        let mut damage = Vec::new();
+        for (index, id) in genesis.lists.iter().enumerate() {
+            let is_repeated = genesis.lists[..index].contains(id);
+            if !is_repeated && !self.has_sound_list(id).await? {
+                let why = "is missing, or is not the list that the run began with".into();
+                damage.push(Damage { key: list_key(id), why, end: genesis.start(), content: Content::List });
+            }
+        }
+        Ok(damage)
     }
 
     async fn verify_window(&self, genesis: &Genesis, commit: &Commit) -> Result<Vec<Damage>> {

@@ -48,12 +48,12 @@ pub enum Command {
 
 #[derive(Debug, Args)]
 pub struct ModelArgs {
-    /// A model file, in JSON or TOML
+    /// A model file in JSON or TOML, or a store for the model of its run
     #[arg(value_name = "MODEL")]
     pub path: PathBuf,
-    /// With the model, this decides every synapse and every spike
-    #[arg(long, value_name = "S", default_value_t = 1)]
-    pub seed: u64,
+    /// With the model, this decides every synapse and every spike [default: 1, or that of the store given as MODEL]
+    #[arg(long, value_name = "S")]
+    pub seed: Option<u64>,
     /// Override part of the model; names may hold wildcards. Can be repeated
     #[arg(long, value_name = "PATH=VALUE")]
     pub set: Vec<String>,

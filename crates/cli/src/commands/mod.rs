@@ -9,8 +9,9 @@ mod status;
 mod synapses;
 mod verify;
 
-use ranvier_model::{Model, ModelError};
+use anyhow::Result;
 use ranvier_plan::Options;
+use ranvier_run::ModelSource;
 
 pub use self::events::{spikes, voltages};
 pub use self::files::{export, report};
@@ -24,14 +25,19 @@ use crate::output::note;
 
 impl ModelArgs {
     /// Overrides speak of the model as it is written, so scaling comes last.
-    fn load(&self) -> Result<Model, ModelError> {
-        let mut model = Model::load(&self.path)?;
-        self.set.iter().try_for_each(|assignment| model.set(assignment))?;
-        model.ignored_keys().iter().for_each(|warning| note(format_args!("warning: {warning}")));
-        match self.scale {
-            Some(factor) => model.scaled(factor),
-            None => Ok(model),
+    /// A list whose file is gone is looked for in `stores`.
+    async fn load(&self, stores: &[&str]) -> Result<ModelSource> {
+        let mut source = ModelSource::open(&self.path, stores).await?;
+        self.set.iter().try_for_each(|assignment| source.model.set(assignment))?;
+        source.model.ignored_keys().iter().for_each(|warning| note(format_args!("warning: {warning}")));
+        if let Some(factor) = self.scale {
+            source.model = source.model.scaled(factor)?;
         }
+        Ok(source)
+    }
+
+    fn seed(&self, source: &ModelSource) -> u64 {
+        self.seed.or(source.seed).unwrap_or(1)
     }
 }
 

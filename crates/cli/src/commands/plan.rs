@@ -10,14 +10,16 @@ use crate::Exit;
 use crate::args::Plan;
 use crate::output::{count, print_json, print_table, size};
 
-pub fn plan(args: Plan) -> Result<Exit> {
-    let network = Arc::new(args.model.load()?.check()?);
-    let rehearsal = Rehearsal::new(network, &args.layout.into(), args.duration, args.window)?;
+pub async fn plan(args: Plan) -> Result<Exit> {
+    let source = args.model.load(&[]).await?;
+    let (network, _downloads) = source.network().await?;
+    let seed = args.model.seed(&source);
+    let rehearsal = Rehearsal::new(Arc::new(network), &args.layout.into(), args.duration, args.window)?;
     match (args.dry_run, args.json) {
         (None, true) => print_json(&rehearsal.forecast())?,
         (None, false) => print_table(forecast_table(rehearsal.forecast()))?,
-        (Some(rank), true) => print_json(&rehearsal.dry_run(args.model.seed, rank)?)?,
-        (Some(rank), false) => print_table(dry_run_table(rehearsal.dry_run(args.model.seed, rank)?))?,
+        (Some(rank), true) => print_json(&rehearsal.dry_run(seed, rank)?)?,
+        (Some(rank), false) => print_table(dry_run_table(rehearsal.dry_run(seed, rank)?))?,
     }
     Ok(Exit::Done)
 }

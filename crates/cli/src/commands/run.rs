@@ -64,11 +64,16 @@ async fn machine(
             node.cores_a_rank
         ));
     }
-    let model = args.model.load()?;
-    let network = Arc::new(model.check()?);
+    let stores: Vec<_> = [&args.out].into_iter().chain(&args.from).map(String::as_str).collect();
+    let source = args.model.load(&stores).await?;
+    let (network, _downloads) = source.network().await?;
+    let network = Arc::new(network);
+    if let Some(store) = source.lists_in.as_ref().filter(|_| speaks && args.model.path.is_file()) {
+        note(format_args!("a connection list of the model is gone, so the copy in {store} is used"));
+    }
     let Cluster { min_machines, spare, timeout, interface, address, ports } = args.cluster;
     let launch = Launch {
-        seed: args.model.seed,
+        seed: args.model.seed(&source),
         store: args.out,
         parent: args.from,
         duration_ms: args.duration,
@@ -82,7 +87,7 @@ async fn machine(
 
     let mut progress =
         Progress::new(if speaks { args.progress } else { ProgressStyle::None }, &network, args.duration);
-    let outcome = launch.run(node, model, network, interrupts, |event| progress.show(event)).await;
+    let outcome = launch.run(node, source.model, network, interrupts, |event| progress.show(event)).await;
     let outcome = outcome.inspect_err(|error| progress.fail(error))?;
     drop(progress);
 

@@ -10,9 +10,10 @@ use crate::Exit;
 use crate::args::Synapses;
 use crate::output::Csv;
 
-pub fn synapses(args: Synapses) -> Result<Exit> {
-    let network = args.model.load()?.check()?;
-    let wiring = Wiring::new(&network, args.model.seed, args.ranks);
+pub async fn synapses(args: Synapses) -> Result<Exit> {
+    let source = args.model.load(&[]).await?;
+    let (network, _downloads) = source.network().await?;
+    let wiring = Wiring::new(&network, args.model.seed(&source), args.ranks);
     if args.digest {
         writeln!(io::stdout(), "{}", wiring.digest()?)?;
         return Ok(Exit::Done);

@@ -5,7 +5,7 @@ use std::io::{self, IsTerminal};
 use anyhow::{Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use ranvier_run::{Results, repair};
-use ranvier_store::{Damage, Store, Verdict};
+use ranvier_store::{Content, Damage, Store, Verdict};
 use serde::Serialize;
 
 use crate::Exit;
@@ -52,8 +52,9 @@ pub async fn verify(args: Verify) -> Result<Exit> {
 }
 
 async fn recompute(store: &Store, verdict: &Verdict) -> Result<()> {
-    let last = verdict.damage.iter().map(|part| part.end).max().unwrap_or(0);
-    if !io::stderr().is_terminal() {
+    let windows = verdict.damage.iter().filter(|part| part.content != Content::List);
+    let last = windows.map(|part| part.end).max().unwrap_or(0);
+    if last > 0 && !io::stderr().is_terminal() {
         note(format_args!("simulating again, up to step {last}"));
     }
     let style = ProgressStyle::with_template("simulating again {wide_bar} {percent}%, {eta} left")?;

@@ -3,6 +3,7 @@
 mod faults;
 mod lab;
 mod launchers;
+mod lists;
 mod lost_log;
 mod memory;
 #[cfg(feature = "mpi")]

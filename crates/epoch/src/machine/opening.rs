@@ -93,9 +93,12 @@ pub(super) async fn open(
     host: &Host,
     on_event: &mut dyn FnMut(Event),
 ) -> Result<(History, [u8; 32]), Error> {
+    // Copying connection lists into the store takes longer the more synapses they hold: allow 2 µs for each.
+    let listed_synapses: u64 = experiment.network.lists().map(|list| list.synapses).sum();
+    let first_patience = settings.timeout + 2 * Duration::from_micros(listed_synapses);
     // Copying a parent's state can take any time.
-    let most_patience = settings.timeout * if experiment.parent.is_some() { 256 } else { 8 };
-    let (mut patience, mut pause, mut told) = (settings.timeout, Duration::from_millis(50), false);
+    let most_patience = first_patience * if experiment.parent.is_some() { 256 } else { 8 };
+    let (mut patience, mut pause, mut told) = (first_patience, Duration::from_millis(50), false);
     loop {
         let error = match tokio::time::timeout(patience, attempt(store, experiment, settings, host)).await {
             Ok(Err(Error::Store(error))) if is_passing(&error) => error,
@@ -133,6 +136,7 @@ async fn attempt(
         }
         store.check_log_is_complete(&history).await?;
         let ((), secret) = try_join(store.probe(), store.secret(host.secret)).await?;
+        store.keep_lists(&experiment.network).await?;
         return Ok(Opened { history, secret, warning });
     }
     let lineage = match &experiment.parent {
@@ -140,6 +144,7 @@ async fn attempt(
         None => None,
     };
     store.probe().await?;
+    store.keep_lists(&experiment.network).await?;
     let founding = async {
         match &lineage {
             Some((parent, lineage)) => store.fork(experiment.genesis(), parent, lineage).await,

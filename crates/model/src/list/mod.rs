@@ -9,12 +9,38 @@ use std::fmt::Display;
 use std::ops::Range;
 use std::path::Path;
 
-pub(crate) use summary::{Summarise, Summary, summarise};
+pub use summary::Summary;
+pub(crate) use summary::{Summarise, summarise};
 pub use writer::ListColumns;
 
 use crate::error::{ErrorKind, ModelError, Result};
-use crate::{ConnectionList, Network, NeuronId, Projection, Synapse, Value};
+use crate::{ConnectionList, ListId, Network, NeuronId, Projection, Rule, Synapse, Value};
 use reader::ListFile;
+
+impl Network {
+    /// The connection lists, in the order of their projections.
+    pub fn lists(&self) -> impl Iterator<Item = &ConnectionList> {
+        self.projections.iter().filter_map(|projection| match &projection.rule {
+            Rule::List(list) => Some(list),
+            _ => None,
+        })
+    }
+
+    /// The same, so that they can be read from copies of their files.
+    pub fn lists_mut(&mut self) -> impl Iterator<Item = &mut ConnectionList> {
+        self.projections.iter_mut().filter_map(|projection| match &mut projection.rule {
+            Rule::List(list) => Some(list),
+            _ => None,
+        })
+    }
+}
+
+impl ListId {
+    /// Whether there is a file at `path` that holds this very list. It reads every row.
+    pub fn is_in(&self, path: &Path) -> bool {
+        Summary::scan(path).is_ok_and(|summary| ConnectionList::from(&summary).id == *self)
+    }
+}
 
 impl ConnectionList {
     /// The synapses onto `targets` (network-wide numbers), in the file's order.
@@ -39,7 +65,7 @@ impl ConnectionList {
             ModelError::new(ErrorKind::File, problem, "put the old file back, or load the model again")
         };
         let file = ListFile::open(&self.path)?;
-        if file.layout() != self.layout {
+        if file.layout() != self.id.layout {
             return Err(changed());
         }
         let (lightest, heaviest) = match projection.weight {

@@ -1,26 +1,27 @@
 //! All that checks and comparisons need to know of a list, found in one pass and kept in the model.
 
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
 
 use super::reader::ListFile;
 use super::unreadable;
-use crate::Digest;
 use crate::error::Result;
 use crate::node::Node;
+use crate::{ConnectionList, Digest, ListId};
 
-/// Takes the place of the file's name in `{"list": FILE}`.
-#[derive(Default, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct Summary {
-    /// Absolute.
+/// Takes the place of the file's name in `{"list": FILE}`. Other keys beside these are passed over,
+/// since the Python package adds its own.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Summary {
+    /// Where the list was read from, as an absolute path.
     pub file: PathBuf,
+    /// One for each synapse.
     pub rows: u64,
     /// Of the rows, whatever their order and encoding.
     pub digest: Digest,
-    /// See [`crate::ConnectionList::layout`].
+    /// See [`ListId::layout`].
     pub layout: Digest,
     /// The smallest source population that the list fits.
     pub sources: u64,
@@ -29,16 +30,18 @@ pub(crate) struct Summary {
     /// The least and the greatest, if there is such a column.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub weight: Option<[f64; 2]>,
+    /// Likewise.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub delay: Option<[f64; 2]>,
 }
 
 impl Summary {
-    pub fn of(list: Node) -> Result<Self> {
+    pub(crate) fn of(list: Node) -> Result<Self> {
         Self::deserialize(list.json).or_else(|_| list.expected("the name of a Parquet file"))
     }
 
-    fn scan(path: &Path) -> Result<Self> {
+    /// Reads a whole file.
+    pub fn scan(path: &Path) -> Result<Self> {
         let file = std::path::absolute(path).map_err(|error| unreadable(path, error))?;
         let list = ListFile::open(path)?;
         let mut summary = Self { file, layout: list.layout(), ..Self::default() };
@@ -59,11 +62,19 @@ impl Summary {
     }
 }
 
+impl From<&Summary> for ConnectionList {
+    fn from(&Summary { ref file, rows, digest, layout, .. }: &Summary) -> Self {
+        Self { path: file.clone(), synapses: rows, id: ListId { digest, layout } }
+    }
+}
+
 /// Which lists to read.
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Summarise {
+pub(crate) enum Summarise<'a> {
     New,
     All,
+    /// All whose files exist. The others take their summaries from this earlier model, if it named them too.
+    Existing(&'a Json),
 }
 
 /// Replaces the names of lists in a model by their summaries. What is malformed is left for the checks.
@@ -71,12 +82,25 @@ pub(crate) fn summarise(model: &mut Json, folder: &Path, which: Summarise) -> Re
     for index in 0..model["projections"].as_array().map_or(0, Vec::len) {
         let pointer = format!("/projections/{index}/rule/list");
         let Some(list) = Node::root(model).find(&pointer) else { continue };
-        let old_file = list.json["file"].as_str().filter(|_| which == Summarise::All);
+        let old_file = list.json["file"].as_str().filter(|_| which != Summarise::New);
         let Some(file) = list.json.as_str().or(old_file) else { continue };
+        if let Summarise::Existing(earlier) = which
+            && !folder.join(file).exists()
+            && let Some(summary) = earlier.pointer(&pointer).filter(|summary| was_read_from(summary, file))
+        {
+            model["projections"][index]["rule"]["list"] = summary.clone();
+            continue;
+        }
         let summary = Summary::scan(&folder.join(file)).and_then(|summary| {
             serde_json::to_value(&summary).map_err(|error| unreadable(&summary.file, error))
         });
         model["projections"][index]["rule"]["list"] = summary.map_err(|error| list.blame(error))?;
     }
     Ok(())
+}
+
+/// Only the path as the model file spells it is compared, since the model file may have moved.
+fn was_read_from(summary: &Json, file: &str) -> bool {
+    let spelt: PathBuf = Path::new(file).components().filter(|part| *part != Component::CurDir).collect();
+    summary["file"].as_str().is_some_and(|absolute| Path::new(absolute).ends_with(spelt))
 }

@@ -103,6 +103,19 @@ struct Draft {
     path: PathBuf,
 }
 
+impl Draft {
+    /// Gives the file the name `target`, durably, unless that name is taken.
+    fn link(self, target: &Path) -> io::Result<Creation> {
+        self.file.sync_data()?;
+        match fs::hard_link(&self.path, target) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => return Ok(Creation::Exists),
+            outcome => outcome?,
+        }
+        drop(self);
+        sync_folder(folder_of(target)).map(|()| Creation::Created)
+    }
+}
+
 impl Drop for Draft {
     fn drop(&mut self) {
         // If it stays, it is collected later.
@@ -123,17 +136,25 @@ impl Backend for Directory {
     }
 
     async fn create(&self, key: &str, bytes: Bytes) -> Result<Creation, BackendError> {
-        self.at("create", key, move |this, path| {
-            let draft = this.draft(path, &[bytes])?;
-            draft.file.sync_data()?;
-            match fs::hard_link(&draft.path, path) {
-                Err(error) if error.kind() == ErrorKind::AlreadyExists => return Ok(Creation::Exists),
-                outcome => outcome?,
+        self.at("create", key, move |this, path| this.draft(path, &[bytes])?.link(path)).await
+    }
+
+    /// A file that is there stays, because replacing it would fail a reader on another NFS client.
+    async fn upload(&self, key: &str, file: &Path) -> Result<(), BackendError> {
+        let mut source = File::open(file).map_err(|error| BackendError::unreadable(file, &error))?;
+        self.at("write", key, move |this, path| {
+            let mut draft = this.draft(path, &[])?;
+            io::copy(&mut source, &mut draft.file)?;
+            match draft.link(path)? {
+                Creation::Created => Ok(()),
+                Creation::Exists => sync_folder(folder_of(path)),
             }
-            drop(draft);
-            sync_folder(folder_of(path)).map(|()| Creation::Created)
         })
         .await
+    }
+
+    fn local_path(&self, key: &str) -> Option<PathBuf> {
+        Some(self.root.join(key))
     }
 
     async fn overwrite(&self, key: &str, bytes: Bytes) -> Result<(), BackendError> {

@@ -3,7 +3,8 @@
 mod directory;
 mod s3;
 
-use std::{fmt, ops::Range};
+use std::path::{Path, PathBuf};
+use std::{fmt, fs, ops::Range};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -20,6 +21,19 @@ pub trait Backend: fmt::Display + Send + Sync {
     /// Writes unless the key is taken, atomically. Durable if [`Creation::Created`] is returned,
     /// but others may see it sooner.
     async fn create(&self, key: &str, bytes: Bytes) -> Result<Creation, BackendError>;
+
+    /// Copies a local file. Durable on return. If the key is taken, the object that is there may stay.
+    ///
+    /// A medium for real runs replaces this method by one that never has the whole file in memory.
+    async fn upload(&self, key: &str, file: &Path) -> Result<(), BackendError> {
+        let bytes = fs::read(file).map_err(|error| BackendError::unreadable(file, &error))?;
+        self.put(key, vec![bytes.into()]).await
+    }
+
+    /// The file that is this object, if the medium is a file system. It need not exist.
+    fn local_path(&self, _key: &str) -> Option<PathBuf> {
+        None
+    }
 
     /// Replaces an object cheaply. A power cut may undo or garble the write.
     async fn overwrite(&self, key: &str, bytes: Bytes) -> Result<(), BackendError>;
@@ -59,4 +73,11 @@ pub enum BackendError {
     /// Trying again will not help.
     #[error("{0}")]
     Permanent(String),
+}
+
+impl BackendError {
+    /// The fault lies with a file that was to be uploaded, so waiting for the medium does not help.
+    fn unreadable(file: &Path, error: &std::io::Error) -> Self {
+        Self::Permanent(format!("cannot read {}: {error}", file.display()))
+    }
 }

@@ -1,7 +1,7 @@
 //! Telling the run that a fork began from, wherever its store is now, from any other.
 
 use ranvier_model::{Digest, Step};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::{Genesis, History, Parent, Parts};
 
@@ -56,9 +56,21 @@ impl Genesis {
     /// A digest of all that decides the results. Stores hold it, so its definition must not change.
     fn fingerprint(&self) -> Digest {
         let parent = self.parent.as_ref().map(|parent| (parent.fingerprint, parent.digest, parent.state.end));
-        let text = json!([self.model, self.seed, self.numerics, parent]).to_string();
+        let text =
+            json!([without_list_files(self.model.clone()), self.seed, self.numerics, parent]).to_string();
         text.bytes().zip(0..).map(|(byte, position)| Digest::of(&[position, byte.into()])).sum()
     }
+}
+
+/// The digests in a list's summary say what it holds. Where it was read from decides nothing, and the Python
+/// package passes each launch its lists in another temporary folder.
+fn without_list_files(mut model: Value) -> Value {
+    for projection in model.get_mut("projections").and_then(Value::as_array_mut).into_iter().flatten() {
+        if let Some(summary) = projection.pointer_mut("/rule/list").and_then(Value::as_object_mut) {
+            summary.shift_remove("file");
+        }
+    }
+    model
 }
 
 impl History {

@@ -2,7 +2,7 @@
 
 use std::ops::{AddAssign, Range};
 
-use ranvier_model::{Digest, Network, NeuronId, Step, TimeGrid};
+use ranvier_model::{Digest, ListId, Network, NeuronId, Step, TimeGrid};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -40,12 +40,15 @@ pub struct Genesis {
     pub dt_ms: f64,
     /// Enough for a reader to make sense of neuron numbers without resolving the model.
     pub populations: Vec<Roster>,
+    /// The connection lists of which the store has copies. Early releases made none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lists: Vec<ListId>,
     /// The run that this one continues. [`Store::fork`](crate::Store::fork) sets it.
     pub parent: Option<Parent>,
 }
 
 impl Genesis {
-    /// A run from time 0, begun by this release.
+    /// A run from time 0, begun by this release. Its lists must be [kept](crate::Store::keep_lists) first.
     pub fn new(model: Value, network: &Network, seed: u64, numerics: u32) -> Self {
         let populations = network.populations.iter().map(|population| Roster {
             name: population.name.clone(),
@@ -54,7 +57,8 @@ impl Genesis {
         });
         let version = env!("CARGO_PKG_VERSION").into();
         let populations = populations.collect();
-        Self { model, seed, numerics, version, dt_ms: network.dt_ms, populations, parent: None }
+        let lists = network.lists().map(|list| list.id).collect();
+        Self { model, seed, numerics, version, dt_ms: network.dt_ms, populations, lists, parent: None }
     }
 
     /// Gives the times of its steps.

@@ -5,6 +5,7 @@ use std::{env, fs, process::Command, sync::Arc};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use ranvier_model::{ListColumns, Model};
 use ranvier_store::backend::S3;
 use ranvier_store::*;
 use tokio::sync::RwLock;
@@ -219,6 +220,38 @@ async fn an_upload_outlives_its_gateway_and_is_not_harmed_when_that_wakes() {
             bucket.delete(&format!("state/epoch-1/{name}")).await.unwrap();
         }
     }
+}
+
+#[tokio::test]
+#[ignore = "needs Ceph"]
+async fn a_list_too_large_for_one_put_is_kept_verified_repaired_and_fetched() {
+    let _shared = CLUSTER.read().await;
+    let (location, folder) = (fresh_location(), tempfile::tempdir().unwrap());
+    let (store, bucket) = (Store::open(&location).unwrap(), bucket_at(&location));
+    let (original, rows) = (folder.path().join("list.parquet"), 5_000_000);
+    let (neurons, values) = (vec![0; rows], Vec::from_iter((0..rows).map(|_| 1.0 + fastrand::f64())));
+    let columns =
+        ListColumns { source: &neurons, target: &neurons, weight: Some(&values), delay_ms: Some(&values) };
+    columns.write(&original).unwrap();
+    let contents = fs::read(&original).unwrap();
+    assert!(contents.len() > 64 << 20);
+    let model = serde_json::json!({
+        "populations": [{"name": "A", "size": 1, "model": "iaf_psc_exp"}],
+        "projections": [{"source": "A", "target": "A", "rule": {"list": original}}],
+    });
+    let network = Model::from_tree(model.clone()).unwrap().check().unwrap();
+    store.keep_lists(&network).await.unwrap();
+    store.found(Genesis::new(model, &network, 1, 1)).await.unwrap();
+
+    let key = format!("connection-lists/{}", bucket.list("connection-lists").await.unwrap()[0]);
+    bucket.put(&key, vec!["garbage".into()]).await.unwrap();
+    assert_eq!(store.verify().await.unwrap().damage[0].key, key);
+    store.repair_lists(&network).await.unwrap();
+    assert_eq!(store.verify().await.unwrap().damage, []);
+
+    fs::remove_file(&original).unwrap();
+    let download = store.fetch_list(network.lists().next().unwrap(), folder.path()).await.unwrap();
+    assert!(fs::read(download).unwrap() == contents);
 }
 
 const LARGE_PART: &str = "state/epoch-1/0000001000-0.part";

@@ -32,6 +32,7 @@ async fn traced_process() {
             // The last chunk is small enough to wait in a buffer, which must be emptied before the sync.
             "put" => directory.put(key, vec![vec![1; 1 << 20].into(), "end".into()]).await.map(done),
             "create" => directory.create(key, "record".into()).await.map(|it| format!("{it:?}")),
+            "upload" => directory.upload(key, Path::new("source")).await.map(done),
             "overwrite" => directory.overwrite(key, "notice".into()).await.map(done),
             "make_durable" => directory.make_durable(key).await.map(done),
             "get" => directory.get(key).await.map(|found| format!("found: {}", found.is_some())),
@@ -163,6 +164,20 @@ fn a_creation_syncs_folders_that_another_made_then_the_contents_and_then_the_nam
         "=> Exists",
     ];
     assert_eq!(tracer.writes(&["create log/0", "create log/0"]), expected);
+}
+
+#[test]
+fn an_upload_syncs_the_contents_and_then_the_name_even_if_another_made_it() {
+    let tracer = Tracer::new("run");
+    fs::write(tracer.path("source"), "list").unwrap();
+    let mut trace = tracer.writes(&["upload a", "upload a"]);
+    // Which system call copies the bytes depends on the kernel and the file system.
+    trace.retain(|line| !line.starts_with("write"));
+    let first =
+        ["mkdir run", "sync .", "sync run/a~", "link run/a~ run/a", "unlink run/a~", "sync run", "=> done"];
+    let second = ["sync run/a~", "unlink run/a~", "sync run", "=> done"];
+    assert_eq!(trace, [&first[..], &second].concat());
+    assert_eq!(fs::read(tracer.path("run/a")).unwrap(), b"list");
 }
 
 #[test]

@@ -131,6 +131,10 @@ impl Backend for S3 {
         .await
     }
 
+    async fn upload(&self, key: &str, file: &std::path::Path) -> Result<(), BackendError> {
+        self.put_file(key, file).await
+    }
+
     async fn overwrite(&self, key: &str, bytes: Bytes) -> Result<(), BackendError> {
         self.put(key, vec![bytes]).await
     }

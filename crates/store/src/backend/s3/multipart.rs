@@ -6,7 +6,11 @@
 //! So while pieces are being sent, a small *marker* object holds the upload's id. It is named like any unfinished
 //! write, so garbage collection finds it, and deleting it aborts the upload.
 
+use std::os::unix::fs::FileExt;
+use std::{fs::File, io, sync::Arc};
+
 use bytes::Bytes;
+use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::multipart::{MultipartStore, PartId};
 use object_store::{MultipartId, ObjectStoreExt, PutPayload, path::Path};
@@ -26,13 +30,38 @@ const PIECES_IN_FLIGHT: usize = 4;
 
 const MARKER_SUFFIX: &str = ".upload";
 
+/// The pieces of an object, in order. A piece of a file is read only when its turn comes.
+type Pieces<'a> = BoxStream<'a, Result<PutPayload, BackendError>>;
+
 impl S3 {
-    /// Like a single PUT, this shows the whole object or nothing. Each piece fails over by itself.
+    /// Uploads an object that is in memory.
     pub(super) async fn put_multipart(&self, key: &str, payload: PutPayload) -> Result<(), BackendError> {
-        let (path, bytes) = (self.path(key), payload.content_length() as u64);
+        let bytes = payload.content_length();
+        self.put_pieces(key, bytes, stream::iter(cut(payload, piece_bytes(bytes))).map(Ok).boxed()).await
+    }
+
+    /// Uploads a file of any size, and has only the pieces that are being sent in memory.
+    pub(super) async fn put_file(&self, key: &str, path: &std::path::Path) -> Result<(), BackendError> {
+        let unreadable = |error| BackendError::unreadable(path, &error);
+        let file = &Arc::new(File::open(path).map_err(unreadable)?);
+        let bytes = file.metadata().map_err(unreadable)?.len() as usize;
+        let piece_bytes = piece_bytes(bytes);
+        let read_piece = |start: usize| async move {
+            read_at(file.clone(), start, piece_bytes.min(bytes - start)).await.map_err(unreadable)
+        };
+        if bytes <= piece_bytes {
+            return self.put(key, vec![read_piece(0).await?]).await;
+        }
+        let pieces = stream::iter((0..bytes).step_by(piece_bytes)).then(read_piece);
+        self.put_pieces(key, bytes, pieces.map_ok(PutPayload::from).boxed()).await
+    }
+
+    /// Like a single PUT, this shows the whole object or nothing. Each piece fails over by itself.
+    async fn put_pieces(&self, key: &str, bytes: usize, pieces: Pieces<'_>) -> Result<(), BackendError> {
+        let path = self.path(key);
         let id = self.call(0, |s3| s3.create_multipart(&path)).await?;
         let marker = format!("{key}{DRAFT_MARK}{:016x}{MARKER_SUFFIX}", fastrand::u64(..));
-        let pieces = match self.send_pieces(&path, &id, &marker, payload).await {
+        let pieces = match self.send_pieces(&path, &id, &marker, pieces).await {
             Ok(pieces) => pieces,
             Err(error) => {
                 // A store that is full must not wait for a commit to get this space back. If the abort
@@ -46,7 +75,7 @@ impl S3 {
         // Without its marker nobody aborts the upload. A completion can take effect long after its call
         // has failed, and an abort that raced with it could take away the pieces of a committed part.
         self.delete_object(&marker).await?;
-        self.call(bytes, |s3| s3.complete_multipart(&path, &id, pieces.clone())).await.map(drop)
+        self.call(bytes as u64, |s3| s3.complete_multipart(&path, &id, pieces.clone())).await.map(drop)
     }
 
     async fn send_pieces(
@@ -54,15 +83,15 @@ impl S3 {
         path: &Path,
         id: &MultipartId,
         marker: &str,
-        payload: PutPayload,
+        pieces: Pieces<'_>,
     ) -> Result<Vec<PartId>, BackendError> {
         let marker = self.path(marker);
         self.call(0, |s3| s3.put(&marker, id.clone().into())).await?;
-        let piece_bytes = piece_bytes(payload.content_length());
-        let sends = cut(payload, piece_bytes).into_iter().enumerate().map(|(index, piece)| async move {
-            self.call(piece_bytes as u64, |s3| s3.put_part(path, id, index, piece.clone())).await
+        let sends = pieces.enumerate().map(|(index, piece)| async move {
+            let piece = piece?;
+            self.call(piece.content_length() as u64, |s3| s3.put_part(path, id, index, piece.clone())).await
         });
-        stream::iter(sends).buffered(PIECES_IN_FLIGHT).try_collect().await
+        sends.buffered(PIECES_IN_FLIGHT).try_collect().await
     }
 
     /// If `key` is the marker of an upload, has the service discard the upload's pieces.
@@ -77,6 +106,14 @@ impl S3 {
     async fn abort(&self, path: &Path, id: &MultipartId) -> Result<(), BackendError> {
         self.call(0, |s3| async move { if_found(s3.abort_multipart(path, id).await) }).await.map(drop)
     }
+}
+
+async fn read_at(file: Arc<File>, start: usize, length: usize) -> io::Result<Bytes> {
+    let read = move || {
+        let mut bytes = vec![0; length];
+        file.read_exact_at(&mut bytes, start as u64).map(|()| bytes.into())
+    };
+    tokio::task::spawn_blocking(read).await?
 }
 
 fn piece_bytes(object_bytes: usize) -> usize {

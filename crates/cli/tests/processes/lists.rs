@@ -1,0 +1,130 @@
+//! A store has its own copies of connection lists, so it can be moved and their files deleted.
+
+use std::fs;
+use std::path::PathBuf;
+
+use nix::sys::signal::{Signal, kill};
+use ranvier_model::ListColumns;
+
+use crate::lab::{Lab, results};
+
+const LIST: &str = "list.parquet";
+
+fn lab_with_list() -> Lab {
+    let projection = format!("source = 'A/E'\ntarget = 'B/E'\nrule.list = '{LIST}'\nweight = 400\ndelay = 1");
+    let lab = Lab::with_model(&format!("{}\n[[projections]]\n{projection}", include_str!("two-areas.toml")));
+    write_list(&lab, 0..200);
+    lab
+}
+
+fn write_list(lab: &Lab, rows: impl Iterator<Item = u32>) {
+    let (source, target): (Vec<_>, Vec<_>) = rows.map(|row| (row % 47, row % 31)).unzip();
+    ListColumns { source: &source, target: &target, ..ListColumns::default() }
+        .write(&lab.path(LIST))
+        .unwrap();
+}
+
+fn first_file(lab: &Lab, folder: &str) -> PathBuf {
+    let entries = walkdir::WalkDir::new(lab.path(folder)).sort_by_file_name().into_iter().map(Result::unwrap);
+    entries.map(walkdir::DirEntry::into_path).find(|path| path.is_file()).unwrap()
+}
+
+#[test]
+fn a_moved_store_is_repaired_extended_and_forked_without_the_list() {
+    let lab = lab_with_list();
+    let (reference, synapses) =
+        (lab.run("reference", 120.0, "--seed 3"), lab.stdout("synapses model --seed 3"));
+    lab.run("store", 40.0, "--seed 3 --window 20");
+    fs::rename(lab.path("store"), lab.path("moved")).unwrap();
+    fs::remove_file(lab.path(LIST)).unwrap();
+
+    fs::remove_file(first_file(&lab, "moved/spikes")).unwrap();
+    assert_eq!(lab.json("verify moved --repair")["repaired"].as_array().unwrap().len(), 1);
+    lab.run("moved", 60.0, "--seed 3 --ranks 2");
+    lab.run("child", 80.0, "--seed 3 --from moved");
+
+    // From here on there is no model file either, and each store gives the model and the seed.
+    fs::remove_file(lab.path("model")).unwrap();
+    assert_eq!(results(&lab.json("run moved --out moved --duration 120 --threads 1")), results(&reference));
+    fs::remove_dir_all(lab.path("moved")).unwrap();
+    lab.json("run child --out child --duration 120 --threads 1");
+    assert!(lab.stdout("spikes child") == lab.stdout("spikes reference --from 60"));
+    assert!(lab.stdout("synapses child") == synapses);
+    lab.json("plan child --dry-run 0");
+}
+
+#[test]
+fn the_copy_stands_in_only_for_the_list_that_it_was_made_from() {
+    let lab = lab_with_list();
+    lab.run("store", 20.0, "");
+    let extend = "run model --out store --duration 40";
+    write_list(&lab, 1..201);
+    assert!(lab.refusal(extend).contains("different run"));
+    assert_eq!(fs::read_dir(lab.path("store/connection-lists")).unwrap().count(), 1);
+
+    let model = fs::read_to_string(lab.path("model")).unwrap();
+    fs::write(lab.path("model"), model.replace(LIST, &format!("other/{LIST}"))).unwrap();
+    assert!(lab.refusal(extend).contains("cannot read the list other/list.parquet"));
+}
+
+#[test]
+fn a_list_in_another_order_still_resumes() {
+    let lab = lab_with_list();
+    lab.run("store", 20.0, "");
+    write_list(&lab, (0..200).rev());
+    lab.finish_and_compare("store", "");
+}
+
+#[test]
+fn ranks_rebuild_after_the_list_is_deleted() {
+    let lab = lab_with_list();
+    let job = lab.start_run("store", "--ranks 2 --window 20");
+    lab.await_commit("store");
+    fs::remove_file(lab.path(LIST)).unwrap();
+    kill(job.workers()[0], Signal::SIGKILL).unwrap();
+    // More commits than the killed rank can have prepared.
+    (0..20).for_each(|_| lab.await_commit("store"));
+    drop(job);
+    write_list(&lab, 0..200);
+    lab.finish_and_compare("store", "");
+}
+
+#[test]
+fn a_damaged_copy_is_named_never_used_and_replaced_from_the_original() {
+    let lab = lab_with_list();
+    lab.run("store", 20.0, "");
+    let copy = first_file(&lab, "store/connection-lists");
+    // This changes a source, and leaves the footer, which is all that a rank checks, as it is.
+    let damage = || {
+        let mut bytes = fs::read(&copy).unwrap();
+        let at = bytes.windows(2).position(|pair| pair == [30, 0]).unwrap();
+        bytes[at] = 29;
+        fs::write(&copy, bytes).unwrap();
+    };
+    damage();
+    assert!(lab.refusal("verify store").contains("connection-lists/"));
+    fs::rename(lab.path(LIST), lab.path("away")).unwrap();
+    for line in ["verify store --repair", "synapses store", "run model --out store --duration 40"] {
+        assert!(lab.refusal(line).contains("list.parquet is gone or has changed"), "{line}");
+    }
+
+    fs::rename(lab.path("away"), lab.path(LIST)).unwrap();
+    assert_eq!(lab.json("verify store --repair")["repaired"][0]["content"], "list");
+    damage();
+    let unfinished_copy = copy.with_extension("parquet~1");
+    fs::write(&unfinished_copy, "").unwrap();
+    lab.finish_and_compare("store", "");
+    assert!(!unfinished_copy.exists());
+}
+
+#[test]
+fn a_list_that_an_early_python_package_left_in_the_store_is_found_and_copied() {
+    let lab = lab_with_list();
+    lab.run("store", 20.0, "");
+    let copy = first_file(&lab, "store/connection-lists");
+    fs::remove_file(&copy).unwrap();
+    fs::create_dir(lab.path("store/.ranvier-inputs")).unwrap();
+    fs::rename(lab.path(LIST), lab.path("store/.ranvier-inputs").join(LIST)).unwrap();
+    lab.json("run store --out store --duration 40 --threads 1");
+    assert!(copy.exists());
+}

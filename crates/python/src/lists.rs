@@ -1,0 +1,39 @@
+//! The files of connection lists. In Python a list is known by its summary, as JSON.
+
+use std::path::PathBuf;
+
+use numpy::PyReadonlyArray1;
+use pyo3::prelude::*;
+use ranvier_model::{ConnectionList, ListColumns, ListSummary};
+use ranvier_store::Store;
+
+use crate::error::{Error, Result};
+use crate::model::value_error;
+use crate::waiting::wait;
+
+/// Writes a list, and gives its summary.
+#[pyfunction]
+pub fn write_list(
+    py: Python,
+    path: PathBuf,
+    source: PyReadonlyArray1<u32>,
+    target: PyReadonlyArray1<u32>,
+    weight: Option<PyReadonlyArray1<f64>>,
+    delay_ms: Option<PyReadonlyArray1<f64>>,
+) -> PyResult<String> {
+    let columns = ListColumns {
+        source: source.as_slice()?,
+        target: target.as_slice()?,
+        weight: weight.as_ref().map(|column| column.as_slice()).transpose()?,
+        delay_ms: delay_ms.as_ref().map(|column| column.as_slice()).transpose()?,
+    };
+    let summary = py.detach(|| columns.write(&path).and_then(|()| ListSummary::scan(&path)));
+    serde_json::to_string(&summary.map_err(Error::from)?).map_err(value_error)
+}
+
+/// A file on this machine that holds a list of the run in `store`. From S3 it is downloaded into `downloads`.
+#[pyfunction]
+pub fn fetch_list(py: Python, store: &str, summary: &str, downloads: PathBuf) -> Result<PathBuf> {
+    let list = ConnectionList::from(&serde_json::from_str::<ListSummary>(summary).map_err(value_error)?);
+    wait(py, async || Ok(Store::open(store)?.fetch_list(&list, &downloads).await?))
+}

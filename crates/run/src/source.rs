@@ -1,0 +1,76 @@
+//! Where a command finds its model and the model's connection lists: in files, or in the store of a run.
+
+use std::path::Path;
+
+use ranvier_model::{ErrorKind, Model, Network};
+use ranvier_store::{Genesis, Store};
+use serde::Deserialize;
+use tempfile::TempDir;
+
+use crate::Error;
+
+/// A model, and what else its origin tells.
+pub struct ModelSource {
+    /// Its lists bear the names of their original files, which may be gone.
+    pub model: Model,
+    /// The seed of the run, if the model is that of a store.
+    pub seed: Option<u64>,
+    /// The store to take the lists from, unless all were read from their own files.
+    pub lists_in: Option<Store>,
+}
+
+/// Connection lists that were fetched from S3. Dropping this deletes them.
+#[derive(Default)]
+#[must_use]
+pub struct Downloads {
+    _folder: Option<TempDir>,
+}
+
+impl ModelSource {
+    /// Reads a model file, or the model of the run in a store.
+    ///
+    /// If the file names a list that is gone, the first of `stores` that was made with that list stands in.
+    pub async fn open(location: &Path, stores: &[&str]) -> Result<Self, Error> {
+        if let Some(store) = location.to_str().filter(|text| text.contains("://") || location.is_dir()) {
+            return Self::of_store(store).await;
+        }
+        let error = match Model::load(location) {
+            Ok(model) => return Ok(Self { model, seed: None, lists_in: None }),
+            Err(error) => error,
+        };
+        if error.kind == ErrorKind::File && location.is_file() {
+            for store in stores {
+                // Whatever is wrong with a store, the first thing to report is the list that cannot be read.
+                if let Ok(earlier) = Self::of_store(store).await
+                    && let Ok(model) = Model::load_again(location, &earlier.model)
+                {
+                    return Ok(Self { model, seed: None, lists_in: earlier.lists_in });
+                }
+            }
+        }
+        Err(error.into())
+    }
+
+    async fn of_store(location: &str) -> Result<Self, Error> {
+        let store = Store::open(location)?;
+        Self::of_run(&store, &store.glance().await?.genesis)
+    }
+
+    pub(crate) fn of_run(store: &Store, genesis: &Genesis) -> Result<Self, Error> {
+        let model = Model::deserialize(&genesis.model).map_err(std::io::Error::from)?;
+        Ok(Self { model, seed: Some(genesis.seed), lists_in: Some(store.clone()) })
+    }
+
+    /// Checks the model. The network's lists can be read on this machine for as long as the downloads are kept.
+    pub async fn network(&self) -> Result<(Network, Downloads), Error> {
+        let mut network = self.model.check()?;
+        let Some(store) = self.lists_in.as_ref().filter(|_| network.lists().next().is_some()) else {
+            return Ok((network, Downloads::default()));
+        };
+        let folder = TempDir::with_prefix("ranvier-lists-")?;
+        for list in network.lists_mut() {
+            list.path = store.fetch_list(list, folder.path()).await?;
+        }
+        Ok((network, Downloads { _folder: Some(folder) }))
+    }
+}

@@ -1,0 +1,125 @@
+//! The store's own copies of connection lists. With them, a run needs no file outside its store.
+//!
+//! A copy is named by its contents, so any number of machines may write it, and a reader can check it.
+
+use std::env;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use ranvier_model::{ConnectionList, ListId, Network};
+use tempfile::NamedTempFile;
+
+use crate::layout::list_key;
+use crate::{BackendError, Result, Store, StoreError};
+
+/// A list need not fit in memory, so it is downloaded in pieces of this size.
+const PIECE_BYTES: u64 = 16 << 20;
+
+/// Where early releases of the Python package kept, inside a store, the lists that were given as arrays.
+const OLD_PYTHON_FOLDER: &str = ".ranvier-inputs";
+
+impl Store {
+    /// Copies those lists of `network` into the store that it lacks. All are durable on return.
+    pub async fn keep_lists(&self, network: &Network) -> Result<()> {
+        for list in network.lists() {
+            let key = list_key(&list.id);
+            if self.backend.get_range(&key, 0..1).await?.is_none() {
+                self.upload_list(list).await?;
+            } else if self.list_path(&list.id).is_some_and(|copy| copy != list.path && !list.id.is_in(&copy))
+            {
+                // Ranks read a directory's copy, and check only the part that they read.
+                self.replace_list(list).await?;
+            } else {
+                self.backend.make_durable(&key).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Copies those lists of `network` again whose copies are missing or damaged.
+    pub async fn repair_lists(&self, network: &Network) -> Result<()> {
+        for list in network.lists() {
+            if !self.has_sound_list(&list.id).await? {
+                self.replace_list(list).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Where a store in a directory has its copy of a list, once that is kept.
+    pub fn list_path(&self, id: &ListId) -> Option<PathBuf> {
+        self.backend.local_path(&list_key(id))
+    }
+
+    /// Finds a file on this machine that holds `list`, and checks every row of it. That is the copy in the
+    /// store's directory, or the original, or else a download, which is left in the folder `downloads`.
+    pub async fn fetch_list(&self, list: &ConnectionList, downloads: &Path) -> Result<PathBuf> {
+        let old_copy = self.backend.local_path(OLD_PYTHON_FOLDER).zip(list.path.file_name());
+        let old_copy = old_copy.map(|(folder, name)| folder.join(name));
+        let candidates = [self.list_path(&list.id), Some(list.path.clone()), old_copy];
+        if let Some(path) = candidates.into_iter().flatten().find(|path| list.id.is_in(path)) {
+            return Ok(path);
+        }
+        if self.list_path(&list.id).is_none()
+            && let Some(file) = self.download_list(&list.id, downloads).await?
+        {
+            return file.into_temp_path().keep().map_err(|error| cannot_download(downloads, &error.error));
+        }
+        Err(self.lost(list))
+    }
+
+    pub(crate) async fn has_sound_list(&self, id: &ListId) -> Result<bool> {
+        match self.list_path(id) {
+            Some(copy) => Ok(id.is_in(&copy)),
+            None => Ok(self.download_list(id, &env::temp_dir()).await?.is_some()),
+        }
+    }
+
+    async fn replace_list(&self, list: &ConnectionList) -> Result<()> {
+        // A copy that only could not be read just now must not be given up for something worse.
+        if self.list_path(&list.id).as_ref() == Some(&list.path) || !list.id.is_in(&list.path) {
+            return Err(self.lost(list));
+        }
+        self.backend.delete(&list_key(&list.id)).await?;
+        self.upload_list(list).await
+    }
+
+    async fn upload_list(&self, list: &ConnectionList) -> Result<()> {
+        let key = list_key(&list.id);
+        self.backend.upload(&key, &list.path).await?;
+        // Someone may have written to the file since the model was read.
+        if !list.id.is_in(self.list_path(&list.id).as_ref().unwrap_or(&list.path)) {
+            self.backend.delete(&key).await?;
+            return Err(self.lost(list));
+        }
+        Ok(())
+    }
+
+    /// Gives `None` if the store's copy is missing or damaged.
+    async fn download_list(&self, id: &ListId, folder: &Path) -> Result<Option<NamedTempFile>> {
+        let failed = |error| cannot_download(folder, &error);
+        let mut file = NamedTempFile::new_in(folder).map_err(failed)?;
+        let key = list_key(id);
+        for start in (0..).step_by(PIECE_BYTES as usize) {
+            let piece = self.backend.get_range(&key, start..start + PIECE_BYTES).await?.unwrap_or_default();
+            file.write_all(&piece).map_err(failed)?;
+            if (piece.len() as u64) < PIECE_BYTES {
+                break;
+            }
+        }
+        Ok(id.is_in(file.path()).then_some(file))
+    }
+
+    fn lost(&self, list: &ConnectionList) -> StoreError {
+        StoreError::LostList {
+            original: list.path.clone(),
+            location: self.to_string(),
+            key: list_key(&list.id),
+        }
+    }
+}
+
+fn cannot_download(folder: &Path, error: &io::Error) -> StoreError {
+    let why = format!("cannot download a connection list to {}: {error}", folder.display());
+    BackendError::Permanent(format!("{why}; set TMPDIR to a folder with room for it")).into()
+}

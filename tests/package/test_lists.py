@@ -1,0 +1,112 @@
+"""Connection lists go wherever their models and stores go."""
+
+import copy
+import gc
+import json
+import pickle
+import shutil
+import tempfile
+from collections.abc import Callable
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import ranvier as rv
+
+from .support import column
+
+
+def listed() -> rv.Model:
+    model = column()
+    model.connect("cue", "V2/E", rv.FromArrays([0, 2], [5, 6], delay=[1, 2]), weight=5000)
+    return model
+
+
+def assert_same_synapses(model: rv.Model) -> None:
+    np.testing.assert_array_equal(model.synapses("V2/E"), listed().synapses("V2/E"))
+
+
+@pytest.fixture
+def temporary(monkeypatch: pytest.MonkeyPatch) -> Path:
+    """The system's temporary folder."""
+    folder = Path("tmp").absolute()
+    folder.mkdir()
+    monkeypatch.setattr(tempfile, "tempdir", str(folder))
+    return folder
+
+
+COPIES: dict[str, Callable[[rv.Model], rv.Model]] = {
+    "copy": rv.Model.copy,
+    "deepcopy": copy.deepcopy,
+    "pickle": lambda model: pickle.loads(pickle.dumps(model)),
+    "dict": lambda model: rv.Model.from_dict(model.to_dict()),
+    "json": lambda model: rv.Model.from_dict(json.loads(json.dumps(model.to_dict()))),
+    "set": lambda model: column().set("projections", model.to_dict()["projections"]),
+}
+
+
+@pytest.mark.parametrize("way", COPIES)
+def test_a_copy_of_a_model_has_the_arrays_synapses_by_itself(way: str, temporary: Path) -> None:
+    copied = COPIES[way](listed())
+    gc.collect()
+    assert list(temporary.iterdir()) == []
+    assert_same_synapses(copied)
+    Path("here").mkdir()
+    copied.save("here/model.json")
+    del copied
+    gc.collect()
+    assert_same_synapses(rv.Model.load(Path("here").rename("there") / "model.json"))
+
+
+def test_a_list_that_was_replaced_is_let_go() -> None:
+    model = listed()
+    for size in 10_000, 2:
+        delays = 1 + np.random.default_rng(1).random(size)
+        model.set("projections.cue->V2/E.rule", rv.FromArrays([0] * size, [0] * size, delay=delays))
+    assert len(pickle.dumps(model)) < 20_000
+
+
+@pytest.mark.parametrize("given_as", ["arrays", "file"])
+def test_a_moved_store_needs_nothing_else(given_as: str, temporary: Path) -> None:
+    whole = rv.run(listed(), "whole", 100, threads=1)
+    listed().save("model.toml", lists="lists")
+    rv.run(listed() if given_as == "arrays" else "model.toml", "store", 40, window=20, threads=1)
+    shutil.rmtree("lists")
+    moved = rv.open(Path("store").rename("moved"))
+    assert_same_synapses(moved.model)
+
+    min(Path("moved/spikes").rglob("*.part")).unlink()
+    moved.verify(repair=True)
+    rv.run(moved.model if given_as == "arrays" else "model.toml", "moved", 45, threads=1)
+    child = rv.run(moved.model, "child", 60, start_from=moved, threads=1)
+    assert rv.run(moved.model, "moved", 100, threads=1).digest == whole.digest
+
+    moved.model.save("saved.json")
+    shutil.rmtree("moved")
+    assert_same_synapses(rv.Model.load("saved.json"))
+    rv.run(pickle.loads(pickle.dumps(child.model)), "child", 100, threads=1)
+    np.testing.assert_array_equal(child.spikes().neurons, whole.spikes(start=45).neurons)
+    assert list(temporary.iterdir()) == []
+
+
+def test_a_warm_up_with_arrays_that_is_made_again_is_the_same_parent() -> None:
+    for end in 20, 30:
+        warm = rv.run(listed(), "warm", 10, threads=1)
+        assert rv.run(listed(), "trial", end, start_from=warm, threads=1).committed == end
+        shutil.rmtree("warm")
+
+
+@pytest.mark.parametrize("launcher", [[], ["env"]])
+def test_a_refused_run_leaves_nothing_behind(launcher: list[str]) -> None:
+    Path("foreign").mkdir()
+    Path("foreign/thesis.tex").touch()
+    rv.run(column(), "other", 1, threads=1)
+    before = sorted(Path().rglob("*"))
+    with pytest.raises(rv.StoreError, match=r"thesis\.tex"):
+        rv.run(listed(), "foreign", 10, launcher=launcher)
+    with pytest.raises(rv.DifferentRunError):
+        rv.run(listed(), "other", 10, launcher=launcher)
+    with pytest.raises(rv.UsageError):
+        rv.run(listed(), "new/store", 10, launcher=launcher, min_machines=2)
+    assert sorted(Path().rglob("*")) == before
