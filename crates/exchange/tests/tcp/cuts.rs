@@ -141,3 +141,16 @@ fn a_small_range_of_ports_can_be_bound_again_at_once() {
         }
     });
 }
+
+/// The kernel refuses such a call at once, but a route may yet come back.
+#[test]
+fn a_peer_without_a_route_is_lost_only_after_the_timeout() {
+    in_namespace(|| {
+        let ([mut port], [address]) = listeners();
+        let began = Instant::now();
+        let mut one = End::new(&mut port, 1, &[SocketAddr::from(([192, 0, 2, 1], 7000)), address]);
+        run_until(&mut [&mut one], |ends| !ends[0].lost.is_empty());
+        assert_eq!((one.lost[0].peer, one.lost[0].cause.kind()), (0, ErrorKind::NetworkUnreachable));
+        assert!(began.elapsed() >= TIMEOUT);
+    });
+}

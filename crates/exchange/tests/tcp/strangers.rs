@@ -192,3 +192,24 @@ fn a_stranger_that_answers_a_probe_is_sent_nothing() {
     });
     assert!(!was_sent_something && zero.lost.is_empty());
 }
+
+#[test]
+fn a_full_lobby_drops_the_oldest_caller_of_the_host_that_has_most() {
+    let ([mut port, _peer], addresses) = listeners();
+    let mut zero = End::new(&mut port, 0, &addresses);
+    let call_from = |host: u8| {
+        let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+        socket.bind(&SocketAddr::from(([127, 0, 0, host], 0)).into()).unwrap();
+        socket.connect(&addresses[0].into()).unwrap();
+        let mut stream = TcpStream::from(socket);
+        read::<16>(&mut stream);
+        stream.set_nonblocking(true).unwrap();
+        stream
+    };
+    // There are 128 seats, and one for the peer. The first caller is alone on its host.
+    let hosts = [2].into_iter().chain([1; 129]);
+    let callers: Vec<_> = beside(&mut zero, || hosts.map(call_from).collect());
+    let dropped = || (0..callers.len()).filter(|&at| callers[at].peek(&mut [0]).is_ok()).collect::<Vec<_>>();
+    until(|| !dropped().is_empty());
+    assert_eq!(dropped(), [1]);
+}
