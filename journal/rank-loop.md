@@ -53,7 +53,7 @@ them out: 10,000 traced neurons were planned at 16 MiB and took 3,778. Counting 
 - The peak depended on timing. Encoding a sample takes longer than computing it, so raw windows queued for the encoder, up
   to the limit on running ahead: a rank took 6.6 times a window's samples with windows of 100 ms, and 27 times with 2 ms.
   The queue gained nothing, since the encoder sets the pace either way. Now the loop waits until the encoder is free, and a
-  rank holds up to six copies of a window's spikes and samples.
+  rank holds up to six copies of a window's samples.
 - A true estimate would only have refused the run, for a window that nobody had asked for. So the default window is
   shortened until the samples take a quarter of the memory. A fixed cap on samples was the alternative, but it would make
   a large model save its whole state more often on machines with room to spare. A `--window` that is given is kept, or refused.

@@ -258,3 +258,9 @@ def test_a_plan_knows_the_size_of_a_model_that_is_never_built(model: rv.Model) -
     plan = rv.plan(huge, ranks=4, machines=2, synapses="drawn")
     assert (plan["ranks"], plan["synapse_mode"]) == (8, "drawn")
     assert plan["synapses"] == round(huge.connectivity().synapses.sum()) > 3e9
+
+
+def test_a_plan_needs_more_memory_for_a_longer_window(model: rv.Model) -> None:
+    short, long = (rv.plan(model, window=window) for window in (10, 1000))
+    assert (short["window_ms"], long["window_ms"]) == (10, 1000)
+    assert short["memory_per_rank_mib"] < long["memory_per_rank_mib"]

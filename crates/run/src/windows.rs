@@ -21,8 +21,10 @@ const SAMPLES_SHARE: f64 = 0.25;
 const STATE_BYTES: f64 = 24.0;
 /// A rank holds a window's states as they were saved, as a message to its machine, and in the socket's buffer.
 const STATE_COPIES_IN_RANK: f64 = 3.0;
-/// A rank gathers and sorts one window's spikes and samples while it groups, encodes and sends those of the last.
-const EVENT_COPIES_IN_RANK: f64 = 6.0;
+/// A rank fills one window with spikes while it groups, sorts and encodes those of the last.
+const SPIKE_COPIES_IN_RANK: f64 = 4.0;
+/// Samples take more. They are gathered from the engine's threads and sorted, and encoding only halves them.
+const SAMPLE_COPIES_IN_RANK: f64 = 6.0;
 /// The machine's own process keeps each window until it is saved.
 const COPIES_IN_MACHINE: f64 = WINDOWS_AHEAD as f64;
 
@@ -40,7 +42,7 @@ pub fn window_steps(network: &Network, window_ms: Option<f64>, memory_bytes: u64
     // There is no plan yet, and it may put all the traced neurons on one machine.
     let sample_bytes_a_step = sample_bytes_a_step(network, &(0..network.neuron_count()));
     let fits = |&steps: &Step| {
-        let bytes = (EVENT_COPIES_IN_RANK + COPIES_IN_MACHINE) * sample_bytes_a_step * f64::from(steps);
+        let bytes = (SAMPLE_COPIES_IN_RANK + COPIES_IN_MACHINE) * sample_bytes_a_step * f64::from(steps);
         bytes <= SAMPLES_SHARE * memory_bytes as f64
     };
     let shorter_ms = SHORTER_WINDOWS_MS.into_iter().filter(|&ms| ms < usual_ms);
@@ -61,16 +63,18 @@ impl WindowMemory {
     pub fn of(network: &Network, rates_hz: &[f64], owned: &[Range<NeuronId>], window_steps: Step) -> Self {
         // A window also holds the earlier spikes that are still on their way along a synapse.
         let spikes_s = (f64::from(window_steps) + f64::from(network.memory_steps())) * network.dt_ms / 1e3;
-        let (mut state_bytes, mut event_bytes) = (0.0, 0.0);
+        let (mut state_bytes, mut spike_bytes, mut sample_bytes) = (0.0, 0.0, 0.0);
         for (population, neurons) in owned.iter().flat_map(|range| network.pieces(range.clone())) {
             let count = neurons.len() as f64;
             state_bytes += count * STATE_BYTES;
-            event_bytes += count * rates_hz[population] * spikes_s * size_of::<Spike>() as f64;
-            event_bytes += sample_bytes_a_step(network, &neurons) * f64::from(window_steps);
+            spike_bytes += count * rates_hz[population] * spikes_s * size_of::<Spike>() as f64;
+            sample_bytes += sample_bytes_a_step(network, &neurons) * f64::from(window_steps);
         }
         Self {
-            rank_bytes: (STATE_COPIES_IN_RANK * state_bytes + EVENT_COPIES_IN_RANK * event_bytes) as u64,
-            machine_bytes: (COPIES_IN_MACHINE * (state_bytes + event_bytes)) as u64,
+            rank_bytes: (STATE_COPIES_IN_RANK * state_bytes
+                + SPIKE_COPIES_IN_RANK * spike_bytes
+                + SAMPLE_COPIES_IN_RANK * sample_bytes) as u64,
+            machine_bytes: (COPIES_IN_MACHINE * (state_bytes + spike_bytes + sample_bytes)) as u64,
         }
     }
 
