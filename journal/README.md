@@ -45,6 +45,7 @@ One entry for each decision: the problem, what was tried, the numbers, and the w
 - [Telling a lost peer from a busy one](lost-or-busy.md)
 - [Everyone rolls back, rather than replaying the lost part](rollback.md)
 - [What the simulation found](simulating-faults.md)
+- [Mutation testing: can the tests fail?](mutation-testing.md)
 - [Checking from outside, on real machines](checking-from-outside.md)
 
 **For the scientist**
