@@ -2,6 +2,8 @@
 
 mod gateways;
 mod multipart;
+#[cfg(test)]
+mod tests;
 
 use std::{fmt, ops::Range};
 
@@ -38,13 +40,8 @@ impl S3 {
         let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
         let prefix = Path::parse(prefix).ok().filter(|_| !bucket.is_empty());
         let prefix = prefix.ok_or("write it as s3://BUCKET/PREFIX")?;
-        // Waiting and trying again are decided further up, where the other gateways are known.
-        let settings = AmazonS3Builder::from_env()
-            .with_bucket_name(bucket)
-            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
-            .with_config(Key::Client(ClientConfigKey::Timeout), "1day")
-            .with_config(Key::DisableBulkDelete, "true")
-            .with_allow_http(true);
+        let settings =
+            for_failover(AmazonS3Builder::from_env()).with_bucket_name(bucket).with_allow_http(true);
         let has_key = settings.get_config_value(&Key::AccessKeyId).is_some();
         let mut clients = Vec::new();
         for endpoint in endpoints.split(',').map(str::trim).filter(|endpoint| !endpoint.is_empty()) {
@@ -188,6 +185,15 @@ impl fmt::Display for S3 {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "s3://{}/{}", self.bucket, self.prefix)
     }
+}
+
+/// Makes each call one plain request. Waiting and trying again are decided further up, where the other
+/// gateways are known.
+fn for_failover(settings: AmazonS3Builder) -> AmazonS3Builder {
+    settings
+        .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
+        .with_config(Key::Client(ClientConfigKey::Timeout), "1day")
+        .with_config(Key::DisableBulkDelete, "true")
 }
 
 /// A missing bucket has the same status as a missing object, and must not pass for an empty store.

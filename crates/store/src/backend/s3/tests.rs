@@ -1,0 +1,204 @@
+//! The real client before gateways that misbehave on cue, in simulated time.
+//!
+//! These are the faults that a real Ceph cannot be told to have. `tests/store/s3.rs` has all others.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use object_store::ClientOptions;
+use object_store::client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService};
+use tokio::time::{Instant, sleep};
+
+use super::*;
+
+const NEVER_S: f64 = 1e6;
+
+/// After how many seconds a gateway answers, with which status, and with which S3 error code.
+type Reply = (f64, u16, &'static str);
+
+const OK: Reply = (0.0, 200, "");
+const SILENT: Reply = (NEVER_S, 200, "");
+
+/// Gives the reply to a request, such as `PUT key`, at the gateway with some index.
+type Behaviour = dyn Fn(usize, &str) -> Reply + Send + Sync;
+
+#[derive(Clone)]
+struct Service {
+    behaviour: Arc<Behaviour>,
+    /// All requests but pings, each with the index of its gateway.
+    requests: Arc<Mutex<Vec<(usize, String)>>>,
+}
+
+impl Service {
+    fn with(gateways: usize, behaviour: impl Fn(usize, &str) -> Reply + Send + Sync + 'static) -> (Self, S3) {
+        let service = Self { behaviour: Arc::new(behaviour), requests: Arc::default() };
+        let clients = (0..gateways).map(|index| {
+            let settings = AmazonS3Builder::new()
+                .with_bucket_name("bucket")
+                .with_endpoint(format!("https://gateway:{index}"))
+                .with_skip_signature(true)
+                .with_http_connector(service.clone());
+            (format!("gateway {index}"), for_failover(settings).build().unwrap())
+        });
+        let gateways = Gateways::new(clients.collect(), "ping".into());
+        (service, S3 { bucket: "bucket".into(), prefix: Path::default(), gateways, has_key: true })
+    }
+
+    fn take_requests(&self) -> (Vec<usize>, Vec<String>) {
+        self.requests.lock().unwrap().drain(..).unzip()
+    }
+}
+
+#[async_trait]
+impl HttpService for Service {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let (method, uri) = (request.method().as_str(), request.uri());
+        let parameter = uri.query().and_then(|query| query.split('=').next());
+        let summary = match (method, parameter) {
+            ("HEAD", _) => "ping".into(),
+            ("POST", Some("uploads")) => "begin".into(),
+            ("PUT", Some(_)) => "piece".into(),
+            ("POST", Some(_)) => "complete".into(),
+            ("DELETE", Some(_)) => "abort".into(),
+            _ if uri.path().ends_with(".upload") => format!("{method} marker"),
+            _ => format!("{method} {}", &uri.path()["/bucket/".len()..]),
+        };
+        let gateway = uri.port_u16().unwrap().into();
+        let (delay_s, status, code) = (self.behaviour)(gateway, &summary);
+        if summary != "ping" {
+            self.requests.lock().unwrap().push((gateway, summary));
+        }
+        sleep(Duration::from_secs_f64(delay_s)).await;
+        let body = match code {
+            "" => "<Result><UploadId>7</UploadId><ETag>tag</ETag></Result>".to_owned(),
+            code => format!("<Error><Code>{code}</Code></Error>"),
+        };
+        let mut response = HttpResponse::new(body.into());
+        *response.status_mut() = status.try_into().unwrap();
+        response.headers_mut().insert("etag", "tag".try_into().unwrap());
+        Ok(response)
+    }
+}
+
+impl HttpConnector for Service {
+    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(self.clone()))
+    }
+}
+
+impl fmt::Debug for Service {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Service")
+    }
+}
+
+/// Writes so many bytes, and tells whether that worked and how many simulated seconds it took.
+async fn timed_put(s3: &S3, key: &str, bytes: usize) -> (bool, u64) {
+    let began = Instant::now();
+    (s3.put(key, vec![vec![0; bytes].into()]).await.is_ok(), began.elapsed().as_secs())
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_error_ends_the_run_only_if_waiting_cannot_help_and_fails_over_only_if_another_gateway_may() {
+    for (status, code, is_transient, words, tries) in [
+        (404, "NoSuchBucket", false, "does not exist", 1),
+        (403, "AccessDenied", false, "is denied (AccessDenied)", 1),
+        (400, "EntityTooLarge", false, "s3://bucket/ rejects a request (EntityTooLarge)", 1),
+        (501, "NotImplemented", false, "rejects", 1),
+        (403, "QuotaExceeded", true, "is full", 1),
+        (507, "InsufficientCapacity", true, "is full", 1),
+        (404, "NoSuchUpload", true, "must begin again", 1),
+        (400, "RequestTimeout", true, "gateway 1: RequestTimeout", 2),
+        (429, "TooManyRequests", true, "slow or unreachable", 2),
+        (503, "SlowDown", true, "slow or unreachable", 2),
+    ] {
+        let (service, s3) = Service::with(2, move |_, _| (0.0, status, code));
+        let error = s3.overwrite("key", "notice".into()).await.unwrap_err();
+        assert_eq!(matches!(error, BackendError::Transient(_)), is_transient, "{code}: {error}");
+        assert!(error.to_string().contains(words), "{code}: {error}");
+        assert_eq!(service.take_requests().0.len(), tries, "{code}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn calls_get_past_failed_gateways_and_then_stay_with_the_one_that_works() {
+    // One kind is silent. The other keeps calls waiting, and answers pings with an error.
+    for (ping, seconds_each) in [(SILENT, 2), ((0.0, 503, "SlowDown"), 1)] {
+        let (service, s3) = Service::with(3, move |gateway, request| match request {
+            "ping" => ping,
+            _ if request == format!("PUT only-{gateway}") => OK,
+            _ => SILENT,
+        });
+        assert!(timed_put(&s3, "only-0", 1).await.0);
+        service.take_requests();
+        for (key, tried) in [("only-2", &[0, 1, 2][..]), ("only-2", &[2]), ("only-1", &[2, 0, 1])] {
+            assert_eq!(timed_put(&s3, key, 1).await, (true, seconds_each * (tried.len() as u64 - 1)));
+            assert_eq!(service.take_requests().0, tried);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_answers_pings_gets_time_for_the_bytes_but_not_for_ever() {
+    for (bytes, reply, expected) in
+        [(1, (7.0, 200, ""), (true, 7)), (1, SILENT, (false, 8)), (10_000_000, SILENT, (false, 48))]
+    {
+        let (_, s3) =
+            Service::with(1, move |_, request| if request == "ping" { (0.0, 404, "") } else { reply });
+        assert_eq!(timed_put(&s3, "key", bytes).await, expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn patience_grows_while_all_gateways_are_slow_and_shrinks_with_quick_answers() {
+    let (_, s3) = Service::with(1, |_, request| match request {
+        "PUT quick" => OK,
+        "PUT slow" => (5.0, 200, ""),
+        _ => SILENT,
+    });
+    // A call gives up after twice the patience: once before the ping, and once for its answer.
+    let seconds_to_give_up = async || timed_put(&s3, "silent", 1).await.1;
+    for expected in [2, 4, 8, 16, 32, 32] {
+        assert_eq!(seconds_to_give_up().await, expected);
+    }
+    for (key, calls, expected) in [("slow", 3, 32), ("quick", 2, 8), ("quick", 9, 2)] {
+        for _ in 0..calls {
+            assert!(timed_put(&s3, key, 1).await.0);
+        }
+        assert_eq!(seconds_to_give_up().await, expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_is_aborted_if_a_piece_fails_but_never_once_its_completion_is_sent() {
+    let completed = ["begin", "PUT marker", "piece", "DELETE marker", "complete"];
+    for (failing, expected) in [
+        (&[][..], &completed[..]),
+        (&["complete"], &completed),
+        (&["DELETE marker"], &completed[..4]),
+        (&["piece"], &["begin", "PUT marker", "piece", "abort", "DELETE marker"]),
+        // The marker stays, so that the collector can try again.
+        (&["piece", "abort"], &["begin", "PUT marker", "piece", "abort"]),
+    ] {
+        let (service, s3) =
+            Service::with(
+                1,
+                move |_, request| {
+                    if failing.contains(&request) { (0.0, 500, "InternalError") } else { OK }
+                },
+            );
+        assert_eq!(timed_put(&s3, "key", multipart::PIECE_BYTES + 1).await.0, failing.is_empty());
+        let (_, mut requests) = service.take_requests();
+        requests.dedup();
+        assert_eq!(requests, expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_object_takes_one_request_to_write_and_one_to_delete() {
+    let (service, s3) = Service::with(1, |_, _| OK);
+    assert!(timed_put(&s3, "key", multipart::PIECE_BYTES).await.0);
+    s3.delete("key").await.unwrap();
+    s3.delete("key~draft").await.unwrap();
+    assert_eq!(service.take_requests().1, ["PUT key", "DELETE key", "DELETE key~draft"]);
+}
