@@ -47,6 +47,8 @@ fn the_first_format_is_read() {
     let history = fold(&entries()).unwrap();
     assert_eq!((history.committed(), history.totals().spikes()), (10, 3));
     assert_eq!(history.commits()[0].spikes.author, crate::Author::Repair(5));
+    let neurons_of = |name| history.genesis().population(name).map(|population| population.neurons.clone());
+    assert_eq!((neurons_of("E"), neurons_of("I")), (Some(0..9), None));
 }
 
 proptest! {

@@ -26,6 +26,17 @@ fn the_example_in_the_format_description_holds() {
     assert_eq!(postcard::to_stdvec(&vec![header]).unwrap(), [1, 0, 10, 4, 0xac, 0x02, 3, 3, 1, 2, 3, 4]);
 }
 
+/// The values were worked out from `docs/store-format.md`. If they change, old stores no longer verify.
+#[test]
+fn digests_are_those_of_the_format_description() {
+    let (step, neuron) = (5, 13);
+    assert_eq!(Event::digest(&Spike { step, neuron }).to_string(), "ef280351e7e474f3695213d0e38bf714");
+    assert_eq!(
+        Sample { step, neuron, v_m_mv: -70.0 }.digest().to_string(),
+        "bd6659c2c813af4dfe8a2dd7f2f0cf6c"
+    );
+}
+
 proptest! {
     #[test]
     fn spikes_come_back_in_order(sparse in vec((wide(), wide()), 1..200), burst in 0..2_000u32) {

@@ -1,9 +1,10 @@
 use std::fs;
 
-use ranvier_model::Spike;
+use ranvier_model::{Sample, Spike};
 use ranvier_store::*;
 
 use crate::fixture::*;
+use crate::tap::Tap;
 
 #[tokio::test]
 async fn no_damage_to_a_part_passes_for_data() {
@@ -29,10 +30,9 @@ async fn no_damage_to_a_part_passes_for_data() {
                 [(&key, WINDOW, content)]
             );
             let error = match content {
-                Content::Spikes => spikes(&store)
-                    .await
-                    .and(read::<ranvier_model::Sample>(&store, &Query::default()).await)
-                    .err(),
+                Content::Spikes => {
+                    spikes(&store).await.and(read::<Sample>(&store, &Query::default()).await).err()
+                }
                 _ => store.load_state(&history, &script.everyone()).await.err(),
             };
             assert!(matches!(error, Some(StoreError::DamagedPart { key: named, .. }) if named == key));
@@ -97,4 +97,77 @@ async fn a_repair_that_differs_is_refused() {
     let outcome = store.repair(&mut history, WINDOW, &script.ranks(WINDOW, 1)[0]).await;
     assert!(matches!(outcome, Err(StoreError::Refused(_))));
     assert_eq!(files(folder.path()), before);
+}
+
+#[tokio::test]
+async fn verify_finds_events_outside_their_window() {
+    let script = Script::new(&[100], 2, 0.01);
+    for (step, is_inside) in
+        [(WINDOW, false), (WINDOW + 1, true), (2 * WINDOW, true), (2 * WINDOW + 1, false)]
+    {
+        let empty =
+            RankWindow { states: script.states(2 * WINDOW, &script.everyone()), ..Default::default() };
+        let spike = RankWindow { spikes: vec![Spike { step, neuron: 3 }], ..empty.clone() };
+        let sample = RankWindow { samples: vec![Sample { step, neuron: 3, v_m_mv: -70.0 }], ..empty };
+        for window in [spike, sample] {
+            let (_folder, store) = temporary();
+            let mut history = script.run(&store, 1).await;
+            begin(&store, &mut history, 1).await;
+            commit_window(&store, &mut history, &window.encode(&script.network)).await;
+            assert_eq!(store.verify().await.unwrap().damage.is_empty(), is_inside, "{window:?}");
+        }
+    }
+}
+
+/// Only a faulty writer makes such a section, since its checksums are right.
+#[tokio::test]
+async fn a_section_with_fewer_events_than_its_header_says_is_damage() {
+    let script = Script::new(&[100], 1, 0.01);
+    for (section, content) in [("/spikes/0/1", Content::Spikes), ("/state/1", Content::LastState)] {
+        let mut window = serde_json::to_value(&script.ranks(WINDOW, 1)[0]).unwrap();
+        window.pointer_mut(section).unwrap()["header"]["events"] = 5_000.into();
+        let (_folder, store) = temporary();
+        let mut history = script.run(&store, 0).await;
+        begin(&store, &mut history, 1).await;
+        commit_window(&store, &mut history, &serde_json::from_value(window).unwrap()).await;
+
+        let damage = store.verify().await.unwrap().damage;
+        let found: Vec<_> = damage.iter().map(|it| (it.content, &it.why[..])).collect();
+        assert_eq!(found, [(content, "has a malformed section")]);
+        let error =
+            spikes(&store).await.and(store.load_state(&history, &script.everyone()).await).unwrap_err();
+        assert!(matches!(error, StoreError::DamagedPart { .. }) && !error.is_transient(), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn verify_says_whether_it_read_the_state_before_a_live_run_replaced_it() {
+    let ((folder, _), script) = (temporary(), Script::small());
+    let (tap, store) = Tap::on(folder.path());
+    let history = script.run(&store, 2).await;
+    let verify_through = async |records| {
+        tap.dials().listed_records = Some(records);
+        let verdict = store.verify().await.unwrap();
+        (verdict.state_checked, verdict.damage.len())
+    };
+    // The third record is the first commit.
+    assert_eq!(verify_through(3).await, (true, 0));
+    store.collect(&history).await.unwrap();
+    assert_eq!(verify_through(3).await, (false, 0));
+    fs::remove_file(folder.path().join("state/epoch-1/0000002000-0.part")).unwrap();
+    assert_eq!(verify_through(4).await, (true, 1));
+}
+
+#[tokio::test]
+async fn a_repair_saves_state_only_for_the_last_window_and_frees_what_it_replaces() {
+    for (end, state_parts) in [(WINDOW, 3), (2 * WINDOW, 1)] {
+        let ((folder, store), script) = (temporary(), Script::small());
+        let mut history = script.run(&store, 2).await;
+        store.collect(&history).await.unwrap();
+        store.repair(&mut history, end, &script.ranks(end, 1)[0]).await.unwrap();
+        let count = |name| files(&folder.path().join(name)).len();
+        assert_eq!(count("state"), 3 + usize::from(end == history.committed()));
+        store.collect(&history).await.unwrap();
+        assert_eq!((count("spikes"), count("state")), (3 + 1, state_parts));
+    }
 }

@@ -169,6 +169,14 @@ pub async fn begin(store: &Store, history: &mut History, machines: usize) {
     assert_eq!(store.append(history, record).await, Ok(Appended::Won));
 }
 
+/// Commits the next window of an epoch with one member, whatever it holds.
+pub async fn commit_window(store: &Store, history: &mut History, window: &EncodedWindow) {
+    let (epoch, end) = (history.epochs().len() as u64, history.committed() + WINDOW);
+    let share = store.save(epoch, 0, end, window).await.unwrap();
+    let commit = history.next_commit(&[share], Value::Null).unwrap();
+    assert_eq!(store.append(history, Record::Commit(commit)).await, Ok(Appended::Won));
+}
+
 pub fn temporary() -> (TempDir, Store) {
     let folder = TempDir::new().unwrap();
     let store = open(folder.path());

@@ -5,6 +5,7 @@ mod damage;
 mod fixture;
 mod log;
 mod reading;
+mod rules;
 mod s3;
 mod state;
 mod suitability;

@@ -1,6 +1,9 @@
+use std::time::Duration;
+
 use proptest::prelude::*;
 use ranvier_model::{Digest, Sample, Spike};
 use ranvier_store::*;
+use tokio::time::timeout;
 
 use crate::fixture::*;
 use crate::tap::Tap;
@@ -70,7 +73,7 @@ async fn a_follower_may_come_first_and_ends_with_the_run() {
     script.save(&store, &history, 1).await.unwrap();
     begin(&store, &mut history, 2).await;
     for _ in 0..4 {
-        tokio::time::sleep(std::time::Duration::from_millis(60)).await;
+        tokio::time::sleep(Duration::from_millis(60)).await;
         assert!(!follower.is_finished());
         script.commit(&store, &mut history, 1, 3).await;
         store.collect(&history).await.unwrap();
@@ -123,4 +126,39 @@ async fn one_population_in_one_window_costs_only_its_own_bytes() {
         Query { steps: 1_001..=2_000, neurons: Some(script.everyone()[20..21].into()), follow: false };
     let found = store.read::<Spike>(history, &query).to_end().await.unwrap();
     assert!(found.len() > 3_000 && tap.dials().bytes_read < 3 * found.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_gets_each_window_at_its_commit_and_does_not_wait_for_ever_at_lost_records() {
+    let ((folder, store), script) = (temporary(), Script::small());
+    let mut history = script.run(&store, 0).await;
+    let mut follower = store.read::<Spike>(history.clone(), &Query { follow: true, ..Query::default() });
+    // The clock is simulated, and jumps whenever the follower sleeps.
+    let mut next = async || timeout(Duration::from_secs(60), follower.next_batch()).await;
+    assert!(next().await.is_err());
+    script.commit(&store, &mut history, 1, 1).await;
+    assert_eq!(next().await.unwrap(), Ok(Some(Batch { events: script.recorded(WINDOW), through: WINDOW })));
+
+    // Polling looks only one record past the end, so it cannot see beyond two that are lost.
+    script.commit(&store, &mut history, 3, 1).await;
+    for number in [3, 4] {
+        std::fs::remove_file(folder.path().join(format!("log/{number:010}.json"))).unwrap();
+    }
+    assert!(matches!(next().await.unwrap(), Err(StoreError::DamagedLog { .. })));
+}
+
+#[tokio::test]
+async fn a_reader_fetches_a_few_windows_ahead_and_none_past_its_query() {
+    let ((folder, _), script) = (temporary(), Script::new(&[1_000], 6, 0.002));
+    let (tap, store) = Tap::on(folder.path());
+    let mut history = script.run(&store, 0).await;
+    begin(&store, &mut history, 16).await;
+    script.commit(&store, &mut history, 6, 1).await;
+    // Each of these small parts takes one read.
+    for (last, windows_fetched) in [(6 * WINDOW, 2), (WINDOW, 1)] {
+        tap.dials().reads = 0;
+        let query = Query { steps: 0..=last, ..Query::default() };
+        store.read::<Spike>(history.clone(), &query).next_batch().await.unwrap();
+        assert_eq!(tap.dials().reads, 16 * windows_fetched);
+    }
 }

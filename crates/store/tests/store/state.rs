@@ -32,9 +32,7 @@ async fn state_with_a_hole_is_neither_loaded_nor_verified() {
     let ((_folder, store), script) = (temporary(), Script::small());
     let mut history = store.found(script.genesis()).await.unwrap();
     begin(&store, &mut history, 1).await;
-    let share = store.save(1, 0, WINDOW, &script.ranks(WINDOW, 2)[0]).await.unwrap();
-    let commit = history.next_commit(&[share], ().into()).unwrap();
-    assert_eq!(store.append(&mut history, Record::Commit(commit)).await, Ok(Appended::Won));
+    commit_window(&store, &mut history, &script.ranks(WINDOW, 2)[0]).await;
     assert!(matches!(
         store.load_state(&history, &script.everyone()).await,
         Err(StoreError::DamagedPart { .. })

@@ -70,3 +70,33 @@ async fn a_garbled_notice_is_no_notice() {
     fs::write(&path, fs::read_to_string(&path).unwrap().replace(":2}", ":3}")).unwrap();
     assert_eq!(store.notice::<u32>("m0").await, Ok(None));
 }
+
+#[tokio::test]
+async fn only_posted_notices_are_listed_until_they_are_removed() {
+    let (folder, store) = temporary();
+    store.post_notice("m0", &1).await.unwrap();
+    store.post_notice("m1", &1).await.unwrap();
+    for name in ["m2~draft", ".nfs0001"] {
+        fs::write(folder.path().join("notices").join(name), "").unwrap();
+    }
+    store.remove_notice("m0").await.unwrap();
+    assert_eq!(store.notice_names().await.unwrap(), ["m1"]);
+}
+
+#[tokio::test]
+async fn what_a_file_system_or_an_earlier_launch_left_does_not_make_a_place_unfit() {
+    let (folder, store) = temporary();
+    for name in ["lost+found", ".snapshot"] {
+        fs::create_dir(folder.path().join(name)).unwrap();
+    }
+    store.probe().await.unwrap();
+    store.probe().await.unwrap();
+    assert_eq!(store.to_string(), folder.path().to_str().unwrap());
+}
+
+#[test]
+fn an_s3_url_needs_a_bucket_and_endpoints_need_a_scheme() {
+    assert_eq!(Store::open("s3://bucket/a/run").unwrap().to_string(), "s3://bucket/a/run");
+    assert!(backend::S3::at("bucket", "http://127.0.0.1:1, http://127.0.0.1:2,").is_ok());
+    assert!(backend::S3::at("bucket", "127.0.0.1:1").unwrap_err().contains("must begin with http://"));
+}

@@ -25,7 +25,9 @@ pub struct Dials {
     pub ignore_condition: bool,
     /// Every so many ranged reads fail.
     pub failing_reads: Option<usize>,
-    reads: usize,
+    /// The next listing of the log shows only so many records, as if the rest were written just after it.
+    pub listed_records: Option<usize>,
+    pub reads: usize,
 }
 
 impl Tap {
@@ -83,7 +85,12 @@ impl Backend for Tap {
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<String>, BackendError> {
-        self.directory.list(folder).await
+        let mut names = self.directory.list(folder).await?;
+        if let Some(records) = self.dials().listed_records.take_if(|_| folder == "log") {
+            names.sort();
+            names.truncate(records);
+        }
+        Ok(names)
     }
 
     async fn delete(&self, key: &str) -> Result<(), BackendError> {

@@ -120,6 +120,14 @@ async fn an_error_ends_the_run_only_if_waiting_cannot_help_and_fails_over_only_i
     }
 }
 
+/// Or a store that is only busy would be reported as damaged.
+#[tokio::test(start_paused = true)]
+async fn a_read_that_fails_is_neither_a_missing_nor_a_short_object() {
+    let (_, s3) = Service::with(1, |_, _| (0.0, 503, "SlowDown"));
+    assert!(matches!(s3.get("key").await, Err(BackendError::Transient(_))));
+    assert!(matches!(s3.get_range("key", 0..1).await, Err(BackendError::Transient(_))));
+}
+
 #[tokio::test(start_paused = true)]
 async fn calls_get_past_failed_gateways_and_then_stay_with_the_one_that_works() {
     // One kind is silent. The other keeps calls waiting, and answers pings with an error.

@@ -1,0 +1,81 @@
+//! The edges of the log's rules: for each, the last record that passes and the first that does not.
+
+use ranvier_model::Step;
+use ranvier_store::*;
+use serde_json::Value;
+
+use crate::fixture::*;
+
+/// A silent share of the first epoch.
+fn share(member: usize, end: Step) -> Share {
+    Share { author: Author::Epoch(1), member, end, spikes: None, state: None, activity: Activity::default() }
+}
+
+/// A run whose first epoch has windows of 10 steps, and has committed windows with these `ends`.
+fn history(members: usize, until: Step, ends: &[Step]) -> History {
+    let mut history = History::new(Script::new(&[1], 0, 0.5).genesis());
+    history.apply(Record::Epoch(Epoch { until, window_steps: 10, ..epoch(&history, members) })).unwrap();
+    for &end in ends {
+        let commit = history.next_commit(&[share(0, end)], Value::Null).unwrap();
+        history.apply(Record::Commit(commit)).unwrap();
+    }
+    history
+}
+
+#[test]
+fn a_window_is_not_empty_and_passes_neither_a_multiple_of_its_length_nor_the_end_of_the_run() {
+    for (ends, allowed) in [
+        (&[][..], 1..11),
+        (&[10], 11..21),
+        (&[10, 20, 23], 24..31),
+        (&[10, 20, 30], 31..36),
+        (&[10, 20, 30, 35], 0..0),
+    ] {
+        let history = history(1, 35, ends);
+        let accepted = (0..100).filter(|&end| history.next_commit(&[share(0, end)], Value::Null).is_ok());
+        assert_eq!(accepted.collect::<Vec<_>>(), allowed.collect::<Vec<_>>(), "after {ends:?}");
+        assert_eq!(history.is_finished(), ends.last() == Some(&35));
+    }
+}
+
+#[test]
+fn an_epoch_may_end_where_it_starts_but_not_before() {
+    let history = history(1, 35, &[10]);
+    let ending_at = |until| history.check(&Record::Epoch(Epoch { until, ..epoch(&history, 1) }));
+    assert!(ending_at(10).is_ok() && ending_at(9).is_err());
+}
+
+#[test]
+fn a_commit_takes_each_members_share_of_the_same_window_in_order() {
+    let history = history(2, 35, &[]);
+    assert!(history.next_commit(&[share(0, 10), share(1, 10)], Value::Null).is_ok());
+    for shares in [
+        vec![],
+        vec![share(0, 10)],
+        vec![share(0, 10), share(0, 10)],
+        vec![share(1, 10), share(0, 10)],
+        vec![share(0, 10), share(1, 9)],
+        vec![share(0, 10), Share { author: Author::Epoch(2), ..share(1, 10) }],
+        vec![share(0, 10), Share { activity: Activity::silence(2), ..share(1, 10) }],
+    ] {
+        assert!(history.next_commit(&shares, Value::Null).is_err(), "{shares:?}");
+    }
+}
+
+#[test]
+fn a_repair_has_the_activity_of_a_committed_window_and_names_only_its_own_parts() {
+    let history = history(1, 35, &[10, 20]);
+    let parts = |author, end| Parts { author, end, shares: vec![None] };
+    let own = |end| parts(Author::Repair(7), end);
+    let sound = Repair { spikes: own(20), state: Some(own(20)), activity: Activity::default() };
+    assert_eq!(history.check(&Record::Repair(sound.clone())), Ok(()));
+    for repair in [
+        Repair { activity: Activity { counts: vec![1], ..Activity::default() }, ..sound.clone() },
+        Repair { spikes: own(30), state: None, ..sound.clone() },
+        Repair { spikes: parts(Author::Epoch(1), 20), ..sound.clone() },
+        Repair { state: Some(parts(Author::Epoch(1), 20)), ..sound.clone() },
+        Repair { state: Some(own(10)), ..sound.clone() },
+    ] {
+        assert!(history.check(&Record::Repair(repair.clone())).is_err(), "{repair:?}");
+    }
+}
