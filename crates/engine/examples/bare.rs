@@ -6,7 +6,7 @@ use std::error::Error;
 use std::sync::Arc;
 use std::time::Instant;
 
-use ranvier_engine::{Config, Engine};
+use ranvier_engine::{Config, CpuEngine, Engine};
 use ranvier_model::{Digest, Model};
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -27,18 +27,25 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     let launch = Instant::now();
     let everyone = 0..network.neuron_count();
-    let mut engine = Engine::build(Arc::clone(&network), 1, &[everyone], &config)?;
+    let mut engine = CpuEngine::build(Arc::clone(&network), 1, &[everyone], &config, None)?;
     let (build_s, mut fired) = (launch.elapsed().as_secs_f64(), Vec::new());
-    engine.advance(config.steps_left, &mut fired);
-    let (run_s, tally) = (launch.elapsed().as_secs_f64() - build_s, engine.tally());
+    let half = config.steps_left / 2;
+    engine.advance(half, &mut fired);
+    let (midway, before) = (Instant::now(), engine.tally());
+    engine.advance(2 * half, &mut fired);
+    let (run_s, after) = (midway.elapsed().as_secs_f64(), engine.tally());
 
-    let bio_s = f64::from(config.steps_left) * network.dt_ms / 1000.0;
-    let [update, deliver] = [tally.update, tally.deliver].map(|time| time.as_secs_f64() / bio_s);
+    let bio_s = f64::from(half) * network.dt_ms / 1000.0;
+    let [update, deliver] = [after.update - before.update, after.deliver - before.deliver];
     println!(
-        "{:.2} Hz, digest {:.8}, build {build_s:.3} s, {:.2} ns an event, update {update:.3}, deliver {deliver:.3}, all {:.3} s a biological second",
-        fired.len() as f64 / f64::from(network.neuron_count()) / bio_s,
+        "{:.2} Hz, digest {:.8}, {:.0}% stored, build {build_s:.3} s; in the second half {:.2} ns an event, and \
+         update {:.3}, deliver {:.3}, all {:.3} s a biological second",
+        fired.len() as f64 / f64::from(network.neuron_count()) / (2.0 * bio_s),
         Digest::of_spikes(&fired).to_string(),
-        run_s * 1e9 * config.threads as f64 / tally.synaptic_events as f64,
+        100.0 * after.stored_synapses as f64 / after.synapses as f64,
+        run_s * 1e9 * config.threads as f64 / (after.synaptic_events - before.synaptic_events) as f64,
+        update.as_secs_f64() / bio_s,
+        deliver.as_secs_f64() / bio_s,
         run_s / bio_s,
     );
     Ok(())

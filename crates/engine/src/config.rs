@@ -6,8 +6,6 @@ use ranvier_model::{ModelError, Network, Step, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::Instructions;
-use crate::inbox::{Quantum, coarsest_quantum};
-use crate::wiring::{MOST_SYNAPSES, Tiling};
 
 /// Whether synapses are kept in memory or drawn again at each spike.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,7 +15,7 @@ pub enum SynapseMode {
     Auto,
     /// Between four and six bytes each.
     Stored,
-    /// Next to no memory. Lists, and rules without autapses or multapses, are stored all the same.
+    /// Procedural connectivity, which takes next to no memory. Lists are stored all the same.
     Drawn,
 }
 
@@ -68,8 +66,10 @@ impl Default for Config {
 }
 
 impl Config {
+    /// The spikes that all of a population are expected to fire in a step.
     pub(crate) fn spikes_per_step(&self, network: &Network, population: usize) -> f64 {
-        self.rates_hz.get(population).map_or(5.0, |rate| rate.max(0.1)) * network.dt_ms / 1000.0
+        let rate_hz = self.rates_hz.get(population).map_or(5.0, |rate| rate.max(0.1));
+        network.populations[population].neurons.len() as f64 * rate_hz * network.dt_ms / 1000.0
     }
 }
 
@@ -80,9 +80,9 @@ pub enum BuildError {
     #[error(transparent)]
     List(#[from] ModelError),
     #[error(
-        "projections[{projection}] gives each target {indegree:.3e} synapses, and the limit is {MOST_SYNAPSES:.3e}: use fewer and heavier ones"
+        "projections[{projection}] gives each target {indegree:.3e} synapses, and the limit is {limit:.3e}: use fewer and heavier ones"
     )]
-    Indegree { projection: usize, indegree: f64 },
+    Indegree { projection: usize, indegree: f64, limit: f64 },
     #[error(
         "projections[{projection}].weight: {weight} would be distorted, since the heaviest input of {target} \
          makes its sums count in steps of {quantum:.1e}: bring the lightest and the heaviest weights closer \
@@ -93,39 +93,4 @@ pub enum BuildError {
     State { first: u32, last: u32 },
     #[error("cannot start a thread ({0}): use fewer --threads or --ranks")]
     Thread(#[from] std::io::Error),
-}
-
-/// Refuses the few valid models that exceed the engine's number formats.
-pub fn check(network: &Network) -> Result<(), BuildError> {
-    for (target, incoming) in network.populations.iter().zip(incoming(network)) {
-        let quantum = Quantum::new(network, &incoming).0;
-        for projection in incoming {
-            let indegree = Tiling::new(network, 0, projection).mean_indegree;
-            if indegree > MOST_SYNAPSES {
-                return Err(BuildError::Indegree { projection, indegree });
-            }
-            let (weight, coarsest) =
-                (network.projections[projection].weight, coarsest_quantum(&network.projections[projection]));
-            if weight != Value::Constant(0.0) && quantum > coarsest {
-                return Err(BuildError::TinyWeight {
-                    projection,
-                    target: target.name.clone(),
-                    weight,
-                    quantum,
-                });
-            }
-        }
-    }
-    Ok(())
-}
-
-/// For each population, the projections that bring it synapses.
-pub(crate) fn incoming(network: &Network) -> Vec<Vec<usize>> {
-    let mut incoming = vec![Vec::new(); network.populations.len()];
-    for (index, projection) in network.projections.iter().enumerate() {
-        if network.expected_synapses(projection) > 0.0 {
-            incoming[projection.target].push(index);
-        }
-    }
-    incoming
 }

@@ -1,6 +1,8 @@
 //! Hints about memory. The safe twin of each is to do nothing.
 
-const HUGE_PAGE: usize = 2 << 20;
+use std::ops::{Deref, DerefMut, Range};
+
+pub const HUGE_PAGE: usize = 2 << 20;
 
 /// Asks for the cache line of `items[index]`, which need not exist.
 #[inline(always)]
@@ -17,10 +19,15 @@ pub fn prefetch<T>(items: &[T], index: usize) {
 
 /// An empty vector that gets huge pages as it fills: far fewer faults then, and fewer page walks later.
 pub fn roomy<T>(capacity: usize) -> Vec<T> {
-    let mut items = Vec::<T>::with_capacity(capacity);
+    let mut items = Vec::with_capacity(capacity);
+    advise_huge_pages(&mut items);
+    items
+}
+
+fn advise_huge_pages<T>(items: &mut Vec<T>) {
     let start = items.as_mut_ptr().cast::<u8>();
     let skipped = start.align_offset(HUGE_PAGE);
-    let len = (capacity * size_of::<T>()).saturating_sub(skipped) / HUGE_PAGE * HUGE_PAGE;
+    let len = (items.capacity() * size_of::<T>()).saturating_sub(skipped) / HUGE_PAGE * HUGE_PAGE;
     #[cfg(target_os = "linux")]
     if len > 0 {
         #[expect(unsafe_code, reason = "no safe call gives this advice for memory from the allocator")]
@@ -29,14 +36,33 @@ pub fn roomy<T>(capacity: usize) -> Vec<T> {
             rustix::mm::madvise(start.wrapping_add(skipped).cast(), len, rustix::mm::Advice::LinuxHugepage)
         };
     }
-    items
 }
 
-/// The size of a core's second-level cache.
-pub fn cache_bytes() -> f64 {
-    #[cfg(target_arch = "x86_64")]
-    if let kib @ 1.. = std::arch::x86_64::__cpuid(0x8000_0006).ecx >> 16 {
-        return f64::from(kib) * 1024.0;
+/// Zeros that take memory only where they are written, in huge pages.
+pub struct Zeroed<T> {
+    items: Vec<T>,
+    aligned: Range<usize>,
+}
+
+impl<T: Clone + Default> Zeroed<T> {
+    pub fn new(len: usize) -> Self {
+        let mut items = vec![T::default(); len + HUGE_PAGE / size_of::<T>()];
+        advise_huge_pages(&mut items);
+        let first = items.as_ptr().align_offset(HUGE_PAGE).min(items.len() - len);
+        Self { items, aligned: first..first + len }
     }
-    1e6
+}
+
+impl<T> Deref for Zeroed<T> {
+    type Target = [T];
+
+    fn deref(&self) -> &[T] {
+        &self.items[self.aligned.clone()]
+    }
+}
+
+impl<T> DerefMut for Zeroed<T> {
+    fn deref_mut(&mut self) -> &mut [T] {
+        &mut self.items[self.aligned.clone()]
+    }
 }

@@ -1,30 +1,38 @@
 //! Wiring, neurons and delivery for given ranges of neurons.
 //!
-//! The owned neurons are cut into *blocks*, each worked by one thread at a time. A spike goes from the
-//! `feed` through a block's `wiring` into its `inbox`, and from there, when its step comes, into the
-//! block's `neurons`. Nothing here knows of ranks, sockets or the store, and no choice made here
-//! (threads, blocks, stored or drawn, ring or buckets, instructions) can change a spike.
+//! Nothing here knows of ranks, sockets or the store, and no choice made here (threads, blocks, stored or
+//! procedural synapses, instructions) can change a spike. Each module uses only those below it:
+//!
+//! ```text
+//! cpu         the `Engine` for CPUs: blocks of neurons, and the threads that advance them
+//! layout      how to cut the neurons into blocks, and which synapses to store
+//! delivery    from spikes to the sums of a step         neurons   from sums to spikes
+//! wiring      what the synapses are
+//! random, sums, simd, hints, lock
+//! ```
 
-mod block;
 mod config;
+mod cpu;
+mod delivery;
 mod engine;
-mod feed;
 mod hints;
-mod inbox;
 mod layout;
+mod limits;
 mod listing;
+mod lock;
 mod neurons;
 mod random;
-mod round;
 mod simd;
-mod team;
+mod sums;
 mod wiring;
 
-pub use config::{BuildError, Config, SynapseMode, check};
-pub use engine::{Engine, Tally};
+pub use config::{BuildError, Config, SynapseMode};
+pub use cpu::CpuEngine;
+pub use engine::{Checkpoint, Engine, Tally};
 pub use layout::{Footprint, footprint};
-pub use listing::{synapse_digest, synapses};
+pub use limits::check;
+pub use listing::{Method, synapse_digest, synapses, synapses_by};
 pub use simd::Instructions;
 
 /// Raised by any change to the bits of a synapse, a spike or a saved state.
-pub const NUMERICS_VERSION: u32 = 2;
+pub const NUMERICS_VERSION: u32 = 3;

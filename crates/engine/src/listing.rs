@@ -2,56 +2,94 @@
 
 use std::ops::Range;
 
-use fearless_simd::dispatch;
-use ranvier_model::{Digest, Network, NeuronId, Rule, Synapse};
+use ranvier_model::{Digest, Network, NeuronId, Synapse};
 
-use crate::inbox::{Events, Quantum, Weights};
-use crate::simd::{self, WIDE};
-use crate::wiring::{Bundle, Listed, Tiling, WIDEST};
+use crate::sums::MOST_NEURONS;
+use crate::wiring::{self, Scratch, Tile, TileSynapse, Tiling, Weights};
 use crate::{BuildError, Instructions};
 
-/// Emits every synapse that ends on `targets`, holding about a tile of them at a time.
+/// Emits every synapse that ends on `targets`, holding only a few of them at a time.
 pub fn synapses(
     network: &Network,
     seed: u64,
     targets: Range<NeuronId>,
+    emit: impl FnMut(Synapse),
+) -> Result<(), BuildError> {
+    synapses_by(network, seed, targets, Method::Kernels(Instructions::Best), emit)
+}
+
+/// A way to make synapses. All give the same ones, in different orders.
+#[derive(Clone, Copy, Debug)]
+pub enum Method {
+    /// The vector kernels that engines use.
+    Kernels(Instructions),
+    /// The plain scalar code that defines them.
+    Definition,
+}
+
+/// [`synapses`] by a given method, for comparing the methods.
+pub fn synapses_by(
+    network: &Network,
+    seed: u64,
+    targets: Range<NeuronId>,
+    method: Method,
     mut emit: impl FnMut(Synapse),
 ) -> Result<(), BuildError> {
-    let (level, incoming) = (Instructions::Best.level(), crate::config::incoming(network));
+    let level =
+        if let Method::Kernels(instructions) = method { instructions } else { Instructions::Portable }
+            .level();
+    let (incoming, mut scratch) = (wiring::incoming(network), Scratch::default());
     for (population, targets) in network.pieces(targets) {
-        let (first, quantum) =
-            (network.populations[population].neurons.start, Quantum::new(network, &incoming[population]));
+        let first = network.populations[population].neurons.start;
+        let scale = wiring::fixed_point_scale(network, &incoming[population]);
         for &index in &incoming[population] {
-            let (projection, tiling) = (&network.projections[index], Tiling::new(network, seed, index));
-            if let Rule::List(list) = &projection.rule {
-                for start in targets.clone().step_by(WIDEST as usize) {
-                    let block = start..targets.end.min(start.saturating_add(WIDEST));
-                    Listed::read(network, projection, list, &block, quantum)?.each(start, quantum, &mut emit);
-                }
-                continue;
-            }
-            let weights = Weights::new(&projection.weight, quantum);
-            for tile in tiling
-                .covering(&(targets.start - first..targets.end - first))
-                .map(|tile| tiling.targets_of(tile))
-            {
-                let block = targets.start.max(first + tile.start)..targets.end.min(first + tile.end);
-                let bundle = Bundle::new(level, network, seed, index, &block, true, 0);
-                dispatch!(level, simd => bundle.each_row(simd, |source, events| {
-                    for start in (0..events.len).step_by(WIDE) {
-                        let mut counts = [0; WIDE];
-                        weights.counts(simd::load_wide(simd, &events.entries[..], start), &mut counts);
-                        for (at, count) in (start..events.len).zip(counts) {
-                            let target = block.start + (events.entries[at] & Events::NOWHERE);
-                            let weight = quantum.weight(count);
-                            emit(Synapse { source, target, weight, delay_steps: events.steps[at] });
-                        }
+            let projection = &network.projections[index];
+            if let Some(list) = projection.rule.list() {
+                for start in targets.clone().step_by(2 * MOST_NEURONS as usize) {
+                    let part = start..targets.end.min(start.saturating_add(2 * MOST_NEURONS));
+                    for synapse in list.read(network, projection, part)? {
+                        emit(Synapse {
+                            weight: scale.count(synapse.weight) as f64 * scale.quantum(),
+                            ..synapse
+                        });
                     }
-                }));
+                }
+            }
+            let Some(tiling) = Tiling::of(network, projection) else { continue };
+            let (weights, first_source) = (
+                Weights::new(&projection.weight, scale),
+                network.populations[projection.source].neurons.start,
+            );
+            let wanted = targets.start - first..targets.end - first;
+            for tile in wiring::tiles(level, network, seed, index, tiling, &wanted) {
+                each_synapse(&tile, method, &mut scratch, |synapse| {
+                    let (target, count) = weights.decode(synapse.entry);
+                    let (source, target) =
+                        (first_source + synapse.source, first + tile.targets.start + target);
+                    if targets.contains(&target) {
+                        emit(Synapse {
+                            source,
+                            target,
+                            weight: count as f64 * scale.quantum(),
+                            delay_steps: synapse.delay,
+                        });
+                    }
+                });
             }
         }
     }
     Ok(())
+}
+
+fn each_synapse(tile: &Tile, method: Method, scratch: &mut Scratch, mut show: impl FnMut(TileSynapse)) {
+    let mut synapses = Vec::new();
+    for sources in tile.tiling().source_chunks(0..tile.tiling().sources, tile.targets.len()) {
+        match method {
+            Method::Kernels(_) => tile.list(sources, &tile.targets, scratch, &mut synapses),
+            Method::Definition => synapses.extend(sources.flat_map(|source| tile.defined_synapses(source))),
+        }
+        synapses.drain(..).for_each(&mut show);
+    }
 }
 
 /// One synapse's part in the digest of a network's wiring.

@@ -4,7 +4,7 @@ use std::ops::{Deref, DerefMut};
 use std::str::FromStr;
 
 use fearless_simd::prelude::*;
-use fearless_simd::{Level, f32x16, u32x16};
+use fearless_simd::{Level, f32x16, mask32x16, u32x16};
 use serde::{Deserialize, Serialize};
 
 /// Kernels work on this many items at a time.
@@ -41,6 +41,7 @@ macro_rules! wide {
 pub(crate) use wide;
 
 /// A buffer in which no vector straddles two cache lines.
+#[derive(Clone, Copy)]
 #[repr(align(64))]
 pub struct Aligned<T>(pub T);
 
@@ -109,6 +110,34 @@ pub fn lookup<S: Simd>(table: &[u32; 32], index: u32x16<S>) -> u32x16<S> {
     u32x16::from_fn(simd, |lane| table[index[lane] as usize % 32])
 }
 
+/// `table[index]` in each lane, or the table's last item for an index beyond it.
+#[inline(always)]
+pub fn gather<S: Simd>(table: &[u32], index: u32x16<S>) -> u32x16<S> {
+    let simd = index.simd;
+    #[cfg(target_arch = "x86_64")]
+    if let Some(avx512) = simd.level().as_avx512() {
+        return u32x16::load_array(simd, x86::gather(avx512, table, index.to_array()));
+    }
+    let (index, last) = (index.to_array(), table.len() - 1);
+    u32x16::from_fn(simd, |lane| table[last.min(index[lane] as usize)])
+}
+
+/// `count as f64`. Before AVX-512 vectors have no such instruction, so each half of the count is written into
+/// the mantissa of a float. The halves are exact, and their sum is rounded just as the conversion would be.
+#[inline(always)]
+pub fn to_float<S: Simd>(simd: S, count: i64) -> f64 {
+    #[cfg(target_arch = "x86_64")]
+    if simd.level().as_avx512().is_none() {
+        const TWO_52: f64 = (1u64 << 52) as f64;
+        const TWO_84: f64 = (1u128 << 84) as f64;
+        const TWO_63: f64 = (1u64 << 63) as f64;
+        let low = f64::from_bits(TWO_52.to_bits() | count as u64 & 0xffff_ffff);
+        let high = f64::from_bits(TWO_84.to_bits() | (count as u64 ^ 1 << 63) >> 32);
+        return (high - (TWO_84 + TWO_63 + TWO_52)) + low;
+    }
+    count as f64
+}
+
 /// 32 rows of four numbers, held both ways round since CPUs differ in which they read faster.
 pub struct Table {
     /// Padded, so that any byte is a valid start.
@@ -120,6 +149,10 @@ impl Table {
     pub fn new(rows: [[f32; 4]; 32]) -> Self {
         let columns = std::array::from_fn(|column| rows.map(|row| row[column].to_bits()));
         Self { rows: Aligned(std::array::from_fn(|at| rows[at / 4 % 32][at % 4])), columns: Aligned(columns) }
+    }
+
+    pub fn row(&self, index: u32) -> [f32; 4] {
+        std::array::from_fn(|column| self.rows[index as usize * 4 + column])
     }
 
     /// The four numbers of row `index % 32`, in each lane.
@@ -161,6 +194,52 @@ pub fn store<S: Simd>(vector: u32x16<S>, items: &mut [u32], at: usize) {
     vector.store_slice(&mut items[at..at + LANES]);
 }
 
+/// Writes the lanes that `keep` picks from `items[at]` on, and says how many. It may overwrite a vector's worth.
+#[inline(always)]
+pub fn store_kept<S: Simd>(vector: u32x16<S>, keep: mask32x16<S>, items: &mut [u32], at: usize) -> usize {
+    store(vector.compress(keep), items, at);
+    keep.to_bitmask().count_ones() as usize
+}
+
+/// Writes `lane.round_ties_even() as i64 + offset` for each lane, which must be below 2⁵¹ in magnitude.
+#[inline(always)]
+pub fn store_rounded<S: Simd>(vector: f32x16<S>, offset: i64, items: &mut [i64; LANES]) {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(avx512) = vector.simd.level().as_avx512() {
+        return *items = x86::round(avx512, vector.to_array(), offset);
+    }
+    // Adding this rounds a number, and leaves it in the low bits of the sum.
+    const ROUNDER: f64 = (3u64 << 51) as f64;
+    for (item, lane) in items.iter_mut().zip(vector.to_array()) {
+        *item = ((f64::from(lane) + ROUNDER).to_bits() as i64)
+            .wrapping_add(offset.wrapping_sub(ROUNDER.to_bits() as i64));
+    }
+}
+
+/// The high and the low 32 bits of each product. The `factors` are below 2¹⁶.
+#[inline(always)]
+pub fn multiply_wide<S: Simd>(words: u32x16<S>, factors: u32x16<S>) -> (u32x16<S>, u32x16<S>) {
+    let (high, low) = ((words >> 16) * factors, (words & 0xffff) * factors);
+    ((high + (low >> 16)) >> 16, (high << 16) + low)
+}
+
+/// The places in four vectors whose numbers are at most `limit`, in order.
+#[inline(always)]
+pub fn lanes_at_most<S: Simd>(vectors: Wide<u32x16<S>>, limit: u32) -> impl Iterator<Item = usize> {
+    let [a, b, c, d] = wide!(|i| vectors[i].simd_le(limit).to_bitmask() << (i * LANES));
+    set_bits(a | b | c | d)
+}
+
+/// The places of the bits that are set, in order.
+#[inline(always)]
+pub fn set_bits(mut left: u64) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let lane = (left != 0).then(|| left.trailing_zeros() as usize)?;
+        left &= left - 1;
+        Some(lane)
+    })
+}
+
 /// The four vectors that start at `items[at]`.
 #[inline(always)]
 pub fn load_wide<S: Simd>(simd: S, items: &[u32], at: usize) -> Wide<u32x16<S>> {
@@ -180,7 +259,7 @@ mod x86 {
     use std::arch::x86_64::*;
 
     use fearless_simd::prelude::*;
-    use fearless_simd::{Avx512, f32x4, f32x8, kernel, u32x16};
+    use fearless_simd::{Avx512, f32x4, f32x8, i64x8, kernel, u32x16};
 
     /// The library's own detection also asks for `xsaves`, which many virtual machines hide.
     pub fn avx512() -> Option<Avx512> {
@@ -206,6 +285,35 @@ mod x86 {
             let high = u32x16::from_slice(simd, &table[16..]).into();
             let index = u32x16::load_array(simd, index).into();
             u32x16::simd_from(simd, _mm512_permutex2var_epi32(low, index, high)).to_array()
+        }
+    );
+
+    kernel!(
+        #[inline(always)]
+        pub fn gather(simd: Avx512, table: &[u32], index: [u32; 16]) -> [u32; 16] {
+            let last =
+                i32::try_from(table.len()).ok().filter(|&len| len > 0).expect("a table has some items") - 1;
+            let index = u32x16::load_array(simd, index).min(last as u32).into();
+            #[expect(
+                unsafe_code,
+                reason = "the compiler does not turn the safe twin's 16 loads into a gather"
+            )]
+            // SAFETY: no index is negative or beyond the table's last item.
+            let items = unsafe { _mm512_i32gather_epi32::<4>(index, table.as_ptr().cast()) };
+            u32x16::simd_from(simd, items).to_array()
+        }
+    );
+
+    kernel!(
+        #[inline(always)]
+        pub fn round(simd: Avx512, numbers: [f32; 16], offset: i64) -> [i64; 16] {
+            let mut rounded = [0; 16];
+            for at in [0, 8] {
+                let half = f32x8::from_slice(simd, &numbers[at..at + 8]).into();
+                (i64x8::simd_from(simd, _mm512_cvtps_epi64(half)) + offset)
+                    .store_slice(&mut rounded[at..at + 8]);
+            }
+            rounded
         }
     );
 

@@ -34,6 +34,8 @@ pub struct Exchange {
     start: Step,
     inlets: Vec<Inlet>,
     inlet_of: BTreeMap<(Rank, ChannelId), usize>,
+    /// For each population whose spikes the engine takes, the inlets that bring them.
+    inlets_taken: BTreeMap<usize, Vec<usize>>,
     /// One for each inlet, and last the rank's own.
     sources: Vec<Source>,
     /// Ascending by receiver and channel.
@@ -59,7 +61,12 @@ impl Exchange {
         for (index, outlet) in outlets.iter().enumerate() {
             outlet.sources.iter().for_each(|&source| sources[source].outlets.push(index));
         }
+        let mut inlets_taken = BTreeMap::<usize, Vec<usize>>::new();
+        for (index, route) in inbound.iter().enumerate() {
+            route.take.iter().for_each(|population| inlets_taken.entry(population).or_default().push(index));
+        }
         Self {
+            inlets_taken,
             populations: network.populations.iter().map(|population| population.neurons.clone()).collect(),
             start,
             inlet_of: inbound.iter().map(|route| (route.from, route.channel)).zip(0..).collect(),
@@ -120,6 +127,13 @@ impl Exchange {
     /// Appends the other ranks' spikes that have arrived for the engine, each once and in no particular order.
     pub fn take_heard(&mut self, heard: &mut Vec<Spike>) {
         heard.append(&mut self.heard);
+    }
+
+    /// Populations, each with a step through which all other ranks' spikes of it have arrived.
+    pub fn received_through(&self) -> impl Iterator<Item = (usize, Step)> {
+        self.inlets_taken.iter().filter_map(|(&population, inlets)| {
+            Some((population, inlets.iter().map(|&inlet| self.sources[inlet].through).min()??))
+        })
     }
 
     /// The last step that may be taken on what has been heard. `Step::MAX` if nothing feeds this rank.

@@ -172,14 +172,9 @@ impl Section {
 }
 
 fn rule_text(rule: &Rule, list_digest: impl Display) -> String {
-    match rule {
-        Rule::FixedTotalNumber(total) => format!("fixed_total_number {total}"),
-        Rule::FixedIndegree(indegree) => format!("fixed_indegree {indegree}"),
-        Rule::FixedOutdegree(outdegree) => format!("fixed_outdegree {outdegree}"),
-        Rule::PairwiseBernoulli(p) => format!("pairwise_bernoulli {p}"),
-        Rule::OneToOne => "one_to_one".to_owned(),
-        Rule::AllToAll => "all_to_all".to_owned(),
-        Rule::List(list) => format!("a list of {} synapses (digest {list_digest})", list.synapses),
+    match rule.list() {
+        Some(_) => format!("{rule} (digest {list_digest})"),
+        None => rule.to_string(),
     }
 }
 

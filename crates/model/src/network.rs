@@ -5,7 +5,8 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, NeuronId, Step, Value};
+use crate::rule::Candidates;
+use crate::{Digest, NeuronId, Rule, Step, Value};
 
 /// Populations and the projections between them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -103,6 +104,24 @@ pub struct IafParams<T> {
     pub i_e_pa: T,
 }
 
+impl<T> IafParams<T> {
+    /// Applies `f` to each parameter, in the order of the fields.
+    pub fn map<U>(&self, mut f: impl FnMut(&T) -> U) -> IafParams<U> {
+        IafParams {
+            c_m_pf: f(&self.c_m_pf),
+            tau_m_ms: f(&self.tau_m_ms),
+            tau_syn_ex_ms: f(&self.tau_syn_ex_ms),
+            tau_syn_in_ms: f(&self.tau_syn_in_ms),
+            t_ref_ms: f(&self.t_ref_ms),
+            e_l_mv: f(&self.e_l_mv),
+            v_reset_mv: f(&self.v_reset_mv),
+            v_th_mv: f(&self.v_th_mv),
+            v_min_mv: f(&self.v_min_mv),
+            i_e_pa: f(&self.i_e_pa),
+        }
+    }
+}
+
 /// A Poisson rate that holds for a time.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RateSpan {
@@ -147,29 +166,32 @@ pub struct Projection {
     pub weight: Value,
     /// Rounds to between 1 and [`MAX_DELAY_STEPS`] steps. For a list: uniform between its extremes.
     pub delay_ms: Value,
+    /// Which of the target's inputs the weights are added to.
+    pub receptor: Receptor,
+}
+
+/// One of the inputs that a neuron sums apart from each other, such as excitation and inhibition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Receptor {
+    /// All weights go to the receptor with this number.
+    Index(usize),
+    /// Negative weights go to receptor 1, and the others to receptor 0.
+    BySign,
+}
+
+impl Receptor {
+    /// The number of the receptor for one weight.
+    #[inline]
+    pub fn index(self, is_negative: bool) -> usize {
+        match self {
+            Self::Index(index) => index,
+            Self::BySign => is_negative.into(),
+        }
+    }
 }
 
 /// The longest delay that a synapse can hold.
 pub const MAX_DELAY_STEPS: Step = 65_000;
-
-/// A connection rule, after Senk et al. 2022.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Rule {
-    /// Exactly this many synapses.
-    FixedTotalNumber(u64),
-    /// Exactly this many for each target.
-    FixedIndegree(u32),
-    /// Exactly this many for each source.
-    FixedOutdegree(u32),
-    /// Each pair once, with this probability.
-    PairwiseBernoulli(f64),
-    /// The populations are of one size.
-    OneToOne,
-    /// Each pair once.
-    AllToAll,
-    /// Synapses given one by one.
-    List(ConnectionList),
-}
 
 /// Where listed synapses are found.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -227,17 +249,12 @@ impl Network {
     /// A projection's number of synapses: exact, except for the Bernoulli rule.
     pub fn expected_synapses(&self, projection: &Projection) -> f64 {
         let [sources, targets] =
-            [projection.source, projection.target].map(|index| self.populations[index].neurons.len() as f64);
-        let autapses_left_out = if projection.allow_autapses { 0.0 } else { targets };
-        match &projection.rule {
-            Rule::FixedTotalNumber(total) => *total as f64,
-            Rule::FixedIndegree(indegree) => f64::from(*indegree) * targets,
-            Rule::FixedOutdegree(outdegree) => f64::from(*outdegree) * sources,
-            Rule::PairwiseBernoulli(p) => p * (sources * targets - autapses_left_out),
-            Rule::OneToOne => targets - autapses_left_out,
-            Rule::AllToAll => sources * targets - autapses_left_out,
-            Rule::List(list) => list.synapses as f64,
-        }
+            [projection.source, projection.target].map(|index| self.populations[index].neurons.len() as u64);
+        projection.rule.expected_synapses(Candidates {
+            sources,
+            targets,
+            allow_autapses: projection.allow_autapses,
+        })
     }
 
     /// Rounds a delay to the nearest step. Halves go up, also those that division left a hair short.
@@ -267,7 +284,30 @@ impl Network {
     }
 }
 
+impl Iaf {
+    /// How many receptors it has. Excitation and inhibition that decay alike need only one between them.
+    pub fn receptors(&self) -> usize {
+        let IafParams { tau_syn_ex_ms, tau_syn_in_ms, .. } = self.params;
+        let decay_alike = matches!(tau_syn_ex_ms, Value::Constant(_)) && tau_syn_ex_ms == tau_syn_in_ms;
+        if decay_alike || matches!(self.shape, PscShape::Delta { .. }) { 1 } else { 2 }
+    }
+
+    /// Where these weights go. As in NEST, the sign of each weight decides.
+    pub fn receptor_for(&self, weight: &Value) -> Receptor {
+        match weight.extremes() {
+            (least, _) if least >= 0.0 || self.receptors() == 1 => Receptor::Index(0),
+            (_, most) if most <= 0.0 => Receptor::Index(1),
+            _ => Receptor::BySign,
+        }
+    }
+}
+
 impl Population {
+    /// How many inputs each neuron sums apart from each other. A source has none.
+    pub fn receptors(&self) -> usize {
+        if let Dynamics::Iaf(iaf) = &self.dynamics { iaf.receptors() } else { 0 }
+    }
+
     /// The steps between the arrival of input and its first effect on the voltage: a current needs one.
     pub fn input_lag_steps(&self) -> Step {
         match &self.dynamics {

@@ -42,6 +42,30 @@ impl Value {
         }
     }
 
+    /// The share of all draws that lie below `x`. Gives the same bits on every platform.
+    pub fn cdf(&self, x: f64) -> f64 {
+        match *self {
+            Self::Constant(constant) => f64::from(constant < x),
+            Self::Uniform { min, max } => ((x - min) / (max - min)).clamp(0.0, 1.0),
+            Self::Normal { mean, std, min, max } => truncated_cdf([min, x, max].map(|x| (x - mean) / std)),
+            Self::Lognormal { mean, std, min, max, negative: true } => {
+                1.0 - Self::Lognormal { mean, std, min: -max, max: -min, negative: false }.cdf(-x)
+            }
+            Self::Lognormal { mean, std, min, max, negative: false } => {
+                truncated_cdf([min, x, max].map(|x| (libm::log(x.max(0.0)) - mean) / std))
+            }
+        }
+    }
+
+    /// The distribution of those draws that are at least `floor`, of which there must be some.
+    pub fn above(mut self, floor: f64) -> Self {
+        if let Self::Uniform { min, .. } | Self::Normal { min, .. } | Self::Lognormal { min, .. } = &mut self
+        {
+            *min = min.max(floor);
+        }
+        self
+    }
+
     /// The least and the greatest number that can be drawn.
     pub fn extremes(&self) -> (f64, f64) {
         (self.quantile(0.0), self.quantile(1.0))
@@ -79,6 +103,13 @@ impl fmt::Display for Value {
 
 fn normal_cdf(z: f64) -> f64 {
     0.5 * libm::erfc(-z * FRAC_1_SQRT_2)
+}
+
+/// The share of a standard normal cut to `low..high` that lies below `z`, computed from the nearer tail.
+fn truncated_cdf([low, z, high]: [f64; 3]) -> f64 {
+    let side = if low > 0.0 { -1.0 } else { 1.0 };
+    let [low, z, high] = [low, z.clamp(low, high), high].map(|z| normal_cdf(side * z));
+    (z - low) / (high - low)
 }
 
 /// The quantile of a standard normal cut to `low..high`, computed from the nearer tail to keep its digits.

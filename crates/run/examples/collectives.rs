@@ -13,7 +13,7 @@ use mpi::collective::SystemOperation;
 use mpi::datatype::PartitionMut;
 use mpi::topology::{Color, SimpleCommunicator};
 use mpi::traits::{Communicator, CommunicatorCollectives};
-use ranvier_engine::{Config, Engine};
+use ranvier_engine::{Config, CpuEngine, Engine};
 use ranvier_exchange::mpi::Endpoint;
 use ranvier_exchange::{Exchange, Transport};
 use ranvier_model::{Model, Network, Spike, Step};
@@ -44,7 +44,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let plan = Plan::new(&network, &[machine], &costs, &options);
         let (rates_hz, memory_bytes) = (costs.rates_hz.clone(), 1 << 30);
         let config = Config { threads: 1, rates_hz, steps_left: steps, memory_bytes, ..Config::default() };
-        let mut engine = Engine::build(network.clone(), 1, &plan.owned(&network, rank), &config)?;
+        let mut engine = CpuEngine::build(network.clone(), 1, &plan.owned(&network, rank), &config, None)?;
         let routes = plan.routes(&network, rank);
         let peers: Vec<_> = routes.peers().into_iter().map(|peer| (peer, first + peer as i32)).collect();
         let mut links = endpoint.connect(epoch, &peers, true);
@@ -74,7 +74,7 @@ fn main() -> Result<(), Box<dyn Error>> {
 
 /// The rank's loop, without windows. Like the others, it gives how many spikes the rank fired.
 fn by_routes(
-    engine: &mut Engine,
+    engine: &mut CpuEngine,
     group: &SimpleCommunicator,
     network: &Network,
     routes: Routes,
@@ -97,10 +97,10 @@ fn by_routes(
         }
         spikes.clear();
         exchange.take_heard(&mut spikes);
-        engine.hear(&spikes);
+        engine.receive(&spikes);
         let until = exchange.horizon().min(exchange.next_send());
         if until == engine.step() {
-            engine.deliver();
+            while engine.prepare() {}
             wait = Duration::from_millis(1);
             continue;
         }
@@ -120,25 +120,31 @@ fn transmit(exchange: &mut Exchange, links: &mut impl Transport) -> Result<(), B
 }
 
 /// Computes for a whole lookahead, and then gathers: in slots of one size, or first the counts.
-fn in_turn(engine: &mut Engine, group: &SimpleCommunicator, steps: Step, period: Step, counted: bool) -> u64 {
+fn in_turn(
+    engine: &mut CpuEngine,
+    group: &SimpleCommunicator,
+    steps: Step,
+    period: Step,
+    counted: bool,
+) -> u64 {
     let (mut slots, mut own, mut fired) = (Slots::default(), Vec::new(), 0);
     while engine.step() < steps {
         own.clear();
         engine.advance((engine.step() + period).min(steps), &mut own);
         fired += own.len() as u64;
         if counted {
-            engine.hear(&by_counts(group, &own));
+            engine.receive(&by_counts(group, &own));
         } else {
             slots.fill(group, &own);
             group.all_gather_into(&slots.mine[..], &mut slots.all[..]);
-            engine.hear(&slots.empty(group, &own));
+            engine.receive(&slots.empty(group, &own));
         }
     }
     fired
 }
 
 /// Gathers the spikes of one half of the lookahead while it computes the next.
-fn overlapped(engine: &mut Engine, group: &SimpleCommunicator, steps: Step, period: Step) -> u64 {
+fn overlapped(engine: &mut CpuEngine, group: &SimpleCommunicator, steps: Step, period: Step) -> u64 {
     assert!(period > 0, "a lookahead of one step leaves nothing to overlap");
     let (mut slots, mut last, mut fired) = (Slots::default(), Vec::new(), 0);
     while engine.step() < steps {
@@ -149,7 +155,7 @@ fn overlapped(engine: &mut Engine, group: &SimpleCommunicator, steps: Step, peri
             engine.advance((engine.step() + period).min(steps), &mut own);
             gather.wait();
         });
-        engine.hear(&slots.empty(group, &last));
+        engine.receive(&slots.empty(group, &last));
         (fired, last) = (fired + own.len() as u64, own);
     }
     fired

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use ranvier_engine::Engine;
+use ranvier_engine::{CpuEngine, Engine};
 use ranvier_model::{Network, Step};
 use ranvier_plan::{Options, Plan, Rank};
 use serde::Serialize;
@@ -157,11 +157,12 @@ impl Rehearsal {
         }
         let began = Instant::now();
         let owned = plan.owned(network, rank);
-        let engine = Engine::build(
+        let engine = CpuEngine::build(
             network.clone(),
             seed,
             &owned,
             &resources.engine_config(network, plan, &owned, *steps),
+            None,
         )?;
         let peers = plan.routes(network, rank).peers().len();
         Ok(DryRun {

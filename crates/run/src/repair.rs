@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ranvier_engine::{Engine, NUMERICS_VERSION};
+use ranvier_engine::{Checkpoint, CpuEngine, Engine, NUMERICS_VERSION};
 use ranvier_model::Step;
 use ranvier_store::{Content, SavedState, Store, Verdict};
 
@@ -44,11 +44,9 @@ pub async fn repair(store: &Store, verdict: &Verdict, mut on_window: impl FnMut(
     let all = plan.owned(&network, 0);
     let SavedState { step, states, tail } = store.load_first_state(history, &all).await?;
     let config = resources.engine_config(&network, &plan, &all, last_damaged - step);
-    let mut engine = Engine::build(network.clone(), genesis.seed, &all, &config)?;
-    if step > 0 {
-        engine.restore(step, &states)?;
-        engine.hear(&tail);
-    }
+    let checkpoint = (step > 0).then_some(Checkpoint { step, states: &states });
+    let mut engine = CpuEngine::build(network.clone(), genesis.seed, &all, &config, checkpoint)?;
+    engine.receive(&tail);
 
     let mut recorder = Recorder::new(&network, tail);
     let mut latest = history.clone();

@@ -1,36 +1,31 @@
-//! What a layout will take, and which synapses are worth their memory.
+//! The memory that a layout will take.
 
 use std::ops::Range;
 
-use ranvier_model::{Dynamics, Network, NeuronId, Rule, Synapse};
+use ranvier_model::{Network, NeuronId, Synapse, Value};
 
-use super::{BlockLayout, Input};
-use crate::inbox::{Inbox, MOST_ENTRIES_PER_SUM};
-use crate::neurons::IafNeurons;
-use crate::wiring::{self, Listed, Rows, Stored, Tiling};
+use super::{Layout, cost};
+use crate::delivery::{
+    DelayBuffer, EVENTS_WORTH_SORTING, InputSpec, MOST_BUCKETS, MOST_ENTRIES, STEPS_AHEAD, Sorter,
+    StoredBuilder,
+};
+use crate::neurons::Neurons;
+use crate::sums::SumsPool;
+use crate::wiring::{BATCH, RowLengths, TargetRule, TileSynapse, Tiling};
 use crate::{Config, SynapseMode};
 
-/// Nanoseconds to draw a synapse, to read a stored one, and to write one to fresh memory.
-const DRAW_NS: f64 = 3.5;
-const READ_NS: f64 = 0.5;
-const STORE_NS: f64 = 10.0;
-/// Storing a sliver of a large network takes gigabytes and gains nothing: it waits for its inboxes, not for drawing.
-const LEAST_SHARE_STORED: f64 = 0.2;
-const PETTY_BYTES: f64 = 1e9;
-/// The rest is left for bursts and for windows on their way to the store.
-const SHARE_OF_MEMORY: f64 = 0.7;
-/// Buckets take this many times their mean contents: they keep the room that the busiest moment needed, and
-/// the allocator keeps some of what they outgrew.
-const SURGE: f64 = 2.3;
-/// A projection's delays and bookkeeping on one block, and the unfilled ends of its buckets.
-const INPUT_BYTES: f64 = 8192.0;
-/// A stable sort takes at least half as much room again as what it sorts.
-const SORTING_ROOM: f64 = 1.5;
+/// Buffers and histories take this many times their mean contents, since activity comes in waves and the
+/// allocator keeps what the busiest moment needed.
+const SURGE: f64 = 1.6;
+/// A projection's tables and bookkeeping on one block.
+const INPUT_BYTES: f64 = 2048.0;
+/// A thread's stack and working space.
+const THREAD_BYTES: f64 = 256e3;
 
 /// The memory that an engine is expected to take.
 #[derive(Clone, Copy, Debug)]
 pub struct Footprint {
-    /// With every synapse drawn that can be.
+    /// With every synapse procedural that can be.
     pub drawn_bytes: u64,
     /// With every synapse stored.
     pub stored_bytes: u64,
@@ -46,136 +41,150 @@ pub struct Footprint {
 
 /// Predicts an engine's memory without building it.
 pub fn footprint(network: &Network, owned: &[Range<NeuronId>], config: &Config) -> Footprint {
-    let mut blocks = super::all_drawn(network, owned, config);
-    let (drawn_bytes, always_stored) = (bytes(network, &blocks) as u64, stored_synapses(&blocks));
-    choose_stored(network, &mut blocks, config, SynapseMode::Auto);
-    let (auto_bytes, auto_stored) = (bytes(network, &blocks) as u64, stored_synapses(&blocks));
-    choose_stored(network, &mut blocks, config, SynapseMode::Stored);
-    let (stored_bytes, synapses) = (bytes(network, &blocks) as u64, stored_synapses(&blocks));
+    let mut layout = Layout::procedural(network, owned, config);
+    let mut measure = |mode| {
+        layout.choose_stored(network, config, mode);
+        let stored = each_input(&layout).map(|(spec, block)| stored_synapses(network, spec, block.len()));
+        let stored: f64 = stored.sum();
+        (bytes(network, &layout, config) as u64, stored)
+    };
+    let [(drawn_bytes, always_stored), (auto_bytes, auto_stored), (stored_bytes, _)] =
+        [SynapseMode::Drawn, SynapseMode::Auto, SynapseMode::Stored].map(&mut measure);
+    let synapses: f64 = each_input(&layout).map(|(spec, block)| synapses(network, spec, block.len())).sum();
     let [auto_stored_share, always_stored_share] =
         [auto_stored, always_stored].map(|stored| if stored > 0.0 { stored / synapses } else { 0.0 });
     Footprint { drawn_bytes, stored_bytes, auto_bytes, auto_stored_share, always_stored_share, synapses }
 }
 
-fn stored_synapses(blocks: &[BlockLayout]) -> f64 {
-    blocks
-        .iter()
-        .flat_map(|block| &block.inputs)
-        .filter(|input| input.stored)
-        .map(|input| input.synapses)
-        .sum()
+fn each_input(layout: &Layout) -> impl Iterator<Item = (&InputSpec, &Range<NeuronId>)> {
+    layout
+        .blocks()
+        .flat_map(|(population, block)| layout.inputs[&population].iter().map(move |spec| (spec, block)))
 }
 
-/// Marks inputs as stored: all, none, or those that save the most time for a byte.
-pub fn choose_stored(network: &Network, blocks: &mut [BlockLayout], config: &Config, mode: SynapseMode) {
-    let room = config.memory_bytes as f64 * SHARE_OF_MEMORY - bytes(network, blocks);
-    let saved_ns_each = |input: &Input| {
-        let shuffles = matches!(
-            network.projections[input.projection].rule,
-            Rule::FixedIndegree(_) | Rule::PairwiseBernoulli(_)
-        );
-        let draw_ns = if shuffles { 2.0 * DRAW_NS } else { DRAW_NS } * input.synapses_drawn / input.synapses;
-        let uses = input.events_per_step / input.synapses * f64::from(config.steps_left);
-        uses * (draw_ns - READ_NS) - draw_ns - STORE_NS
-    };
-    let mut inputs: Vec<&mut Input> =
-        blocks.iter_mut().flat_map(|block| &mut block.inputs).filter(|input| !input.stored).collect();
-    inputs.sort_by(|a, b| saved_ns_each(b).total_cmp(&saved_ns_each(a)));
-    if mode != SynapseMode::Auto {
-        return inputs.into_iter().for_each(|input| input.stored = mode == SynapseMode::Stored);
-    }
-    let (all, mut taken) = (inputs.iter().map(|input| input.synapses).sum::<f64>(), 0.0);
-    inputs.retain(|input| {
-        let bytes = input.stored_bytes(network);
-        let chosen = saved_ns_each(input) > 0.0 && taken + bytes <= room;
-        taken += if chosen { bytes } else { 0.0 };
-        chosen
+pub fn bytes(network: &Network, layout: &Layout, config: &Config) -> f64 {
+    let neurons = layout.blocks().map(|(population, block)| {
+        let population = &network.populations[population];
+        // A thread that waits prepares the next steps of all its blocks.
+        Neurons::bytes(population, block.len())
+            + 2 * SumsPool::bytes_each(block.len(), population.receptors())
     });
-    let share = inputs.iter().map(|input| input.synapses).sum::<f64>() / all;
-    if share >= LEAST_SHARE_STORED || taken < PETTY_BYTES {
-        inputs.into_iter().for_each(|input| input.stored = true);
-    }
-}
-
-fn bytes(network: &Network, blocks: &[BlockLayout]) -> f64 {
-    // A thread builds one input at a time, and the allocator may keep the room that the largest took.
-    let building = blocks.chunk_by(|a, b| a.thread == b.thread).map(|blocks| {
-        let each = blocks
-            .iter()
-            .flat_map(|block| block.inputs.iter().map(|input| block.building_bytes(network, input)));
-        each.fold(0.0, f64::max)
+    let inputs = each_input(layout).map(|(spec, block)| {
+        INPUT_BYTES + rows_bytes(network, spec, block) + buffered_bytes(network, spec, block.len(), config)
     });
-    building.sum::<f64>()
-        + blocks
-            .iter()
-            .map(|block| {
-                block.own_bytes(network)
-                    + block.inputs.iter().map(|input| block.input_bytes(network, input)).sum::<f64>()
+    // A ring of spikes has room for up to twice what it holds, and the rings that it outgrew take as much again.
+    let histories = layout.sources(network).into_iter().map(|(population, steps)| {
+        3.0 * 8.0 * config.spikes_per_step(network, population) * f64::from(steps.memory + 2 * STEPS_AHEAD)
+    });
+    let threads = layout.shares.iter().map(|pieces| {
+        let inputs = || {
+            pieces.iter().flat_map(|piece| {
+                layout.inputs[&piece.population]
+                    .iter()
+                    .flat_map(|spec| piece.blocks.iter().map(move |block| (spec, block.len())))
             })
-            .sum::<f64>()
+        };
+        let building =
+            inputs().map(|(spec, neurons)| building_bytes(network, spec, neurons)).fold(0.0, f64::max);
+        THREAD_BYTES
+            + building
+            + inputs()
+                .map(|(spec, neurons)| sorting_bytes(network, spec, neurons, config))
+                .fold(0.0, f64::max)
+    });
+    neurons.sum::<usize>() as f64
+        + inputs.sum::<f64>()
+        + SURGE * histories.sum::<f64>()
+        + threads.sum::<f64>()
 }
 
-impl Input {
-    fn stored_bytes(&self, network: &Network) -> f64 {
-        let projection = &network.projections[self.projection];
-        let mean_row = self.synapses / network.populations[projection.source].neurons.len() as f64;
-        self.synapses * Stored::bytes_each(network, projection, mean_row)
-    }
+fn synapses(network: &Network, spec: &InputSpec, neurons: usize) -> f64 {
+    cost::mean_row(network, spec, neurons) * f64::from(sources(network, spec))
 }
 
-impl BlockLayout {
-    /// Neurons and rings.
-    fn own_bytes(&self, network: &Network) -> f64 {
-        let state = match &network.populations[self.population].dynamics {
-            Dynamics::Iaf(iaf) => IafNeurons::bytes_each(iaf) as f64,
-            _ => 0.0,
-        };
-        self.neurons.len() as f64
-            * (state + 8.0 * f64::from(self.channels) * f64::from(Inbox::ring_slots(&self.gates)))
-    }
+fn sources(network: &Network, spec: &InputSpec) -> u32 {
+    network.populations[network.projections[spec.projection].source].neurons.len() as u32
+}
 
-    /// Synapses that cannot be drawn row by row are first gathered, and sorted by source.
-    fn building_bytes(&self, network: &Network, input: &Input) -> f64 {
-        let projection = &network.projections[input.projection];
-        if wiring::can_be_drawn(projection) {
-            return 0.0;
-        }
-        if matches!(projection.rule, Rule::List(_)) {
-            return SORTING_ROOM * input.synapses * size_of::<Synapse>() as f64;
-        }
-        let tiling = Tiling::new(network, 0, input.projection);
-        let in_one_tile = input.synapses.min(tiling.mean_indegree * tiling.targets_of(0).len() as f64);
-        SORTING_ROOM * in_one_tile * size_of::<wiring::Pair>() as f64
-    }
+fn stored_synapses(network: &Network, spec: &InputSpec, neurons: usize) -> f64 {
+    let share = spec
+        .tiling
+        .as_ref()
+        .filter(|_| !spec.stored)
+        .map_or(1.0, |tiling| repeated_share(network, spec, tiling));
+    share * synapses(network, spec, neurons)
+}
 
-    /// Rows, stored synapses, and events on their way.
-    fn input_bytes(&self, network: &Network, input: &Input) -> f64 {
-        let (projection, tiling) =
-            (&network.projections[input.projection], Tiling::new(network, 0, input.projection));
-        let slot_bytes = 8.0 * f64::from(self.channels) * self.neurons.len() as f64;
-        if matches!(projection.rule, Rule::List(_)) {
-            // Only a step for which some event is due takes a slot of sums.
-            let share_with_events = -libm::expm1(-input.events_per_step);
-            let slots = share_with_events * projection.delay_ms.extremes().1 / network.dt_ms;
-            return Rows::expected_bytes(tiling.sources, input.synapses)
-                + input.synapses * Listed::BYTES_EACH
-                + slots * slot_bytes;
+/// The share of a fixed in-degree's draws that repeat a pair where none may, and so are replaced.
+fn repeated_share(network: &Network, spec: &InputSpec, tiling: &Tiling) -> f64 {
+    if network.projections[spec.projection].allow_multapses
+        || !matches!(tiling.rule.targets, TargetRule::Slots(_))
+    {
+        return 0.0;
+    }
+    let density = tiling.mean_row(1);
+    1.0 + libm::expm1(-density) / density
+}
+
+/// The synapses of `spec` on a block of so many `neurons`, if they are stored.
+pub fn stored_bytes(network: &Network, spec: &InputSpec, neurons: usize) -> f64 {
+    let (synapses, weight) = (synapses(network, spec, neurons), network.projections[spec.projection].weight);
+    let has_table = spec.tiling.is_none() && !matches!(weight, Value::Constant(_));
+    StoredBuilder::expected_bytes(sources(network, spec), synapses, &spec.stored_bands(network, neurons))
+        + if has_table { 8.0 * synapses } else { 0.0 }
+}
+
+fn rows_bytes(network: &Network, spec: &InputSpec, block: &Range<NeuronId>) -> f64 {
+    let Some(tiling) = spec.tiling.as_ref().filter(|_| !spec.stored) else {
+        return stored_bytes(network, spec, block.len());
+    };
+    let (tiles, targets) = cost::covered(network, spec, tiling, block);
+    let (repeated, synapses) = (repeated_share(network, spec, tiling), synapses(network, spec, targets));
+    // A bit for each synapse marks the repeats. Their replacements are kept by the tile and by the block.
+    let replacements = if repeated > 0.0 {
+        synapses * (0.125 + repeated * (size_of::<TileSynapse>() as f64 + 10.0))
+    } else {
+        0.0
+    };
+    tiles as f64 * RowLengths::expected_bytes(tiling, targets / tiles) + replacements
+}
+
+/// The events on their way in a delay buffer, and the unfilled ends of its buckets.
+pub fn buffered_bytes(network: &Network, spec: &InputSpec, neurons: usize, config: &Config) -> f64 {
+    let (bands, projection) = (spec.bands(network, neurons), &network.projections[spec.projection]);
+    let Some(delays) = bands.rest() else { return 0.0 };
+    let events = cost::spikes_per_step(network, spec, config)
+        * cost::mean_row(network, spec, neurons)
+        * bands.rest_share();
+    let mean_delay = (projection.delay_ms.quantile(0.5) / network.dt_ms).max(f64::from(*delays.start()));
+    let entries = (SURGE * events).min(MOST_ENTRIES as f64) * mean_delay;
+    // A projection's buckets are mostly shared with others, so each counts for half.
+    let buckets_in_use = (entries / 16.0).min(2.0 * mean_delay);
+    DelayBuffer::CHUNK_BYTES as f64 * (entries / BATCH as f64 + buckets_in_use / 4.0)
+        + (DelayBuffer::BUCKET_BYTES * *delays.end() as usize) as f64
+}
+
+fn sorting_bytes(network: &Network, spec: &InputSpec, neurons: usize, config: &Config) -> f64 {
+    let bands = spec.bands(network, neurons);
+    let Some(delays) = bands.rest() else { return 0.0 };
+    let buckets = ((delays.end() + 1 + STEPS_AHEAD) as usize).next_power_of_two();
+    let events = cost::spikes_per_step(network, spec, config)
+        * cost::mean_row(network, spec, neurons)
+        * bands.rest_share();
+    let is_sorted = buckets <= MOST_BUCKETS
+        && SURGE * events * f64::from(delays.start() + 1) >= EVENTS_WORTH_SORTING * buckets as f64;
+    if is_sorted { Sorter::bytes(buckets) as f64 } else { 0.0 }
+}
+
+/// A thread builds one input at a time, and the allocator may keep the room that the largest took.
+fn building_bytes(network: &Network, spec: &InputSpec, neurons: usize) -> f64 {
+    match spec.tiling {
+        // A vector that is filled as the file is read may be twice as long as it needs to be, but only what is
+        // filled takes memory.
+        None => synapses(network, spec, neurons) * size_of::<Synapse>() as f64,
+        Some(_) if spec.stored => {
+            synapses(network, spec, neurons).min(32_768.0) * size_of::<TileSynapse>() as f64
         }
-        let first = network.populations[self.population].neurons.start;
-        let tiles = tiling.covering(&(self.neurons.start - first..self.neurons.end - first)).len() as f64;
-        let tiles = if input.stored && wiring::can_be_drawn(projection) { 1.0 } else { tiles };
-        let (indexed, stored_bytes) = if input.stored {
-            (input.synapses, input.stored_bytes(network))
-        } else {
-            (input.synapses_drawn, 0.0)
-        };
-        let bucket_bytes =
-            (4.0 * SURGE * input.events_per_step).min(slot_bytes * MOST_ENTRIES_PER_SUM as f64 / 2.0);
-        let waiting = if self.gates[input.port].through_ring {
-            0.0
-        } else {
-            bucket_bytes * projection.delay_ms.quantile(0.5) / network.dt_ms
-        };
-        INPUT_BYTES + tiles * Rows::expected_bytes(tiling.sources, indexed / tiles) + stored_bytes + waiting
+        Some(_) => 0.0,
     }
 }

@@ -1,123 +1,156 @@
-//! The engine's own plan: blocks and their threads, ring or buckets, stored or drawn.
+//! The engine's own plan: its blocks, their threads, and which synapses are stored.
 
+mod cost;
 mod cut;
 mod memory;
 
-use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use ranvier_model::{Dynamics, Network, NeuronId, Rule};
+use ranvier_model::{Network, NeuronId, Step};
 
-pub use memory::{Footprint, footprint};
-
-use crate::Config;
-use crate::inbox::{Gate, Quantum};
+pub use self::memory::{Footprint, footprint};
+use crate::delivery::InputSpec;
+use crate::sums::FixedPointScale;
 use crate::wiring::{self, Tiling};
+use crate::{Config, SynapseMode};
 
-/// The share of a core's cache that a thread's rings may take. Its twin hyperthread needs as much.
-const SHARE_OF_CACHE: f64 = 0.25;
-/// Beyond the cache, a ring still wins when each of its lines takes this many events in a step.
-const DENSE_EVENTS_PER_LINE: f64 = 2.0;
+/// The rest of the memory is left for bursts and for windows on their way to the store.
+const SHARE_OF_MEMORY: f64 = 0.7;
+/// A block numbers the stored synapses of a projection in 32 bits.
+const MOST_STORED_SYNAPSES: f64 = (1u64 << 31) as f64;
 
-pub struct BlockLayout {
-    pub thread: usize,
+pub struct Layout {
+    /// What each thread has, in the order of the neurons. A thread with nothing helps the others.
+    pub shares: Vec<Vec<Piece>>,
+    /// The inputs of each population of which the engine has neurons.
+    pub inputs: BTreeMap<usize, Vec<InputSpec>>,
+}
+
+/// Blocks of one population that follow each other.
+pub struct Piece {
     pub population: usize,
-    pub neurons: Range<NeuronId>,
-    pub channels: u32,
-    pub quantum: Quantum,
-    pub gates: Vec<Gate>,
-    pub inputs: Vec<Input>,
+    pub blocks: Vec<Range<NeuronId>>,
+    /// How many of the engine's blocks of that population come before these.
+    pub blocks_before: usize,
 }
 
-/// One projection onto a block.
-pub struct Input {
-    pub projection: usize,
-    /// An index into the block's gates. A list has none.
-    pub port: usize,
-    pub stored: bool,
-    /// Those that end on the block, and those of all the tiles that it touches.
-    synapses: f64,
-    synapses_drawn: f64,
-    events_per_step: f64,
+/// How the spikes of a population matter to an engine, in steps from a spike to the sums that it is added to.
+#[derive(Clone, Copy)]
+pub struct SourceSteps {
+    /// The fewest.
+    pub lookahead: Step,
+    /// The most.
+    pub reach: Step,
+    /// The most for which a spike is read again. After that its events are all in delay buffers.
+    pub memory: Step,
 }
 
-/// Lays out the `owned` neurons.
-pub fn blocks(network: &Network, owned: &[Range<NeuronId>], config: &Config) -> Vec<BlockLayout> {
-    let mut blocks = all_drawn(network, owned, config);
-    memory::choose_stored(network, &mut blocks, config, config.synapses);
-    // A thread's small blocks come last, where others can take them and so even out the round.
-    blocks.sort_by_key(|block| (block.thread, Reverse(block.neurons.len())));
-    blocks
-}
-
-fn all_drawn(network: &Network, owned: &[Range<NeuronId>], config: &Config) -> Vec<BlockLayout> {
-    let incoming = crate::config::incoming(network);
-    let cuts = cut::blocks(network, &incoming, owned, config);
-    let (mut blocks, cache_bytes) = (Vec::new(), crate::hints::cache_bytes());
-    for cuts in cuts.chunk_by(|a, b| a.thread == b.thread) {
-        let neurons: usize = cuts.iter().map(|cut| cut.neurons.len()).sum();
-        let cache_each = SHARE_OF_CACHE * cache_bytes / neurons as f64;
-        blocks.extend(
-            cuts.iter()
-                .map(|cut| BlockLayout::new(network, &incoming[cut.population], cut, cache_each, config)),
-        );
+impl Layout {
+    pub fn new(network: &Network, owned: &[Range<NeuronId>], config: &Config) -> Self {
+        let mut layout = Self::procedural(network, owned, config);
+        layout.choose_stored(network, config, config.synapses);
+        // Stored synapses cost other times, and can be cut anywhere.
+        layout.shares = cut::shares(network, &layout.inputs, owned, config);
+        layout
     }
-    blocks
-}
 
-impl BlockLayout {
-    /// `cache_each` is the bytes of cache that each of the thread's neurons can have.
-    fn new(network: &Network, incoming: &[usize], cut: &cut::Cut, cache_each: f64, config: &Config) -> Self {
-        let population = &network.populations[cut.population];
-        let channels = match &population.dynamics {
-            Dynamics::Iaf(iaf) => crate::neurons::channels(iaf) as u32,
-            _ => 1,
+    /// The layout in which only lists are stored.
+    fn procedural(network: &Network, owned: &[Range<NeuronId>], config: &Config) -> Self {
+        let incoming = wiring::incoming(network);
+        let spec = |&projection: &usize| {
+            let tiling = Tiling::of(network, &network.projections[projection]);
+            InputSpec { projection, stored: tiling.is_none(), tiling }
         };
-        let first = population.neurons.start;
-        let (mut gates, mut inputs) = (Vec::<Gate>::new(), Vec::new());
-        for &index in incoming {
-            let (projection, tiling) = (&network.projections[index], Tiling::new(network, 0, index));
-            let tiles = tiling.covering(&(cut.neurons.start - first..cut.neurons.end - first));
-            let synapses = tiling.mean_indegree * cut.neurons.len() as f64;
-            let synapses_drawn = tiling.mean_indegree
-                * f64::from(tiling.targets_before(tiles.end) - tiling.targets_before(tiles.start));
-            let events_per_step = synapses * config.spikes_per_step(network, projection.source);
-
-            let reach = wiring::longest_delay(network, projection) + population.input_lag_steps();
-            let slots = f64::from(reach.next_power_of_two());
-            let slots_in_use = projection.delay_ms.quantile(0.99) / network.dt_ms + 2.0;
-            let in_cache = slots * 8.0 * f64::from(channels) <= cache_each;
-            let lines_in_use = slots_in_use * cut.neurons.len() as f64 / 8.0;
-            let dense = events_per_step >= DENSE_EVENTS_PER_LINE * lines_in_use && slots < 8.0 * slots_in_use;
-            let through_ring = in_cache || dense;
-            let gate = Gate { weight: projection.weight, through_ring, reach };
-            let port = if matches!(projection.rule, Rule::List(_)) {
-                usize::MAX
-            } else {
-                port_for(gate, &mut gates)
-            };
-            let stored = !wiring::can_be_drawn(projection);
-            inputs.push(Input { projection: index, port, stored, synapses, synapses_drawn, events_per_step });
+        let mut inputs = BTreeMap::new();
+        for (population, _) in owned.iter().flat_map(|range| network.pieces(range.clone())) {
+            inputs.entry(population).or_insert_with(|| incoming[population].iter().map(spec).collect());
         }
-        let quantum = Quantum::new(network, incoming);
-        Self {
-            thread: cut.thread,
-            population: cut.population,
-            neurons: cut.neurons.clone(),
-            channels,
-            quantum,
-            gates,
-            inputs,
+        Self { shares: cut::shares(network, &inputs, owned, config), inputs }
+    }
+
+    /// Stores all projections, none, or those that bring the run to its end sooner, best first, while they fit.
+    fn choose_stored(&mut self, network: &Network, config: &Config, mode: SynapseMode) {
+        if mode == SynapseMode::Drawn {
+            return;
+        }
+        let mut room = config.memory_bytes as f64 * SHARE_OF_MEMORY - memory::bytes(network, self, config);
+        let blocks = self.blocks_by_population();
+        let mut candidates = Vec::new();
+        for (population, specs) in &mut self.inputs {
+            let blocks = &blocks[population];
+            for spec in specs.iter_mut() {
+                let Some(tiling) = &spec.tiling else { continue };
+                if blocks
+                    .iter()
+                    .all(|block| tiling.mean_indegree * (block.len() as f64) < MOST_STORED_SYNAPSES)
+                {
+                    let saved_ns: f64 = blocks
+                        .iter()
+                        .map(|block| cost::saved_by_storing_ns(network, spec, block, config))
+                        .sum();
+                    let bytes: f64 =
+                        blocks.iter().map(|block| memory::stored_bytes(network, spec, block.len())).sum();
+                    candidates.push((saved_ns / bytes, bytes, spec));
+                }
+            }
+        }
+        candidates.sort_by(|a, b| b.0.total_cmp(&a.0));
+        for (saved_ns_a_byte, bytes, spec) in candidates {
+            spec.stored = mode == SynapseMode::Stored || saved_ns_a_byte > 0.0 && bytes <= room;
+            room -= if spec.stored { bytes } else { 0.0 };
         }
     }
-}
 
-fn port_for(wanted: Gate, gates: &mut Vec<Gate>) -> usize {
-    let alike = gates.iter().position(|gate| Gate { reach: wanted.reach, ..*gate } == wanted);
-    let port = alike.unwrap_or_else(|| {
-        gates.push(wanted);
-        gates.len() - 1
-    });
-    gates[port].reach = gates[port].reach.max(wanted.reach);
-    port
+    /// Each block with its population, in order.
+    pub fn blocks(&self) -> impl Iterator<Item = (usize, &Range<NeuronId>)> {
+        self.shares
+            .iter()
+            .flatten()
+            .flat_map(|piece| piece.blocks.iter().map(|block| (piece.population, block)))
+    }
+
+    pub fn blocks_by_population(&self) -> BTreeMap<usize, Vec<Range<NeuronId>>> {
+        let mut blocks = BTreeMap::<usize, Vec<_>>::new();
+        self.blocks()
+            .for_each(|(population, block)| blocks.entry(population).or_default().push(block.clone()));
+        blocks
+    }
+
+    /// The bytes that the delay buffers of `piece` are expected to hold.
+    pub fn buffered_bytes(&self, network: &Network, piece: &Piece, config: &Config) -> f64 {
+        let of_block = |block: &Range<NeuronId>| -> f64 {
+            self.inputs[&piece.population]
+                .iter()
+                .map(|spec| memory::buffered_bytes(network, spec, block.len(), config))
+                .sum()
+        };
+        piece.blocks.iter().map(of_block).sum()
+    }
+
+    pub fn scale(&self, network: &Network, population: usize) -> FixedPointScale {
+        let incoming: Vec<usize> = self.inputs[&population].iter().map(|spec| spec.projection).collect();
+        wiring::fixed_point_scale(network, &incoming)
+    }
+
+    /// The populations that feed the engine's neurons.
+    pub fn sources(&self, network: &Network) -> BTreeMap<usize, SourceSteps> {
+        let mut sources = BTreeMap::<usize, SourceSteps>::new();
+        for (&population, blocks) in &self.blocks_by_population() {
+            for spec in &self.inputs[&population] {
+                let projection = &network.projections[spec.projection];
+                let lookahead = network.lookahead_steps(projection);
+                let reach =
+                    network.delay_steps(projection).end() + network.populations[population].input_lag_steps();
+                let singles =
+                    blocks.iter().map(|block| spec.bands(network, block.len()).singles).max().unwrap_or(0);
+                let all =
+                    sources.entry(projection.source).or_insert(SourceSteps { lookahead, reach, memory: 0 });
+                all.lookahead = all.lookahead.min(lookahead);
+                all.reach = all.reach.max(reach);
+                all.memory = all.memory.max(reach.min(lookahead + singles));
+            }
+        }
+        sources
+    }
 }

@@ -1,16 +1,19 @@
 //! Poisson background input: a count of events for each neuron and step.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use fearless_simd::prelude::*;
-use ranvier_model::{Drive, Step, Value};
+use ranvier_model::{Receptor, Step, Value};
 
-use super::stimulus::Segment;
-use super::{STRIP, Words};
-use crate::random::{Alias, Key, Pmf, Purpose};
+use super::state::{Column, STRIP};
+use super::stimulus::Stimulus;
+use crate::random::{Alias, Key, Pmf, Purpose, Words};
+use crate::simd::LANES;
 
 /// Draws the Poisson drives of some neurons. It holds only tables, which follow from the step: no state.
 pub struct DriveSampler {
+    stimulus: Arc<Stimulus>,
     key: Key,
     dt_ms: f64,
     /// Counted from the start of their population.
@@ -26,6 +29,7 @@ struct ActiveDrive {
     rate_hz: f64,
     counts: Alias,
     weights: DriveWeights,
+    receptor: Receptor,
 }
 
 enum DriveWeights {
@@ -33,32 +37,44 @@ enum DriveWeights {
     ByNeuron(Vec<f64>),
 }
 
+impl ActiveDrive {
+    /// The receptor that it goes to, if all neurons have the same weight.
+    fn only_receptor(&self) -> Option<usize> {
+        let DriveWeights::Shared(weight) = self.weights else { return None };
+        Some(self.receptor.index(weight < 0.0))
+    }
+}
+
 impl DriveSampler {
     /// `key` is that of the population.
-    pub fn new(key: Key, dt_ms: f64, neurons: Range<u32>) -> Self {
-        Self { key, dt_ms, neurons, segment: None, active: Vec::new() }
+    pub fn new(stimulus: Arc<Stimulus>, key: Key, dt_ms: f64, neurons: Range<u32>) -> Self {
+        Self { stimulus, key, dt_ms, neurons, segment: None, active: Vec::new() }
     }
 
-    /// Makes the tables for `segment`. Drives that were on before keep what has not changed.
-    pub fn enter(&mut self, segment: &Segment, drives: &[Drive]) {
+    /// Makes the tables for `step`, and gives its current in pA. Drives that were on before keep what has
+    /// not changed.
+    pub fn enter(&mut self, step: Step) -> f64 {
+        let segment = self.stimulus.at(step);
         if self.segment.replace(segment.first_step) == Some(segment.first_step) {
-            return;
+            return segment.current_pa;
         }
         let mut before = std::mem::take(&mut self.active).into_iter().peekable();
         for &(index, rate_hz) in &segment.drives {
             while before.next_if(|drive| drive.index < index).is_some() {}
-            let counts = || Alias::new(&Pmf::poisson(rate_hz * self.dt_ms / 1000.0));
+            let counts = || Alias::new(&[Pmf::poisson(rate_hz * self.dt_ms / 1000.0)]);
             let drive = match before.next_if(|drive| drive.index == index) {
                 Some(drive) if drive.rate_hz == rate_hz => drive,
                 Some(drive) => ActiveDrive { rate_hz, counts: counts(), ..drive },
                 None => {
                     let key = self.key.child(Purpose::Drive, index as u32);
-                    let weights = self.weights(key.child(Purpose::Parameter, 0), drives[index].weight);
-                    ActiveDrive { index, key, rate_hz, counts: counts(), weights }
+                    let (weight, receptor) = self.stimulus.drives[index];
+                    let weights = self.weights(key.child(Purpose::Parameter, 0), weight);
+                    ActiveDrive { index, key, rate_hz, counts: counts(), weights, receptor }
                 }
             };
             self.active.push(drive);
         }
+        segment.current_pa
     }
 
     fn weights(&self, key: Key, weight: Value) -> DriveWeights {
@@ -70,33 +86,38 @@ impl DriveSampler {
         }
     }
 
-    /// Sets `inputs` to what arrives in `step` at a `strip` of the neurons. Inhibition goes to the last
-    /// receptor, and excitation to the first.
+    /// Sets each receptor's `inputs` to what arrives in `step` at a `strip` of the neurons.
     #[inline(always)]
     pub fn sample<S: Simd>(
         &self,
         simd: S,
         strip: &Range<usize>,
         step: Step,
-        words: &mut Words,
-        inputs: &mut [[f64; STRIP]],
+        words: &mut Words<{ STRIP + Key::FILL }>,
+        inputs: &mut [Column<f64>],
     ) {
-        inputs.iter_mut().for_each(|input| input[..strip.len()].fill(0.0));
-        let inhibitory = inputs.len() - 1;
-        let receptor_of = |weight: f64| if weight < 0.0 { inhibitory } else { 0 };
-        for drive in &self.active {
-            let counts =
-                words.of(simd, drive.key, self.neurons.start + strip.start as u32, strip.len(), step);
+        let len = strip.len().next_multiple_of(LANES);
+        // Mostly there is one drive and one receptor. Its column is then written once, and never cleared.
+        let first_receptor = self.active.first().and_then(ActiveDrive::only_receptor);
+        for (_, input) in
+            inputs.iter_mut().enumerate().filter(|(receptor, _)| Some(*receptor) != first_receptor)
+        {
+            input[..len].fill(0.0);
+        }
+        for (nth, drive) in self.active.iter().enumerate() {
+            let counts = words.draw(simd, drive.key, self.neurons.start + strip.start as u32, len, step);
             drive.counts.draw(simd, counts);
             match &drive.weights {
                 &DriveWeights::Shared(weight) => {
-                    for (input, &count) in inputs[receptor_of(weight)].iter_mut().zip(&*counts) {
-                        *input += f64::from(count.cast_signed()) * weight;
+                    for (input, &count) in inputs[drive.receptor.index(weight < 0.0)].iter_mut().zip(&*counts)
+                    {
+                        *input =
+                            if nth == 0 { 0.0 } else { *input } + f64::from(count.cast_signed()) * weight;
                     }
                 }
                 DriveWeights::ByNeuron(weights) => {
                     for (at, (&weight, &count)) in weights[strip.clone()].iter().zip(&*counts).enumerate() {
-                        inputs[receptor_of(weight)][at] += f64::from(count) * weight;
+                        inputs[drive.receptor.index(weight < 0.0)][at] += f64::from(count) * weight;
                     }
                 }
             }

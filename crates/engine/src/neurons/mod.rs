@@ -1,130 +1,192 @@
-//! What makes a block's neurons fire.
+//! What makes a block's neurons fire: a model, its state, and the input from outside the network.
 
 mod drive;
 mod iaf;
+mod model;
 mod propagators;
+mod sources;
+mod state;
 mod stimulus;
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use fearless_simd::prelude::*;
-use ranvier_model::{Dynamics, Network, NeuronId, RateSpan, Spike, Step};
+use fearless_simd::{Level, dispatch};
+use ranvier_model::{Dynamics, Network, NeuronId, NeuronStates, Population, Sample, Spike, Step};
 
-pub use iaf::{IafNeurons, channels};
+use self::drive::DriveSampler;
+use self::iaf::IafNeurons;
+use self::model::{Input, NeuronModel};
+use self::sources::{PoissonSource, SpikeSource};
+use self::state::{Column, STRIP, State};
+use self::stimulus::Stimulus;
+use crate::BuildError;
+use crate::random::{Key, Purpose, Words};
+use crate::simd::{self, Aligned, LANES};
+use crate::sums::{FixedPointScale, Sums};
 
-use crate::inbox::Quantum;
-use crate::random::{Key, Purpose};
-use crate::simd::{Aligned, LANES};
+/// How often variables that have all but decayed are set to 0.
+const FLUSH_EVERY: Step = 256;
 
-/// Neurons pass through their kernels this many at a time, within the first-level cache.
-const STRIP: usize = 256;
-
-pub enum Neurons {
-    Iaf(Box<IafNeurons>),
-    Poisson {
-        key: Key,
-        neurons: Range<u32>,
-        rates: Vec<RateSpan>,
-        dt_ms: f64,
-    },
-    /// Sorted, and with neurons counted from the block's first.
-    Scheduled(Vec<Spike>),
+/// Consecutive neurons of one population.
+pub struct Neurons {
+    level: Level,
+    ids: Range<NeuronId>,
+    model: Box<dyn NeuronModel>,
+    state: State,
+    drive: Option<DriveSampler>,
+    receptors: usize,
+    traced: Vec<NeuronId>,
+    trace_interval: Step,
+    /// What they have fired and what was recorded of them, each in order, until the engine takes it.
+    pub spikes: Vec<Spike>,
+    pub samples: Vec<Sample>,
 }
 
 /// A thread's working space.
+#[derive(Default)]
 pub struct Scratch {
-    inputs: Aligned<[[f64; STRIP]; 2]>,
-    drive: Aligned<[[f64; STRIP]; 2]>,
-    words: Words,
-}
-
-struct Words(Aligned<[u32; STRIP + Key::FILL]>);
-
-impl Default for Scratch {
-    fn default() -> Self {
-        Self {
-            inputs: Aligned([[0.0; STRIP]; 2]),
-            drive: Aligned([[0.0; STRIP]; 2]),
-            words: Words(Aligned([0; _])),
-        }
-    }
-}
-
-impl Words {
-    /// A random word for each of `count` neurons from `first` on, and more to fill the last vector.
-    #[inline(always)]
-    fn of<S: Simd>(&mut self, simd: S, key: Key, first: u32, count: usize, step: Step) -> &mut [u32] {
-        let (skipped, len) = (first as usize % 2, count.next_multiple_of(LANES));
-        key.fill(simd, first & !1, step, &mut self.0[..(skipped + len).next_multiple_of(Key::FILL)]);
-        &mut self.0[skipped..][..len]
-    }
+    synaptic: Vec<Column<f64>>,
+    drive: Vec<Column<f64>>,
+    words: Words<{ STRIP + Key::FILL }>,
+    fired: Vec<u32>,
 }
 
 impl Neurons {
-    pub fn new(
+    /// Makes each of `blocks` of one population, at time 0.
+    pub fn build(
+        level: Level,
         network: &Network,
         seed: u64,
         population: usize,
-        neurons: &Range<NeuronId>,
-        quantum: Quantum,
-    ) -> Self {
+        blocks: &[Range<NeuronId>],
+    ) -> Vec<Self> {
         let key = Key::root(seed).child(Purpose::Population, population as u32);
-        let population = &network.populations[population];
-        let neurons = neurons.start - population.neurons.start..neurons.end - population.neurons.start;
+        let (population, dt_ms) = (&network.populations[population], network.dt_ms);
+        let local =
+            |ids: &Range<NeuronId>| ids.start - population.neurons.start..ids.end - population.neurons.start;
+        let make = |ids, model, drive| Self::new(level, population, ids, model, drive);
         match &population.dynamics {
-            Dynamics::Iaf(iaf) => Self::Iaf(Box::new(IafNeurons::new(network, key, iaf, neurons, quantum))),
-            Dynamics::PoissonSource(rates) => Self::Poisson {
-                key: key.child(Purpose::Firing, 0),
-                neurons,
-                rates: rates.clone(),
-                dt_ms: network.dt_ms,
-            },
+            Dynamics::Iaf(iaf) => {
+                let stimulus = Arc::new(Stimulus::new(iaf));
+                let neurons = blocks.iter().map(|ids| {
+                    let drive = DriveSampler::new(Arc::clone(&stimulus), key, dt_ms, local(ids));
+                    make(ids, Box::new(IafNeurons::new(level, network, key, iaf, local(ids))), Some(drive))
+                });
+                neurons.collect()
+            }
+            Dynamics::PoissonSource(rates) => {
+                let (key, rates) = (key.child(Purpose::Firing, 0), Arc::from(&rates[..]));
+                let source = |first| PoissonSource { level, key, first, rates: Arc::clone(&rates), dt_ms };
+                blocks.iter().map(|ids| make(ids, Box::new(source(local(ids).start)), None)).collect()
+            }
             Dynamics::SpikeSource(trains) => {
-                let trains = (0..).zip(&trains[neurons.start as usize..neurons.end as usize]);
-                let mut spikes: Vec<Spike> = trains
-                    .flat_map(|(neuron, steps)| steps.iter().map(move |&step| Spike { step, neuron }))
-                    .collect();
-                spikes.sort_unstable();
-                Self::Scheduled(spikes)
+                let source = |neurons: Range<u32>| {
+                    SpikeSource::new(&trains[neurons.start as usize..neurons.end as usize])
+                };
+                blocks.iter().map(|ids| make(ids, Box::new(source(local(ids))), None)).collect()
             }
         }
     }
 
-    /// Takes `step` with the input in `sums`, and names the neurons that fire by their place in the block.
-    #[inline(always)]
-    pub fn step<S: Simd>(
-        &mut self,
-        simd: S,
-        step: Step,
-        sums: &mut [i64],
-        room: &mut Scratch,
-        mut fire: impl FnMut(usize),
-    ) {
-        match self {
-            Self::Iaf(neurons) => neurons.step(simd, step, sums, room, &mut fire),
-            Self::Poisson { key, neurons, rates, dt_ms } => {
-                let next = rates.get(rates.partition_point(|span| span.steps.end <= step));
-                let Some(span) = next.filter(|span| span.steps.start <= step) else { return };
-                let chance = (span.rate_hz * *dt_ms / 1000.0 * (1u64 << 32) as f64).round() as u64;
-                for start in (0..neurons.len()).step_by(STRIP) {
-                    let count = STRIP.min(neurons.len() - start);
-                    let words =
-                        &room.words.of(simd, *key, neurons.start + start as u32, count, step)[..count];
-                    for (start, words) in (start..).step_by(32).zip(words.chunks(32)) {
-                        if words.iter().fold(u32::MAX, |least, &word| least.min(word)) as u64 >= chance {
-                            continue;
-                        }
-                        (start..)
-                            .zip(words)
-                            .filter(|(_, word)| u64::from(**word) < chance)
-                            .for_each(|(at, _)| fire(at));
-                    }
-                }
-            }
-            Self::Scheduled(spikes) => {
-                let due = spikes[spikes.partition_point(|spike| spike.step < step)..].iter();
-                due.take_while(|spike| spike.step == step).for_each(|spike| fire(spike.neuron as usize));
-            }
+    fn new(
+        level: Level,
+        population: &Population,
+        ids: &Range<NeuronId>,
+        model: Box<dyn NeuronModel>,
+        drive: Option<DriveSampler>,
+    ) -> Self {
+        let mut state = State::new(ids.len(), model.variables());
+        strips(ids.len()).for_each(|strip| model.initialize(strip.clone(), state.strip(strip.start)));
+        let traced = population.trace.iter().flat_map(|trace| &trace.neurons);
+        Self {
+            level,
+            ids: ids.clone(),
+            model,
+            state,
+            drive,
+            receptors: population.receptors(),
+            traced: traced.copied().filter(|neuron| ids.contains(neuron)).collect(),
+            trace_interval: population.trace.as_ref().map_or(Step::MAX, |trace| trace.interval_steps),
+            spikes: Vec::new(),
+            samples: Vec::new(),
         }
     }
+
+    /// The memory that a block of this many neurons takes.
+    pub fn bytes(population: &Population, neurons: usize) -> usize {
+        let Dynamics::Iaf(iaf) = &population.dynamics else { return 0 };
+        neurons.next_multiple_of(STRIP) * State::record_bytes(IafNeurons::variables_of(iaf))
+            + neurons * IafNeurons::parameter_bytes(iaf)
+    }
+
+    pub fn len(&self) -> usize {
+        self.ids.len()
+    }
+
+    /// Takes `step` with the synaptic input in `sums`, and leaves zeros there.
+    pub fn step(&mut self, step: Step, sums: &mut Sums, scale: FixedPointScale, scratch: &mut Scratch) {
+        let Scratch { synaptic, drive, words, fired } = scratch;
+        let [synaptic, drive] = [synaptic, drive].map(|columns| {
+            columns.resize(columns.len().max(self.receptors), Aligned([0.0; STRIP]));
+            &mut columns[..self.receptors]
+        });
+        let current_pa = self.drive.as_mut().map_or(0.0, |sampler| sampler.enter(step));
+        for strip in strips(self.ids.len()) {
+            dispatch!(self.level, simd => {
+                for (receptor, inputs) in synaptic.iter_mut().enumerate() {
+                    let counts = &mut sums.of(receptor)[strip.start..strip.end.next_multiple_of(LANES)];
+                    for (input, count) in inputs.iter_mut().zip(counts) {
+                        *input = simd::to_float(simd, std::mem::take(count)) * scale.quantum();
+                    }
+                }
+                if let Some(sampler) = &self.drive {
+                    sampler.sample(simd, &strip, step, words, drive);
+                }
+            });
+            let input = Input { step, current_pa, synaptic, drive };
+            self.model.step(strip.clone(), self.state.strip(strip.start), &input, fired);
+        }
+        self.spikes.extend(fired.drain(..).map(|at| Spike { step, neuron: self.ids.start + at }));
+
+        if step.is_multiple_of(FLUSH_EVERY) {
+            self.state.flush_tiny_values();
+        }
+        if !self.traced.is_empty() && step.is_multiple_of(self.trace_interval) {
+            self.samples.extend(self.traced.iter().filter_map(|&neuron| {
+                let at = (neuron - self.ids.start) as usize;
+                let v_m_mv = self.model.v_m_mv(at, &|variable| self.state.variable(at, variable))?;
+                Some(Sample { step, neuron, v_m_mv })
+            }));
+        }
+    }
+
+    pub fn save(&self) -> NeuronStates {
+        NeuronStates { neurons: self.ids.clone(), records: self.state.save().into() }
+    }
+
+    /// Takes its neurons' records from `states`, which must hold each of them once.
+    pub fn load(&mut self, states: &[NeuronStates]) -> Result<(), BuildError> {
+        let record_bytes = State::record_bytes(self.model.variables());
+        if record_bytes == 0 {
+            return Ok(());
+        }
+        let misfit = BuildError::State { first: self.ids.start, last: self.ids.end - 1 };
+        let mut pieces: Vec<NeuronStates> =
+            states.iter().filter_map(|states| states.slice(&self.ids)).collect();
+        pieces.sort_by_key(|piece| piece.neurons.start);
+        let mut next = self.ids.start;
+        for piece in pieces {
+            if piece.neurons.start != next || piece.records.len() != piece.neurons.len() * record_bytes {
+                return Err(misfit);
+            }
+            self.state.load((next - self.ids.start) as usize, &piece.records);
+            next = piece.neurons.end;
+        }
+        if next == self.ids.end { Ok(()) } else { Err(misfit) }
+    }
+}
+
+fn strips(neurons: usize) -> impl Iterator<Item = Range<usize>> {
+    (0..neurons).step_by(STRIP).map(move |first| first..neurons.min(first + STRIP))
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use ranvier_model::{Current, Drive, Step};
+use ranvier_model::{Iaf, Receptor, Step, Value};
 
 /// Currents are added in whole multiples of 2⁻⁵⁷ pA. Their sum is then exact, so it depends neither on
 /// their order nor on the currents that came and went before.
@@ -11,6 +11,8 @@ const PA_PER_COUNT: f64 = 1.0 / (1u64 << 57) as f64;
 
 /// Finding the input of a step takes a binary search, however many times the input changes.
 pub struct Stimulus {
+    /// The weight and the receptor of each Poisson drive.
+    pub drives: Vec<(Value, Receptor)>,
     /// Ascending. The first begins at step 0.
     segments: Vec<Segment>,
 }
@@ -29,7 +31,8 @@ enum Change {
 }
 
 impl Stimulus {
-    pub fn new(drives: &[Drive], currents: &[Current]) -> Self {
+    pub fn new(iaf: &Iaf) -> Self {
+        let Iaf { drives, currents, .. } = iaf;
         let mut changes = BTreeMap::<Step, Vec<Change>>::from([(0, Vec::new())]);
         let mut during = |steps: &Range<Step>, start, stop| {
             changes.entry(steps.start).or_default().push(start);
@@ -59,7 +62,8 @@ impl Stimulus {
             let drives = rates_hz.iter().map(|(&drive, &rate_hz)| (drive, rate_hz)).collect();
             Segment { first_step, current_pa: total_counts as f64 * PA_PER_COUNT, drives }
         };
-        Self { segments: changes.into_iter().map(segment).collect() }
+        let drives = drives.iter().map(|drive| (drive.weight, iaf.receptor_for(&drive.weight))).collect();
+        Self { drives, segments: changes.into_iter().map(segment).collect() }
     }
 
     /// The segment that holds `step`.

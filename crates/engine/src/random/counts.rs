@@ -1,8 +1,8 @@
-//! Distributions of counts, and exact totals dealt out to places that never talk to each other.
+//! Distributions of counts.
 
 use std::ops::Range;
 
-use super::{Key, Purpose, Stream};
+use super::threefry::Stream;
 
 /// The probabilities of the counts from `least` on, without the tails that no draw would reach.
 pub struct Pmf {
@@ -49,7 +49,7 @@ impl Pmf {
         Self { least, probabilities: weights.into_iter().map(|weight| weight / sum).collect() }
     }
 
-    fn quantile(&self, mut p: f64) -> u64 {
+    pub fn quantile(&self, mut p: f64) -> u64 {
         let passed = self.probabilities.iter().position(|probability| {
             p -= probability;
             p < 0.0
@@ -102,49 +102,10 @@ fn log_factorial_ratio(a: f64, b: f64) -> f64 {
     (a + 0.5) * libm::log1p((a - b) / b) + (a - b) * (libm::log(b) - 1.0) + (1.0 / a - 1.0 / b) / 12.0
 }
 
-/// Draws that fall evenly on the places of some bins.
-///
-/// The count is split between two halves of the bins, and so on down. Whoever wants a few bins
-/// follows only the branches that lead there, and still agrees with everyone else on the total.
-pub struct Urn<F> {
-    /// The number of places in the bins before a given one.
-    pub places_before: F,
-    /// Whether a place can be drawn twice.
-    pub replace: bool,
-}
-
-impl<F: Fn(u32) -> u64> Urn<F> {
-    /// Deals `draws` out to `bins`, and reports those of the `wanted` bins that get any, in order.
-    pub fn deal(
-        &self,
-        key: Key,
-        draws: u64,
-        bins: Range<u32>,
-        wanted: &Range<u32>,
-        got: &mut impl FnMut(u32, u64),
-    ) {
-        if draws == 0 || bins.end <= wanted.start || wanted.end <= bins.start {
-            return;
-        }
-        if bins.len() == 1 {
-            return got(bins.start, draws);
-        }
-        let middle = bins.start.midpoint(bins.end);
-        let [lower, all] =
-            [middle, bins.end].map(|end| (self.places_before)(end) - (self.places_before)(bins.start));
-        let left = if self.replace {
-            binomial(draws, lower as f64 / all as f64, &mut key.stream())
-        } else {
-            Pmf::hypergeometric(draws, lower, all).quantile(key.uniform(0))
-        };
-        self.deal(key.child(Purpose::Half, 0), left, bins.start..middle, wanted, got);
-        self.deal(key.child(Purpose::Half, 1), draws - left, middle..bins.end, wanted, got);
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::random::Key;
 
     #[test]
     fn binomial_draws_follow_their_distribution() {

@@ -1,13 +1,15 @@
-//! Random numbers as pure functions of model coordinates, and the distributions made from them.
+//! Counter-based random numbers, which are pure functions of model coordinates, and distributions made from them.
 
 mod alias;
 mod counts;
-mod curve;
-mod shuffle;
+mod inverse_cdf;
+mod permutation;
+mod splitter;
 mod threefry;
 
 pub use alias::Alias;
-pub use counts::{Pmf, Urn, binomial};
-pub use curve::{Curve, Delays, position};
-pub use shuffle::Shuffle;
-pub use threefry::{Key, Purpose, Stream, below};
+pub use counts::Pmf;
+pub use inverse_cdf::InverseCdf;
+pub use permutation::FeistelPermutation;
+pub use splitter::MultinomialSplitter;
+pub use threefry::{Key, Purpose, Words, below};

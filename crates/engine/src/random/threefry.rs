@@ -4,7 +4,7 @@
 use fearless_simd::prelude::*;
 use fearless_simd::u32x16;
 
-use crate::simd::{self, LANES, WIDE, Wide, wide};
+use crate::simd::{self, Aligned, LANES, WIDE, Wide, wide};
 
 /// Names one independent sequence of random words.
 #[derive(Clone, Copy, Debug)]
@@ -21,12 +21,13 @@ pub enum Purpose {
     Tile = 6,
     Strip = 7,
     Source = 8,
-    Target = 9,
     Counts = 10,
     Attempt = 11,
     Synapses = 12,
-    Shuffle = 13,
+    Permutation = 13,
     Half = 14,
+    Replacement = 16,
+    Member = 17,
 }
 
 /// What Threefry asks of a number, or of a row of numbers.
@@ -117,6 +118,25 @@ impl Key {
     /// This key's uniform numbers, one after another.
     pub fn stream(self) -> Stream {
         Stream { key: self, drawn: 0 }
+    }
+}
+
+/// Room for a random word for each neuron of a strip, and [`Key::FILL`] to spare.
+pub struct Words<const ROOM: usize>(Aligned<[u32; ROOM]>);
+
+impl<const ROOM: usize> Default for Words<ROOM> {
+    fn default() -> Self {
+        Self(Aligned([0; ROOM]))
+    }
+}
+
+impl<const ROOM: usize> Words<ROOM> {
+    /// A word for each of `count` neurons from `first` on at one `time`, and more to fill the last vector.
+    #[inline(always)]
+    pub fn draw<S: Simd>(&mut self, simd: S, key: Key, first: u32, count: usize, time: u32) -> &mut [u32] {
+        let (skipped, len) = (first as usize % 2, count.next_multiple_of(LANES));
+        key.fill(simd, first & !1, time, &mut self.0[..(skipped + len).next_multiple_of(Key::FILL)]);
+        &mut self.0[skipped..][..len]
     }
 }
 

@@ -1,100 +1,103 @@
-//! The rules without autapses or without multapses. Those tie a row to the others, so a tile's pairs are
-//! drawn all at once and must be stored.
+//! Rows of single delays, taken apart into the pairs of synapses that share a counter.
+//!
+//! Such rows are short, about five synapses each. A loop over rows would spend more on each row than on its
+//! synapses, so the rows lie side by side in vectors, and all give up their last pair at once.
 
-use std::ops::Range;
+use fearless_simd::prelude::*;
+use fearless_simd::u32x16;
 
-use ranvier_model::{Projection, Rule};
+use super::batch::{Column, RowBatch, column};
+use super::lengths::BAND_SHIFT;
+use crate::simd::{self, Aligned, LANES, WIDE, Wide, wide};
 
-use super::Tiling;
-use crate::random::{Key, Purpose, Shuffle, Urn, below, binomial};
-
-/// Neurons are counted from the start of their population.
-pub struct Pair {
-    pub source: u32,
-    pub target: u32,
-    /// For the weight and the delay.
-    pub words: [u32; 2],
+/// What is left of some rows. The last synapse of a row is the second of its pair if its number is odd, and
+/// else has no partner.
+pub struct PairBatch {
+    sources: Column,
+    /// The number of each row's last synapse.
+    lasts: Column,
+    /// The bits of a number that count within its row.
+    place_mask: u32,
+    pub len: usize,
 }
 
-/// The pairs whose targets are both in `tile` and `wanted`, ordered by source.
-pub fn draw(projection: &Projection, tiling: &Tiling, tile: u32, wanted: &Range<u32>) -> Vec<Pair> {
-    let (all, replace) = (tiling.targets_of(tile), projection.allow_multapses);
-    let targets = all.start.max(wanted.start)..all.end.min(wanted.end);
-    let barred = |neuron: u32| (!projection.allow_autapses).then_some(neuron);
-    let mut pairs = Vec::new();
+impl Default for PairBatch {
+    fn default() -> Self {
+        Self { sources: column(), lasts: column(), place_mask: 0, len: 0 }
+    }
+}
 
-    if let Rule::FixedOutdegree(outdegree) = projection.rule {
-        for source in 0..tiling.sources {
-            let key = tiling.key.child(Purpose::Source, source);
-            let places_before = |tile| choices(&(0..tiling.targets_before(tile)), barred(source)).into();
-            Urn { places_before, replace }.deal(
-                key,
-                outdegree.into(),
-                tiling.all(),
-                &(tile..tile + 1),
-                &mut |_, count| {
-                    let partners = partners(
-                        key.child(Purpose::Tile, tile),
-                        count as u32,
-                        all.clone(),
-                        barred(source),
-                        replace,
-                    );
-                    let kept = partners.filter(|(target, _)| targets.contains(target));
-                    pairs.extend(kept.map(|(target, words)| Pair { source, target, words }));
-                },
+impl PairBatch {
+    /// Takes those of `rows` that have any synapses, out of so many `bands`.
+    #[inline(always)]
+    pub fn take_rows<S: Simd>(&mut self, simd: S, rows: &RowBatch, bands: usize) {
+        let mut len = 0;
+        for at in (0..rows.len).step_by(LANES) {
+            let lengths = simd::load(simd, &rows.lengths[..], at);
+            let keep = lengths.simd_gt(0) & simd::lane_numbers(simd).simd_lt((rows.len - at) as u32);
+            simd::store_kept(simd::load(simd, &rows.sources[..], at), keep, &mut self.sources[..], len);
+            len += simd::store_kept(
+                simd::load(simd, &rows.firsts[..], at) + lengths - 1,
+                keep,
+                &mut self.lasts[..],
+                len,
             );
         }
-        return pairs;
+        // The row of a projection's only band may have any length.
+        (self.len, self.place_mask) = (len, if bands > 1 { (1 << BAND_SHIFT) - 1 } else { u32::MAX });
     }
 
-    let sources = choices(&(0..tiling.sources), barred(0));
-    let key_of = |target| tiling.key.child(Purpose::Target, target);
-    let mut connect = |target: u32, indegree: u64, replace: bool| {
-        let partners = partners(key_of(target), indegree as u32, 0..tiling.sources, barred(target), replace);
-        pairs.extend(partners.map(|(source, words)| Pair { source, target, words }));
-    };
-    match projection.rule {
-        Rule::FixedTotalNumber(total) => {
-            let urn = Urn { places_before: |target| u64::from(target) * u64::from(sources), replace };
-            let key = tiling.key.child(Purpose::Counts, 0);
-            urn.deal(key, total, 0..tiling.targets, &targets, &mut |target, indegree| {
-                connect(target, indegree, replace)
-            });
+    /// The sources and the last numbers of the rows from `at` on.
+    #[inline(always)]
+    pub fn load<S: Simd>(&self, simd: S, at: usize) -> (Wide<u32x16<S>>, Wide<u32x16<S>>) {
+        (simd::load_wide(simd, &self.sources[..], at), simd::load_wide(simd, &self.lasts[..], at))
+    }
+
+    /// Writes what these rows have before their last pairs from `at` on, and says where that ends.
+    #[inline(always)]
+    pub fn store_earlier<S: Simd>(
+        &mut self,
+        sources: Wide<u32x16<S>>,
+        lasts: Wide<u32x16<S>>,
+        mut at: usize,
+    ) -> usize {
+        wide!(|i| {
+            let has_more = (lasts[i] & (self.place_mask - 1)).simd_gt(0);
+            simd::store_kept(sources[i], has_more, &mut self.sources[..], at);
+            at += simd::store_kept((lasts[i] | 1) - 2, has_more, &mut self.lasts[..], at);
+        });
+        at
+    }
+
+    /// Moves the rows from `from` on, which are fewer than four vectors, down to `to`.
+    #[inline(always)]
+    pub fn move_down<S: Simd>(&mut self, simd: S, from: usize, to: usize) {
+        let (sources, lasts) = self.load(simd, from);
+        simd::store_wide(sources, &mut self.sources[..], to);
+        simd::store_wide(lasts, &mut self.lasts[..], to);
+        self.len -= from - to;
+    }
+
+    /// Removes pairs row by row, until they fill four vectors or none is left. Gives their sources, their last
+    /// numbers, and how many they are.
+    #[inline(always)]
+    pub fn pop_rows<S: Simd>(&mut self, simd: S) -> (Wide<u32x16<S>>, Wide<u32x16<S>>, usize) {
+        let (mut sources, mut lasts) = (Aligned([0; WIDE + LANES]), Aligned([0; WIDE + LANES]));
+        let (steps_back, mut count, mut rows) = (simd::lane_numbers(simd) * 2, 0, self.len);
+        while count < WIDE && rows > 0 {
+            let last = self.lasts[rows - 1];
+            let pairs = (last & self.place_mask) as usize / 2 + 1;
+            let taken = pairs.min(LANES).min(WIDE - count);
+            simd::store(u32x16::splat(simd, self.sources[rows - 1]), &mut sources[..], count);
+            simd::store((u32x16::splat(simd, last | 1) - steps_back).min(last), &mut lasts[..], count);
+            count += taken;
+            if taken == pairs {
+                rows -= 1;
+            } else {
+                self.lasts[rows - 1] = (last | 1) - 2 * taken as u32;
+            }
         }
-        Rule::FixedIndegree(indegree) => targets.for_each(|target| connect(target, indegree.into(), replace)),
-        Rule::PairwiseBernoulli(p) => targets.for_each(|target| {
-            connect(
-                target,
-                binomial(sources.into(), p, &mut key_of(target).child(Purpose::Counts, 0).stream()),
-                false,
-            );
-        }),
-        Rule::AllToAll => targets.for_each(|target| connect(target, sources.into(), false)),
-        Rule::OneToOne | Rule::FixedOutdegree(_) | Rule::List(_) => {}
+        self.len = rows;
+        (simd::load_wide(simd, &sources[..], 0), simd::load_wide(simd, &lasts[..], 0), count)
     }
-    pairs.sort_by_key(|pair| pair.source);
-    pairs
-}
-
-fn choices(among: &Range<u32>, barred: Option<u32>) -> u32 {
-    among.len() as u32 - u32::from(barred.is_some_and(|neuron| among.contains(&neuron)))
-}
-
-/// `count` neurons from `among`, never the `barred` one, each with two random words.
-fn partners(
-    key: Key,
-    count: u32,
-    among: Range<u32>,
-    barred: Option<u32>,
-    replace: bool,
-) -> impl Iterator<Item = (u32, [u32; 2])> {
-    let (choices, barred) = (choices(&among, barred), barred.filter(|neuron| among.contains(neuron)));
-    let (shuffle, order) = (Shuffle::new(choices), key.words([0, 2]));
-    (0..count).map(move |index| {
-        let choice =
-            if replace { below(key.words([index, 1])[0], choices) } else { shuffle.at(order, index) };
-        let partner = among.start + choice;
-        (partner + u32::from(barred.is_some_and(|barred| partner >= barred)), key.words([index, 0]))
-    })
 }

@@ -1,44 +1,64 @@
-//! A projection's targets are cut into tiles, by the model alone. A row of a tile is a pure function of
-//! (seed, projection, tile, source), so the owner of any neurons can draw just the tiles that hold them.
+//! How a projection is cut into rows: its targets into tiles, and its delays into bands.
+//!
+//! The cuts follow from the model alone. A row is a pure function of (seed, projection, tile, source, band),
+//! so the owner of any neurons can draw just the tiles that hold them.
 
 use std::ops::Range;
 
 use ranvier_model::{Network, Projection};
 
-use crate::random::{Key, Purpose};
+use super::bands::Bands;
+use super::rule::RuleDescriptor;
+use crate::sums::MOST_NEURONS;
 
-/// Narrow tiles waste little at the edge of an owner's range; long rows are cheap to look up.
+/// Narrow tiles waste little at the edge of an owner's range, but each row has a cost of its own.
+/// A tile is wide enough for a source to have this many synapses in it...
 const LEAST_MEAN_ROW: f64 = 32.0;
+/// ...and, if the delays are cut into bands, this many in the average band.
+const LEAST_MEAN_BAND: f64 = 4.0;
+/// The tables of row lengths for so many bands would be too large for the cache.
+const MOST_MEAN_BAND: f64 = 100.0;
+/// An index of so many rows is small enough as it is.
+const SMALL_INDEX: u32 = 1 << 18;
 const NARROWEST: f64 = 64.0;
-pub const WIDEST: u32 = 16_384;
 /// Keeps a tile's synapse numbers well inside 32 bits.
 pub const MOST_SYNAPSES: f64 = (1 << 29) as f64;
 
 /// Neurons are counted from the start of their population here.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Tiling {
-    pub key: Key,
+    pub rule: RuleDescriptor,
     pub sources: u32,
     pub targets: u32,
     pub mean_indegree: f64,
-    width: u32,
+    /// A power of two. The last tile may be narrower.
+    pub width: u32,
+    pub bands: Bands,
 }
 
 impl Tiling {
-    pub fn new(network: &Network, seed: u64, index: usize) -> Self {
-        let projection: &Projection = &network.projections[index];
+    /// `None` for a list.
+    pub fn of(network: &Network, projection: &Projection) -> Option<Self> {
+        let rule = RuleDescriptor::of(network, projection)?;
         let [sources, targets] =
             [projection.source, projection.target].map(|at| network.populations[at].neurons.len() as u32);
         let mean_indegree = network.expected_synapses(projection) / f64::from(targets);
-        let wanted = (LEAST_MEAN_ROW * f64::from(sources) / mean_indegree).max(NARROWEST);
-        let width = (wanted.min(MOST_SYNAPSES / mean_indegree) as u32).min(WIDEST).next_power_of_two();
-        Self {
-            key: Key::root(seed).child(Purpose::Projection, index as u32),
-            sources,
-            targets,
-            mean_indegree,
-            width,
-        }
+        let density = mean_indegree / f64::from(sources);
+        let width_for = |mean_row: f64| {
+            let width = (mean_row / density).max(NARROWEST).min(MOST_SYNAPSES / mean_indegree);
+            (width as u32).min(MOST_NEURONS).next_power_of_two()
+        };
+        let whole = || (width_for(LEAST_MEAN_ROW), Bands::whole(network, projection));
+        let banded = || {
+            let delays = Bands::common_delays(network, projection);
+            let width = width_for(LEAST_MEAN_ROW.max(LEAST_MEAN_BAND * delays));
+            let mean_row = density * f64::from(width.min(targets));
+            let bands =
+                (mean_row <= MOST_MEAN_BAND * delays).then(|| Bands::split(network, projection, mean_row))?;
+            (bands.singles > 0).then_some((width, bands))
+        };
+        let (width, bands) = rule.splits_by_delay().then(banded).flatten().unwrap_or_else(whole);
+        Some(Self { rule, sources, targets, mean_indegree, width, bands })
     }
 
     pub fn all(&self) -> Range<u32> {
@@ -58,7 +78,31 @@ impl Tiling {
         self.targets_before(tile)..self.targets_before(tile + 1)
     }
 
-    pub fn key_of(&self, tile: u32, purpose: Purpose) -> Key {
-        self.key.child(Purpose::Tile, tile).child(purpose, 0)
+    /// The mean number of synapses that a source has on this many targets.
+    pub fn mean_row(&self, targets: usize) -> f64 {
+        self.mean_indegree * targets as f64 / f64::from(self.sources)
+    }
+
+    /// Covers `sources` with ranges that cut no group, and whose synapses on this many targets fit in cache.
+    pub fn source_chunks(
+        &self,
+        sources: Range<u32>,
+        targets: usize,
+    ) -> impl Iterator<Item = Range<u32>> + use<> {
+        let group = 1 << self.group_bits();
+        let len = ((16_384.0 / self.mean_row(targets)) as u32).clamp(group, 1 << 16).next_power_of_two();
+        let end =
+            sources.end.checked_next_multiple_of(group).map_or(self.sources, |end| end.min(self.sources));
+        (sources.start / group * group..end)
+            .step_by(len as usize)
+            .map(move |first| first..end.min(first.saturating_add(len)))
+    }
+
+    /// Where sources are too many to index one by one, 2 to this power share an entry of a tile's index.
+    /// The index then grows with the tile's synapses, and not with the size of the network.
+    pub fn group_bits(&self) -> u32 {
+        let for_synapses = LEAST_MEAN_ROW / 2.0 / self.mean_row(self.width.min(self.targets) as usize);
+        let for_sources = self.sources.div_ceil(SMALL_INDEX);
+        (for_synapses.ceil() as u32).min(for_sources).min(1 << 12).next_power_of_two().ilog2()
     }
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use ranvier_engine::{Config, Engine};
+use ranvier_engine::{Checkpoint, Config, CpuEngine, Engine};
 use ranvier_model::{Network, NeuronId, NeuronStates, Sample, Spike, Step};
 
 /// One engine's neurons, and its habits.
@@ -13,7 +13,7 @@ pub struct Member {
     pub config: Config,
     /// The most steps that it takes in a turn.
     pub stride: Step,
-    /// Whether it delivers spikes as soon as it hears them.
+    /// Whether it learns how far the others are, and prepares its coming steps, as soon as it receives spikes.
     pub eager: bool,
 }
 
@@ -57,14 +57,14 @@ impl Record {
         let tail =
             &self.spikes[self.spikes.partition_point(|it| it.step + network.memory_steps() <= self.step)..];
         let start = |member: &Member| {
-            let mut engine = Engine::build(Arc::clone(network), seed, &member.owned, &member.config).unwrap();
-            if self.step > 0 {
-                engine.restore(self.step, &self.states).unwrap();
-                engine.hear(tail);
-            }
+            let checkpoint = (self.step > 0).then_some(Checkpoint { step: self.step, states: &self.states });
+            let mut engine =
+                CpuEngine::build(Arc::clone(network), seed, &member.owned, &member.config, checkpoint)
+                    .unwrap();
+            engine.receive(tail);
             engine
         };
-        let mut engines: Vec<Engine> = members.iter().map(start).collect();
+        let mut engines: Vec<CpuEngine> = members.iter().map(start).collect();
         while engines.iter().any(|engine| engine.step() < until) {
             (0..members.len())
                 .for_each(|at| self.spikes.extend(turn(network, members, &mut engines, at, until)));
@@ -103,7 +103,13 @@ pub fn assert_same_spikes(seen: &[Spike], expected: &[Spike], what: &str) {
 }
 
 /// One engine advances, and the others hear its spikes, the latest first.
-fn turn(network: &Network, members: &[Member], engines: &mut [Engine], at: usize, until: Step) -> Vec<Spike> {
+fn turn(
+    network: &Network,
+    members: &[Member],
+    engines: &mut [CpuEngine],
+    at: usize,
+    until: Step,
+) -> Vec<Spike> {
     let others = (0..members.len()).filter(|&other| other != at);
     let horizon = |other: usize| {
         engines[other].step().saturating_add(members[at].lookahead_from(&members[other], network))
@@ -114,9 +120,15 @@ fn turn(network: &Network, members: &[Member], engines: &mut [Engine], at: usize
     assert!(fired.is_sorted());
     fired.reverse();
     for other in others {
-        engines[other].hear(&fired);
+        engines[other].receive(&fired);
         if members[other].eager {
-            engines[other].deliver();
+            for population in 0..network.populations.len() {
+                let owners = (0..members.len())
+                    .filter(|&at| at != other && members[at].owns_some(network, population));
+                let through = owners.map(|at| engines[at].step()).min().unwrap_or(0);
+                engines[other].received_through(population, through);
+            }
+            while engines[other].prepare() {}
         }
     }
     fired

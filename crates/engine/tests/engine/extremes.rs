@@ -1,6 +1,6 @@
 //! The limits of the number formats, and what is refused.
 
-use ranvier_engine::{BuildError, Config, Engine, SynapseMode, check};
+use ranvier_engine::{BuildError, Checkpoint, Config, CpuEngine, Engine, SynapseMode, check};
 use ranvier_model::Spike;
 use serde_json::{Value as Json, json};
 
@@ -103,7 +103,7 @@ fn a_vanishing_probability_makes_no_synapses() {
             let network = projection(100, None, keys);
             let config = Config { synapses: mode, ..Config::default() };
             let owned = [network.populations[0].neurons.clone()];
-            let engine = Engine::build(network.clone(), 1, &owned, &config).unwrap();
+            let engine = CpuEngine::build(network.clone(), 1, &owned, &config, None).unwrap();
             assert_eq!(engine.tally().synapses, 0);
             assert!(synapses(&network, 1).is_empty());
         }
@@ -126,8 +126,9 @@ fn a_state_that_does_not_fit_is_refused() {
         [vec![], vec![part(0..40), part(41..100)], vec![part(0..60), part(50..100)], of_delta_neurons]
     {
         let owned = Member::sole(&network, Config::default()).owned;
-        let mut engine = Engine::build(network.clone(), 1, &owned, &Config::default()).unwrap();
-        assert!(matches!(engine.restore(5, &states), Err(BuildError::State { .. })));
+        let checkpoint = Some(Checkpoint { step: 5, states: &states });
+        let built = CpuEngine::build(network.clone(), 1, &owned, &Config::default(), checkpoint);
+        assert!(matches!(built, Err(BuildError::State { .. })));
     }
 }
 
@@ -136,7 +137,7 @@ fn a_state_that_does_not_fit_is_refused() {
 fn a_spike_heard_too_late_is_never_ignored() {
     let network = projection(1, Some(1), json!({"rule": "one_to_one"}));
     let owned = [network.populations[1].neurons.clone()];
-    let mut engine = Engine::build(network, 1, &owned, &Config::default()).unwrap();
+    let mut engine = CpuEngine::build(network, 1, &owned, &Config::default(), None).unwrap();
     engine.advance(12, &mut Vec::new());
-    engine.hear(&[Spike { step: 1, neuron: 0 }]);
+    engine.receive(&[Spike { step: 1, neuron: 0 }]);
 }

@@ -6,6 +6,7 @@ mod golden;
 mod invariance;
 mod poisson;
 mod reference;
+mod rows;
 mod rules;
 mod specimen;
 mod statistics;

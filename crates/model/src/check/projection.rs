@@ -6,6 +6,7 @@ use super::value::{LARGEST, reaches, value};
 use crate::error::{ModelError, Result};
 use crate::list::Summary;
 use crate::node::Node;
+use crate::rule::Candidates;
 use crate::{ConnectionList, Dynamics, MAX_DELAY_STEPS, Network, Projection, Rule, Value, schema};
 
 /// Whole numbers are exact in JSON up to here.
@@ -26,10 +27,10 @@ pub(super) fn projection(
         })
     };
     let (source, target) = (end("source")?, end("target")?);
-    if !matches!(network.populations[target].dynamics, Dynamics::Iaf(_)) {
+    let Dynamics::Iaf(neurons) = &network.populations[target].dynamics else {
         let fix = "choose a population of iaf_psc neurons, or swap source and target";
         return node.require("target")?.refuse("a source of spikes takes no input", fix);
-    }
+    };
     let sizes = [source, target].map(|index| network.populations[index].neurons.len() as u64);
 
     let (rule, listed) = rule(node.require("rule")?, sizes)?;
@@ -39,8 +40,8 @@ pub(super) fn projection(
             .refuse("a list is taken as it is", "remove this, and the rows that you do not want"),
         allowed => Ok(allowed.unwrap_or(true)),
     };
-    let draws_pairs =
-        matches!(rule, Rule::FixedTotalNumber(_) | Rule::FixedIndegree(_) | Rule::FixedOutdegree(_));
+    let allow_autapses = allows("allow_autapses")? || source != target;
+    let draws = rule.draws_and_choices(Candidates { sources: sizes[0], targets: sizes[1], allow_autapses });
     let (weight, delay_ms) = match &listed {
         Some(list) => listed_values(node, list, network)?,
         None => (value(node.require("weight")?)?, delay(node.require("delay")?, network)?),
@@ -49,12 +50,13 @@ pub(super) fn projection(
         source,
         target,
         rule,
-        allow_autapses: allows("allow_autapses")? || source != target,
-        allow_multapses: allows("allow_multapses")? || !draws_pairs,
+        allow_autapses,
+        allow_multapses: allows("allow_multapses")? || draws.is_none(),
         weight,
         delay_ms,
+        receptor: neurons.receptor_for(&weight),
     };
-    check_room(node.require("rule")?, &projection, sizes)?;
+    check_room(node.require("rule")?, &projection, draws)?;
     Ok(projection)
 }
 
@@ -99,8 +101,8 @@ fn rule(node: Node, [sources, targets]: [u64; 2]) -> Result<(Rule, Option<Summar
 }
 
 /// Refuses a rule that asks for more synapses than the ban on autapses or multapses leaves room for.
-fn check_room(rule: Node, projection: &Projection, sizes: [u64; 2]) -> Result<()> {
-    let Some((wanted, distinct)) = projection.wanted_and_distinct(sizes) else { return Ok(()) };
+fn check_room(rule: Node, projection: &Projection, draws: Option<(u64, u64)>) -> Result<()> {
+    let Some((wanted, distinct)) = draws else { return Ok(()) };
     if wanted > 0 && distinct == 0 {
         return rule
             .refuse("a lone neuron can only connect to itself", "allow autapses, or ask for 0 synapses");
@@ -110,19 +112,6 @@ fn check_room(rule: Node, projection: &Projection, sizes: [u64; 2]) -> Result<()
         return rule.refuse(problem, format!("allow multapses, or ask for at most {distinct}"));
     }
     Ok(())
-}
-
-impl Projection {
-    /// The number in a `Fixed*` rule, and how many distinct pairs there are to draw it from.
-    pub(crate) fn wanted_and_distinct(&self, [sources, targets]: [u64; 2]) -> Option<(u64, u64)> {
-        let itself = u64::from(!self.allow_autapses);
-        match self.rule {
-            Rule::FixedTotalNumber(total) => Some((total, (sources - itself) * targets)),
-            Rule::FixedIndegree(indegree) => Some((indegree.into(), sources - itself)),
-            Rule::FixedOutdegree(outdegree) => Some((outdegree.into(), targets - itself)),
-            _ => None,
-        }
-    }
 }
 
 fn delay(node: Node, network: &Network) -> Result<Value> {

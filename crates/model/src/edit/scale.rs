@@ -4,7 +4,8 @@ use serde_json::Value as Json;
 
 use crate::error::{ModelError, Result};
 use crate::node::Node;
-use crate::{Model, Projection, Rule};
+use crate::rule::Candidates;
+use crate::{Model, Projection};
 
 impl Model {
     /// The model with `factor` times the neurons, each receiving as many synapses as before where it can.
@@ -32,8 +33,8 @@ impl Model {
             resize(&mut scaled.tree["populations"][index], size);
         }
         for (index, projection) in network.projections.iter().enumerate() {
-            if let (Rule::List(_), Some(rule)) =
-                (&projection.rule, Node::root(&self.tree).find(&format!("/projections/{index}/rule")))
+            if let (Some(_), Some(rule)) =
+                (projection.rule.list(), Node::root(&self.tree).find(&format!("/projections/{index}/rule")))
             {
                 return rule.refuse("a list of synapses cannot be scaled", "make a list for the new sizes");
             }
@@ -60,13 +61,13 @@ fn resize(population: &mut Json, size: u64) {
 /// The number in a rule, when the sizes of source and target go from `old` to `new`.
 fn scaled_argument(projection: &Projection, old: [u64; 2], new: [u64; 2]) -> Json {
     let [source_factor, target_factor] = [0, 1].map(|end| new[end] as f64 / old[end] as f64);
-    let factor = match projection.rule {
-        Rule::PairwiseBernoulli(p) => return (p / source_factor).min(1.0).into(),
-        Rule::FixedTotalNumber(_) => target_factor,
-        Rule::FixedOutdegree(_) => target_factor / source_factor,
-        _ => 1.0,
-    };
-    let (wanted, distinct) = projection.wanted_and_distinct(new).unwrap_or_default();
-    let room = if projection.allow_multapses && distinct > 0 { u64::MAX } else { distinct };
-    room.min((wanted as f64 * factor).round() as u64).into()
+    let scaled = projection.rule.scaled_argument(source_factor, target_factor).unwrap_or_default();
+    let among = Candidates { sources: new[0], targets: new[1], allow_autapses: projection.allow_autapses };
+    match projection.rule.draws_and_choices(among) {
+        Some((_, choices)) if !projection.allow_multapses || choices == 0 => {
+            choices.min(scaled.round() as u64).into()
+        }
+        Some(_) => (scaled.round() as u64).into(),
+        None => scaled.into(),
+    }
 }

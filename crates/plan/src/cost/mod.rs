@@ -3,7 +3,7 @@
 pub(crate) mod forecast;
 mod mean_field;
 
-use ranvier_model::{Network, Rule};
+use ranvier_model::Network;
 use serde::{Deserialize, Serialize};
 
 use crate::wiring::Wiring;
@@ -116,7 +116,7 @@ impl Workload {
 pub(crate) fn neuron_bytes(network: &Network) -> Vec<f64> {
     let mut bytes = vec![NEURON_BYTES; network.populations.len()];
     for projection in &network.projections {
-        if let Rule::List(list) = &projection.rule {
+        if let Some(list) = projection.rule.list() {
             let targets = network.populations[projection.target].neurons.len() as f64;
             bytes[projection.target] += LISTED_SYNAPSE_BYTES * list.synapses as f64 / targets;
         }

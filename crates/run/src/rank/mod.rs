@@ -9,7 +9,7 @@ mod stepper;
 use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
-use ranvier_engine::{Engine, NUMERICS_VERSION};
+use ranvier_engine::{Checkpoint, CpuEngine, NUMERICS_VERSION};
 use ranvier_epoch::{Assignment, Effort, Listeners, Order, Report};
 use ranvier_exchange::Transport;
 use ranvier_exchange::tcp::{Listener, Tcp};
@@ -167,12 +167,12 @@ impl Post {
 
         let owned = plan.owned(network, rank);
         let config = resources.engine_config(network, plan, &owned, assignment.until - assignment.start);
-        let built = Engine::build(network.clone(), *seed, &owned, &config).and_then(|mut engine| {
-            let states = assignment.states.take();
-            states.map_or(Ok(()), |states| engine.restore(assignment.start, &states)).map(|()| engine)
-        });
+        let states = assignment.states.take();
+        let checkpoint = states.as_deref().map(|states| Checkpoint { step: assignment.start, states });
+        let built = CpuEngine::build(network.clone(), *seed, &owned, &config, checkpoint);
+        drop(states);
         let engine = match built {
-            Ok(engine) => engine,
+            Ok(engine) => Box::new(engine),
             Err(error) => {
                 let reason = format!("rank {rank} cannot be built: {error}");
                 return self.sit_out(assignment.epoch, Interruption::Failed(reason));

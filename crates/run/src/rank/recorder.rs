@@ -20,7 +20,7 @@ impl Recorder {
     }
 
     /// Ends the window with the step that `engine` has just taken.
-    pub fn cut(&mut self, engine: &mut Engine) -> RankWindow {
+    pub fn cut(&mut self, engine: &mut dyn Engine) -> RankWindow {
         let has_arrived = |spike: &Spike| engine.step() - spike.step >= self.memory_steps;
         self.tail.drain(..self.tail.partition_point(has_arrived));
         self.tail.extend_from_slice(&self.spikes[self.spikes.partition_point(has_arrived)..]);

@@ -40,7 +40,7 @@ impl From<LinkError> for Interruption {
 /// One rank in one epoch.
 pub struct Stepper<'a, T> {
     post: &'a Post,
-    engine: Engine,
+    engine: Box<dyn Engine>,
     exchange: Exchange,
     transport: T,
     epoch: u64,
@@ -57,7 +57,7 @@ impl<'a, T: Transport> Stepper<'a, T> {
     pub(super) fn new(
         post: &'a Post,
         assignment: &Assignment,
-        mut engine: Engine,
+        mut engine: Box<dyn Engine>,
         routes: Routes,
         transport: T,
         began: Instant,
@@ -65,7 +65,7 @@ impl<'a, T: Transport> Stepper<'a, T> {
         let forwards = routes.outbound.iter().any(|channel| !channel.merges.is_empty());
         let mut exchange = Exchange::new(&post.setup.network, routes, assignment.start);
         // No delay buffer was saved: sending the tail again fills them all, on any plan.
-        engine.hear(&assignment.tail);
+        engine.receive(&assignment.tail);
         exchange.publish(assignment.start, &assignment.tail);
         post.gauge.start(assignment);
         Self {
@@ -92,16 +92,26 @@ impl<'a, T: Transport> Stepper<'a, T> {
         loop {
             self.obey()?;
             self.receive(Duration::ZERO, Phase::Exchange)?;
-            if !self.may_advance() {
-                self.hear();
-                self.engine.deliver();
-                self.stopwatch.lap(Phase::Compute);
-            }
-            while !self.may_advance() {
+            while !self.may_advance() && !self.prepare() {
                 self.wait()?;
             }
-            self.advance()?;
+            if self.may_advance() {
+                self.advance()?;
+            }
         }
+    }
+
+    /// While spikes are on their way, lets the engine work on what the older ones bring to the coming steps.
+    /// Says whether it had to stop before it was done, to look at the sockets again.
+    fn prepare(&mut self) -> bool {
+        self.hear();
+        let began = self.stopwatch.now();
+        let mut is_interrupted = false;
+        while !is_interrupted && self.engine.prepare() {
+            is_interrupted = began.elapsed() > self.stride_time;
+        }
+        self.stopwatch.lap(Phase::Compute);
+        is_interrupted
     }
 
     fn may_advance(&self) -> bool {
@@ -133,7 +143,7 @@ impl<'a, T: Transport> Stepper<'a, T> {
     /// Gives the finished window to the thread that encodes it, as soon as that is done with the last.
     fn hand_over(&mut self) -> Result<(), Interruption> {
         self.stopwatch.lap(Phase::Exchange);
-        let window = self.recorder.cut(&mut self.engine);
+        let window = self.recorder.cut(&mut *self.engine);
         let RankWindow { spikes, samples, states, tail } = &window;
         let state_bytes: usize = states.iter().map(|states| states.records.len()).sum();
         self.leash.finish(
@@ -187,8 +197,11 @@ impl<'a, T: Transport> Stepper<'a, T> {
 
     fn hear(&mut self) {
         self.exchange.take_heard(&mut self.heard);
-        self.engine.hear(&self.heard);
+        self.engine.receive(&self.heard);
         self.heard.clear();
+        for (population, step) in self.exchange.received_through() {
+            self.engine.received_through(population, step);
+        }
     }
 
     fn obey(&mut self) -> Result<(), Interruption> {

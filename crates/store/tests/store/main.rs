@@ -3,7 +3,6 @@
 mod collection;
 mod damage;
 mod fixture;
-mod lists;
 mod log;
 mod reading;
 mod rules;

@@ -1,0 +1,208 @@
+//! The engine that runs on the threads of one process.
+
+mod block;
+mod parker;
+mod scheduler;
+mod sources;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use ranvier_model::{Network, NeuronId, NeuronStates, Sample, Spike, Step};
+
+use self::block::{Block, Counters};
+use self::scheduler::{Scheduler, Worker};
+use self::sources::{LONGEST_ADVANCE, Sources};
+use crate::delivery::InputsBuilder;
+use crate::layout::{Layout, Piece};
+use crate::neurons::Neurons;
+use crate::{BuildError, Checkpoint, Config, Engine, Tally};
+
+/// About what a core's own cache holds.
+const CACHE_BYTES: f64 = 2e6;
+
+/// The [`Engine`] for CPUs. The thread that calls it is one of those that work.
+pub struct CpuEngine {
+    network: Arc<Network>,
+    sources: Sources,
+    scheduler: Arc<Scheduler>,
+    own_worker: Worker,
+    threads: Vec<JoinHandle<()>>,
+    step: Step,
+}
+
+impl CpuEngine {
+    /// Wires the `owned` neurons, and puts them in the state of a checkpoint, or else in their initial one.
+    pub fn build(
+        network: Arc<Network>,
+        seed: u64,
+        owned: &[Range<NeuronId>],
+        config: &Config,
+        checkpoint: Option<Checkpoint>,
+    ) -> Result<Self, BuildError> {
+        let (layout, step) =
+            (Layout::new(&network, owned, config), checkpoint.map_or(0, |checkpoint| checkpoint.step));
+        let (sources, level) = (Sources::new(&network, &layout, step), config.instructions.level());
+        let histories = sources.histories();
+        let build_piece = |piece: &Piece, bypasses_cache| {
+            let Piece { population, ref blocks, blocks_before } = *piece;
+            let (specs, scale) = (&layout.inputs[&population], layout.scale(&network, population));
+            let neurons: usize = blocks.iter().map(Range::len).sum();
+            let buffered_bytes_each = layout.buffered_bytes(&network, piece, config) / neurons as f64;
+            let builder = InputsBuilder {
+                level,
+                network: &network,
+                seed,
+                start: step,
+                population,
+                scale,
+                buffered_bytes_each,
+                bypasses_cache,
+                histories: &histories,
+            };
+            let parts = Neurons::build(level, &network, seed, population, blocks)
+                .into_iter()
+                .zip(builder.build(specs, blocks)?);
+            let block = |(nth, (mut neurons, inputs)): (usize, (Neurons, _))| {
+                checkpoint.map_or(Ok(()), |checkpoint| neurons.load(checkpoint.states))?;
+                Ok(Block::new(
+                    neurons,
+                    inputs,
+                    scale,
+                    histories.get(&population).map(|history| (Arc::clone(history), blocks_before + nth)),
+                    step,
+                ))
+            };
+            parts.enumerate().map(block).collect::<Result<Vec<_>, BuildError>>()
+        };
+        let shares = in_parallel(&layout.shares, |pieces| {
+            let buffered_bytes: f64 =
+                pieces.iter().map(|piece| layout.buffered_bytes(&network, piece, config)).sum();
+            pieces
+                .iter()
+                .map(|piece| build_piece(piece, buffered_bytes > CACHE_BYTES))
+                .collect::<Result<Vec<_>, _>>()
+        })?;
+
+        let (mut blocks, mut workers) = (Vec::new(), Vec::new());
+        for share in shares {
+            let first = blocks.len();
+            blocks.extend(share.into_iter().flatten());
+            workers.push(Worker::new(first..blocks.len()));
+        }
+        let scheduler = Arc::new(Scheduler::new(blocks, step, config.spin));
+        let own_worker = workers.remove(0);
+        let mut engine = Self { network, sources, scheduler, own_worker, threads: Vec::new(), step };
+        for mut worker in workers {
+            let scheduler = Arc::clone(&engine.scheduler);
+            engine.threads.push(
+                thread::Builder::new().name("engine".into()).spawn(move || scheduler.serve(&mut worker))?,
+            );
+        }
+        Ok(engine)
+    }
+
+    /// Moves the blocks' spikes, which are of the `steps` after `now`, to `fired`. A counting sort by step puts
+    /// them in order, since the blocks are in the order of their neurons.
+    fn collect_spikes(&self, now: Step, steps: Step, fired: &mut Vec<Spike>) {
+        let mut blocks: Vec<_> = self.scheduler.blocks.iter().map(Block::neurons).collect();
+        let mut places = vec![0; steps as usize];
+        blocks
+            .iter()
+            .flat_map(|block| &block.spikes)
+            .for_each(|spike| places[(spike.step - now - 1) as usize] += 1);
+        let mut end = fired.len();
+        for place in &mut places {
+            end += std::mem::replace(place, end);
+        }
+        fired.resize(end, Spike { step: 0, neuron: 0 });
+        for spike in blocks.iter_mut().flat_map(|block| block.spikes.drain(..)) {
+            let place = &mut places[(spike.step - now - 1) as usize];
+            fired[*place] = spike;
+            *place += 1;
+        }
+    }
+}
+
+impl Engine for CpuEngine {
+    fn step(&self) -> Step {
+        self.step
+    }
+
+    fn receive(&mut self, spikes: &[Spike]) {
+        self.sources.receive(&self.network, spikes);
+    }
+
+    fn received_through(&mut self, population: usize, step: Step) {
+        self.sources.received_through(population, step);
+    }
+
+    fn prepare(&mut self) -> bool {
+        self.scheduler.prepare_own(&mut self.own_worker)
+    }
+
+    fn advance(&mut self, until: Step, fired: &mut Vec<Spike>) {
+        while self.step < until {
+            let now = self.step;
+            self.step = until.min(now + LONGEST_ADVANCE);
+            self.sources.permit(now, self.step);
+            self.scheduler.advance(self.step, &mut self.own_worker);
+            self.collect_spikes(now, self.step - now, fired);
+        }
+    }
+
+    fn states(&mut self) -> Vec<NeuronStates> {
+        self.scheduler.blocks.iter().map(|block| block.neurons().save()).collect()
+    }
+
+    fn take_samples(&mut self) -> Vec<Sample> {
+        let mut samples = Vec::new();
+        self.scheduler.blocks.iter().for_each(|block| samples.append(&mut block.neurons().samples));
+        samples.sort_by_key(|sample| sample.step);
+        samples
+    }
+
+    fn tally(&self) -> Tally {
+        let blocks = || self.scheduler.blocks.iter();
+        let total = |counter: fn(&Counters) -> &AtomicU64| {
+            blocks().map(|block| counter(&block.counters).load(Relaxed)).sum()
+        };
+        let mean_time = |total_ns| Duration::from_nanos(total_ns) / (self.threads.len() as u32 + 1);
+        Tally {
+            synapses: blocks().map(|block| block.inputs.synapses).sum(),
+            stored_synapses: blocks().map(|block| block.inputs.stored_synapses).sum(),
+            synaptic_events: total(|counters| &counters.synaptic_events),
+            update: mean_time(total(|counters| &counters.update_ns)),
+            deliver: mean_time(total(|counters| &counters.deliver_ns)),
+        }
+    }
+}
+
+impl Drop for CpuEngine {
+    fn drop(&mut self) {
+        self.scheduler.stop();
+        self.threads.drain(..).for_each(|thread| drop(thread.join()));
+    }
+}
+
+/// Does `work` for each item, on a thread each. The calling thread takes the first.
+fn in_parallel<T: Sync, U: Send>(
+    items: &[T],
+    work: impl Fn(&T) -> Result<U, BuildError> + Sync,
+) -> Result<Vec<U>, BuildError> {
+    let work = &work;
+    thread::scope(|scope| {
+        let spawn =
+            |item| thread::Builder::new().name("build".into()).spawn_scoped(scope, move || work(item));
+        let others = items[1..].iter().map(spawn).collect::<Result<Vec<_>, _>>()?;
+        let first = work(&items[0]);
+        let others = others
+            .into_iter()
+            .map(|thread| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
+        std::iter::once(first).chain(others).collect()
+    })
+}

@@ -1,0 +1,37 @@
+//! Where threads sleep until there may be work.
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, fence};
+use std::sync::{Condvar, Mutex, PoisonError};
+
+/// Waking costs next to nothing while nobody sleeps.
+#[derive(Default)]
+pub struct Parker {
+    has_sleepers: AtomicBool,
+    lock: Mutex<()>,
+    woken: Condvar,
+}
+
+impl Parker {
+    /// Sleeps until the next [`Self::wake_all`], unless `has_work`. It may wake for no reason.
+    pub fn park_unless(&self, has_work: impl FnOnce() -> bool) {
+        let guard = self.lock.lock().unwrap_or_else(PoisonError::into_inner);
+        self.has_sleepers.store(true, SeqCst);
+        fence(SeqCst);
+        if !has_work() {
+            drop(self.woken.wait(guard));
+        }
+    }
+
+    /// Call after making work. The fences ensure that a thread on its way to sleep sees the work, or that
+    /// this call sees the thread.
+    pub fn wake_all(&self) {
+        fence(SeqCst);
+        if self.has_sleepers.load(SeqCst) {
+            let guard = self.lock.lock().unwrap_or_else(PoisonError::into_inner);
+            self.has_sleepers.store(false, SeqCst);
+            drop(guard);
+            self.woken.notify_all();
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! Which thread works on which block, and when.
+//!
+//! There is no barrier between steps. A block can advance as soon as the spikes that it needs are known, so
+//! parts of a network that are joined only by long delays drift apart by as much. Each thread has a share of the
+//! blocks, which keeps them in its cache. It looks for work in this order:
+//!
+//! 1. advance a block of its own;
+//! 2. prepare the coming steps of its own blocks, from the older spikes;
+//! 3. steal a block that its owner has not got round to, or prepare steps of a large block of another thread.
+//!
+//! So a thread that is slow, asleep or without a core is never waited for. A general thread pool would take
+//! longer to hand out a task than a small network takes over a step.
+
+use std::ops::Range;
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Release};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
+use std::time::{Duration, Instant};
+
+use crossbeam_utils::CachePadded;
+use ranvier_model::Step;
+
+use super::block::{Block, Scratch};
+use super::parker::Parker;
+
+/// How long a small block must have been ready before it is stolen. Its owner is most likely about to come.
+const STEAL_AFTER: Duration = Duration::from_micros(10);
+/// How long an idle thread spins before it offers its core to others: longer than most waits within a step.
+const YIELD_AFTER: Duration = Duration::from_micros(50);
+/// With a core to itself it goes on for longer than a round trip between machines, and only then sleeps.
+const SLEEP_AFTER: Duration = Duration::from_millis(3);
+
+pub struct Scheduler {
+    /// In the order of their neurons.
+    pub blocks: Vec<Block>,
+    /// Whether each thread has a core to itself.
+    spin: bool,
+    /// The step that all blocks are to reach, and how many have yet to.
+    until: CachePadded<AtomicU32>,
+    unfinished: CachePadded<AtomicUsize>,
+    /// Set when the engine is dropped, or when one of its threads has panicked.
+    stopped: AtomicBool,
+    parker: CachePadded<Parker>,
+}
+
+/// One thread's place in the scheduler.
+pub struct Worker {
+    share: Range<usize>,
+    scratch: Box<Scratch>,
+}
+
+impl Worker {
+    pub fn new(share: Range<usize>) -> Self {
+        Self { share, scratch: Box::default() }
+    }
+}
+
+impl Scheduler {
+    pub fn new(blocks: Vec<Block>, start: Step, spin: bool) -> Self {
+        let (until, unfinished) = (AtomicU32::new(start).into(), CachePadded::default());
+        Self { blocks, spin, until, unfinished, stopped: false.into(), parker: CachePadded::default() }
+    }
+
+    /// Has all blocks advance to `until`, with the calling thread as one of the workers.
+    pub fn advance(&self, until: Step, worker: &mut Worker) {
+        self.unfinished.store(self.blocks.len(), Release);
+        self.until.store(until, Release);
+        self.parker.wake_all();
+        self.work(worker, || self.unfinished.load(Acquire) == 0);
+        assert!(!self.stopped.load(Acquire), "a thread of the engine panicked");
+    }
+
+    /// The life of any other thread. If it panics, all stop.
+    pub fn serve(&self, worker: &mut Worker) {
+        let _stop_the_others = scopeguard::guard((), |()| self.stop());
+        self.work(worker, || false);
+    }
+
+    pub fn stop(&self) {
+        self.stopped.store(true, Release);
+        self.parker.wake_all();
+    }
+
+    /// Prepares one step of one of the worker's own blocks, if there is any to prepare.
+    pub fn prepare_own(&self, worker: &mut Worker) -> bool {
+        self.blocks[worker.share.clone()].iter().any(|block| block.prepare(&mut worker.scratch))
+    }
+
+    fn work(&self, worker: &mut Worker, is_done: impl Fn() -> bool) {
+        let is_over = || is_done() || self.stopped.load(Acquire);
+        while !is_over() {
+            // Preparing moves sums in and out of the cache. Where blocks are large, taking a whole one is cheaper.
+            let steals_first =
+                !self.spin || self.blocks[worker.share.clone()].first().is_none_or(Block::is_large);
+            if !(self.advance_own(worker)
+                || steals_first && self.steal(worker, None)
+                || self.prepare_own(worker))
+            {
+                self.idle(worker, is_over);
+            }
+        }
+    }
+
+    fn advance_own(&self, worker: &mut Worker) -> bool {
+        let advance = |block| self.advance_block(block, &mut worker.scratch);
+        self.blocks[worker.share.clone()].iter().map(advance).fold(false, |any, advanced| any | advanced)
+    }
+
+    fn advance_block(&self, block: &Block, scratch: &mut Scratch) -> bool {
+        let until = self.until.load(Acquire);
+        let Some(advanced) = block.advance(until, scratch) else { return false };
+        let all_have_finished = advanced.step == until && self.unfinished.fetch_sub(1, AcqRel) == 1;
+        if advanced.completed_a_step || all_have_finished {
+            self.parker.wake_all();
+        }
+        true
+    }
+
+    /// Advances one of the others' blocks. A small one is left to its owner unless it is `overdue`.
+    fn steal(&self, worker: &mut Worker, overdue: Option<&Block>) -> bool {
+        let wanted = self.others(&worker.share).filter(|block| block.is_large() || !self.spin);
+        overdue.into_iter().chain(wanted).any(|block| self.advance_block(block, &mut worker.scratch))
+    }
+
+    /// The other threads' blocks. Owners go through theirs upward, so a thief goes downward.
+    fn others(&self, share: &Range<usize>) -> impl Iterator<Item = &Block> + use<'_> {
+        self.blocks[share.end..].iter().chain(&self.blocks[..share.start]).rev()
+    }
+
+    /// Waits until the worker has work of its own again, or has done some for another thread.
+    fn idle(&self, worker: &mut Worker, is_over: impl Fn() -> bool) {
+        let is_ready = |block: &Block| block.is_ready(self.until.load(Acquire));
+        let own = &self.blocks[worker.share.clone()];
+        let (began, mut seen_ready) = (Instant::now(), None::<(&Block, Step)>);
+        while self.spin && began.elapsed() < SLEEP_AFTER {
+            let last_look = Instant::now();
+            while last_look.elapsed() < STEAL_AFTER {
+                if is_over() || own.iter().any(is_ready) {
+                    return;
+                }
+                (0..4).for_each(|_| std::hint::spin_loop());
+            }
+            let overdue = seen_ready.filter(|(block, step)| block.step() == *step).map(|(block, _)| block);
+            if self.steal(worker, overdue) || self.prepare_own(worker) || self.share_large_block(worker) {
+                return;
+            }
+            seen_ready =
+                self.others(&worker.share).find(|block| is_ready(block)).map(|block| (block, block.step()));
+            if began.elapsed() > YIELD_AFTER {
+                std::thread::yield_now();
+            }
+        }
+        if !self.share_large_block(worker) {
+            self.parker.park_unless(|| is_over() || self.blocks.iter().any(is_ready));
+        }
+    }
+
+    fn share_large_block(&self, worker: &mut Worker) -> bool {
+        self.others(&worker.share).any(|block| block.is_large() && block.prepare(&mut worker.scratch))
+    }
+}

@@ -1,0 +1,99 @@
+//! The populations that feed an engine's neurons, and what the engine knows of their spikes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ranvier_model::{Network, Spike, Step};
+
+use crate::delivery::{STEPS_AHEAD, SpikeHistory};
+use crate::layout::Layout;
+
+/// The threads meet after at most this many steps, which bounds what the histories have to hold.
+pub const LONGEST_ADVANCE: Step = 128;
+
+pub struct Sources {
+    /// By population.
+    sources: BTreeMap<usize, Source>,
+    /// The step at which the engine began.
+    start: Step,
+}
+
+struct Source {
+    history: Arc<SpikeHistory>,
+    /// The fewest steps from one of its spikes to the sums of any of the engine's neurons, and the most.
+    lookahead: Step,
+    reach: Step,
+    /// The most steps for which a spike must stay in the history.
+    memory: Step,
+    /// Whether other ranks have some of its neurons.
+    is_shared: bool,
+}
+
+impl Sources {
+    pub fn new(network: &Network, layout: &Layout, start: Step) -> Self {
+        let source = |(population, steps): (usize, crate::layout::SourceSteps)| {
+            let own: Vec<_> =
+                layout.blocks().filter(|(of, _)| *of == population).map(|(_, block)| block.len()).collect();
+            let neurons = &network.populations[population].neurons;
+            let history = Arc::new(SpikeHistory::new(
+                neurons.start,
+                own.len(),
+                start,
+                steps.reach,
+                LONGEST_ADVANCE + STEPS_AHEAD,
+            ));
+            let is_shared = own.iter().sum::<usize>() < neurons.len();
+            (
+                population,
+                Source {
+                    history,
+                    lookahead: steps.lookahead,
+                    reach: steps.reach,
+                    memory: steps.memory,
+                    is_shared,
+                },
+            )
+        };
+        Self { sources: layout.sources(network).into_iter().map(source).collect(), start }
+    }
+
+    pub fn histories(&self) -> BTreeMap<usize, Arc<SpikeHistory>> {
+        self.sources.iter().map(|(&population, source)| (population, Arc::clone(&source.history))).collect()
+    }
+
+    pub fn receive(&self, network: &Network, mut spikes: &[Spike]) {
+        while let Some(first) = spikes.first() {
+            let population = network.population_of(first.neuron);
+            let neurons = &network.populations[population].neurons;
+            let alike =
+                spikes.iter().take_while(|spike| spike.step == first.step && neurons.contains(&spike.neuron));
+            let (these, rest) = spikes.split_at(alike.count());
+            // All events of a spike from long before a checkpoint are part of its state.
+            if let Some(source) =
+                self.sources.get(&population).filter(|source| first.step + source.reach > self.start)
+            {
+                source.history.write_remote(first.step, these);
+            }
+            spikes = rest;
+        }
+    }
+
+    pub fn received_through(&self, population: usize, step: Step) {
+        if let Some(source) = self.sources.get(&population).filter(|source| source.history.complete() < step)
+        {
+            source.history.declare(step, None);
+        }
+    }
+
+    /// Makes ready for the steps after `now`, through `until`. That they may be taken means that all spikes
+    /// of other ranks are here that can affect them.
+    pub fn permit(&self, now: Step, until: Step) {
+        for source in self.sources.values() {
+            // At first, the buffers have to be filled again with all that was in flight.
+            let memory = if now == self.start { source.reach } else { source.memory };
+            let window = now.saturating_sub(memory)..now + LONGEST_ADVANCE + STEPS_AHEAD;
+            let through = if source.is_shared { until.saturating_sub(source.lookahead) } else { Step::MAX };
+            source.history.declare(through, Some(window));
+        }
+    }
+}

@@ -1,0 +1,312 @@
+//! Wiring up the inputs of some blocks.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use fearless_simd::Level;
+use ranvier_model::{ConnectionList, Network, NeuronId, Projection, Receptor, Step, Value};
+
+use super::delay_buffer::DelayBuffer;
+use super::history::SpikeHistory;
+use super::input::{BufferedInput, DirectInput, Rows};
+use super::line_store::LineStore;
+use super::queue::InputQueue;
+use super::stored::StoredBuilder;
+use super::{BlockShape, Inputs, STEPS_AHEAD};
+use crate::BuildError;
+use crate::sums::FixedPointScale;
+use crate::wiring::{self, Bands, Tile, TileSynapse, Tiling, Weights};
+
+/// One projection onto a population, as the engine's layout wants it.
+pub struct InputSpec {
+    pub projection: usize,
+    /// `None` for a list.
+    pub tiling: Option<Tiling>,
+    pub stored: bool,
+}
+
+impl InputSpec {
+    /// How its rows are cut on a block of so many `neurons`.
+    pub fn bands(&self, network: &Network, neurons: usize) -> Bands {
+        match &self.tiling {
+            Some(tiling) if !self.stored => tiling.bands.clone(),
+            _ => self.stored_bands(network, neurons),
+        }
+    }
+
+    /// How its rows are cut if they are stored for a block of so many `neurons`. Unlike the bands of a tile,
+    /// these are no part of what the synapses are.
+    pub fn stored_bands(&self, network: &Network, neurons: usize) -> Bands {
+        let projection = &network.projections[self.projection];
+        match &self.tiling {
+            Some(tiling) => Bands::split(network, projection, tiling.mean_row(neurons)),
+            None => Bands::whole(network, projection),
+        }
+    }
+}
+
+/// What is the same for all blocks of one population.
+pub struct InputsBuilder<'a> {
+    pub level: Level,
+    pub network: &'a Network,
+    pub seed: u64,
+    /// The step at which the engine begins.
+    pub start: Step,
+    pub population: usize,
+    pub scale: FixedPointScale,
+    /// The bytes that the delay buffers of one neuron are expected to hold.
+    pub buffered_bytes_each: f64,
+    /// Whether the thread's delay buffers are too large for its cache.
+    pub bypasses_cache: bool,
+    /// By source population.
+    pub histories: &'a BTreeMap<usize, Arc<SpikeHistory>>,
+}
+
+/// The inputs of one block, while they are being made.
+#[derive(Default)]
+struct Parts {
+    direct: Vec<DirectInput>,
+    queues: Vec<QueueParts>,
+    lookaheads: BTreeMap<usize, Step>,
+    synapses: u64,
+    stored_synapses: u64,
+}
+
+struct QueueParts {
+    weights: Arc<Weights>,
+    receptor: Receptor,
+    reach: Step,
+    inputs: Vec<BufferedInput>,
+}
+
+impl InputsBuilder<'_> {
+    /// The inputs of `blocks`, which follow each other and have their edges between tiles.
+    pub fn build(&self, specs: &[InputSpec], blocks: &[Range<NeuronId>]) -> Result<Vec<Inputs>, BuildError> {
+        let population = &self.network.populations[self.population];
+        let local =
+            |ids: &Range<NeuronId>| ids.start - population.neurons.start..ids.end - population.neurons.start;
+        let mut parts: Vec<Parts> = blocks.iter().map(|_| Parts::default()).collect();
+        // Projections with equal weights share them, and so share a delay buffer.
+        let mut known_weights: Vec<(Value, Arc<Weights>)> = Vec::new();
+        for spec in specs {
+            let projection = &self.network.projections[spec.projection];
+            let weights = known_weights.iter().find(|(weight, _)| *weight == projection.weight).cloned();
+            let (_, weights) = weights.unwrap_or_else(|| {
+                known_weights
+                    .push((projection.weight, Arc::new(Weights::new(&projection.weight, self.scale))));
+                known_weights[known_weights.len() - 1].clone()
+            });
+            if let Some(list) = projection.rule.list() {
+                for (block, parts) in blocks.iter().zip(&mut parts) {
+                    self.read_list(spec, list, block, &weights, parts)?;
+                }
+            }
+            let Some(tiling) = spec.tiling.clone() else { continue };
+            let all = local(&(blocks[0].start..blocks[blocks.len() - 1].end));
+            let mut tiles = wiring::tiles(self.level, self.network, self.seed, spec.projection, tiling, &all)
+                .into_iter()
+                .peekable();
+            for (block, parts) in blocks.iter().map(local).zip(&mut parts) {
+                let tiles: Arc<[Tile]> =
+                    std::iter::from_fn(|| tiles.next_if(|tile| tile.targets.start < block.end)).collect();
+                parts.synapses += tiles
+                    .iter()
+                    .filter(|tile| block.contains(&tile.targets.start))
+                    .map(|tile| tile.synapses)
+                    .sum::<u64>();
+                if spec.stored {
+                    self.store(spec, &tiles, &block, &weights, parts);
+                } else {
+                    self.store_replacements(projection, &tiles, &block, &weights, parts);
+                    let (bands, mean_row) = (tiles[0].bands(), tiles[0].tiling().mean_row(block.len()));
+                    let rows = |wanted: bool| {
+                        wanted.then(|| Rows::Procedural { tiles: Arc::clone(&tiles), block: block.clone() })
+                    };
+                    self.attach(
+                        projection,
+                        bands,
+                        [rows(bands.singles > 0), rows(bands.rest().is_some())],
+                        mean_row,
+                        &weights,
+                        parts,
+                    );
+                }
+            }
+        }
+        Ok(blocks.iter().zip(parts).map(|(block, parts)| self.finish(block.len(), parts)).collect())
+    }
+
+    fn store(
+        &self,
+        spec: &InputSpec,
+        tiles: &[Tile],
+        block: &Range<u32>,
+        weights: &Arc<Weights>,
+        parts: &mut Parts,
+    ) {
+        let (tiling, bands) = (tiles[0].tiling(), spec.stored_bands(self.network, block.len()));
+        let mut builder = StoredBuilder::new(
+            self.level,
+            tiling.sources,
+            tiling.mean_indegree * block.len() as f64,
+            bands.clone(),
+        );
+        let (mut scratch, mut synapses) = (wiring::Scratch::default(), Vec::new());
+        for sources in tiling.source_chunks(0..tiling.sources, block.len()) {
+            synapses.clear();
+            tiles.iter().for_each(|tile| tile.list(sources.clone(), block, &mut scratch, &mut synapses));
+            builder.append(sources, &synapses);
+        }
+        self.attach_stored(&self.network.projections[spec.projection], &bands, builder, weights, parts);
+    }
+
+    fn store_replacements(
+        &self,
+        projection: &Projection,
+        tiles: &[Tile],
+        block: &Range<u32>,
+        weights: &Arc<Weights>,
+        parts: &mut Parts,
+    ) {
+        let synapses: Vec<_> =
+            tiles.iter().flat_map(|tile| tile.replacements_of(0..u32::MAX, block)).collect();
+        self.store_any(projection, synapses, weights, parts);
+    }
+
+    fn read_list(
+        &self,
+        spec: &InputSpec,
+        list: &ConnectionList,
+        block: &Range<NeuronId>,
+        weights: &Arc<Weights>,
+        parts: &mut Parts,
+    ) -> Result<(), BuildError> {
+        let projection = &self.network.projections[spec.projection];
+        let first_source = self.network.populations[projection.source].neurons.start;
+        let mut listed = list.read(self.network, projection, block.clone())?;
+        listed.sort_unstable_by_key(|synapse| (synapse.source, synapse.delay_steps));
+        let has_one_weight = matches!(**weights, Weights::Constant(_));
+        let lines = listed
+            .iter()
+            .map(|synapse| Weights::line(synapse.target - block.start, self.scale.count(synapse.weight)));
+        let weights =
+            if has_one_weight { Arc::clone(weights) } else { Arc::new(Weights::Listed(lines.collect())) };
+        let synapses = listed.into_iter().zip(0..).map(|(synapse, number)| {
+            let entry = if has_one_weight { synapse.target - block.start } else { number };
+            TileSynapse { source: synapse.source - first_source, number, delay: synapse.delay_steps, entry }
+        });
+        let synapses: Vec<_> = synapses.collect();
+        parts.synapses += synapses.len() as u64;
+        self.store_any(projection, synapses, &weights, parts);
+        Ok(())
+    }
+
+    /// Stores synapses that follow no rule.
+    fn store_any(
+        &self,
+        projection: &Projection,
+        mut synapses: Vec<TileSynapse>,
+        weights: &Arc<Weights>,
+        parts: &mut Parts,
+    ) {
+        if synapses.is_empty() {
+            return;
+        }
+        let (sources, bands) = (
+            self.network.populations[projection.source].neurons.len() as u32,
+            Bands::whole(self.network, projection),
+        );
+        let mut builder = StoredBuilder::new(self.level, sources, synapses.len() as f64, bands.clone());
+        synapses.sort_unstable();
+        for near in synapses.chunk_by(|a, b| a.source / 1024 == b.source / 1024) {
+            builder.append(near[0].source..near[near.len() - 1].source + 1, near);
+        }
+        self.attach_stored(projection, &bands, builder, weights, parts);
+    }
+
+    fn attach_stored(
+        &self,
+        projection: &Projection,
+        bands: &Bands,
+        builder: StoredBuilder,
+        weights: &Arc<Weights>,
+        parts: &mut Parts,
+    ) {
+        let rows = builder.finish();
+        let synapses: u64 = rows.iter().flatten().map(|rows| rows.len()).sum();
+        parts.stored_synapses += synapses;
+        let mean_row = synapses as f64 / self.network.populations[projection.source].neurons.len() as f64;
+        self.attach(projection, bands, rows.map(|rows| rows.map(Rows::Stored)), mean_row, weights, parts);
+    }
+
+    /// Makes inputs of the rows of single delays and of those of the rest.
+    fn attach(
+        &self,
+        projection: &Projection,
+        bands: &Bands,
+        [singles, rest]: [Option<Rows>; 2],
+        mean_row: f64,
+        weights: &Arc<Weights>,
+        parts: &mut Parts,
+    ) {
+        let (history, receptor) = (&self.histories[&projection.source], projection.receptor);
+        let (lookahead, lag) = (
+            self.network.lookahead_steps(projection),
+            self.network.populations[self.population].input_lag_steps(),
+        );
+        let least = parts.lookaheads.entry(projection.source).or_insert(lookahead);
+        *least = lookahead.min(*least);
+        if let Some(rows) = singles {
+            let (history, weights) = (Arc::clone(history), Arc::clone(weights));
+            parts.direct.push(DirectInput {
+                history,
+                lookahead,
+                bands: bands.singles,
+                rows,
+                weights,
+                receptor,
+            });
+        }
+        let Some(rows) = rest else { return };
+        let shared = parts
+            .queues
+            .iter()
+            .position(|queue| Arc::ptr_eq(&queue.weights, weights) && queue.receptor == receptor);
+        let at = shared.unwrap_or_else(|| {
+            parts.queues.push(QueueParts {
+                weights: Arc::clone(weights),
+                receptor,
+                reach: 0,
+                inputs: Vec::new(),
+            });
+            parts.queues.len() - 1
+        });
+        let (queue, mean_row) = (&mut parts.queues[at], mean_row * bands.rest_share());
+        queue.reach = queue.reach.max(bands.delays.end() + lag + STEPS_AHEAD);
+        queue.inputs.push(BufferedInput {
+            history: Arc::clone(history),
+            lookahead: lookahead + bands.singles,
+            lag,
+            mean_row,
+            rows,
+        });
+    }
+
+    fn finish(&self, neurons: usize, parts: Parts) -> Inputs {
+        let receptors = self.network.populations[self.population].receptors();
+        let queue = |queue: QueueParts| {
+            let lines = LineStore::new(self.buffered_bytes_each * neurons as f64, self.bypasses_cache);
+            InputQueue::new(queue.inputs, queue.weights, queue.receptor, DelayBuffer::new(queue.reach, lines))
+        };
+        let source = |(population, lookahead)| (Arc::clone(&self.histories[&population]), lookahead);
+        Inputs {
+            shape: BlockShape { level: self.level, neurons, receptors, start: self.start },
+            direct: parts.direct,
+            queues: parts.queues.into_iter().map(queue).collect(),
+            sources: parts.lookaheads.into_iter().map(source).collect(),
+            synapses: parts.synapses,
+            stored_synapses: parts.stored_synapses,
+        }
+    }
+}

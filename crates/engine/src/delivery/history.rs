@@ -1,0 +1,136 @@
+//! The recent spikes of one population, in order of their steps, for all threads to read without a lock.
+//!
+//! Spikes come from each of the engine's blocks of the population, and from other ranks. The blocks tend to
+//! finish a step at the same moment, and would queue for a common lock. So each writes to a ring of its own,
+//! and the last to finish a step merges them.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Mutex;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
+
+use crossbeam_utils::CachePadded;
+use ranvier_model::{NeuronId, Spike, Step};
+
+use super::spike_ring::{SpikeRing, Spikes};
+use crate::lock::lock;
+
+pub struct SpikeHistory {
+    first_neuron: NeuronId,
+    /// Sources are counted from the start of the population.
+    merged: SpikeRing,
+    /// The last step that has been merged.
+    complete: CachePadded<AtomicU32>,
+    /// Each block's spikes, and the last step that it has written.
+    of_blocks: Vec<SpikeRing>,
+    progress: Box<[AtomicU32]>,
+    /// The step at which the blocks began.
+    start: Step,
+    remote: CachePadded<Mutex<Remote>>,
+}
+
+/// What the engine's caller has said. Its lock is also held for merging.
+struct Remote {
+    /// The spikes of other ranks in each step after the last complete one.
+    pending: VecDeque<Vec<u32>>,
+    /// The last step for which they are all there.
+    through: Step,
+    /// Readers may ask for the spikes after the first of these steps. No step after the last is merged.
+    window: Range<Step>,
+}
+
+impl SpikeHistory {
+    /// A history whose so many `blocks` begin after the step `start`. The spikes of the `reach` steps before that
+    /// come as those of other ranks do. No window will end more than `lead` steps after the blocks' last step.
+    pub fn new(first_neuron: NeuronId, blocks: usize, start: Step, reach: Step, lead: Step) -> Self {
+        let origin = start.saturating_sub(reach);
+        Self {
+            first_neuron,
+            merged: SpikeRing::new(reach + lead),
+            complete: AtomicU32::new(origin).into(),
+            of_blocks: (0..blocks).map(|_| SpikeRing::new(reach + lead)).collect(),
+            progress: (0..blocks).map(|_| AtomicU32::new(start)).collect(),
+            start,
+            remote: Mutex::new(Remote { pending: VecDeque::new(), through: origin, window: origin..origin })
+                .into(),
+        }
+    }
+
+    /// The last step whose spikes are all here.
+    #[inline]
+    pub fn complete(&self) -> Step {
+        self.complete.load(Acquire)
+    }
+
+    /// The spikes stamped later than `after` and at most `through`, which must be complete.
+    #[inline]
+    pub fn between(&self, after: Step, through: Step) -> Spikes<'_> {
+        self.merged.between(after, through)
+    }
+
+    /// Adds the spikes of a block's next steps, in order and `through` a step. Says whether that completes any.
+    pub fn write_block(&self, block: usize, mut spikes: &[Spike], through: Step) -> bool {
+        let last = self.progress[block].load(Acquire);
+        let mut writer = self.of_blocks[block].writer(self.complete().max(self.start), last);
+        for step in last + 1..=through {
+            let these;
+            (these, spikes) = spikes.split_at(spikes.partition_point(|spike| spike.step <= step));
+            writer.extend(these.iter().map(|spike| spike.neuron - self.first_neuron));
+            writer.end_step();
+        }
+        // Of blocks that finish at the same moment, at least one sees that all have.
+        self.progress[block].store(through, SeqCst);
+        self.least_progress() > last && self.merge(&mut lock(&self.remote))
+    }
+
+    /// Adds other ranks' spikes of one step.
+    ///
+    /// # Panics
+    /// If that step was complete already.
+    pub fn write_remote(&self, step: Step, spikes: &[Spike]) {
+        let (mut remote, complete) = (lock(&self.remote), self.complete());
+        assert!(step > remote.through, "a spike of step {step} came late: a step was taken on partial input");
+        let place = (step - complete - 1) as usize;
+        if remote.pending.len() <= place {
+            remote.pending.resize(place + 1, Vec::new());
+        }
+        remote.pending[place].extend(spikes.iter().map(|spike| spike.neuron - self.first_neuron));
+    }
+
+    /// Declares that other ranks have no more spikes `through` a step, and perhaps moves the window.
+    pub fn declare(&self, through: Step, window: Option<Range<Step>>) {
+        let mut remote = lock(&self.remote);
+        remote.through = through.max(remote.through);
+        remote.window = window.unwrap_or(remote.window.clone());
+        self.merge(&mut remote);
+    }
+
+    fn least_progress(&self) -> Step {
+        self.progress.iter().map(|progress| progress.load(SeqCst)).min().unwrap_or(Step::MAX)
+    }
+
+    /// Makes the steps readable whose spikes are all there, and says whether there were any.
+    fn merge(&self, remote: &mut Remote) -> bool {
+        let (last, through) =
+            (self.complete(), self.least_progress().min(remote.through).min(remote.window.end));
+        if through <= last {
+            return false;
+        }
+        // The rings are in other cores' caches. Asked for together, they come together.
+        self.of_blocks.iter().for_each(|ring| ring.prefetch(last));
+        let mut writer = self.merged.writer(remote.window.start, last);
+        for step in last + 1..=through {
+            for ring in self.of_blocks.iter().filter(|_| step > self.start) {
+                writer.extend(ring.between(step - 1, step).sources());
+            }
+            if let Some(mut sources) = remote.pending.pop_front() {
+                writer.extend(sources.drain(..));
+                remote.pending.push_back(sources);
+            }
+            writer.end_step();
+        }
+        self.complete.store(through, Release);
+        true
+    }
+}

@@ -1,0 +1,138 @@
+//! From spikes to the sums of a block's step.
+//!
+//! ```text
+//!                   ┌─► rows of single delays ───────────────────────┐
+//! spike histories ──┤                                                ├─► sums
+//!                   └─► rows of mixed delays ─► sorter ─► delay buffer ┘
+//! ```
+//!
+//! Either kind of row is procedural or stored. Sums are integers, so none of this can change a bit. For the same
+//! reason a step's input can be gathered in parts, by any thread: first what older spikes bring, and the rest
+//! when the newest are known.
+
+mod build;
+mod delay_buffer;
+mod history;
+mod input;
+mod line_store;
+mod queue;
+mod sorter;
+mod spike_ring;
+mod stored;
+
+use std::sync::Arc;
+
+use fearless_simd::Level;
+use ranvier_model::Step;
+
+pub use self::build::{InputSpec, InputsBuilder};
+pub use self::delay_buffer::{DelayBuffer, MOST_ENTRIES};
+pub use self::history::SpikeHistory;
+use self::input::DirectInput;
+pub use self::queue::EVENTS_WORTH_SORTING;
+use self::queue::InputQueue;
+pub use self::sorter::{MOST_BUCKETS, Sorter};
+pub use self::stored::StoredBuilder;
+use crate::sums::{Sums, SumsPool};
+use crate::wiring::{self, Counts};
+
+/// Input is gathered for at most this many steps after a block's last.
+pub const STEPS_AHEAD: Step = 8;
+
+/// Everything that comes in to one block.
+pub struct Inputs {
+    shape: BlockShape,
+    direct: Vec<DirectInput>,
+    queues: Vec<InputQueue>,
+    /// Each population that feeds the block, and the fewest steps from one of its spikes to the block's sums.
+    sources: Vec<(Arc<SpikeHistory>, Step)>,
+    /// The block's part in the network's count of synapses. Where a tile lies on several blocks, all of it
+    /// counts for the block with its first target.
+    pub synapses: u64,
+    /// How many synapses it holds in memory.
+    pub stored_synapses: u64,
+}
+
+#[derive(Clone, Copy)]
+struct BlockShape {
+    level: Level,
+    neurons: usize,
+    receptors: usize,
+    /// The step at which the engine began.
+    start: Step,
+}
+
+impl BlockShape {
+    fn sums(&self, pool: &mut SumsPool) -> Sums {
+        pool.take(self.neurons, self.receptors)
+    }
+}
+
+/// The input of one step, as far as it has been gathered.
+pub struct PartialInput {
+    pub step: Step,
+    sums: Option<Sums>,
+    /// For each direct input, the last step whose spikes are in the sums.
+    added_through: Vec<Step>,
+}
+
+/// A thread's working space.
+#[derive(Default)]
+pub struct Scratch {
+    wiring: wiring::Scratch,
+    counts: Counts,
+    sorter: Option<Sorter>,
+    pub sums: SumsPool,
+}
+
+impl Inputs {
+    /// The last step for which all spikes that matter are known.
+    #[inline]
+    pub fn horizon(&self) -> Step {
+        self.sources
+            .iter()
+            .map(|(history, lookahead)| history.complete() + lookahead)
+            .min()
+            .unwrap_or(Step::MAX)
+    }
+
+    /// The fewest steps from any spike to the block's sums, if it has any input.
+    pub fn lookahead(&self) -> Option<Step> {
+        self.sources.iter().map(|(_, lookahead)| *lookahead).min()
+    }
+
+    pub fn nothing_yet(&self, step: Step) -> PartialInput {
+        PartialInput { step, sums: None, added_through: vec![0; self.direct.len()] }
+    }
+
+    /// Adds what has become known to `partial`.
+    pub fn prepare(&self, partial: &mut PartialInput, scratch: &mut Scratch) {
+        partial.sums = Some(self.gather(partial, false, scratch));
+    }
+
+    /// The whole input of `partial`'s step, which must be within the horizon. `partial` moves [`STEPS_AHEAD`] on.
+    pub fn finish(&self, partial: &mut PartialInput, scratch: &mut Scratch) -> Sums {
+        let sums = self.gather(partial, true, scratch);
+        partial.step += STEPS_AHEAD;
+        partial.added_through.fill(0);
+        sums
+    }
+
+    fn gather(&self, partial: &mut PartialInput, is_final: bool, scratch: &mut Scratch) -> Sums {
+        let mut sums = partial.sums.take().unwrap_or_else(|| self.shape.sums(&mut scratch.sums));
+        for (input, added_through) in self.direct.iter().zip(&mut partial.added_through) {
+            input.add(
+                self.shape.level,
+                partial.step,
+                added_through,
+                &mut sums,
+                &mut scratch.wiring,
+                &mut scratch.counts,
+            );
+        }
+        for queue in &self.queues {
+            queue.add(&self.shape, partial.step, is_final, &mut sums, scratch);
+        }
+        sums
+    }
+}

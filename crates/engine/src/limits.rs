@@ -1,0 +1,30 @@
+//! The few valid models that exceed the engine's number formats.
+
+use ranvier_model::{Network, Value};
+
+use crate::BuildError;
+use crate::wiring::{self, MOST_SYNAPSES};
+
+/// Refuses a network that the engine could not simulate faithfully.
+pub fn check(network: &Network) -> Result<(), BuildError> {
+    for (target, incoming) in network.populations.iter().zip(wiring::incoming(network)) {
+        let quantum = wiring::fixed_point_scale(network, &incoming).quantum();
+        for index in incoming {
+            let projection = &network.projections[index];
+            let (weight, indegree) =
+                (projection.weight, network.expected_synapses(projection) / target.neurons.len() as f64);
+            if indegree > MOST_SYNAPSES {
+                return Err(BuildError::Indegree { projection: index, indegree, limit: MOST_SYNAPSES });
+            }
+            if weight != Value::Constant(0.0) && quantum > wiring::coarsest_quantum(projection) {
+                return Err(BuildError::TinyWeight {
+                    projection: index,
+                    target: target.name.clone(),
+                    weight,
+                    quantum,
+                });
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,40 @@
+//! The interface that every neuron model implements.
+
+use std::ops::Range;
+
+use ranvier_model::Step;
+
+use super::state::{Column, Strip};
+
+/// The equations of some neurons of one population.
+///
+/// A model holds parameters only: it is never borrowed mutably. All that changes in time has to live in the
+/// [`Strip`]s that it is handed, and the engine saves and restores those whole. So a model cannot have
+/// state that a checkpoint would miss.
+pub trait NeuronModel: Send {
+    /// How many variables each neuron has, beside the end of its refractory period.
+    fn variables(&self) -> usize;
+
+    /// Sets the variables of `neurons`, which are 0 so far, to their values at time 0.
+    /// Here and below, neurons are counted from the first that the model was made for.
+    fn initialize(&self, _neurons: Range<usize>, _state: Strip) {}
+
+    /// Takes one step, and appends those of `neurons` that fire to `fired`, in order.
+    fn step(&self, neurons: Range<usize>, state: Strip, input: &Input, fired: &mut Vec<u32>);
+
+    /// The membrane potential of one `neuron`, whose variables `variable` gives by number.
+    fn v_m_mv(&self, _neuron: usize, _variable: &dyn Fn(usize) -> f64) -> Option<f64> {
+        None
+    }
+}
+
+/// What reaches a strip of neurons in one step.
+pub struct Input<'a> {
+    pub step: Step,
+    /// The sum of the step currents that are on.
+    pub current_pa: f64,
+    /// For each receptor, the weights of the spikes that arrived `Population::input_lag_steps` ago.
+    pub synaptic: &'a [Column<f64>],
+    /// For each receptor, the weights of the Poisson drive's events in this very step.
+    pub drive: &'a [Column<f64>],
+}

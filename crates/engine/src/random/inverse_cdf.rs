@@ -1,0 +1,132 @@
+//! Any continuous distribution at the price of one cubic.
+//!
+//! A quantile function is steep at its ends, so each half is cut into 16 segments that halve in width toward
+//! the tail. Those are the octaves of a float, so converting a random word to a float finds its segment:
+//!
+//! ```text
+//! the word:   [ lower or upper half : 1 ][ distance from the tail's end : 31 ]
+//! the float of that distance:            [ 0 ][ exponent : 8 ][ mantissa : 23 ]
+//!                                             its low 4 bits   the place within
+//!                                             are the segment  the segment
+//! ```
+//!
+//! The multiply-adds are fused. IEEE 754 defines their one rounding, so the bits are the same on every CPU.
+
+use fearless_simd::prelude::*;
+use fearless_simd::{f32x16, i32x16, u32x16};
+use ranvier_model::Value;
+
+use crate::simd::{Table, Wide, wide};
+
+/// The float at which the outermost segment starts; the innermost ends at 2.
+const FLOOR: f32 = 1.0 / 32768.0;
+/// Takes 31 random bits to just under `2 - FLOOR`.
+const STRETCH: f32 = (2.0 - FLOOR - 1.0 / 4_194_304.0) / 2_147_483_648.0;
+/// Where each cubic meets the true function: the Chebyshev nodes of -0.5..0.5.
+const NODES: [f64; 4] = [-0.461_939_766, -0.191_341_716, 0.191_341_716, 0.461_939_766];
+/// Above this deviation a lognormal is too steep for cubics, which then follow its logarithm.
+const STEEPEST_LOGNORMAL: f64 = 0.5;
+/// Taylor's series of 2^x around x = 0.5, from the constant up. It errs by less than 4e-6 from 0 to 1.
+const EXP2: [f32; 6] =
+    [std::f32::consts::SQRT_2, 0.980_258_1, 0.339_731_6, 0.078_494_66, 0.013_602_09, 0.001_885_65];
+/// Smaller powers of two come out as this one. They round to 0 anyway.
+const LEAST_EXPONENT: f32 = -32.0;
+
+/// A quantile function, in some unit and from some origin.
+pub struct InverseCdf {
+    /// Each segment's coefficients, from the constant up.
+    cubics: Table,
+    /// If the cubics give the binary logarithm of the result's magnitude: the result's sign.
+    exponential: Option<f32>,
+    least: f32,
+    most: f32,
+    /// A whole number near the median, which is left out so that a narrow distribution keeps its digits.
+    pub origin: i64,
+}
+
+impl InverseCdf {
+    /// Results stay between the quantiles of this probability and its complement: 5.3 sigma of a normal.
+    pub const RAREST: f64 = 1.0 / (1 << 24) as f64;
+
+    /// Approximates `value` in multiples of `unit`.
+    pub fn new(value: &Value, unit: f64) -> Self {
+        let quantile = |p| value.quantile(p) / unit;
+        let exponential = match *value {
+            Value::Lognormal { std, negative, .. } if std > STEEPEST_LOGNORMAL => {
+                Some(if negative { -1.0 } else { 1.0 })
+            }
+            _ => None,
+        };
+        let origin = if exponential.is_some() { 0.0 } else { quantile(0.5).round() };
+        let height = |p| match exponential {
+            Some(_) => libm::log2(quantile(p).abs().max(1e-30)),
+            None => quantile(p) - origin,
+        };
+        let cubics = std::array::from_fn(|segment| {
+            let heights = NODES.map(|t| {
+                let depth = f64::from(FLOOR) * ((1.5 + t) * f64::from(1 << (segment % 16)) - 1.0);
+                let tail = 0.5 * depth / (2.0 - f64::from(FLOOR));
+                height(if segment < 16 { tail } else { 1.0 - tail })
+            });
+            cubic_through(heights).map(|coefficient| coefficient as f32)
+        });
+        // Rounded inward, so that no result passes a bound of the distribution.
+        let [least, most] = [Self::RAREST, 1.0 - Self::RAREST].map(|p| (quantile(p) - origin) as f32);
+        let (least, most) = if least < most { (least.next_up(), most.next_down()) } else { (least, most) };
+        Self { cubics: Table::new(cubics), exponential, least, most, origin: origin as i64 }
+    }
+
+    /// The draw that a random word stands for, counted from [`Self::origin`].
+    pub fn draw(&self, word: u32) -> f32 {
+        let depth = ((word & 0x7fff_ffff) as f32).mul_add(STRETCH, FLOOR).to_bits();
+        let [constant, linear, square, cube] = self.cubics.row((word >> 31) * 16 + (depth >> 23) % 16);
+        let t = f32::from_bits(depth & 0x007f_ffff | 1f32.to_bits()) - 1.5;
+        let mut height = cube.mul_add(t, square).mul_add(t, linear).mul_add(t, constant);
+        if let Some(sign) = self.exponential {
+            let exponent = height.max(LEAST_EXPONENT);
+            let whole = (exponent - LEAST_EXPONENT) as i32 + LEAST_EXPONENT as i32;
+            let t = exponent - whole as f32 - 0.5;
+            let rest = EXP2[..5].iter().rfold(EXP2[5], |sum, coefficient| sum * t + coefficient);
+            height = f32::from_bits(rest.to_bits().wrapping_add_signed(whole << 23)) * sign;
+        }
+        height.max(self.least).min(self.most)
+    }
+
+    /// [`Self::draw`] in each lane.
+    #[inline(always)]
+    pub fn draws<S: Simd>(&self, words: Wide<u32x16<S>>) -> Wide<f32x16<S>> {
+        let mut heights = wide!(|i| {
+            let depth: f32x16<S> = (words[i] & 0x7fff_ffff).cast_signed().to_float();
+            let depth = depth.mul_add_precise(STRETCH, FLOOR).to_bits();
+            let [constant, linear, square, cube] =
+                self.cubics.rows(((words[i] >> 27) & !15) | ((depth >> 23) & 15));
+            let t = f32x16::from_bits((depth & 0x007f_ffff) | 1f32.to_bits()) - 1.5;
+            cube.mul_add_precise(t, square).mul_add_precise(t, linear).mul_add_precise(t, constant)
+        });
+        if let Some(sign) = self.exponential {
+            heights = wide!(|i| exp2(heights[i].max(LEAST_EXPONENT)) * sign);
+        }
+        wide!(|i| heights[i].max(self.least).min(self.most))
+    }
+}
+
+/// 2^x, from a series for the fraction of `x`, whose whole part is then added to the float's exponent.
+#[inline(always)]
+fn exp2<S: Simd>(x: f32x16<S>) -> f32x16<S> {
+    let whole = (x - LEAST_EXPONENT).to_int::<i32x16<S>>() + LEAST_EXPONENT as i32;
+    let t = x - whole.to_float::<f32x16<S>>() - 0.5;
+    let rest = ((((t * EXP2[5] + EXP2[4]) * t + EXP2[3]) * t + EXP2[2]) * t + EXP2[1]) * t + EXP2[0];
+    f32x16::from_bits(rest.to_bits() + (whole << 23).cast_unsigned())
+}
+
+/// The cubic with these heights at the nodes, from its even and its odd part.
+fn cubic_through([far_left, left, right, far_right]: [f64; 4]) -> [f64; 4] {
+    let [_, _, near, far] = NODES;
+    let solve = |at_near: f64, at_far: f64| {
+        let slope = (at_far - at_near) / (far * far - near * near);
+        (at_near - slope * near * near, slope)
+    };
+    let (constant, square) = solve((right + left) / 2.0, (far_right + far_left) / 2.0);
+    let (linear, cube) = solve((right - left) / (2.0 * near), (far_right - far_left) / (2.0 * far));
+    [constant, linear, square, cube]
+}

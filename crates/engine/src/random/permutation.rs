@@ -1,0 +1,91 @@
+//! Random permutations that can be read at any place without being stored.
+
+/// A Feistel network over a grid that just covers `0..len`. What lands outside goes through again.
+#[derive(Clone, Copy)]
+pub struct FeistelPermutation {
+    len: u32,
+    column_bits: u32,
+    rows: u32,
+}
+
+impl FeistelPermutation {
+    pub fn new(len: u32) -> Self {
+        // A smaller grid would have too few round functions to look random.
+        let column_bits = (u32::BITS - len.saturating_sub(1).leading_zeros()).div_ceil(2).max(3);
+        Self { len, column_bits, rows: len.div_ceil(1 << column_bits).max(8) }
+    }
+
+    /// The item at `index` in the permutation that `key` picks.
+    pub fn at(self, key: [u32; 2], index: u32) -> u32 {
+        self.settle(key, self.once(key, index))
+    }
+
+    /// The first half of [`Self::at`], which has no branch and so vectorises.
+    #[inline(always)]
+    pub fn once(self, [mut key, stride]: [u32; 2], index: u32) -> u32 {
+        let mut noise = |half: u32| {
+            key = key.wrapping_add(stride | 1);
+            let x = (half ^ key).wrapping_mul(0x9e37_79b1);
+            (x ^ x >> 15).wrapping_mul(0x85eb_ca6b) >> 16
+        };
+        let mask = (1 << self.column_bits) - 1;
+        let (mut row, mut column) = (index >> self.column_bits, index & mask);
+        for _ in 0..3 {
+            row += (noise(column) * self.rows) >> 16;
+            row = row.min(row.wrapping_sub(self.rows));
+            column = (column + noise(row)) & mask;
+        }
+        row << self.column_bits | column
+    }
+
+    /// Whether any of these results of [`Self::once`] has yet to settle.
+    #[inline(always)]
+    pub fn strays(self, items: &[u32]) -> bool {
+        items.iter().fold(false, |any, &item| any | (item >= self.len))
+    }
+
+    /// The second half, which seldom has anything to do.
+    #[inline(always)]
+    pub fn settle(self, key: [u32; 2], mut item: u32) -> u32 {
+        while item >= self.len {
+            item = self.once(key, item);
+        }
+        item
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::random::Key;
+
+    #[test]
+    fn is_a_permutation() {
+        for len in [1, 2, 7, 64, 65, 1000, 70_001] {
+            let key = Key::root(1).words([len, 0]);
+            let mut items: Vec<u32> =
+                (0..len).map(|index| FeistelPermutation::new(len).at(key, index)).collect();
+            items.sort_unstable();
+            assert!(items.into_iter().eq(0..len));
+        }
+    }
+
+    #[test]
+    fn every_ordered_pair_comes_first_equally_often() {
+        const EXPECTED: u32 = 200;
+        for len in [3, 10, 64] {
+            let pairs = len * (len - 1);
+            let mut seen = vec![0; (len * len) as usize];
+            for trial in 0..pairs * EXPECTED {
+                let [first, second] = [0, 1]
+                    .map(|index| FeistelPermutation::new(len).at(Key::root(2).words([trial, 0]), index));
+                seen[(first * len + second) as usize] += 1;
+            }
+            let deviations =
+                seen.iter().filter(|&&count| count > 0).map(|&count| f64::from(count) - f64::from(EXPECTED));
+            let chi_square: f64 =
+                deviations.map(|deviation| deviation * deviation / f64::from(EXPECTED)).sum();
+            assert!(chi_square < f64::from(pairs) + 5.0 * f64::from(2 * pairs).sqrt(), "{len}: {chi_square}");
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! Synaptic input, summed in fixed point so that the order of arrival cannot change a bit.
+
+use bytemuck::{Pod, Zeroable};
+
+/// The most neurons in a block, whose sums then fit in a core's cache.
+pub const MOST_NEURONS: u32 = 1 << 13;
+
+/// The weight that one count of a population's sums stands for, its quantum: a power of two.
+#[derive(Clone, Copy)]
+pub struct FixedPointScale(f64);
+
+impl FixedPointScale {
+    /// The finest scale on which no sum overflows, for inputs with these greatest in-degrees and weights.
+    ///
+    /// A synapse adds to a given sum at most once, since its source fires at most once in a step. So a sum
+    /// is at most the in-degrees times the weights, and the quantum makes that less than 2⁶². The spare bit
+    /// covers the rounding. A single weight stays under 2⁵⁰, so that floats convert to counts quickly.
+    pub fn new(inputs: impl Iterator<Item = (f64, f64)>) -> Self {
+        let bound: f64 = inputs.map(|(indegree, weight)| indegree.max(4096.0) * weight).sum();
+        Self(libm::scalbn(1.0, libm::frexp(bound.max(1e-100)).1 - 62))
+    }
+
+    #[inline(always)]
+    pub fn quantum(self) -> f64 {
+        self.0
+    }
+
+    pub fn count(self, weight: f64) -> i64 {
+        (weight / self.0).round() as i64
+    }
+}
+
+/// The input of one block in one step: a count of quanta for each receptor and neuron.
+pub struct Sums {
+    lines: Vec<CacheLine>,
+    /// The room for one receptor: a power of two, so that a mask both finds a target and proves it in bounds.
+    stride: usize,
+    /// The synaptic events that were added.
+    pub events: u64,
+}
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(64))]
+struct CacheLine([i64; 8]);
+
+impl Sums {
+    /// A receptor's sums, by neuron.
+    #[inline(always)]
+    pub fn of(&mut self, receptor: usize) -> &mut [i64] {
+        &mut bytemuck::cast_slice_mut(&mut self.lines)[receptor * self.stride..][..self.stride]
+    }
+
+    /// Adds `other` to these sums, and leaves zeros there.
+    pub fn take_from(&mut self, other: &mut Self) {
+        self.events += std::mem::take(&mut other.events);
+        for (line, other) in self.lines.iter_mut().zip(&mut other.lines) {
+            line.0.iter_mut().zip(std::mem::take(&mut other.0)).for_each(|(sum, count)| *sum += count);
+        }
+    }
+}
+
+/// A thread's spare sums, all zero. The last to come back is the first to go out, while it is still in cache.
+#[derive(Default)]
+pub struct SumsPool(Vec<Sums>);
+
+impl SumsPool {
+    /// More come back than go out when other threads prepare steps for this one.
+    const MOST_SPARES: usize = 32;
+
+    pub fn bytes_each(neurons: usize, receptors: usize) -> usize {
+        Self::stride(neurons) * receptors * size_of::<i64>()
+    }
+
+    fn stride(neurons: usize) -> usize {
+        neurons.next_power_of_two().max(64)
+    }
+
+    pub fn take(&mut self, neurons: usize, receptors: usize) -> Sums {
+        let stride = Self::stride(neurons);
+        let lines = receptors * stride / 8;
+        match self.0.iter().rposition(|sums| sums.stride == stride && sums.lines.len() == lines) {
+            Some(spare) => self.0.remove(spare),
+            None => Sums { lines: vec![CacheLine([0; 8]); lines], stride, events: 0 },
+        }
+    }
+
+    /// Takes back sums that are all zero again.
+    pub fn give_back(&mut self, sums: Sums) {
+        if self.0.len() == Self::MOST_SPARES {
+            self.0.remove(0);
+        }
+        self.0.push(Sums { events: 0, ..sums });
+    }
+}

@@ -1,0 +1,122 @@
+//! A projection's delays, cut into bands.
+//!
+//! A row that has a single delay can be added to the sums in the very step in which it arrives, and need
+//! not wait in a buffer. That is worth a row's own cost only if the row has some synapses. So the first and
+//! commonest delays of a dense projection each get a band, and all later ones share the last, the *rest*.
+//!
+//! ```text
+//! synapses ^      ▄▆█▆▄
+//!          |  ▂▄▆███████▆▄▂▁
+//!          +--|||||||||||||-----------> delay
+//!             single delays  the rest
+//! ```
+
+use std::ops::RangeInclusive;
+
+use fearless_simd::prelude::*;
+use fearless_simd::{i32x16, u32x16};
+use ranvier_model::{Network, Projection, Step, Value};
+
+use crate::random::InverseCdf;
+use crate::simd::{Wide, wide};
+
+/// A row costs about as much as the buffering of this many events.
+const BREAK_EVEN_ROW: f64 = 1.0;
+/// With fewer synapses in its average band, a projection gains too little from bands.
+const LEAST_MEAN_ROW: f64 = 2.0;
+const MOST_SINGLE_DELAYS: usize = 255;
+
+#[derive(Clone)]
+pub struct Bands {
+    /// All delays, in steps.
+    pub delays: RangeInclusive<Step>,
+    /// How many of the shortest delays have a band each.
+    pub singles: u32,
+    /// Each band's share of the synapses. If there are more than `singles`, the last is the rest.
+    pub shares: Vec<f64>,
+}
+
+impl Bands {
+    /// One band for all delays.
+    pub fn whole(network: &Network, projection: &Projection) -> Self {
+        let (shortest, longest) = network.delay_steps(projection).into_inner();
+        let longest_drawn = network.round_to_steps(projection.delay_ms.quantile(1.0 - InverseCdf::RAREST));
+        let longest = if projection.rule.list().is_some() { longest } else { longest_drawn };
+        Self { delays: shortest..=longest, singles: (shortest == longest).into(), shares: vec![1.0] }
+    }
+
+    /// The best bands for sources that have `mean_row` synapses each, of all delays together.
+    pub fn split(network: &Network, projection: &Projection, mean_row: f64) -> Self {
+        let whole = Self::whole(network, projection);
+        if whole.singles == 1 || mean_row < LEAST_MEAN_ROW * Self::common_delays(network, projection) {
+            return whole;
+        }
+        let share_through = |delay: Step| match delay < *whole.delays.end() {
+            true => projection.delay_ms.cdf((f64::from(delay) + 0.5) * network.dt_ms),
+            false => 1.0,
+        };
+        let mut cumulative = vec![0.0];
+        cumulative.extend(whole.delays.clone().take(MOST_SINGLE_DELAYS).map(share_through));
+        let gain = |&singles: &usize| cumulative[singles] * mean_row - singles as f64 * BREAK_EVEN_ROW;
+        let singles = (0..cumulative.len()).rev().max_by(|a, b| gain(a).total_cmp(&gain(b))).unwrap_or(0);
+
+        cumulative.truncate(singles + 1);
+        if singles < whole.delays.clone().count() {
+            cumulative.push(1.0);
+        }
+        let shares = cumulative.windows(2).map(|pair| (pair[1] - pair[0]).max(0.0)).collect();
+        Self { singles: singles as u32, shares, ..whole }
+    }
+
+    /// How many different delays all but the rarest synapses have.
+    pub fn common_delays(network: &Network, projection: &Projection) -> f64 {
+        (projection.delay_ms.quantile(0.99) - projection.delay_ms.quantile(0.01)) / network.dt_ms + 1.0
+    }
+
+    /// The delays of the last band, if it has more than a single one.
+    pub fn rest(&self) -> Option<RangeInclusive<Step>> {
+        (self.shares.len() > self.singles as usize)
+            .then(|| self.delays.start() + self.singles..=*self.delays.end())
+    }
+
+    pub fn rest_share(&self) -> f64 {
+        self.shares.get(self.singles as usize).copied().unwrap_or(0.0)
+    }
+}
+
+/// Draws delays in steps, from those of a distribution that lie in some range.
+pub struct DelaySampler {
+    inverse_cdf: InverseCdf,
+    steps: RangeInclusive<i32>,
+}
+
+impl DelaySampler {
+    pub fn new(delay_ms: Value, dt_ms: f64, steps: RangeInclusive<Step>) -> Self {
+        let delay_ms = delay_ms.above((f64::from(*steps.start()) - 0.5) * dt_ms);
+        Self {
+            inverse_cdf: InverseCdf::new(&delay_ms, dt_ms),
+            steps: *steps.start() as i32..=*steps.end() as i32,
+        }
+    }
+
+    pub fn draw(&self, word: u32) -> Step {
+        let steps = (self.inverse_cdf.draw(word) + self.half_up()) as i32;
+        steps.clamp(*self.steps.start(), *self.steps.end()) as Step
+    }
+
+    /// [`Self::draw`] in each lane.
+    #[inline(always)]
+    pub fn draws<S: Simd>(&self, words: Wide<u32x16<S>>) -> Wide<u32x16<S>> {
+        let draws = self.inverse_cdf.draws(words);
+        wide!(|i| {
+            let steps: i32x16<S> = (draws[i] + self.half_up()).to_int();
+            steps.max(*self.steps.start()).min(*self.steps.end()).cast_unsigned()
+        })
+    }
+
+    /// Added before the fraction is cut off, this rounds to the nearest step.
+    #[inline(always)]
+    fn half_up(&self) -> f32 {
+        self.inverse_cdf.origin as f32 + 0.5
+    }
+}

@@ -1,0 +1,108 @@
+//! Rows and synapses in columns, in batches that stay in the first-level cache from kernel to kernel.
+
+use fearless_simd::prelude::*;
+use fearless_simd::{mask32x16, u32x16};
+
+use crate::simd::{self, Aligned, LANES, WIDE};
+
+pub const BATCH: usize = 512;
+
+/// Kernels write whole vectors, so a column has some to spare.
+pub type Column = Aligned<[u32; BATCH + WIDE]>;
+
+pub fn column() -> Column {
+    Aligned([0; _])
+}
+
+/// Rows of one tile.
+pub struct RowBatch {
+    /// Counted from the start of their population.
+    pub sources: Column,
+    pub bands: Column,
+    /// The step from which each row's delays count.
+    pub steps: Column,
+    /// The number of each row's first synapse, and how many it has.
+    pub firsts: Column,
+    pub lengths: Column,
+    pub len: usize,
+}
+
+/// Synapses, or the events of spikes on them.
+pub struct SynapseBatch {
+    pub sources: Column,
+    /// With its source, a synapse's number is the counter of its random words.
+    pub numbers: Column,
+    /// The step of its row, and once it is drawn the step in which it arrives.
+    pub steps: Column,
+    /// Its target and weight: see `weights.rs`.
+    pub entries: Column,
+    pub len: usize,
+}
+
+impl Default for RowBatch {
+    fn default() -> Self {
+        Self {
+            sources: column(),
+            bands: column(),
+            steps: column(),
+            firsts: column(),
+            lengths: column(),
+            len: 0,
+        }
+    }
+}
+
+impl Default for SynapseBatch {
+    fn default() -> Self {
+        Self { sources: column(), numbers: column(), steps: column(), entries: column(), len: 0 }
+    }
+}
+
+/// How far a batch of rows has been turned into synapses: a row, and how many of its synapses are done.
+#[derive(Default)]
+pub struct RowCursor {
+    pub row: usize,
+    pub done: u32,
+}
+
+impl SynapseBatch {
+    /// Fills the batch with the sources, numbers and steps of the synapses of `rows` from `cursor` on.
+    #[inline(always)]
+    pub fn expand<S: Simd>(&mut self, simd: S, rows: &RowBatch, cursor: &mut RowCursor) {
+        let (RowCursor { mut row, mut done }, mut len) = (std::mem::take(cursor), 0);
+        while row < rows.len.min(BATCH) && len < BATCH {
+            let left = (rows.lengths[row] - done) as usize;
+            let (count, mut written) = (left.min(BATCH - len), 0);
+            let numbers = simd::lane_numbers(simd) + (rows.firsts[row] + done);
+            // Most rows fit in two vectors. Always writing two spares the branch predictor their lengths.
+            loop {
+                for at in [written, written + LANES] {
+                    simd::store(u32x16::splat(simd, rows.sources[row]), &mut self.sources[..], len + at);
+                    simd::store(u32x16::splat(simd, rows.steps[row]), &mut self.steps[..], len + at);
+                    simd::store(numbers + at as u32, &mut self.numbers[..], len + at);
+                }
+                written += 2 * LANES;
+                if written >= count {
+                    break;
+                }
+            }
+            len += count;
+            (row, done) = if count == left { (row + 1, 0) } else { (row, done + count as u32) };
+        }
+        (self.len, *cursor) = (len, RowCursor { row, done });
+    }
+
+    /// Keeps the synapses that `wanted` picks from each vector of them. It is told where the vector starts.
+    #[inline(always)]
+    pub fn retain<S: Simd>(&mut self, simd: S, wanted: impl Fn(&Self, usize) -> mask32x16<S>) {
+        let mut kept = 0;
+        for at in (0..self.len).step_by(LANES) {
+            let keep = wanted(self, at) & simd::lane_numbers(simd).simd_lt((self.len - at) as u32);
+            for column in [&mut self.sources, &mut self.numbers, &mut self.steps, &mut self.entries] {
+                simd::store(simd::load(simd, &column[..], at).compress(keep), &mut column[..], kept);
+            }
+            kept += keep.to_bitmask().count_ones() as usize;
+        }
+        self.len = kept;
+    }
+}

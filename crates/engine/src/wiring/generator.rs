@@ -1,0 +1,285 @@
+//! The vector kernels that make a tile's synapses from its rows. `definition.rs` is their plain twin.
+
+use std::ops::Range;
+
+use fearless_simd::prelude::*;
+use fearless_simd::{dispatch, mask32x16, u32x16};
+
+use super::batch::{BATCH, RowBatch, RowCursor, SynapseBatch};
+use super::pairs::PairBatch;
+use super::targets::TargetSampler;
+use super::tile::{Tile, TileSynapse};
+use super::weights::TARGET_MASK;
+use crate::simd::{self, LANES, WIDE, Wide, wide};
+
+/// A thread's working space.
+#[derive(Default)]
+pub struct Scratch {
+    pub rows: RowBatch,
+    pairs: PairBatch,
+    pub batch: SynapseBatch,
+}
+
+/// Which synapses of some rows are wanted.
+#[derive(Clone, Copy)]
+pub struct Request<'a> {
+    /// Only those onto these targets, which are then counted from the first of them.
+    pub block: &'a Range<u32>,
+    /// Whether the rows are of the band that has the rest of the delays. If not, all have single delays.
+    pub is_rest: bool,
+    /// Whether a row stands for all sources of its group, and not only for its own.
+    pub whole_groups: bool,
+}
+
+impl Tile {
+    /// Makes the synapses of `scratch.rows`, and hands them to `consume` a batch at a time.
+    pub fn generate(
+        &self,
+        request: Request,
+        scratch: &mut Scratch,
+        consume: &mut dyn FnMut(&mut SynapseBatch),
+    ) {
+        let (Scratch { rows, batch, .. }, mut cursor) = (scratch, RowCursor::default());
+        self.lengths.find(self.level, rows);
+        while cursor.row < rows.len {
+            dispatch!(self.level, simd => {
+                batch.expand(simd, rows, &mut cursor);
+                self.draw_batch(simd, request, batch);
+            });
+            consume(batch);
+        }
+    }
+
+    /// The same for rows with single delays, when only the entries are wanted.
+    pub fn generate_entries(
+        &self,
+        block: &Range<u32>,
+        scratch: &mut Scratch,
+        consume: &mut dyn FnMut(&mut SynapseBatch),
+    ) {
+        if !matches!(self.sampler, TargetSampler::Uniform) {
+            return self.generate(Request { block, is_rest: false, whole_groups: false }, scratch, consume);
+        }
+        let Scratch { rows, pairs, batch } = scratch;
+        self.lengths.find(self.level, rows);
+        dispatch!(self.level, simd => {
+            pairs.take_rows(simd, rows, self.bands().shares.len());
+            batch.len = 0;
+            // While there are many rows, each vector takes one pair of synapses from each of 16 rows.
+            while pairs.len >= WIDE {
+                let (whole, mut kept) = (pairs.len / WIDE * WIDE, 0);
+                for at in (0..whole).step_by(WIDE) {
+                    let (sources, lasts) = pairs.load(simd, at);
+                    kept = pairs.store_earlier(sources, lasts, kept);
+                    self.draw_pairs(block, sources, lasts, WIDE, batch);
+                    if batch.len > BATCH - 2 * WIDE {
+                        consume(batch);
+                        batch.len = 0;
+                    }
+                }
+                pairs.move_down(simd, whole, kept);
+            }
+            // The last few rows are taken one after the other.
+            while pairs.len > 0 {
+                let (sources, lasts, count) = pairs.pop_rows(simd);
+                self.draw_pairs(block, sources, lasts, count, batch);
+                if batch.len > BATCH - 2 * WIDE {
+                    consume(batch);
+                    batch.len = 0;
+                }
+            }
+        });
+        consume(batch);
+    }
+
+    /// Appends the synapses of `sources` onto `block`, in no order. The range must not cut a group.
+    pub fn list(
+        &self,
+        sources: Range<u32>,
+        block: &Range<u32>,
+        scratch: &mut Scratch,
+        synapses: &mut Vec<TileSynapse>,
+    ) {
+        let bands = self.bands();
+        let mut append = |batch: &mut SynapseBatch| {
+            synapses.extend((0..batch.len.min(BATCH)).map(|at| TileSynapse {
+                source: batch.sources[at],
+                number: batch.numbers[at],
+                delay: batch.steps[at],
+                entry: batch.entries[at],
+            }));
+        };
+        for sources in self.lengths.sources_among(sources.clone()).chunks(BATCH) {
+            scratch.rows.len = sources.len();
+            scratch.rows.sources[..sources.len()].copy_from_slice(sources);
+            for band in 0..bands.shares.len() as u32 {
+                let is_rest = band == bands.singles;
+                scratch.rows.bands.fill(band);
+                scratch.rows.steps.fill(if is_rest { 0 } else { bands.delays.start() + band });
+                self.generate(Request { block, is_rest, whole_groups: true }, scratch, &mut append);
+            }
+        }
+        synapses.extend(self.replacements_of(sources, block));
+    }
+
+    /// The replacements of `sources` onto `block`.
+    pub fn replacements_of(
+        &self,
+        sources: Range<u32>,
+        block: &Range<u32>,
+    ) -> impl Iterator<Item = TileSynapse> {
+        let [first, end] =
+            [sources.start, sources.end].map(|end| self.replacements.partition_point(|it| it.source < end));
+        self.replacements[first..end].iter().filter_map(|synapse| {
+            let target = self.targets.start + (synapse.entry & TARGET_MASK);
+            block.contains(&target).then(|| TileSynapse {
+                entry: synapse.entry & !TARGET_MASK | (target - block.start),
+                ..*synapse
+            })
+        })
+    }
+
+    #[inline(always)]
+    fn draw_batch<S: Simd>(&self, simd: S, request: Request, batch: &mut SynapseBatch) {
+        if self.lengths.group_bits() > 0 {
+            self.assign_members(simd, request.whole_groups, batch);
+        }
+        if !self.repeats.is_empty() {
+            batch.retain(
+                simd,
+                #[inline(always)]
+                |batch, at| {
+                    let is_first = |lane: usize| {
+                        u64::from(!self.repeats.contains(batch.numbers[at + lane] as usize)) << lane
+                    };
+                    mask32x16::from_bitmask(simd, (0..LANES).map(is_first).sum())
+                },
+            );
+        }
+        self.sampler.find(batch);
+        let is_sifted = self.is_sifted(request.block);
+        let mut rejected = [0; BATCH / LANES];
+        for at in (0..batch.len).step_by(WIDE) {
+            let sources = simd::load_wide(simd, &batch.sources[..], at);
+            let numbers = simd::load_wide(simd, &batch.numbers[..], at);
+            let counters = if request.is_rest { numbers } else { wide!(|i| numbers[i] | 1) };
+            let [mut words, second] = self.key.words([sources, counters]);
+            match &self.shared.rest_delays {
+                Some(delays) if request.is_rest => {
+                    let (steps, delays) = (simd::load_wide(simd, &batch.steps[..], at), delays.draws(second));
+                    simd::store_wide(wide!(|i| steps[i] + delays[i]), &mut batch.steps[..], at);
+                }
+                _ => words = wide!(|i| numbers[i].simd_eq(counters[i]).select(second[i], words[i])),
+            }
+            let (targets, weight_bits) = match self.sampler {
+                TargetSampler::Uniform => self.split_words(words),
+                _ => (simd::load_wide(simd, &batch.entries[..], at), words),
+            };
+            if is_sifted {
+                wide!(|i| rejected[at / LANES + i] =
+                    (!self.wanted(request.block, sources[i], targets[i])).to_bitmask());
+            }
+            simd::store_wide(
+                wide!(|i| self.entry(request.block, targets[i], weight_bits[i])),
+                &mut batch.entries[..],
+                at,
+            );
+        }
+        if is_sifted {
+            batch.retain(
+                simd,
+                #[inline(always)]
+                |_, at| mask32x16::from_bitmask(simd, !rejected[at / LANES]),
+            );
+        }
+    }
+
+    /// Appends the entries of the first `count` of these pairs to `batch`.
+    #[inline(always)]
+    fn draw_pairs<S: Simd>(
+        &self,
+        block: &Range<u32>,
+        sources: Wide<u32x16<S>>,
+        lasts: Wide<u32x16<S>>,
+        count: usize,
+        batch: &mut SynapseBatch,
+    ) {
+        let (simd, counters, mut len) = (sources[0].simd, wide!(|i| lasts[i] | 1), batch.len);
+        let [first, second] = self.key.words([sources, counters]);
+        let ((first_targets, first_bits), (second_targets, second_bits)) =
+            (self.split_words(first), self.split_words(second));
+        let firsts = wide!(|i| self.entry(block, first_targets[i], first_bits[i]));
+        let seconds = wide!(|i| self.entry(block, second_targets[i], second_bits[i]));
+        let mut has_second = wide!(|i| lasts[i].simd_eq(counters[i]));
+        if count == WIDE && !self.is_sifted(block) {
+            simd::store_wide(firsts, &mut batch.entries[..], len);
+            len += WIDE;
+        } else {
+            wide!(|i| {
+                let present = (simd::lane_numbers(simd) + (i * LANES) as u32).simd_lt(count as u32);
+                let keep = present & self.wanted(block, sources[i], first_targets[i]);
+                len += simd::store_kept(firsts[i], keep, &mut batch.entries[..], len);
+                has_second[i] &= present & self.wanted(block, sources[i], second_targets[i]);
+            });
+        }
+        wide!(|i| len += simd::store_kept(seconds[i], has_second[i], &mut batch.entries[..], len));
+        batch.len = len;
+    }
+
+    /// Gives each synapse of a group to one of the group's sources.
+    #[inline(always)]
+    fn assign_members<S: Simd>(&self, simd: S, whole_groups: bool, batch: &mut SynapseBatch) {
+        let (key, group, sources) =
+            (self.member_key(), 1 << self.lengths.group_bits(), self.tiling().sources);
+        for at in (0..batch.len).step_by(WIDE) {
+            let [words, _] =
+                key.words([simd::load_wide(simd, &batch.numbers[..], at), [u32x16::splat(simd, 0); 4]]);
+            let rows = simd::load_wide(simd, &batch.sources[..], at);
+            let owners = wide!(|i| {
+                let first = rows[i] & !(group - 1);
+                first + simd::multiply_wide(words[i], (u32x16::splat(simd, sources) - first).min(group)).0
+            });
+            simd::store_wide(owners, &mut batch.entries[..], at);
+        }
+        if whole_groups {
+            batch.sources = batch.entries;
+        } else {
+            batch.retain(
+                simd,
+                #[inline(always)]
+                |batch, at| {
+                    simd::load(simd, &batch.entries[..], at).simd_eq(simd::load(simd, &batch.sources[..], at))
+                },
+            );
+        }
+    }
+
+    /// The high and the low half of each word times the tile's width.
+    #[inline(always)]
+    fn split_words<S: Simd>(&self, words: Wide<u32x16<S>>) -> (Wide<u32x16<S>>, Wide<u32x16<S>>) {
+        let width = self.width();
+        if width.is_power_of_two() && width > 1 {
+            return (wide!(|i| words[i] >> (32 - width.ilog2())), wide!(|i| words[i] << width.ilog2()));
+        }
+        let halves = wide!(|i| simd::multiply_wide(words[i], u32x16::splat(words[i].simd, width)));
+        (wide!(|i| halves[i].0), wide!(|i| halves[i].1))
+    }
+
+    /// Whether some of the tile's synapses are not wanted on `block`.
+    fn is_sifted(&self, block: &Range<u32>) -> bool {
+        self.rejects_autapses || self.targets.start < block.start || block.end < self.targets.end
+    }
+
+    /// Which synapses end on `block`, and are no forbidden autapses.
+    #[inline(always)]
+    fn wanted<S: Simd>(&self, block: &Range<u32>, sources: u32x16<S>, targets: u32x16<S>) -> mask32x16<S> {
+        let inside =
+            (targets + self.targets.start.wrapping_sub(block.start)).simd_lt(block.end - block.start);
+        if self.rejects_autapses { inside & (targets + self.targets.start).simd_ne(sources) } else { inside }
+    }
+
+    #[inline(always)]
+    fn entry<S: Simd>(&self, block: &Range<u32>, targets: u32x16<S>, weight_bits: u32x16<S>) -> u32x16<S> {
+        (weight_bits & !TARGET_MASK) | (targets + self.targets.start.wrapping_sub(block.start))
+    }
+}

@@ -1,0 +1,103 @@
+//! Row lengths that depend on each other, and so are drawn once and kept in an index.
+
+use std::ops::Range;
+
+use fearless_simd::{Level, dispatch};
+
+use crate::random::{Alias, Key, MultinomialSplitter, Pmf, Purpose, below};
+use crate::wiring::row_index::RowIndex;
+use crate::wiring::tiling::Tiling;
+
+/// Sources get their synapses in strips of this many, whose counts stay in cache.
+const STRIP: u32 = 1 << 15;
+
+/// Each of exactly `total` synapses has any source. The index has a row for each group of sources.
+pub fn multinomial(level: Level, key: Key, tiling: &Tiling, total: u64) -> RowIndex {
+    let (sources, group) = (tiling.sources, 1 << tiling.group_bits());
+    let mut index = RowIndex::new(sources.div_ceil(group), total as f64);
+    let strips = 0..sources.div_ceil(STRIP);
+    let places_before = |strip: u32| strip.saturating_mul(STRIP).min(sources).into();
+    let splitter = MultinomialSplitter { places_before, replace: true };
+    splitter.split(key, total, strips.clone(), &strips, &mut |strip, count| {
+        let first = strip * STRIP;
+        let counts =
+            strip_counts(level, key.child(Purpose::Strip, strip), count as u32, STRIP.min(sources - first));
+        let lengths: Vec<u32> = counts.chunks(group as usize).map(|group| group.iter().sum()).collect();
+        index.extend(first / group, &lengths);
+    });
+    index
+}
+
+/// Poisson counts are multinomial once their sum is known. So draw them with a sum that falls a
+/// little short, one table lookup a source, and place only the remainder one by one.
+fn strip_counts(level: Level, key: Key, total: u32, sources: u32) -> Vec<u32> {
+    let mean = (f64::from(total) - 3.0 * f64::from(total).sqrt()).max(0.0) / f64::from(sources);
+    let alias = Alias::new(&[Pmf::poisson(mean)]);
+    let attempt = |attempt| {
+        let mut counts = vec![0; (sources as usize).next_multiple_of(Key::FILL)];
+        dispatch!(level, simd => {
+            key.child(Purpose::Attempt, attempt).fill(simd, 0, 0, &mut counts);
+            alias.draw(simd, &mut counts);
+        });
+        counts.truncate(sources as usize);
+        Some((total.checked_sub(counts.iter().sum())?, counts))
+    };
+    let (remainder, mut counts) = (0..).find_map(attempt).expect("some attempt falls short");
+    for synapse in 0..remainder {
+        counts[below(key.words([synapse, 0])[0], sources) as usize] += 1;
+    }
+    counts
+}
+
+/// Exactly `total` different pairs of a source and one of `targets`.
+pub fn hypergeometric(
+    key: Key,
+    tiling: &Tiling,
+    targets: Range<u32>,
+    allow_autapses: bool,
+    total: u64,
+) -> RowIndex {
+    let mut index = RowIndex::new(tiling.sources, total as f64);
+    let places_before = |source: u32| {
+        let autapses =
+            if allow_autapses { 0 } else { source.clamp(targets.start, targets.end) - targets.start };
+        u64::from(source) * targets.len() as u64 - u64::from(autapses)
+    };
+    let (splitter, sources) = (MultinomialSplitter { places_before, replace: false }, 0..tiling.sources);
+    splitter.split(key, total, sources.clone(), &sources, &mut |source, count| {
+        index.extend(source, &[count as u32])
+    });
+    index
+}
+
+/// Each source has exactly `outdegree` synapses. Gives the index of each of `tiles`.
+///
+/// This goes through the sources once however many tiles are wanted, so ask for them all together.
+pub fn per_source(
+    key: Key,
+    tiling: &Tiling,
+    tiles: Range<u32>,
+    [allow_autapses, allow_multapses]: [bool; 2],
+    outdegree: u32,
+) -> Vec<RowIndex> {
+    let empty =
+        |tile| RowIndex::new(tiling.sources, tiling.mean_indegree * tiling.targets_of(tile).len() as f64);
+    let mut indices: Vec<RowIndex> = tiles.clone().map(empty).collect();
+    for source in 0..tiling.sources {
+        let places_before = |tile| {
+            let targets = tiling.targets_before(tile);
+            u64::from(targets) - u64::from(!allow_autapses && source < targets)
+        };
+        let splitter = MultinomialSplitter { places_before, replace: allow_multapses };
+        splitter.split(
+            key.child(Purpose::Source, source),
+            outdegree.into(),
+            tiling.all(),
+            &tiles,
+            &mut |tile, count| {
+                indices[(tile - tiles.start) as usize].extend(source, &[count as u32]);
+            },
+        );
+    }
+    indices
+}

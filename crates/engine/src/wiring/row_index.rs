@@ -1,0 +1,132 @@
+//! Where each row's synapses lie, when they are numbered row after row. Its size follows the synapses.
+
+use std::ops::Range;
+
+use crate::hints;
+
+/// A row is known by a number that is called its source here. It may also stand for a group of sources, or
+/// for a source and a delay.
+pub struct RowIndex {
+    sources: Sources,
+    /// Where each indexed row starts, and where the last ends.
+    starts: Vec<u32>,
+}
+
+enum Sources {
+    /// Nearly every source has synapses here, so each has a row.
+    All,
+    /// A bit for each source, with the number of rows before each word.
+    Bitmap(Vec<Word>),
+    /// Ascending.
+    Sorted(Vec<u32>),
+}
+
+#[derive(Clone, Copy)]
+struct Word {
+    present: u32,
+    rows_before: u32,
+}
+
+impl RowIndex {
+    /// No rows yet, in the form that is smallest for about this many synapses.
+    pub fn new(sources: u32, synapses: f64) -> Self {
+        let (sources, rows) = match Self::occupied(sources, synapses) {
+            rows if rows > f64::from(sources) * 0.7 => (Sources::All, sources as usize),
+            rows if rows > f64::from(sources) / 16.0 => {
+                (Sources::Bitmap(Vec::with_capacity(sources.div_ceil(32) as usize)), (rows * 1.02) as usize)
+            }
+            rows => (Sources::Sorted(Vec::new()), rows as usize),
+        };
+        let mut starts = hints::roomy(rows + 1);
+        starts.push(0);
+        Self { sources, starts }
+    }
+
+    /// What [`Self::new`] grows to.
+    pub fn expected_bytes(sources: u32, synapses: f64) -> f64 {
+        match (Self::occupied(sources, synapses), f64::from(sources)) {
+            (rows, sources) if rows > sources * 0.7 => 4.0 * sources,
+            (rows, sources) => 4.0 * rows + (4.0 * rows).min(sources / 4.0),
+        }
+    }
+
+    fn occupied(sources: u32, synapses: f64) -> f64 {
+        -f64::from(sources) * libm::expm1(-synapses / f64::from(sources))
+    }
+
+    pub fn synapses(&self) -> u32 {
+        self.starts[self.starts.len() - 1]
+    }
+
+    /// Adds the rows of the sources from `first` on, which come after all that are here.
+    #[inline]
+    pub fn extend(&mut self, first: u32, lengths: &[u32]) {
+        let mut end = self.synapses();
+        if let Sources::All = self.sources {
+            self.starts.resize(first as usize + 1, end);
+            return self.starts.extend(lengths.iter().map(|length| {
+                end += length;
+                end
+            }));
+        }
+        for (source, length) in (first..).zip(lengths).filter(|(_, length)| **length > 0) {
+            if let Sources::Sorted(sources) = &mut self.sources {
+                sources.push(source);
+            } else if let Sources::Bitmap(words) = &mut self.sources {
+                words.resize(
+                    source as usize / 32 + 1,
+                    Word { present: 0, rows_before: self.starts.len() as u32 - 1 },
+                );
+                words[source as usize / 32].present |= 1 << (source % 32);
+            }
+            end += length;
+            self.starts.push(end);
+        }
+    }
+
+    /// Replaces each source by the number of its first synapse, and sets its length.
+    pub fn find(&self, sources: &mut [u32], lengths: &mut [u32]) {
+        let rows = sources.iter_mut().zip(lengths);
+        let set = |(first, length): (&mut u32, &mut u32), numbers: Range<u32>| {
+            (*first, *length) = (numbers.start, numbers.end - numbers.start)
+        };
+        // The same thing twice, so that the compiler makes a tight loop for the commonest form.
+        match self.sources {
+            Sources::All => rows.for_each(|row| {
+                let numbers = self.numbers_of_row(Some(*row.0 as usize));
+                set(row, numbers);
+            }),
+            _ => rows.for_each(|row| {
+                let numbers = self.of(*row.0);
+                set(row, numbers);
+            }),
+        }
+    }
+
+    /// The numbers of a source's synapses.
+    #[inline(always)]
+    pub fn of(&self, source: u32) -> Range<u32> {
+        let row = match &self.sources {
+            Sources::All => Some(source as usize),
+            Sources::Bitmap(words) => words.get(source as usize / 32).and_then(|word| {
+                let through = word.present << (31 - source % 32);
+                (through >> 31 == 1).then(|| (word.rows_before + through.count_ones() - 1) as usize)
+            }),
+            Sources::Sorted(sources) => sources.binary_search(&source).ok(),
+        };
+        self.numbers_of_row(row)
+    }
+
+    #[inline(always)]
+    fn numbers_of_row(&self, row: Option<usize>) -> Range<u32> {
+        row.and_then(|row| self.starts.get(row..row + 2)).map_or(0..0, |ends| ends[0]..ends[1])
+    }
+
+    /// Those of `sources` that may have synapses, in order.
+    pub fn keys_among(&self, sources: Range<u32>) -> Vec<u32> {
+        let Sources::Sorted(present) = &self.sources else { return sources.collect() };
+        let [first, end] =
+            [sources.start, sources.end].map(|end| present.partition_point(|&source| source < end));
+        present[first..end].to_vec()
+    }
+}

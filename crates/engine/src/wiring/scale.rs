@@ -1,0 +1,53 @@
+//! The fixed-point scale of a population's sums, and whether it is fine enough for a projection's weights.
+
+use ranvier_model::{Network, Projection, Value};
+
+use super::rule::RuleDescriptor;
+use crate::random::InverseCdf;
+use crate::sums::FixedPointScale;
+
+/// For each population, the indices of the projections that bring it synapses.
+pub fn incoming(network: &Network) -> Vec<Vec<usize>> {
+    let mut incoming = vec![Vec::new(); network.populations.len()];
+    for (index, projection) in network.projections.iter().enumerate() {
+        if network.expected_synapses(projection) > 0.0 {
+            incoming[projection.target].push(index);
+        }
+    }
+    incoming
+}
+
+/// The scale for the target of these projections.
+pub fn fixed_point_scale(network: &Network, incoming: &[usize]) -> FixedPointScale {
+    FixedPointScale::new(incoming.iter().map(|&index| {
+        let projection = &network.projections[index];
+        let rule = RuleDescriptor::of(network, projection);
+        (
+            rule.map_or(network.expected_synapses(projection), |rule| rule.greatest_indegree),
+            heaviest(projection),
+        )
+    }))
+}
+
+/// The largest quantum with which a projection's weights still follow their distribution.
+pub fn coarsest_quantum(projection: &Projection) -> f64 {
+    let weight = &projection.weight;
+    // Half a quantum is then one part in 10⁷ of a constant, or of a list's heaviest weight.
+    let for_constant = heaviest(projection) / 5e6;
+    let for_spread = (weight.quantile(0.75) - weight.quantile(0.25)) / 1e3;
+    match weight {
+        _ if projection.rule.list().is_some() => for_constant,
+        // Its lightest weights lie far below its spread. All but 2% of them are kept to within 1%.
+        Value::Lognormal { .. } => {
+            let light = weight.quantile(0.02).abs().min(weight.quantile(0.98).abs());
+            (light / 50.0).min(for_spread.max(light / 5e6))
+        }
+        _ => for_spread.max(for_constant),
+    }
+}
+
+/// The greatest magnitude that a weight can have.
+fn heaviest(projection: &Projection) -> f64 {
+    let rarest = if projection.rule.list().is_some() { 0.0 } else { InverseCdf::RAREST };
+    projection.weight.quantile(rarest).abs().max(projection.weight.quantile(1.0 - rarest).abs())
+}

@@ -1,0 +1,107 @@
+//! Everything that one tile's synapses are a function of.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use fearless_simd::Level;
+use fixedbitset::FixedBitSet;
+use ranvier_model::{Network, Step};
+
+use super::bands::{Bands, DelaySampler};
+use super::lengths::RowLengths;
+use super::targets::TargetSampler;
+use super::tiling::Tiling;
+use crate::random::{Key, Purpose};
+
+/// A projection's synapses onto consecutive targets. Neurons are counted from the start of their population.
+///
+/// `definition.rs` says in plain code what the synapses are, and `generator.rs` makes them quickly.
+pub struct Tile {
+    pub(super) level: Level,
+    pub(super) shared: Arc<TileCommon>,
+    pub targets: Range<u32>,
+    pub(super) key: Key,
+    pub(super) lengths: RowLengths,
+    pub(super) sampler: TargetSampler,
+    /// Whether a synapse of a neuron onto itself is rejected.
+    pub(super) rejects_autapses: bool,
+    /// The numbers of the synapses that are rejected because they repeat a pair. Mostly empty.
+    pub(super) repeats: FixedBitSet,
+    /// The synapses that were drawn in place of rejected ones, by source.
+    pub replacements: Vec<TileSynapse>,
+    /// How many synapses it has.
+    pub synapses: u64,
+}
+
+/// What the tiles of a projection have in common.
+pub struct TileCommon {
+    pub tiling: Tiling,
+    /// For the band that has the rest of the delays.
+    pub rest_delays: Option<DelaySampler>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct TileSynapse {
+    pub source: u32,
+    pub number: u32,
+    pub delay: Step,
+    /// With the target counted from the first of the tile, or of the block that was asked for.
+    pub entry: u32,
+}
+
+impl Tile {
+    /// The tiles of the projection with this `index` that hold any of `targets`, before any synapse is rejected.
+    pub(super) fn draw(
+        level: Level,
+        network: &Network,
+        seed: u64,
+        index: usize,
+        tiling: Tiling,
+        targets: &Range<u32>,
+    ) -> Vec<Self> {
+        let projection = &network.projections[index];
+        let key = Key::root(seed).child(Purpose::Projection, index as u32);
+        let numbers = tiling.covering(targets);
+        let lengths = RowLengths::draw(level, key, projection, &tiling, numbers.clone());
+        let rest_delays =
+            tiling.bands.rest().map(|steps| DelaySampler::new(projection.delay_ms, network.dt_ms, steps));
+        let shared = Arc::new(TileCommon { tiling, rest_delays });
+        let tile = |(number, (lengths, synapses))| {
+            let (key, targets) = (key.child(Purpose::Tile, number), shared.tiling.targets_of(number));
+            Self {
+                level,
+                shared: Arc::clone(&shared),
+                key: key.child(Purpose::Synapses, 0),
+                lengths,
+                sampler: TargetSampler::new(
+                    shared.tiling.rule.targets,
+                    key.child(Purpose::Permutation, 0),
+                    &targets,
+                ),
+                targets,
+                rejects_autapses: false,
+                repeats: FixedBitSet::new(),
+                replacements: Vec::new(),
+                synapses,
+            }
+        };
+        numbers.zip(lengths).map(tile).collect()
+    }
+
+    pub fn tiling(&self) -> &Tiling {
+        &self.shared.tiling
+    }
+
+    pub fn bands(&self) -> &Bands {
+        &self.shared.tiling.bands
+    }
+
+    pub(super) fn width(&self) -> u32 {
+        self.targets.end - self.targets.start
+    }
+
+    /// Picks the source of a synapse within its group.
+    pub(super) fn member_key(&self) -> Key {
+        self.key.child(Purpose::Member, 0)
+    }
+}

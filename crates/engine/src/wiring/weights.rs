@@ -1,0 +1,152 @@
+//! From a synapse's entry to the count that it adds to its target's sum.
+//!
+//! An *entry* is a synapse without its delay, in the 32 bits that it has in buffers and in memory:
+//!
+//! ```text
+//! [ 19 random bits, which stand for the weight ][ the target in the block : 13 ]
+//! ```
+//!
+//! The weights of a list come from no distribution. There an entry is the number of a line in a table.
+
+use std::ops::Range;
+
+use fearless_simd::{Level, dispatch};
+use ranvier_model::{Receptor, Value};
+
+use super::batch::BATCH;
+use crate::hints;
+use crate::random::InverseCdf;
+use crate::simd::{self, Aligned, LANES, WIDE, wide};
+use crate::sums::{FixedPointScale, MOST_NEURONS, Sums};
+
+/// The bits of an entry that are its target.
+pub const TARGET_MASK: u32 = MOST_NEURONS - 1;
+
+pub enum Weights {
+    Constant(i64),
+    Drawn(Box<InverseCdf>),
+    /// Each line has a count in its high bits and a target in its low ones.
+    Listed(Vec<i64>),
+}
+
+/// At most a batch of entries.
+#[derive(Clone, Copy)]
+pub struct Entries<'a> {
+    /// Long enough to be read in whole groups of four vectors.
+    pub room: &'a [u32],
+    /// How many are in use.
+    pub len: usize,
+    /// The entries that will be added after these, if they have to be fetched from memory meanwhile.
+    pub next: &'a [u32],
+}
+
+impl Entries<'_> {
+    #[inline(always)]
+    fn prefetch_next(&self, places: Range<usize>) {
+        (places.start..places.end.min(self.next.len()))
+            .step_by(LANES)
+            .for_each(|at| hints::prefetch(self.next, at));
+    }
+}
+
+/// A thread's working space: the counts of a batch of entries.
+pub struct Counts(Aligned<[i64; BATCH]>);
+
+impl Default for Counts {
+    fn default() -> Self {
+        Self(Aligned([0; BATCH]))
+    }
+}
+
+impl Weights {
+    pub fn new(weight: &Value, scale: FixedPointScale) -> Self {
+        match weight {
+            Value::Constant(weight) => Self::Constant(scale.count(*weight)),
+            _ => Self::Drawn(Box::new(InverseCdf::new(weight, scale.quantum()))),
+        }
+    }
+
+    /// One line for [`Self::Listed`].
+    pub fn line(target: u32, count: i64) -> i64 {
+        count * i64::from(MOST_NEURONS) + i64::from(target)
+    }
+
+    /// An entry's target and count.
+    pub fn decode(&self, entry: u32) -> (u32, i64) {
+        match self {
+            Self::Constant(count) => (entry & TARGET_MASK, *count),
+            Self::Drawn(inverse_cdf) => {
+                let draw = inverse_cdf.draw(entry & !TARGET_MASK | MOST_NEURONS / 2);
+                (entry & TARGET_MASK, inverse_cdf.origin + draw.round_ties_even() as i64)
+            }
+            Self::Listed(lines) => {
+                let line = lines[entry as usize];
+                (line as u32 & TARGET_MASK, line >> MOST_NEURONS.ilog2())
+            }
+        }
+    }
+
+    /// Adds the weight of each entry to its target's sum.
+    pub fn add(
+        &self,
+        level: Level,
+        batch: Entries,
+        receptor: Receptor,
+        sums: &mut Sums,
+        counts: &mut Counts,
+    ) {
+        let (entries, len) = (&batch.room[..batch.len], batch.len);
+        sums.events += len as u64;
+        batch.prefetch_next(if matches!(self, Self::Drawn(_)) { len..BATCH } else { 0..BATCH });
+        match (self, receptor) {
+            (Self::Constant(count), _) => add_constant(sums.of(receptor.index(*count < 0)), entries, *count),
+            (Self::Drawn(inverse_cdf), Receptor::Index(receptor)) => {
+                draw_counts(level, inverse_cdf, batch, counts);
+                add_each(sums.of(receptor), entries, &counts.0[..len]);
+            }
+            (Self::Drawn(inverse_cdf), Receptor::BySign) => {
+                draw_counts(level, inverse_cdf, batch, counts);
+                for (entry, &count) in entries.iter().zip(&*counts.0) {
+                    sums.of(receptor.index(count < 0))[(entry & TARGET_MASK) as usize] += count;
+                }
+            }
+            (Self::Listed(_), _) => {
+                for (target, count) in entries.iter().map(|&entry| self.decode(entry)) {
+                    sums.of(receptor.index(count < 0))[target as usize] += count;
+                }
+            }
+        }
+    }
+}
+
+fn draw_counts(level: Level, inverse_cdf: &InverseCdf, batch: Entries, counts: &mut Counts) {
+    let offset = inverse_cdf.origin;
+    dispatch!(level, simd => for (at, counts) in (0..batch.len).step_by(WIDE).zip(counts.0.as_chunks_mut::<WIDE>().0) {
+        let entries = simd::load_wide(simd, batch.room, at);
+        batch.prefetch_next(at..at + WIDE);
+        // The target's bits are replaced by a half, so that each weight stands for the middle of its share.
+        let draws = inverse_cdf.draws(wide!(|i| (entries[i] & !TARGET_MASK) | (MOST_NEURONS / 2)));
+        wide!(|i| simd::store_rounded(draws[i], offset, &mut counts.as_chunks_mut().0[i]));
+    });
+}
+
+/// Kept out of line: scalar code is quickest here, and inside a kernel it might be vectorised.
+#[inline(never)]
+fn add_each(sums: &mut [i64], entries: &[u32], counts: &[i64]) {
+    let Some(mask) = sums.len().checked_sub(1) else { return };
+    let mut add = |(&entry, &count): (&u32, &i64)| sums[entry as usize & mask] += count;
+    let (eights, rest) = entries.as_chunks::<8>();
+    for (entries, counts) in eights.iter().zip(counts.as_chunks::<8>().0) {
+        entries.iter().zip(counts).for_each(&mut add);
+    }
+    rest.iter().zip(&counts[8 * eights.len()..]).for_each(add);
+}
+
+#[inline(never)]
+fn add_constant(sums: &mut [i64], entries: &[u32], count: i64) {
+    let Some(mask) = sums.len().checked_sub(1) else { return };
+    let mut add = |&entry: &u32| sums[entry as usize & mask] += count;
+    let (eights, rest) = entries.as_chunks::<8>();
+    eights.iter().for_each(|entries| entries.iter().for_each(&mut add));
+    rest.iter().for_each(add);
+}

@@ -1,0 +1,106 @@
+//! Connection rules, and everything about one that does not depend on how its synapses are drawn.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ConnectionList;
+
+/// A connection rule, after Senk et al. 2022.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Rule {
+    /// Exactly this many synapses.
+    FixedTotalNumber(u64),
+    /// Exactly this many for each target.
+    FixedIndegree(u32),
+    /// Exactly this many for each source.
+    FixedOutdegree(u32),
+    /// Each pair once, with this probability.
+    PairwiseBernoulli(f64),
+    /// The populations are of one size.
+    OneToOne,
+    /// Each pair once.
+    AllToAll,
+    /// Synapses given one by one.
+    List(ConnectionList),
+}
+
+/// The pairs of neurons that a rule chooses from.
+#[derive(Clone, Copy)]
+pub(crate) struct Candidates {
+    pub sources: u64,
+    pub targets: u64,
+    pub allow_autapses: bool,
+}
+
+impl Candidates {
+    fn sources_of_each_target(self) -> u64 {
+        self.sources - u64::from(!self.allow_autapses)
+    }
+
+    fn targets_of_each_source(self) -> u64 {
+        self.targets - u64::from(!self.allow_autapses)
+    }
+
+    fn pairs(self) -> u64 {
+        self.sources_of_each_target() * self.targets
+    }
+}
+
+impl Rule {
+    /// The file of synapses, if they are given one by one.
+    pub fn list(&self) -> Option<&ConnectionList> {
+        if let Self::List(list) = self { Some(list) } else { None }
+    }
+
+    /// The number of synapses: exact, except for the Bernoulli rule.
+    pub(crate) fn expected_synapses(&self, among: Candidates) -> f64 {
+        match self {
+            Self::FixedTotalNumber(total) => *total as f64,
+            Self::FixedIndegree(indegree) => f64::from(*indegree) * among.targets as f64,
+            Self::FixedOutdegree(outdegree) => f64::from(*outdegree) * among.sources as f64,
+            Self::PairwiseBernoulli(p) => p * among.pairs() as f64,
+            Self::OneToOne => f64::from(among.allow_autapses) * among.targets as f64,
+            Self::AllToAll => among.pairs() as f64,
+            Self::List(list) => list.synapses as f64,
+        }
+    }
+
+    /// For a rule that makes a number of draws, and so can make multapses: that number, and how many
+    /// distinct synapses each draw chooses from.
+    pub(crate) fn draws_and_choices(&self, among: Candidates) -> Option<(u64, u64)> {
+        match *self {
+            Self::FixedTotalNumber(total) => Some((total, among.pairs())),
+            Self::FixedIndegree(indegree) => Some((indegree.into(), among.sources_of_each_target())),
+            Self::FixedOutdegree(outdegree) => Some((outdegree.into(), among.targets_of_each_source())),
+            Self::PairwiseBernoulli(_) | Self::OneToOne | Self::AllToAll | Self::List(_) => None,
+        }
+    }
+
+    /// The rule's number, if it has one, changed so that the mean in-degree stays when the populations grow
+    /// by these factors. A probability stops at 1.
+    pub(crate) fn scaled_argument(&self, source_factor: f64, target_factor: f64) -> Option<f64> {
+        match *self {
+            Self::FixedTotalNumber(total) => Some(total as f64 * target_factor),
+            Self::FixedIndegree(indegree) => Some(indegree.into()),
+            Self::FixedOutdegree(outdegree) => Some(f64::from(outdegree) * (target_factor / source_factor)),
+            Self::PairwiseBernoulli(p) => Some((p / source_factor).min(1.0)),
+            Self::OneToOne | Self::AllToAll | Self::List(_) => None,
+        }
+    }
+}
+
+/// Exact, except that it does not tell apart two lists of one length.
+impl fmt::Display for Rule {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::FixedTotalNumber(total) => write!(f, "fixed_total_number {total}"),
+            Self::FixedIndegree(indegree) => write!(f, "fixed_indegree {indegree}"),
+            Self::FixedOutdegree(outdegree) => write!(f, "fixed_outdegree {outdegree}"),
+            Self::PairwiseBernoulli(p) => write!(f, "pairwise_bernoulli {p}"),
+            Self::OneToOne => f.write_str("one_to_one"),
+            Self::AllToAll => f.write_str("all_to_all"),
+            Self::List(list) => write!(f, "a list of {} synapses", list.synapses),
+        }
+    }
+}
