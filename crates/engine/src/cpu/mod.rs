@@ -17,13 +17,10 @@ use ranvier_model::{Network, NeuronId, NeuronStates, Sample, Spike, Step};
 use self::block::{Block, Counters};
 use self::scheduler::{Scheduler, Worker};
 use self::sources::{LONGEST_ADVANCE, Sources};
-use crate::delivery::InputsBuilder;
+use crate::delivery::{BufferSize, InputsBuilder};
 use crate::layout::{Layout, Piece};
 use crate::neurons::Neurons;
 use crate::{BuildError, Checkpoint, Config, Engine, Tally};
-
-/// About what a core's own cache holds.
-const CACHE_BYTES: f64 = 2e6;
 
 /// The [`Engine`] for CPUs. The thread that calls it is one of those that work.
 pub struct CpuEngine {
@@ -48,11 +45,14 @@ impl CpuEngine {
             (Layout::new(&network, owned, config), checkpoint.map_or(0, |checkpoint| checkpoint.step));
         let (sources, level) = (Sources::new(&network, &layout, step), config.instructions.level());
         let histories = sources.histories();
-        let build_piece = |piece: &Piece, bypasses_cache| {
+        let build_piece = |piece: &Piece, exceeds_cache| {
             let Piece { population, ref blocks, blocks_before } = *piece;
             let (specs, scale) = (&layout.inputs[&population], layout.scale(&network, population));
             let neurons: usize = blocks.iter().map(Range::len).sum();
-            let buffered_bytes_each = layout.buffered_bytes(&network, piece, config) / neurons as f64;
+            let buffers = BufferSize {
+                expected_bytes: layout.buffered_bytes(&network, piece, config) / neurons as f64,
+                exceeds_cache,
+            };
             let builder = InputsBuilder {
                 level,
                 network: &network,
@@ -60,8 +60,7 @@ impl CpuEngine {
                 start: step,
                 population,
                 scale,
-                buffered_bytes_each,
-                bypasses_cache,
+                buffers,
                 histories: &histories,
             };
             let parts = Neurons::build(level, &network, seed, population, blocks)
@@ -80,12 +79,8 @@ impl CpuEngine {
             parts.enumerate().map(block).collect::<Result<Vec<_>, BuildError>>()
         };
         let shares = in_parallel(&layout.shares, |pieces| {
-            let buffered_bytes: f64 =
-                pieces.iter().map(|piece| layout.buffered_bytes(&network, piece, config)).sum();
-            pieces
-                .iter()
-                .map(|piece| build_piece(piece, buffered_bytes > CACHE_BYTES))
-                .collect::<Result<Vec<_>, _>>()
+            let exceeds_cache = layout.exceeds_cache(&network, pieces, config);
+            pieces.iter().map(|piece| build_piece(piece, exceeds_cache)).collect::<Result<Vec<_>, _>>()
         })?;
 
         let (mut blocks, mut workers) = (Vec::new(), Vec::new());

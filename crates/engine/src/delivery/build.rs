@@ -7,12 +7,11 @@ use std::sync::Arc;
 use fearless_simd::Level;
 use ranvier_model::{ConnectionList, Network, NeuronId, Projection, Receptor, Step, Value};
 
-use super::delay_buffer::DelayBuffer;
+use super::delay_buffer::{BufferSize, DelayBuffer};
 use super::history::SpikeHistory;
 use super::input::{BufferedInput, DirectInput, Rows};
-use super::line_store::LineStore;
 use super::queue::InputQueue;
-use super::stored::StoredBuilder;
+use super::stored::{StoredBuilder, StoredRows};
 use super::{BlockShape, Inputs, STEPS_AHEAD};
 use crate::BuildError;
 use crate::sums::FixedPointScale;
@@ -27,21 +26,11 @@ pub struct InputSpec {
 }
 
 impl InputSpec {
-    /// How its rows are cut on a block of so many `neurons`.
-    pub fn bands(&self, network: &Network, neurons: usize) -> Bands {
+    /// How its rows are cut. A stored row has all of a source's synapses, whatever the bands of the tiles are.
+    pub fn bands(&self, network: &Network) -> Bands {
         match &self.tiling {
             Some(tiling) if !self.stored => tiling.bands.clone(),
-            _ => self.stored_bands(network, neurons),
-        }
-    }
-
-    /// How its rows are cut if they are stored for a block of so many `neurons`. Unlike the bands of a tile,
-    /// these are no part of what the synapses are.
-    pub fn stored_bands(&self, network: &Network, neurons: usize) -> Bands {
-        let projection = &network.projections[self.projection];
-        match &self.tiling {
-            Some(tiling) => Bands::split(network, projection, tiling.mean_row(neurons)),
-            None => Bands::whole(network, projection),
+            _ => Bands::whole(network, &network.projections[self.projection]),
         }
     }
 }
@@ -55,10 +44,8 @@ pub struct InputsBuilder<'a> {
     pub start: Step,
     pub population: usize,
     pub scale: FixedPointScale,
-    /// The bytes that the delay buffers of one neuron are expected to hold.
-    pub buffered_bytes_each: f64,
-    /// Whether the thread's delay buffers are too large for its cache.
-    pub bypasses_cache: bool,
+    /// The size of the delay buffers of one neuron.
+    pub buffers: BufferSize,
     /// By source population.
     pub histories: &'a BTreeMap<usize, Arc<SpikeHistory>>,
 }
@@ -116,10 +103,10 @@ impl InputsBuilder<'_> {
                     .map(|tile| tile.synapses)
                     .sum::<u64>();
                 if spec.stored {
-                    self.store(spec, &tiles, &block, &weights, parts);
+                    self.store(projection, &tiles, &block, &weights, parts);
                 } else {
                     self.store_replacements(projection, &tiles, &block, &weights, parts);
-                    let (bands, mean_row) = (tiles[0].bands(), tiles[0].tiling().mean_row(block.len()));
+                    let bands = tiles[0].bands();
                     let rows = |wanted: bool| {
                         wanted.then(|| Rows::Procedural { tiles: Arc::clone(&tiles), block: block.clone() })
                     };
@@ -127,7 +114,6 @@ impl InputsBuilder<'_> {
                         projection,
                         bands,
                         [rows(bands.singles > 0), rows(bands.rest().is_some())],
-                        mean_row,
                         &weights,
                         parts,
                     );
@@ -139,26 +125,26 @@ impl InputsBuilder<'_> {
 
     fn store(
         &self,
-        spec: &InputSpec,
+        projection: &Projection,
         tiles: &[Tile],
         block: &Range<u32>,
         weights: &Arc<Weights>,
         parts: &mut Parts,
     ) {
-        let (tiling, bands) = (tiles[0].tiling(), spec.stored_bands(self.network, block.len()));
+        let tiling = tiles[0].tiling();
         let mut builder = StoredBuilder::new(
             self.level,
-            tiling.sources,
+            self.network,
+            projection,
             tiling.mean_indegree * block.len() as f64,
-            bands.clone(),
         );
         let (mut scratch, mut synapses) = (wiring::Scratch::default(), Vec::new());
         for sources in tiling.source_chunks(0..tiling.sources, block.len()) {
             synapses.clear();
             tiles.iter().for_each(|tile| tile.list(sources.clone(), block, &mut scratch, &mut synapses));
-            builder.append(sources, &synapses);
+            builder.append(&synapses);
         }
-        self.attach_stored(&self.network.projections[spec.projection], &bands, builder, weights, parts);
+        self.attach_stored(projection, builder.finish(), weights, parts);
     }
 
     fn store_replacements(
@@ -213,31 +199,30 @@ impl InputsBuilder<'_> {
         if synapses.is_empty() {
             return;
         }
-        let (sources, bands) = (
-            self.network.populations[projection.source].neurons.len() as u32,
-            Bands::whole(self.network, projection),
-        );
-        let mut builder = StoredBuilder::new(self.level, sources, synapses.len() as f64, bands.clone());
+        let mut builder = StoredBuilder::new(self.level, self.network, projection, synapses.len() as f64);
         synapses.sort_unstable();
-        for near in synapses.chunk_by(|a, b| a.source / 1024 == b.source / 1024) {
-            builder.append(near[0].source..near[near.len() - 1].source + 1, near);
-        }
-        self.attach_stored(projection, &bands, builder, weights, parts);
+        synapses.chunk_by(|a, b| a.source / 256 == b.source / 256).for_each(|near| builder.append(near));
+        self.attach_stored(projection, builder.finish(), weights, parts);
     }
 
     fn attach_stored(
         &self,
         projection: &Projection,
-        bands: &Bands,
-        builder: StoredBuilder,
+        rows: StoredRows,
         weights: &Arc<Weights>,
         parts: &mut Parts,
     ) {
-        let rows = builder.finish();
-        let synapses: u64 = rows.iter().flatten().map(|rows| rows.len()).sum();
-        parts.stored_synapses += synapses;
-        let mean_row = synapses as f64 / self.network.populations[projection.source].neurons.len() as f64;
-        self.attach(projection, bands, rows.map(|rows| rows.map(Rows::Stored)), mean_row, weights, parts);
+        parts.stored_synapses += rows.synapses;
+
+        let (bands, rows) =
+            (Bands::whole(self.network, projection), (rows.synapses > 0).then_some(Rows::Stored(rows)));
+        self.attach(
+            projection,
+            &bands,
+            if bands.singles > 0 { [rows, None] } else { [None, rows] },
+            weights,
+            parts,
+        );
     }
 
     /// Makes inputs of the rows of single delays and of those of the rest.
@@ -246,7 +231,6 @@ impl InputsBuilder<'_> {
         projection: &Projection,
         bands: &Bands,
         [singles, rest]: [Option<Rows>; 2],
-        mean_row: f64,
         weights: &Arc<Weights>,
         parts: &mut Parts,
     ) {
@@ -282,13 +266,12 @@ impl InputsBuilder<'_> {
             });
             parts.queues.len() - 1
         });
-        let (queue, mean_row) = (&mut parts.queues[at], mean_row * bands.rest_share());
+        let queue = &mut parts.queues[at];
         queue.reach = queue.reach.max(bands.delays.end() + lag + STEPS_AHEAD);
         queue.inputs.push(BufferedInput {
             history: Arc::clone(history),
             lookahead: lookahead + bands.singles,
             lag,
-            mean_row,
             rows,
         });
     }
@@ -296,8 +279,14 @@ impl InputsBuilder<'_> {
     fn finish(&self, neurons: usize, parts: Parts) -> Inputs {
         let receptors = self.network.populations[self.population].receptors();
         let queue = |queue: QueueParts| {
-            let lines = LineStore::new(self.buffered_bytes_each * neurons as f64, self.bypasses_cache);
-            InputQueue::new(queue.inputs, queue.weights, queue.receptor, DelayBuffer::new(queue.reach, lines))
+            let size =
+                BufferSize { expected_bytes: self.buffers.expected_bytes * neurons as f64, ..self.buffers };
+            InputQueue::new(
+                queue.inputs,
+                queue.weights,
+                queue.receptor,
+                DelayBuffer::new(neurons, queue.reach, size),
+            )
         };
         let source = |(population, lookahead)| (Arc::clone(&self.histories[&population]), lookahead);
         Inputs {

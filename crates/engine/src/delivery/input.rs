@@ -9,7 +9,7 @@ use super::history::SpikeHistory;
 use super::spike_ring::Spikes;
 use super::stored::StoredRows;
 use crate::sums::Sums;
-use crate::wiring::{self, BATCH, Counts, Entries, Request, SynapseBatch, Tile, Weights};
+use crate::wiring::{self, BATCH, Counts, Entries, Request, RowBatch, SynapseBatch, Tile, Weights};
 
 pub enum Rows {
     /// Drawn again for each spike. The block's targets are counted from the start of their population.
@@ -38,8 +38,6 @@ pub struct BufferedInput {
     pub lookahead: Step,
     /// The steps between the arrival of an event and the step whose sums take it.
     pub lag: Step,
-    /// The mean number of events that a spike makes.
-    pub mean_row: f64,
     pub rows: Rows,
 }
 
@@ -89,38 +87,48 @@ impl DirectInput {
 impl BufferedInput {
     /// If `step` may need spikes later than `after`: all that are known up to `step`, and the step of the last.
     pub fn due(&self, after: Step, step: Step) -> Option<(Step, Spikes<'_>)> {
+        if after + self.lookahead >= step {
+            return None;
+        }
         let through = step.min(self.history.complete());
-        (after + self.lookahead < step && after < through)
-            .then(|| (through, self.history.between(after, through)))
+        (after < through).then(|| (through, self.history.between(after, through)))
     }
 
-    /// Hands the events of `spikes` to `consume`, each with the step whose sums it belongs to.
-    pub fn events(
-        &self,
-        mut spikes: Spikes,
-        scratch: &mut wiring::Scratch,
-        consume: &mut dyn FnMut(&mut SynapseBatch),
-    ) {
-        while spikes.len() > 0 {
-            let rows = &mut scratch.rows;
-            rows.len = spikes.read(&mut rows.sources[..BATCH], &mut rows.steps[..BATCH]);
-            rows.steps[..rows.len].iter_mut().for_each(|step| *step += self.lag);
-            match &self.rows {
-                Rows::Procedural { tiles, block } => {
-                    for tile in tiles.iter() {
-                        scratch.rows.bands[..scratch.rows.len].fill(tile.bands().singles);
-                        tile.generate(
-                            Request { block, is_rest: true, whole_groups: false },
-                            scratch,
-                            consume,
-                        );
-                    }
-                }
-                Rows::Stored(stored) => {
-                    rows.bands[..rows.len].fill(0);
-                    stored.read(scratch, consume);
+    pub fn stored(&self) -> Option<&StoredRows> {
+        if let Rows::Stored(rows) = &self.rows { Some(rows) } else { None }
+    }
+
+    /// In a small network each input has only a few spikes at a time, whose rows are far apart in memory.
+    /// Input after input, they would wait for it in turn. This asks for the first rows of all inputs together.
+    pub fn prefetch_all<'a>(inputs: impl Iterator<Item = (&'a Self, Step)> + Clone, step: Step) {
+        const FEW: usize = 8;
+        let due =
+            || inputs.clone().filter_map(|(input, after)| Some((input.stored()?, input.due(after, step)?.1)));
+        due().for_each(|(rows, spikes)| {
+            spikes.sources().take(FEW).for_each(|source| rows.prefetch_index(source))
+        });
+        due().for_each(|(rows, spikes)| {
+            spikes.sources().take(FEW).for_each(|source| rows.prefetch_start(source))
+        });
+    }
+
+    /// Moves the next of `spikes` to `rows`. Says whether there were any.
+    pub fn next_rows(&self, spikes: &mut Spikes, rows: &mut RowBatch) -> bool {
+        rows.len = spikes.read(&mut rows.sources[..BATCH], &mut rows.steps[..BATCH]);
+        rows.steps[..rows.len].iter_mut().for_each(|step| *step += self.lag);
+        rows.len > 0
+    }
+
+    /// Hands the events of `scratch.rows` to `consume`, each with the step whose sums it belongs to.
+    pub fn events(&self, scratch: &mut wiring::Scratch, consume: &mut dyn FnMut(&mut SynapseBatch)) {
+        match &self.rows {
+            Rows::Procedural { tiles, block } => {
+                for tile in tiles.iter() {
+                    scratch.rows.bands[..scratch.rows.len].fill(tile.bands().singles);
+                    tile.generate(Request { block, is_rest: true, whole_groups: false }, scratch, consume);
                 }
             }
+            Rows::Stored(stored) => stored.read(scratch, consume),
         }
     }
 }

@@ -3,7 +3,7 @@
 //! ```text
 //!                   ┌─► rows of single delays ───────────────────────┐
 //! spike histories ──┤                                                ├─► sums
-//!                   └─► rows of mixed delays ─► sorter ─► delay buffer ┘
+//!                   └─► rows of mixed delays ─► delay buffer ─────────┘
 //! ```
 //!
 //! Either kind of row is procedural or stored. Sums are integers, so none of this can change a bit. For the same
@@ -14,9 +14,7 @@ mod build;
 mod delay_buffer;
 mod history;
 mod input;
-mod line_store;
 mod queue;
-mod sorter;
 mod spike_ring;
 mod stored;
 
@@ -26,13 +24,11 @@ use fearless_simd::Level;
 use ranvier_model::Step;
 
 pub use self::build::{InputSpec, InputsBuilder};
-pub use self::delay_buffer::{DelayBuffer, MOST_ENTRIES};
+pub use self::delay_buffer::{BufferSize, DelayBuffer, Sorter};
 pub use self::history::SpikeHistory;
 use self::input::DirectInput;
-pub use self::queue::EVENTS_WORTH_SORTING;
 use self::queue::InputQueue;
-pub use self::sorter::{MOST_BUCKETS, Sorter};
-pub use self::stored::StoredBuilder;
+pub use self::stored::{DelayFormat, Format};
 use crate::sums::{Sums, SumsPool};
 use crate::wiring::{self, Counts};
 

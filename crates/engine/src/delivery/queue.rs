@@ -9,17 +9,13 @@ use fearless_simd::dispatch;
 use fearless_simd::prelude::*;
 use ranvier_model::{Receptor, Step};
 
-use super::delay_buffer::DelayBuffer;
+use super::delay_buffer::{DelayBuffer, Writer};
 use super::input::BufferedInput;
-use super::sorter::{MOST_BUCKETS, Sorter};
 use super::{BlockShape, Scratch};
 use crate::lock::lock;
 use crate::simd;
 use crate::sums::Sums;
-use crate::wiring::{Counts, Entries, SynapseBatch, Weights};
-
-/// With fewer events than this for each bucket, sorting them first costs more than it saves.
-pub const EVENTS_WORTH_SORTING: f64 = 8.0;
+use crate::wiring::{SynapseBatch, Weights};
 
 pub struct InputQueue {
     inputs: Vec<BufferedInput>,
@@ -59,9 +55,12 @@ impl InputQueue {
             self.fill(block, step, &mut state, scratch);
         }
         let place = state.buffer.place_of(step);
-        self.add_up(block, &mut state.buffer, place, sums, &mut scratch.counts);
+        state.buffer.drain(place, |entries| {
+            self.weights.add(block.level, entries, self.receptor, sums, &mut scratch.counts)
+        });
         if let Some(mut overflow) = state.overflow.remove(&place) {
             sums.take_from(&mut overflow);
+            scratch.sums.give_back(overflow);
         }
     }
 
@@ -70,63 +69,38 @@ impl InputQueue {
     fn fill(&self, block: &BlockShape, step: Step, state: &mut State, scratch: &mut Scratch) {
         let State { buffer, overflow, buffered_through, horizon } = state;
         let Scratch { wiring, counts, sorter, sums } = scratch;
-        let events = |(input, &after): (&BufferedInput, &Step)| {
-            input.due(after, step).map_or(0.0, |(_, spikes)| spikes.len() as f64 * input.mean_row)
+        let mut add_up_overfull = |writer: &mut Writer| {
+            writer.drain_overfull(|place, entries| {
+                let sums = overflow.entry(place).or_insert_with(|| block.sums(sums));
+                self.weights.add(block.level, entries, self.receptor, sums, counts);
+            });
         };
-        let events: f64 = self.inputs.iter().zip(&*buffered_through).map(events).sum();
-        let is_worth_sorting =
-            buffer.len() <= MOST_BUCKETS && events >= EVENTS_WORTH_SORTING * buffer.len() as f64;
-        let mut sorter = is_worth_sorting.then(|| sorter.get_or_insert_with(Sorter::default));
-
-        let mut add_up_overfull = |buffer: &mut DelayBuffer| {
-            while let Some(place) = buffer.overfull.pop() {
-                self.add_up(
-                    block,
-                    buffer,
-                    place,
-                    overflow.entry(place).or_insert_with(|| block.sums(sums)),
-                    counts,
-                );
-            }
-        };
+        BufferedInput::prefetch_all(self.inputs.iter().zip(buffered_through.iter().copied()), step);
+        let mut writer = buffer.writer(sorter);
         for (input, after) in self.inputs.iter().zip(&mut *buffered_through) {
-            let Some((through, spikes)) = input.due(*after, step) else { continue };
+            let Some((through, mut spikes)) = input.due(*after, step) else { continue };
             // After a restart, the events that had arrived by then are part of the restored state.
             let has_past = *after + input.lookahead < block.start;
-            input.events(spikes, wiring, &mut |batch| {
-                if has_past {
-                    drop_past(block, batch);
+            while input.next_rows(&mut spikes, &mut wiring.rows) {
+                match input.stored() {
+                    Some(rows) if rows.has_runs() && !has_past => rows.write_runs(&mut wiring.rows, &mut writer),
+                    _ => input.events(wiring, &mut |batch| {
+                        if has_past {
+                            drop_past(block, batch);
+                        }
+                        dispatch!(block.level, simd => writer.add_each(simd, &batch.entries[..batch.len], &batch.steps[..]));
+                        add_up_overfull(&mut writer);
+                    }),
                 }
-                let (entries, steps) = (&batch.entries[..batch.len], &batch.steps[..batch.len]);
-                dispatch!(block.level, simd => match &mut sorter {
-                    Some(sorter) => sorter.add(simd, entries, steps, buffer),
-                    None => buffer.push_each(simd, entries, steps),
-                });
-                add_up_overfull(buffer);
-            });
+                add_up_overfull(&mut writer);
+            }
             *after = through;
         }
-        if let Some(sorter) = sorter {
-            dispatch!(block.level, simd => sorter.finish(simd, buffer));
-            add_up_overfull(buffer);
-        }
-        buffer.finish_writing();
+        dispatch!(block.level, simd => writer.finish(simd));
+        add_up_overfull(&mut writer);
         let horizons =
             self.inputs.iter().zip(&*buffered_through).map(|(input, after)| after + input.lookahead);
         *horizon = horizons.min().unwrap_or(Step::MAX);
-    }
-
-    fn add_up(
-        &self,
-        block: &BlockShape,
-        buffer: &mut DelayBuffer,
-        place: usize,
-        sums: &mut Sums,
-        counts: &mut Counts,
-    ) {
-        buffer.drain(place, |room, len, next| {
-            self.weights.add(block.level, Entries { room, len, next }, self.receptor, sums, counts);
-        });
     }
 }
 

@@ -5,11 +5,13 @@ use std::ops::Range;
 use ranvier_model::{Network, NeuronId};
 
 use crate::Config;
-use crate::delivery::InputSpec;
+use crate::delivery::{DelayFormat, Format, InputSpec};
 use crate::wiring::{Bands, TargetRule, Tiling};
 
 /// One neuron for one step.
 pub const NEURON_NS: f64 = 1.3;
+/// Looking at one input of a block in a step, whatever it brings.
+const INPUT_NS: f64 = 150.0;
 /// Finding an event's weight and adding it to a sum, however it came.
 const ADD_NS: f64 = 1.2;
 /// Putting an event in a delay buffer, and taking it out.
@@ -25,30 +27,31 @@ const PERMUTE_NS: f64 = 2.0;
 const MEMBER_NS: f64 = 0.9;
 /// The wait for memory when a source that has just fired is looked up, in an index and then among its synapses.
 const MISS_NS: f64 = 30.0;
-/// Reading a stored row whose source was looked up before, and reading one of its synapses.
-const READ_ROW_NS: f64 = 3.0;
-const READ_NS: f64 = 0.4;
+/// Reading a byte of a stored row, and moving one of its runs to a delay buffer.
+const READ_NS: f64 = 0.12;
+const RUN_NS: f64 = 4.0;
 /// Sorting a synapse into fresh memory at build.
 const STORE_NS: f64 = 8.0;
 
-/// The time that `spec` takes in a step on `block`, as it is laid out.
-pub fn step_ns(network: &Network, spec: &InputSpec, block: &Range<NeuronId>, config: &Config) -> f64 {
+/// The time that `spec` takes in a step on a block of so many `neurons`, if its edges waste nothing.
+pub fn step_ns(network: &Network, spec: &InputSpec, neurons: usize, config: &Config) -> f64 {
     let spike_ns = match &spec.tiling {
-        Some(tiling) if !spec.stored => procedural_spike_ns(network, spec, tiling, block),
-        _ => stored_spike_ns(network, spec, block.len()),
+        Some(tiling) if !spec.stored => {
+            let tiles = neurons as f64 / f64::from(tiling.width.min(tiling.targets));
+            draw_ns(tiling, tiles, neurons) + add_ns(&tiling.bands, tiling.mean_row(neurons))
+        }
+        _ => stored_spike_ns(network, spec, neurons),
     };
-    spikes_per_step(network, spec, config) * spike_ns
+    INPUT_NS + spikes_per_step(network, spec, config) * spike_ns
 }
 
-/// The time that a cut at the neuron `offset` of the population adds to a step, on both sides of it together.
-pub fn cut_ns(network: &Network, spec: &InputSpec, offset: u32, block_len: usize, config: &Config) -> f64 {
-    let spike_ns = match &spec.tiling {
-        Some(tiling) if !spec.stored && offset.is_multiple_of(tiling.width) => 0.0,
-        // Both sides have to draw the whole tile.
-        Some(tiling) if !spec.stored => draw_ns(tiling, 1, tiling.targets_of(offset / tiling.width).len()),
-        _ => MISS_NS + READ_ROW_NS * spec.stored_bands(network, block_len).shares.len() as f64,
-    };
-    spikes_per_step(network, spec, config) * spike_ns
+/// The time that a block wastes in a step, on average, at an edge that is a multiple of `grain`. It has to draw the
+/// whole of a procedural tile that it shares with its neighbour.
+pub fn edge_ns(network: &Network, spec: &InputSpec, grain: u32, config: &Config) -> f64 {
+    let cut_tiles = spec.tiling.as_ref().filter(|tiling| !spec.stored && tiling.width > grain);
+    cut_tiles.map_or(0.0, |tiling| {
+        spikes_per_step(network, spec, config) * draw_ns(tiling, 1.0, tiling.targets_of(0).len()) / 2.0
+    })
 }
 
 /// How much sooner the run ends, build included, if the synapses of `spec` onto `block` are stored.
@@ -63,7 +66,7 @@ pub fn saved_by_storing_ns(
     let saved_ns =
         procedural_spike_ns(network, spec, tiling, block) - stored_spike_ns(network, spec, block.len());
     let (tiles, targets) = covered(network, spec, tiling, block);
-    let build_ns = draw_ns(tiling, tiles, targets) + STORE_NS * tiling.mean_row(block.len());
+    let build_ns = draw_ns(tiling, tiles as f64, targets) + STORE_NS * tiling.mean_row(block.len());
     spikes * saved_ns - f64::from(tiling.sources) * build_ns
 }
 
@@ -93,11 +96,11 @@ pub fn covered(
 
 fn procedural_spike_ns(network: &Network, spec: &InputSpec, tiling: &Tiling, block: &Range<NeuronId>) -> f64 {
     let (tiles, targets) = covered(network, spec, tiling, block);
-    draw_ns(tiling, tiles, targets) + add_ns(&tiling.bands, tiling.mean_row(block.len()))
+    draw_ns(tiling, tiles as f64, targets) + add_ns(&tiling.bands, tiling.mean_row(block.len()))
 }
 
 /// Drawing all of one source's synapses in some tiles, which have so many `targets`.
-fn draw_ns(tiling: &Tiling, tiles: usize, targets: usize) -> f64 {
+fn draw_ns(tiling: &Tiling, tiles: f64, targets: usize) -> f64 {
     let (rest, group) = (tiling.bands.rest_share(), f64::from(1 << tiling.group_bits()));
     let (lookup_ns, target_ns) = match tiling.rule.targets {
         TargetRule::Slots(_) if group > 1.0 => (MISS_NS / 2.0, PERMUTE_NS + MEMBER_NS * group),
@@ -105,17 +108,22 @@ fn draw_ns(tiling: &Tiling, tiles: usize, targets: usize) -> f64 {
         TargetRule::Distinct => (0.0, PERMUTE_NS + DRAW_REST_NS),
         TargetRule::Uniform | TargetRule::InOrder | TargetRule::Diagonal => (0.0, 0.0),
     };
-    let rows_ns = tiles as f64 * (lookup_ns + DRAW_ROW_NS * tiling.bands.shares.len() as f64);
+    let rows_ns = tiles * (lookup_ns + DRAW_ROW_NS * tiling.bands.shares.len() as f64);
     rows_ns + tiling.mean_row(targets) * (target_ns + DRAW_SINGLE_NS * (1.0 - rest) + DRAW_REST_NS * rest)
 }
 
 fn stored_spike_ns(network: &Network, spec: &InputSpec, neurons: usize) -> f64 {
-    let (bands, mean_row) = (spec.stored_bands(network, neurons), mean_row(network, spec, neurons));
-    let misses = f64::from(bands.singles > 0) + f64::from(bands.rest().is_some());
-    MISS_NS * misses * mean_row.clamp(0.5, 1.0)
-        + READ_ROW_NS * bands.shares.len() as f64
-        + READ_NS * mean_row
-        + add_ns(&bands, mean_row)
+    let (projection, mean_row) = (&network.projections[spec.projection], mean_row(network, spec, neurons));
+    let format = Format::new(network, projection, mean_row);
+    let buffer_ns = match format.delays {
+        DelayFormat::Shared => 0.0,
+        DelayFormat::Each => BUFFER_NS * mean_row,
+        DelayFormat::Runs => RUN_NS * Format::mean_runs(network, projection, mean_row),
+    };
+    MISS_NS * mean_row.clamp(0.5, 1.0)
+        + READ_NS * format.row_bytes(network, projection, mean_row)
+        + buffer_ns
+        + ADD_NS * mean_row
 }
 
 fn add_ns(bands: &Bands, events: f64) -> f64 {

@@ -1,7 +1,7 @@
 //! The owned neurons as equal shares for the threads, and the shares as blocks.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use ranvier_model::{Network, NeuronId};
 
@@ -14,13 +14,22 @@ use crate::sums::MOST_NEURONS;
 const LEAST_SHARE_NS: f64 = 600.0;
 /// Cuts fall on multiples of this within a population, so that vectors are full.
 const FINEST_GRAIN: u32 = 32;
+const GRAIN_BITS: RangeInclusive<u32> = FINEST_GRAIN.ilog2()..=MOST_NEURONS.ilog2();
+/// Halvings in the search for the shortest step.
+const BISECTIONS: u32 = 12;
 
-/// Neurons of one population, and what each costs in a step.
-struct Stretch<'a> {
+/// Neurons of one population, and what they cost in a step.
+struct Stretch {
     population: usize,
+    /// The population's first neuron.
+    first: NeuronId,
     neurons: Range<NeuronId>,
-    inputs: &'a [InputSpec],
     ns_each: f64,
+    /// What a thread pays for having any of them: each spike is looked up, however few targets it has there.
+    piece_ns: f64,
+    /// For each grain, from the finest on: the work on a tile that a thread wastes, on average, at an edge that
+    /// falls on a multiple of that grain.
+    edge_ns: Vec<f64>,
 }
 
 /// One share for each thread that is worth having, and at least one.
@@ -30,74 +39,117 @@ pub fn shares(
     owned: &[Range<NeuronId>],
     config: &Config,
 ) -> Vec<Vec<Piece>> {
-    let stretch = |(population, neurons): (usize, Range<NeuronId>)| {
-        let inputs = &inputs[&population][..];
-        let block_ns =
-            |block| inputs.iter().map(|spec| cost::step_ns(network, spec, &block, config)).sum::<f64>();
-        let inputs_ns: f64 = blocks(network, population, neurons.clone()).into_iter().map(block_ns).sum();
-        Stretch { population, ns_each: cost::NEURON_NS + inputs_ns / neurons.len() as f64, neurons, inputs }
-    };
+    let stretch =
+        |(population, neurons)| Stretch::new(network, population, neurons, &inputs[&population], config);
     let mut stretches: Vec<_> =
         owned.iter().flat_map(|range| network.pieces(range.clone())).map(stretch).collect();
     stretches.sort_by_key(|stretch| stretch.neurons.start);
-    let total_ns: f64 = stretches.iter().map(|stretch| stretch.ns_each * stretch.neurons.len() as f64).sum();
+    let total_ns: f64 = stretches
+        .iter()
+        .map(|stretch| stretch.piece_ns + stretch.ns_each * stretch.neurons.len() as f64)
+        .sum();
     let threads = config.threads.min((total_ns / LEAST_SHARE_NS) as usize).max(1);
-    let share_ns = total_ns / threads as f64;
 
-    let (mut shares, mut before_ns) = (vec![Vec::new()], 0.0);
-    let mut block_counts = BTreeMap::<usize, usize>::new();
-    for stretch in &stretches {
-        let Stretch { population, ref neurons, ns_each, .. } = *stretch;
-        let mut next = neurons.start;
-        loop {
-            // Where this thread's share would end if a cut cost nothing.
-            let ideal = f64::from(neurons.start) + (shares.len() as f64 * share_ns - before_ns) / ns_each;
-            let ends_here = shares.len() < threads && ideal < f64::from(neurons.end);
-            let end = if ends_here {
-                stretch.best_cut(network, ideal, share_ns, config).max(next)
-            } else {
-                neurons.end
-            };
-            let (blocks, count) =
-                (blocks(network, population, next..end), block_counts.entry(population).or_default());
-            let blocks_before = std::mem::replace(count, *count + blocks.len());
-            let share = shares.len() - 1;
-            shares[share].extend((next < end).then_some(Piece { population, blocks, blocks_before }));
-            next = end;
-            if !ends_here {
-                break;
-            }
-            shares.push(Vec::new());
-        }
-        before_ns += ns_each * neurons.len() as f64;
+    let (mut too_little_ns, mut enough_ns) = (total_ns / threads as f64, total_ns / threads as f64);
+    while threads > 1 && fill(&stretches, enough_ns).len() > threads {
+        (too_little_ns, enough_ns) = (enough_ns, 2.0 * enough_ns);
     }
+    for _ in 0..BISECTIONS {
+        let middle_ns = too_little_ns.midpoint(enough_ns);
+        *(if fill(&stretches, middle_ns).len() > threads { &mut too_little_ns } else { &mut enough_ns }) =
+            middle_ns;
+    }
+    let mut shares = fill(&stretches, if threads > 1 { enough_ns } else { f64::INFINITY });
+    shares.resize(threads, Vec::new());
+
+    let mut block_counts = BTreeMap::<usize, usize>::new();
+    let mut piece = |(population, neurons)| {
+        let (blocks, count) =
+            (blocks(network, population, neurons), block_counts.entry(population).or_default());
+        Piece { population, blocks_before: std::mem::replace(count, *count + blocks.len()), blocks }
+    };
+    shares.into_iter().map(|share| share.into_iter().map(&mut piece).collect()).collect()
+}
+
+/// Gives one thread after the other as much as it can do in `step_ns`, and at least a grain.
+fn fill(stretches: &[Stretch], step_ns: f64) -> Vec<Vec<(usize, Range<NeuronId>)>> {
+    let (mut shares, mut share, mut room_ns) = (Vec::new(), Vec::new(), step_ns);
+    for stretch in stretches {
+        let mut next = stretch.neurons.start;
+        while next < stretch.neurons.end {
+            let furthest =
+                stretch.cuts(next, room_ns).filter(|&cut| stretch.cost_ns(next..cut) <= room_ns).max();
+            let end = furthest
+                .or(share.is_empty().then(|| stretch.neurons.end.min(next.saturating_add(FINEST_GRAIN))));
+            if let Some(end) = end {
+                room_ns -= stretch.cost_ns(next..end);
+                share.push((stretch.population, std::mem::replace(&mut next, end)..end));
+            }
+            if next < stretch.neurons.end {
+                shares.push(std::mem::take(&mut share));
+                room_ns = step_ns;
+            }
+        }
+    }
+    shares.push(share);
     shares
 }
 
-impl Stretch<'_> {
-    /// Weighs the imbalance of a cut away from `ideal` against the work that it makes two threads repeat.
-    fn best_cut(&self, network: &Network, ideal: f64, share_ns: f64, config: &Config) -> NeuronId {
-        let (first, Range { start, end }) =
-            (network.populations[self.population].neurons.start, self.neurons.clone());
-        let block_len =
-            ((share_ns / self.ns_each) as usize).clamp(1, self.neurons.len().min(MOST_NEURONS as usize));
-        let nearest = |grain_bits| {
-            let grain = f64::from(1 << grain_bits);
-            first
-                .saturating_add((((ideal - f64::from(first)) / grain).round() * grain) as u32)
-                .clamp(start, end)
+impl Stretch {
+    fn new(
+        network: &Network,
+        population: usize,
+        neurons: Range<NeuronId>,
+        inputs: &[InputSpec],
+        config: &Config,
+    ) -> Self {
+        let first = network.populations[population].neurons.start;
+        // The cost of a block is nearly linear in its size, so two sizes tell it.
+        let large = (neurons.len() as u32).clamp(2, MOST_NEURONS);
+        let block_ns = |len: u32| {
+            inputs.iter().map(|spec| cost::step_ns(network, spec, len as usize, config)).sum::<f64>()
         };
-        let loss_ns = |cut: NeuronId| {
-            let is_free = cut == start || cut == end || (cut - first).is_multiple_of(MOST_NEURONS);
-            let repeated = self
-                .inputs
-                .iter()
-                .filter(|_| !is_free)
-                .map(|spec| cost::cut_ns(network, spec, cut - first, block_len, config));
-            (f64::from(cut) - ideal).abs() * self.ns_each + repeated.sum::<f64>() / 2.0
+        let (large_ns, small_ns) = (block_ns(large), block_ns(large.div_ceil(4)));
+        let piece_ns = (small_ns - (large_ns - small_ns) / 3.0).max(0.0);
+        let edge_ns = |grain_bits: u32| {
+            inputs.iter().map(|spec| cost::edge_ns(network, spec, 1 << grain_bits, config)).sum::<f64>()
         };
-        let cuts = (FINEST_GRAIN.ilog2()..=MOST_NEURONS.ilog2()).map(nearest).chain([start, end]);
-        cuts.map(|cut| (loss_ns(cut), cut)).min_by(|a, b| a.0.total_cmp(&b.0)).map_or(end, |(_, cut)| cut)
+        Self {
+            population,
+            first,
+            ns_each: cost::NEURON_NS
+                + (large_ns - piece_ns) / f64::from(large)
+                + if neurons.len() as u32 > large { piece_ns / f64::from(large) } else { 0.0 },
+            neurons,
+            piece_ns,
+            edge_ns: GRAIN_BITS.map(edge_ns).collect(),
+        }
+    }
+
+    /// For each grain, the furthest that a piece from `start` may reach within `room_ns`.
+    fn cuts(&self, start: NeuronId, room_ns: f64) -> impl Iterator<Item = NeuronId> {
+        let room_ns = room_ns - self.piece_ns - self.waste_ns(start);
+        let furthest = GRAIN_BITS.zip(&self.edge_ns).map(move |(bits, edge_ns)| {
+            let end = (start - self.first).saturating_add(((room_ns - edge_ns) / self.ns_each) as u32);
+            self.first.saturating_add(end >> bits << bits).min(self.neurons.end)
+        });
+        furthest.chain([self.neurons.end]).filter(move |&cut| cut > start)
+    }
+
+    fn cost_ns(&self, piece: Range<NeuronId>) -> f64 {
+        self.piece_ns
+            + self.waste_ns(piece.start)
+            + self.ns_each * piece.len() as f64
+            + self.waste_ns(piece.end)
+    }
+
+    /// What an edge at `cut` wastes, beyond what the edges of the whole stretch do.
+    fn waste_ns(&self, cut: NeuronId) -> f64 {
+        if cut == self.neurons.start || cut == self.neurons.end {
+            return 0.0;
+        }
+        let grain_bits = (cut - self.first).trailing_zeros().clamp(*GRAIN_BITS.start(), *GRAIN_BITS.end());
+        self.edge_ns[(grain_bits - GRAIN_BITS.start()) as usize]
     }
 }
 

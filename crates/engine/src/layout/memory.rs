@@ -5,13 +5,10 @@ use std::ops::Range;
 use ranvier_model::{Network, NeuronId, Synapse, Value};
 
 use super::{Layout, cost};
-use crate::delivery::{
-    DelayBuffer, EVENTS_WORTH_SORTING, InputSpec, MOST_BUCKETS, MOST_ENTRIES, STEPS_AHEAD, Sorter,
-    StoredBuilder,
-};
+use crate::delivery::{DelayBuffer, Format, InputSpec, STEPS_AHEAD, Sorter};
 use crate::neurons::Neurons;
 use crate::sums::SumsPool;
-use crate::wiring::{BATCH, RowLengths, TargetRule, TileSynapse, Tiling};
+use crate::wiring::{RowIndex, RowLengths, TargetRule, TileSynapse, Tiling};
 use crate::{Config, SynapseMode};
 
 /// Buffers and histories take this many times their mean contents, since activity comes in waves and the
@@ -88,9 +85,7 @@ pub fn bytes(network: &Network, layout: &Layout, config: &Config) -> f64 {
             inputs().map(|(spec, neurons)| building_bytes(network, spec, neurons)).fold(0.0, f64::max);
         THREAD_BYTES
             + building
-            + inputs()
-                .map(|(spec, neurons)| sorting_bytes(network, spec, neurons, config))
-                .fold(0.0, f64::max)
+            + if layout.exceeds_cache(network, pieces, config) { Sorter::BYTES as f64 } else { 0.0 }
     });
     neurons.sum::<usize>() as f64
         + inputs.sum::<f64>()
@@ -128,10 +123,13 @@ fn repeated_share(network: &Network, spec: &InputSpec, tiling: &Tiling) -> f64 {
 
 /// The synapses of `spec` on a block of so many `neurons`, if they are stored.
 pub fn stored_bytes(network: &Network, spec: &InputSpec, neurons: usize) -> f64 {
-    let (synapses, weight) = (synapses(network, spec, neurons), network.projections[spec.projection].weight);
-    let has_table = spec.tiling.is_none() && !matches!(weight, Value::Constant(_));
-    StoredBuilder::expected_bytes(sources(network, spec), synapses, &spec.stored_bands(network, neurons))
-        + if has_table { 8.0 * synapses } else { 0.0 }
+    let (projection, mean_row) =
+        (&network.projections[spec.projection], cost::mean_row(network, spec, neurons));
+    let (sources, synapses) = (sources(network, spec), synapses(network, spec, neurons));
+    let has_table = spec.tiling.is_none() && !matches!(projection.weight, Value::Constant(_));
+    let rows = f64::from(sources)
+        * Format::new(network, projection, mean_row).row_bytes(network, projection, mean_row);
+    rows + RowIndex::expected_bytes(sources, synapses) + if has_table { 8.0 * synapses } else { 0.0 }
 }
 
 fn rows_bytes(network: &Network, spec: &InputSpec, block: &Range<NeuronId>) -> f64 {
@@ -149,31 +147,27 @@ fn rows_bytes(network: &Network, spec: &InputSpec, block: &Range<NeuronId>) -> f
     tiles as f64 * RowLengths::expected_bytes(tiling, targets / tiles) + replacements
 }
 
-/// The events on their way in a delay buffer, and the unfilled ends of its buckets.
-pub fn buffered_bytes(network: &Network, spec: &InputSpec, neurons: usize, config: &Config) -> f64 {
-    let (bands, projection) = (spec.bands(network, neurons), &network.projections[spec.projection]);
-    let Some(delays) = bands.rest() else { return 0.0 };
+/// The events on their way in a delay buffer.
+pub fn in_flight_bytes(network: &Network, spec: &InputSpec, neurons: usize, config: &Config) -> f64 {
+    let bands = spec.bands(network);
     let events = cost::spikes_per_step(network, spec, config)
         * cost::mean_row(network, spec, neurons)
         * bands.rest_share();
-    let mean_delay = (projection.delay_ms.quantile(0.5) / network.dt_ms).max(f64::from(*delays.start()));
-    let entries = (SURGE * events).min(MOST_ENTRIES as f64) * mean_delay;
-    // A projection's buckets are mostly shared with others, so each counts for half.
-    let buckets_in_use = (entries / 16.0).min(2.0 * mean_delay);
-    DelayBuffer::CHUNK_BYTES as f64 * (entries / BATCH as f64 + buckets_in_use / 4.0)
-        + (DelayBuffer::BUCKET_BYTES * *delays.end() as usize) as f64
+    let entries = (SURGE * events).min(DelayBuffer::most_entries(neurons) as f64) * mean_wait(network, spec);
+    size_of::<u32>() as f64 * entries
 }
 
-fn sorting_bytes(network: &Network, spec: &InputSpec, neurons: usize, config: &Config) -> f64 {
-    let bands = spec.bands(network, neurons);
-    let Some(delays) = bands.rest() else { return 0.0 };
-    let buckets = ((delays.end() + 1 + STEPS_AHEAD) as usize).next_power_of_two();
-    let events = cost::spikes_per_step(network, spec, config)
-        * cost::mean_row(network, spec, neurons)
-        * bands.rest_share();
-    let is_sorted = buckets <= MOST_BUCKETS
-        && SURGE * events * f64::from(delays.start() + 1) >= EVENTS_WORTH_SORTING * buckets as f64;
-    if is_sorted { Sorter::bytes(buckets) as f64 } else { 0.0 }
+/// The steps that an event spends in a delay buffer, if it does.
+fn mean_wait(network: &Network, spec: &InputSpec) -> f64 {
+    let median = network.projections[spec.projection].delay_ms.quantile(0.5) / network.dt_ms;
+    spec.bands(network).rest().map_or(0.0, |delays| median.max(f64::from(*delays.start())))
+}
+
+/// The same with the unfilled ends of the buckets, which are mostly shared with other projections.
+fn buffered_bytes(network: &Network, spec: &InputSpec, neurons: usize, config: &Config) -> f64 {
+    let in_flight = in_flight_bytes(network, spec, neurons, config);
+    let buckets_in_use = (in_flight / size_of::<u32>() as f64).min(2.0 * mean_wait(network, spec));
+    in_flight + DelayBuffer::CHUNK_BYTES as f64 * buckets_in_use / 4.0
 }
 
 /// A thread builds one input at a time, and the allocator may keep the room that the largest took.

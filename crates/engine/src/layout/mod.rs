@@ -17,8 +17,10 @@ use crate::{Config, SynapseMode};
 
 /// The rest of the memory is left for bursts and for windows on their way to the store.
 const SHARE_OF_MEMORY: f64 = 0.7;
-/// A block numbers the stored synapses of a projection in 32 bits.
-const MOST_STORED_SYNAPSES: f64 = (1u64 << 31) as f64;
+/// About what a core's own cache and its share of the common one hold.
+const CACHE_BYTES: f64 = 3e6;
+/// A block numbers the words of a projection's stored synapses in 32 bits.
+const MOST_STORED_SYNAPSES: f64 = (1u64 << 30) as f64;
 
 pub struct Layout {
     /// What each thread has, in the order of the neurons. A thread with nothing helps the others.
@@ -122,10 +124,15 @@ impl Layout {
         let of_block = |block: &Range<NeuronId>| -> f64 {
             self.inputs[&piece.population]
                 .iter()
-                .map(|spec| memory::buffered_bytes(network, spec, block.len(), config))
+                .map(|spec| memory::in_flight_bytes(network, spec, block.len(), config))
                 .sum()
         };
         piece.blocks.iter().map(of_block).sum()
+    }
+
+    /// Whether the delay buffers of a thread's `share` are too large for its cache.
+    pub fn exceeds_cache(&self, network: &Network, share: &[Piece], config: &Config) -> bool {
+        share.iter().map(|piece| self.buffered_bytes(network, piece, config)).sum::<f64>() > CACHE_BYTES
     }
 
     pub fn scale(&self, network: &Network, population: usize) -> FixedPointScale {
@@ -136,14 +143,13 @@ impl Layout {
     /// The populations that feed the engine's neurons.
     pub fn sources(&self, network: &Network) -> BTreeMap<usize, SourceSteps> {
         let mut sources = BTreeMap::<usize, SourceSteps>::new();
-        for (&population, blocks) in &self.blocks_by_population() {
-            for spec in &self.inputs[&population] {
+        for (&population, specs) in &self.inputs {
+            for spec in specs {
                 let projection = &network.projections[spec.projection];
                 let lookahead = network.lookahead_steps(projection);
                 let reach =
                     network.delay_steps(projection).end() + network.populations[population].input_lag_steps();
-                let singles =
-                    blocks.iter().map(|block| spec.bands(network, block.len()).singles).max().unwrap_or(0);
+                let singles = spec.bands(network).singles;
                 let all =
                     sources.entry(projection.source).or_insert(SourceSteps { lookahead, reach, memory: 0 });
                 all.lookahead = all.lookahead.min(lookahead);

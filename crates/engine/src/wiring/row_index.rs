@@ -4,8 +4,7 @@ use std::ops::Range;
 
 use crate::hints;
 
-/// A row is known by a number that is called its source here. It may also stand for a group of sources, or
-/// for a source and a delay.
+/// A row is known by a number that is called its source here. It may also stand for a group of sources.
 pub struct RowIndex {
     sources: Sources,
     /// Where each indexed row starts, and where the last ends.
@@ -84,22 +83,13 @@ impl RowIndex {
         }
     }
 
-    /// Replaces each source by the number of its first synapse, and sets its length.
-    pub fn find(&self, sources: &mut [u32], lengths: &mut [u32]) {
-        let rows = sources.iter_mut().zip(lengths);
-        let set = |(first, length): (&mut u32, &mut u32), numbers: Range<u32>| {
-            (*first, *length) = (numbers.start, numbers.end - numbers.start)
-        };
-        // The same thing twice, so that the compiler makes a tight loop for the commonest form.
-        match self.sources {
-            Sources::All => rows.for_each(|row| {
-                let numbers = self.numbers_of_row(Some(*row.0 as usize));
-                set(row, numbers);
-            }),
-            _ => rows.for_each(|row| {
-                let numbers = self.of(*row.0);
-                set(row, numbers);
-            }),
+    /// Asks for the memory that [`Self::of`] will read first.
+    #[inline(always)]
+    pub fn prefetch(&self, source: u32) {
+        match &self.sources {
+            Sources::All => hints::prefetch(&self.starts, source as usize),
+            Sources::Bitmap(words) => hints::prefetch(words, source as usize / 32),
+            Sources::Sorted(_) => {}
         }
     }
 
@@ -114,11 +104,6 @@ impl RowIndex {
             }),
             Sources::Sorted(sources) => sources.binary_search(&source).ok(),
         };
-        self.numbers_of_row(row)
-    }
-
-    #[inline(always)]
-    fn numbers_of_row(&self, row: Option<usize>) -> Range<u32> {
         row.and_then(|row| self.starts.get(row..row + 2)).map_or(0..0, |ends| ends[0]..ends[1])
     }
 

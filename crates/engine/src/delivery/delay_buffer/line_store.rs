@@ -1,4 +1,4 @@
-//! Memory that is written in whole cache lines, past the cache if it is too large to stay there.
+//! Memory for entries, which can also be written in whole cache lines that bypass the cache.
 //!
 //! An ordinary write first reads the line that it is about to overwrite, and then pushes something useful out of
 //! the cache. A non-temporal write does neither.
@@ -15,21 +15,20 @@ pub struct Line(pub [u32; LANES]);
 
 pub struct LineStore {
     lines: Vec<Line>,
-    bypasses_cache: bool,
     /// Whether non-temporal writes have been made since the last fence.
     needs_fence: bool,
 }
 
 impl LineStore {
     /// Room that is reserved and never written takes no memory, so it reserves several times the `expected_bytes`.
-    pub fn new(expected_bytes: f64, bypasses_cache: bool) -> Self {
+    pub fn new(expected_bytes: f64) -> Self {
         let lines = hints::roomy((4.0 * expected_bytes) as usize / size_of::<Line>());
-        Self { lines, bypasses_cache, needs_fence: false }
+        Self { lines, needs_fence: false }
     }
 
     pub fn grow(&mut self, more: usize) {
         if self.lines.len() + more > self.lines.capacity() {
-            self.finish_writing();
+            self.finish_streaming();
             let larger = hints::roomy(4 * (self.lines.len() + more));
             let outgrown = std::mem::replace(&mut self.lines, larger);
             self.lines.extend(outgrown);
@@ -37,38 +36,40 @@ impl LineStore {
         self.lines.resize(self.lines.len() + more, Line::default());
     }
 
-    /// Writes whole lines from the line `first` on. Each line is written at most once between two fences.
+    /// Writes whole lines past the cache, from the line `first` on. Each line is written at most once between two fences.
     #[inline(always)]
-    pub fn write<S: Simd>(&mut self, _simd: S, first: usize, entries: &[u32]) {
+    pub fn stream<S: Simd>(&mut self, _simd: S, first: usize, entries: &[u32]) {
         let entries = entries.as_chunks::<LANES>().0;
         let lines = self.lines[first..][..entries.len()].iter_mut().zip(entries);
-        #[cfg(target_arch = "x86_64")]
-        if self.bypasses_cache {
-            self.needs_fence = true;
-            return lines.for_each(
-                #[inline(always)]
-                |(line, entries)| x86::stream(_simd, line, entries),
-            );
+        self.needs_fence = true;
+        for (line, entries) in lines {
+            #[cfg(target_arch = "x86_64")]
+            x86::stream(_simd, line, entries);
+            #[cfg(not(target_arch = "x86_64"))]
+            line.0.copy_from_slice(entries);
         }
-        lines.for_each(|(line, entries)| line.0 = *entries);
     }
 
     /// Makes all writes visible. It must be called before another thread gets at the store.
-    pub fn finish_writing(&mut self) {
+    pub fn finish_streaming(&mut self) {
         #[cfg(target_arch = "x86_64")]
         if std::mem::take(&mut self.needs_fence) {
             x86::fence();
         }
     }
 
-    pub fn entries(&mut self) -> &[u32] {
-        self.finish_writing();
-        bytemuck::cast_slice(&self.lines)
+    #[inline]
+    pub fn entries_mut(&mut self) -> &mut [u32] {
+        self.finish_streaming();
+        bytemuck::cast_slice_mut(&mut self.lines)
     }
 }
 
 #[cfg(target_arch = "x86_64")]
-#[expect(unsafe_code, reason = "safe code has no non-temporal writes; the twin is the plain copy in `write`")]
+#[expect(
+    unsafe_code,
+    reason = "safe code has no non-temporal writes; the twin is the plain copy that other CPUs make"
+)]
 mod x86 {
     use std::arch::x86_64::*;
 

@@ -1,0 +1,79 @@
+//! Synapses that are kept in memory. A source's row is one stretch of memory, and is read once for each spike.
+
+mod build;
+mod read;
+
+use fearless_simd::Level;
+use ranvier_model::{Network, Projection, Value};
+
+pub use self::build::StoredBuilder;
+use crate::simd::LANES;
+use crate::wiring::{Bands, RowIndex};
+
+/// The low bits of a run's header are its length less one, and the others its delay.
+const RUN_LENGTH_BITS: u32 = LANES.ilog2();
+
+/// One projection's synapses onto one block.
+pub struct StoredRows {
+    level: Level,
+    format: Format,
+    /// It counts in words.
+    index: RowIndex,
+    /// Row after row, and then padding, so that any row can be read in whole vectors.
+    words: Vec<u16>,
+    pub synapses: u64,
+    /// How many rows ahead of the one that is being read the next is prefetched.
+    prefetch_distance: usize,
+}
+
+#[derive(Clone, Copy)]
+pub struct Format {
+    pub delays: DelayFormat,
+    /// An entry takes one word if all weights are the same, since it is then only a target. Else it takes two.
+    entry_words: usize,
+}
+
+/// What a row has beside its entries.
+#[derive(Clone, Copy, PartialEq)]
+pub enum DelayFormat {
+    /// Nothing: all synapses have the same delay.
+    Shared,
+    /// After the entries, a word with the delay of each.
+    Each,
+    /// For long rows. The entries are sorted by delay, and cut into *runs* of at most a vector with one delay,
+    /// each of which can be moved at once. Before them come the number of runs, in two words, and a header for each.
+    Runs,
+}
+
+impl Format {
+    /// The best for rows of about `mean_row` synapses.
+    pub fn new(network: &Network, projection: &Projection, mean_row: f64) -> Self {
+        let bands = Bands::whole(network, projection);
+        let fits_header = bands.delays.end() >> (u16::BITS - RUN_LENGTH_BITS) == 0;
+        let delays = match bands.rest() {
+            None => DelayFormat::Shared,
+            Some(_) if fits_header && Self::mean_runs(network, projection, mean_row) < mean_row / 2.0 => {
+                DelayFormat::Runs
+            }
+            Some(_) => DelayFormat::Each,
+        };
+        Self { delays, entry_words: if matches!(projection.weight, Value::Constant(_)) { 1 } else { 2 } }
+    }
+
+    /// How many runs a row has. The estimate takes the delays as even over most of their range.
+    pub fn mean_runs(network: &Network, projection: &Projection, mean_row: f64) -> f64 {
+        let delays = Bands::common_delays(network, projection);
+        let delays_in_row = -delays * libm::expm1(-mean_row / delays);
+        delays_in_row.max(mean_row / LANES as f64 + delays_in_row / 2.0)
+    }
+
+    /// The mean length of a row in memory.
+    pub fn row_bytes(self, network: &Network, projection: &Projection, mean_row: f64) -> f64 {
+        let delay_words = match self.delays {
+            DelayFormat::Shared => 0.0,
+            DelayFormat::Each => mean_row,
+            DelayFormat::Runs => 2.0 + Self::mean_runs(network, projection, mean_row),
+        };
+        2.0 * (self.entry_words as f64 * mean_row + delay_words)
+    }
+}

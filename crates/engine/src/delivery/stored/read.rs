@@ -1,0 +1,202 @@
+//! Reading the stored rows of the sources that have fired.
+
+use fearless_simd::prelude::*;
+use fearless_simd::{dispatch, u16x32, u32x16};
+use ranvier_model::Step;
+
+use super::{DelayFormat, RUN_LENGTH_BITS, StoredRows};
+use crate::delivery::delay_buffer::Writer;
+use crate::hints;
+use crate::simd::{self, LANES};
+use crate::wiring::{BATCH, RowBatch, Scratch, SynapseBatch};
+
+/// The hardware's own prefetcher takes over on longer rows.
+const MOST_PREFETCHED_WORDS: usize = 1024;
+
+impl StoredRows {
+    pub fn has_runs(&self) -> bool {
+        self.format.delays == DelayFormat::Runs
+    }
+
+    /// Hands the synapses of `scratch.rows` to `consume`, a batch at a time.
+    pub fn read(&self, scratch: &mut Scratch, consume: &mut dyn FnMut(&mut SynapseBatch)) {
+        let Scratch { rows, batch, .. } = scratch;
+        batch.len = 0;
+        dispatch!(self.level, simd => match self.format.entry_words {
+            1 => self.copy_rows::<_, 1>(simd, rows, batch, consume),
+            _ => self.copy_rows::<_, 2>(simd, rows, batch, consume),
+        });
+        consume(batch);
+    }
+
+    /// Moves the runs of `rows` whole to a delay buffer, which is much quicker than event by event.
+    pub fn write_runs(&self, rows: &mut RowBatch, writer: &mut Writer) {
+        dispatch!(self.level, simd => match self.format.entry_words {
+            1 => self.move_runs::<_, 1>(simd, rows, writer),
+            _ => self.move_runs::<_, 2>(simd, rows, writer),
+        });
+    }
+
+    pub fn prefetch_index(&self, source: u32) {
+        self.index.prefetch(source);
+    }
+
+    pub fn prefetch_start(&self, source: u32) {
+        hints::prefetch(&self.words, self.index.of(source).start as usize);
+    }
+
+    #[inline(always)]
+    fn move_runs<S: Simd, const WORDS: usize>(&self, simd: S, rows: &mut RowBatch, writer: &mut Writer) {
+        for at in 0..self.find(rows) {
+            let (mut runs, step) = (Runs::<S, WORDS>::of(simd, self.row(rows, at).0), rows.steps[at]);
+            while !runs.headers.is_empty() {
+                writer.add_runs(simd, runs.take_batch(step));
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn copy_rows<S: Simd, const WORDS: usize>(
+        &self,
+        simd: S,
+        rows: &mut RowBatch,
+        batch: &mut SynapseBatch,
+        consume: &mut dyn FnMut(&mut SynapseBatch),
+    ) {
+        let mut filled = 0;
+        macro_rules! append {
+            ($entries:expr, $len:expr $(, $steps:expr)?) => {
+                simd::store($entries, &mut batch.entries[..], filled);
+                $(simd::store($steps, &mut batch.steps[..], filled);)?
+                filled += $len;
+                if filled > BATCH - LANES {
+                    batch.len = std::mem::take(&mut filled);
+                    consume(batch);
+                }
+            };
+        }
+        for at in 0..self.find(rows) {
+            let ((row, words), step) = (self.row(rows, at), rows.steps[at]);
+            match self.format.delays {
+                DelayFormat::Shared => {
+                    for done in (0..words / WORDS).step_by(LANES) {
+                        append!(
+                            load_entries::<S, WORDS>(simd, &row[WORDS * done..]),
+                            LANES.min(words / WORDS - done)
+                        );
+                    }
+                }
+                DelayFormat::Each => {
+                    let len = words / (WORDS + 1);
+                    for done in (0..len).step_by(LANES) {
+                        let delays = load_entries::<S, 1>(simd, &row[WORDS * len + done..]);
+                        append!(
+                            load_entries::<S, WORDS>(simd, &row[WORDS * done..]),
+                            LANES.min(len - done),
+                            delays + step
+                        );
+                    }
+                }
+                DelayFormat::Runs => {
+                    let mut runs = Runs::<S, WORDS>::of(simd, row);
+                    while !runs.headers.is_empty() {
+                        for (entries, len, step) in runs.take_batch(step) {
+                            append!(entries, len, u32x16::splat(simd, step));
+                        }
+                    }
+                }
+            }
+        }
+        batch.len = filled;
+    }
+
+    /// Looks up `rows`, and moves the places and steps of those that have synapses to the front. Says how many.
+    /// Nearly every lookup misses the cache. Made in a pass of their own, they wait for memory together.
+    #[inline(always)]
+    fn find(&self, rows: &mut RowBatch) -> usize {
+        let len = rows.len.min(BATCH);
+        rows.sources[..len].iter().for_each(|&source| self.index.prefetch(source));
+        let mut found = 0;
+        for at in 0..len {
+            let words = self.index.of(rows.sources[at]);
+            (rows.firsts[found], rows.lengths[found], rows.steps[found]) =
+                (words.start, words.end - words.start, rows.steps[at]);
+            found += usize::from(!words.is_empty());
+        }
+        rows.len = found;
+        (0..self.prefetch_distance).for_each(|at| self.prefetch(rows, at));
+        found
+    }
+
+    /// The words from the start of a row on, and how many of them are its own. It prefetches a later row.
+    #[inline(always)]
+    fn row(&self, rows: &RowBatch, at: usize) -> (&[u16], usize) {
+        self.prefetch(rows, at + self.prefetch_distance);
+        (&self.words[rows.firsts[at] as usize..], rows.lengths[at] as usize)
+    }
+
+    #[inline(always)]
+    fn prefetch(&self, rows: &RowBatch, at: usize) {
+        if at < rows.len {
+            let (first, len) =
+                (rows.firsts[at] as usize, MOST_PREFETCHED_WORDS.min(rows.lengths[at] as usize));
+            (first..first + len + 2 * LANES)
+                .step_by(2 * LANES)
+                .for_each(|word| hints::prefetch(&self.words, word));
+        }
+    }
+}
+
+/// What is left to read of a row in runs.
+struct Runs<'a, S, const WORDS: usize> {
+    simd: S,
+    headers: &'a [u16],
+    /// The words from the next entry on.
+    entries: &'a [u16],
+}
+
+/// The next runs of a row. Each is a vector of entries, how many of them are the run's, and their step.
+struct RunBatch<'a, 'b, S, const WORDS: usize> {
+    row: &'b mut Runs<'a, S, WORDS>,
+    headers: std::slice::Iter<'a, u16>,
+    step: Step,
+}
+
+impl<'a, S: Simd, const WORDS: usize> Runs<'a, S, WORDS> {
+    #[inline(always)]
+    fn of(simd: S, row: &'a [u16]) -> Self {
+        let (headers, entries) = row[2..].split_at(usize::from(row[0]) | usize::from(row[1]) << 16);
+        Self { simd, headers, entries }
+    }
+
+    /// As many runs as surely fit in a batch, for a spike whose delays count from `step`.
+    #[inline(always)]
+    fn take_batch(&mut self, step: Step) -> RunBatch<'a, '_, S, WORDS> {
+        let headers;
+        (headers, self.headers) = self.headers.split_at(self.headers.len().min(BATCH / LANES));
+        RunBatch { row: self, headers: headers.iter(), step }
+    }
+}
+
+impl<S: Simd, const WORDS: usize> Iterator for RunBatch<'_, '_, S, WORDS> {
+    type Item = (u32x16<S>, usize, Step);
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Self::Item> {
+        let header = *self.headers.next()?;
+        let (entries, len) =
+            (load_entries::<S, WORDS>(self.row.simd, self.row.entries), usize::from(header) % LANES + 1);
+        self.row.entries = &self.row.entries[WORDS * len..];
+        Some((entries, len, self.step + Step::from(header >> RUN_LENGTH_BITS)))
+    }
+}
+
+/// A vector of the entries, of so many `WORDS` each, with which `words` begin.
+#[inline(always)]
+fn load_entries<S: Simd, const WORDS: usize>(simd: S, words: &[u16]) -> u32x16<S> {
+    let words = &words[..WORDS * LANES];
+    match WORDS {
+        1 => u32x16::from_fn(simd, |lane| words[lane].into()),
+        _ => u16x32::from_slice(simd, words).bitcast(),
+    }
+}
