@@ -43,8 +43,7 @@ class Layout(TypedDict, total=False):
         threads: In each process. The default is the machine's cores divided by its ranks.
         machines: How many copies of the command meet through the store.
         memory: To use on each machine, such as `"48GiB"`. The default is what is available.
-        synapses: Whether they are kept in memory, or drawn again at each spike. Lists, and rules that
-            forbid autapses or multapses, are always kept.
+        synapses: Whether they are kept in memory, or drawn again at each spike. Lists are always kept.
         exchange: Whether spikes go from rank to rank, or within groups and through forwarders.
         placement: Whether densely wired populations stay together, or each rank has a slice of all.
         pattern: How the ranks of a group share their spikes.

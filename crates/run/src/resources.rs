@@ -161,8 +161,7 @@ impl Resources {
                         "use a shorter --window, more machines, or a smaller model (--scale)"
                     }
                     _ if total(|need| need.always_stored_synapses) > total(|need| need.synapses) / 2.0 => {
-                        "use more machines, or a smaller model (--scale); the synapses of lists, and of rules \
-                         that forbid autapses or multapses, are always stored"
+                        "use more machines, or a smaller model (--scale); the synapses of lists are always stored"
                     }
                     SynapseMode::Stored => "use --synapses auto, or more machines",
                     _ if machine.ranks > 1 => {

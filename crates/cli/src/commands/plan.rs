@@ -35,7 +35,7 @@ fn forecast_table(forecast: Forecast) -> impl Iterator<Item = (&'static str, Str
     };
     let mut storage = format!("{} ({:.0}% in memory)", forecast.synapse_mode, 100.0 * forecast.stored_share);
     if forecast.always_stored_share > 0.0 {
-        storage += "; lists, and rules that forbid autapses or multapses, are always stored";
+        storage += "; lists, and what a fixed in-degree draws in place of multapses, are always stored";
     }
     let rows = [
         ("network", format!("{neurons} neurons, {synapses} synapses, about {:.1} Hz", forecast.mean_rate_hz)),

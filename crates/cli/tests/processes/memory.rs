@@ -107,7 +107,7 @@ fn generated(seed: u64) -> (Value, String) {
 /// `MODELS=200` tries more of them.
 #[test]
 fn the_plan_foretells_the_peak_of_generated_models() {
-    // The model of seed 29 takes much of its memory for sorting synapses that cannot be drawn.
+    // The model of seed 29 has many synapses of rules without autapses.
     for seed in (0..std::env::var("MODELS").map_or(10, |count| count.parse().unwrap())).chain([29]) {
         let (model, options) = generated(seed);
         assert_foretold(&Lab::with_model(&model.to_string()), &options, 0.0, &model.to_string());
@@ -154,14 +154,19 @@ fn the_plan_foretells_lists_that_are_tiny_have_long_delays_or_are_large() {
 #[test]
 fn the_plan_says_stored_where_synapses_cannot_be_drawn() {
     let lab = Lab::new();
+    ListColumns { source: &[0, 1], target: &[1, 0], ..ListColumns::default() }
+        .write(&lab.path("list.parquet"))
+        .unwrap();
+    let only = |rule: &str| {
+        format!(r#"projections=[{{"source":"A/E","target":"A/E",{rule},"weight":1,"delay":1}}]"#)
+    };
     for (change, mode) in [
-        ("name=plain", "drawn"),
-        ("projections.0.allow_autapses=false", "mixed"),
-        ("projections.0.allow_multapses=false", "mixed"),
-        (
-            r#"projections=[{"source":"A/E","target":"A/E","rule":"all_to_all","allow_autapses":false,"weight":1,"delay":1}]"#,
-            "stored",
-        ),
+        ("name=plain".to_owned(), "drawn"),
+        ("projections.0.allow_autapses=false".to_owned(), "drawn"),
+        (only(r#""rule":"all_to_all","allow_autapses":false"#), "drawn"),
+        (only(r#""rule":{"fixed_outdegree":100},"allow_multapses":false"#), "drawn"),
+        (only(r#""rule":{"fixed_indegree":100},"allow_multapses":false"#), "mixed"),
+        (only(r#""rule":{"list":"list.parquet"}"#), "stored"),
     ] {
         let line = format!("plan model --synapses drawn --set {change}");
         let (plan, built) =
