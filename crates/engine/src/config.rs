@@ -13,7 +13,7 @@ pub enum SynapseMode {
     /// Stores those that repay it, as far as memory goes.
     #[default]
     Auto,
-    /// Between four and six bytes each.
+    /// Between two and six bytes each.
     Stored,
     /// Procedural connectivity, which takes next to no memory. Lists are stored all the same.
     Drawn,

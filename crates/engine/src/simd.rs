@@ -10,35 +10,29 @@ use serde::{Deserialize, Serialize};
 /// Kernels work on this many items at a time.
 pub const LANES: usize = 16;
 
-/// Four vectors, worked side by side. The long kernels are chains of dependent operations, and one
-/// chain alone would leave half of a core idle.
-pub type Wide<V> = [V; 4];
-pub const WIDE: usize = 4 * LANES;
+/// A few vectors, worked side by side. The long kernels are chains of dependent operations, and one
+/// chain alone would leave part of a core idle.
+pub type Wide<V> = [V; VECTORS];
+pub const VECTORS: usize = 2;
+pub const WIDE: usize = VECTORS * LANES;
 
-/// `[make(0), make(1), make(2), make(3)]`. Unlike `array::from_fn`, it is sure to be inlined.
-macro_rules! wide {
-    (|$i:ident| $make:expr) => {
-        [
-            {
-                let $i = 0;
-                $make
-            },
-            {
-                let $i = 1;
-                $make
-            },
-            {
-                let $i = 2;
-                $make
-            },
-            {
-                let $i = 3;
-                $make
-            },
-        ]
+/// An array of `make` for each of some indices. Unlike `array::from_fn`, it is sure to be inlined.
+macro_rules! unrolled {
+    (for $i:ident in [$($index:literal),*] $make:expr) => {
+        [$({
+            let $i = $index;
+            $make
+        }),*]
     };
 }
-pub(crate) use wide;
+
+/// `make` for each vector of a [`Wide`].
+macro_rules! wide {
+    (|$i:ident| $make:expr) => {
+        $crate::simd::unrolled!(for $i in [0, 1] $make)
+    };
+}
+pub(crate) use {unrolled, wide};
 
 /// A buffer in which no vector straddles two cache lines.
 #[derive(Clone, Copy)]
@@ -161,18 +155,17 @@ impl Table {
         let simd = index.simd;
         #[cfg(target_arch = "x86_64")]
         if simd.level().as_avx512().is_some() {
-            return wide!(|column| f32x16::from_bits(lookup(&self.columns[column], index)));
+            return unrolled!(for column in [0, 1, 2, 3] f32x16::from_bits(lookup(&self.columns[column], index)));
         } else if let Some(avx2) = simd.level().as_avx2() {
             // Through memory: taking lanes out of a register one by one is slower.
             let index = std::hint::black_box(((index & 31) << 2).to_array());
             let (low, high) =
                 (x86::rows(avx2, &self.rows, &index[..8]), x86::rows(avx2, &self.rows, &index[8..]));
-            return wide!(
-                |column| simd.combine_f32x8(low[column].simd_into(simd), high[column].simd_into(simd))
+            return unrolled!(for column in [0, 1, 2, 3] simd.combine_f32x8(low[column].simd_into(simd), high[column].simd_into(simd))
             );
         }
         let index = index.to_array();
-        wide!(|column| f32x16::from_fn(simd, |lane| self.rows[index[lane] as usize % 32 * 4 + column]))
+        unrolled!(for column in [0, 1, 2, 3] f32x16::from_fn(simd, |lane| self.rows[index[lane] as usize % 32 * 4 + column]))
     }
 }
 
@@ -223,11 +216,14 @@ pub fn multiply_wide<S: Simd>(words: u32x16<S>, factors: u32x16<S>) -> (u32x16<S
     ((high + (low >> 16)) >> 16, (high << 16) + low)
 }
 
-/// The places in four vectors whose numbers are at most `limit`, in order.
+/// The places in some vectors whose numbers are at most `limit`, in order.
 #[inline(always)]
 pub fn lanes_at_most<S: Simd>(vectors: Wide<u32x16<S>>, limit: u32) -> impl Iterator<Item = usize> {
-    let [a, b, c, d] = wide!(|i| vectors[i].simd_le(limit).to_bitmask() << (i * LANES));
-    set_bits(a | b | c | d)
+    set_bits(
+        wide!(|i| vectors[i].simd_le(limit).to_bitmask() << (i * LANES))
+            .into_iter()
+            .fold(0, |all, bits| all | bits),
+    )
 }
 
 /// The places of the bits that are set, in order.
@@ -240,14 +236,14 @@ pub fn set_bits(mut left: u64) -> impl Iterator<Item = usize> {
     })
 }
 
-/// The four vectors that start at `items[at]`.
+/// The vectors that start at `items[at]`.
 #[inline(always)]
 pub fn load_wide<S: Simd>(simd: S, items: &[u32], at: usize) -> Wide<u32x16<S>> {
     let items = &items[at..at + WIDE];
     wide!(|i| load(simd, items, i * LANES))
 }
 
-/// Writes four vectors from `items[at]` on.
+/// Writes vectors from `items[at]` on.
 #[inline(always)]
 pub fn store_wide<S: Simd>(vectors: Wide<u32x16<S>>, items: &mut [u32], at: usize) {
     let items = &mut items[at..at + WIDE];
@@ -322,7 +318,7 @@ mod x86 {
         pub fn rows(simd: Avx2, rows: &[f32; 260], starts: &[u32]) -> [[f32; 8]; 4] {
             let row =
                 |lane: usize| f32x4::from_slice(simd, &rows[usize::from(starts[lane] as u8)..][..4]).into();
-            let [a, b, c, d] = wide!(|lane| _mm256_set_m128(row(lane + 4), row(lane)));
+            let [a, b, c, d] = unrolled!(for lane in [0, 1, 2, 3] _mm256_set_m128(row(lane + 4), row(lane)));
             let (front_ab, front_cd) = (_mm256_unpacklo_ps(a, b), _mm256_unpacklo_ps(c, d));
             let (back_ab, back_cd) = (_mm256_unpackhi_ps(a, b), _mm256_unpackhi_ps(c, d));
             let columns = [
@@ -331,7 +327,7 @@ mod x86 {
                 _mm256_shuffle_ps::<0x44>(back_ab, back_cd),
                 _mm256_shuffle_ps::<0xee>(back_ab, back_cd),
             ];
-            wide!(|column| f32x8::simd_from(simd, columns[column]).to_array())
+            unrolled!(for column in [0, 1, 2, 3] f32x8::simd_from(simd, columns[column]).to_array())
         }
     );
 }

@@ -100,7 +100,7 @@ impl Key {
     pub fn fill<S: Simd>(self, simd: S, first: u32, time: u32, room: &mut [u32]) {
         for (index, room) in room.as_chunks_mut::<{ Self::FILL }>().0.iter_mut().enumerate() {
             let pairs = wide!(|i| simd::lane_numbers(simd) + (first / 2 + (index * WIDE + i * LANES) as u32));
-            let [even, odd] = self.words([pairs, [u32x16::splat(simd, time); 4]]);
+            let [even, odd] = self.words([pairs, [u32x16::splat(simd, time); simd::VECTORS]]);
             wide!(|i| {
                 let (low, high) = even[i].interleave(odd[i]);
                 simd::store(low, room, 2 * i * LANES);

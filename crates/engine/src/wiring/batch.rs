@@ -3,12 +3,12 @@
 use fearless_simd::prelude::*;
 use fearless_simd::{mask32x16, u32x16};
 
-use crate::simd::{self, Aligned, LANES, WIDE};
+use crate::simd::{self, Aligned, LANES};
 
 pub const BATCH: usize = 512;
 
 /// Kernels write whole vectors, so a column has some to spare.
-pub type Column = Aligned<[u32; BATCH + WIDE]>;
+pub type Column = Aligned<[u32; BATCH + 2 * LANES]>;
 
 pub fn column() -> Column {
     Aligned([0; _])

@@ -232,8 +232,10 @@ impl Tile {
         let (key, group, sources) =
             (self.member_key(), 1 << self.lengths.group_bits(), self.tiling().sources);
         for at in (0..batch.len).step_by(WIDE) {
-            let [words, _] =
-                key.words([simd::load_wide(simd, &batch.numbers[..], at), [u32x16::splat(simd, 0); 4]]);
+            let [words, _] = key.words([
+                simd::load_wide(simd, &batch.numbers[..], at),
+                [u32x16::splat(simd, 0); simd::VECTORS],
+            ]);
             let rows = simd::load_wide(simd, &batch.sources[..], at);
             let owners = wide!(|i| {
                 let first = rows[i] & !(group - 1);

@@ -69,7 +69,7 @@ impl PairBatch {
         at
     }
 
-    /// Moves the rows from `from` on, which are fewer than four vectors, down to `to`.
+    /// Moves the rows from `from` on, which are fewer than a `Wide`, down to `to`.
     #[inline(always)]
     pub fn move_down<S: Simd>(&mut self, simd: S, from: usize, to: usize) {
         let (sources, lasts) = self.load(simd, from);
@@ -78,7 +78,7 @@ impl PairBatch {
         self.len -= from - to;
     }
 
-    /// Removes pairs row by row, until they fill four vectors or none is left. Gives their sources, their last
+    /// Removes pairs row by row, until they fill a `Wide` or none is left. Gives their sources, their last
     /// numbers, and how many they are.
     #[inline(always)]
     pub fn pop_rows<S: Simd>(&mut self, simd: S) -> (Wide<u32x16<S>>, Wide<u32x16<S>>, usize) {

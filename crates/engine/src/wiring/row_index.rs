@@ -4,6 +4,9 @@ use std::ops::Range;
 
 use crate::hints;
 
+/// If this share of the sources have synapses, each gets an entry. That is far quicker to look up than a bitmap.
+const WORTH_AN_ENTRY_EACH: f64 = 0.25;
+
 /// A row is known by a number that is called its source here. It may also stand for a group of sources.
 pub struct RowIndex {
     sources: Sources,
@@ -12,7 +15,7 @@ pub struct RowIndex {
 }
 
 enum Sources {
-    /// Nearly every source has synapses here, so each has a row.
+    /// Many sources have synapses here, so each has a row.
     All,
     /// A bit for each source, with the number of rows before each word.
     Bitmap(Vec<Word>),
@@ -30,7 +33,7 @@ impl RowIndex {
     /// No rows yet, in the form that is smallest for about this many synapses.
     pub fn new(sources: u32, synapses: f64) -> Self {
         let (sources, rows) = match Self::occupied(sources, synapses) {
-            rows if rows > f64::from(sources) * 0.7 => (Sources::All, sources as usize),
+            rows if rows > f64::from(sources) * WORTH_AN_ENTRY_EACH => (Sources::All, sources as usize),
             rows if rows > f64::from(sources) / 16.0 => {
                 (Sources::Bitmap(Vec::with_capacity(sources.div_ceil(32) as usize)), (rows * 1.02) as usize)
             }
@@ -44,7 +47,7 @@ impl RowIndex {
     /// What [`Self::new`] grows to.
     pub fn expected_bytes(sources: u32, synapses: f64) -> f64 {
         match (Self::occupied(sources, synapses), f64::from(sources)) {
-            (rows, sources) if rows > sources * 0.7 => 4.0 * sources,
+            (rows, sources) if rows > sources * WORTH_AN_ENTRY_EACH => 4.0 * sources,
             (rows, sources) => 4.0 * rows + (4.0 * rows).min(sources / 4.0),
         }
     }

@@ -32,7 +32,7 @@ pub enum Weights {
 /// At most a batch of entries.
 #[derive(Clone, Copy)]
 pub struct Entries<'a> {
-    /// Long enough to be read in whole groups of four vectors.
+    /// Long enough to be read in whole `Wide`s.
     pub room: &'a [u32],
     /// How many are in use.
     pub len: usize,
@@ -43,9 +43,9 @@ pub struct Entries<'a> {
 impl Entries<'_> {
     #[inline(always)]
     fn prefetch_next(&self, places: Range<usize>) {
-        (places.start..places.end.min(self.next.len()))
-            .step_by(LANES)
-            .for_each(|at| hints::prefetch(self.next, at));
+        for line in places.start / LANES..places.end.min(self.next.len()) / LANES {
+            hints::prefetch(self.next, line * LANES);
+        }
     }
 }
 
@@ -97,7 +97,9 @@ impl Weights {
     ) {
         let (entries, len) = (&batch.room[..batch.len], batch.len);
         sums.events += len as u64;
-        batch.prefetch_next(if matches!(self, Self::Drawn(_)) { len..BATCH } else { 0..BATCH });
+        if !batch.next.is_empty() {
+            batch.prefetch_next(if matches!(self, Self::Drawn(_)) { len..BATCH } else { 0..BATCH });
+        }
         match (self, receptor) {
             (Self::Constant(count), _) => add_constant(sums.of(receptor.index(*count < 0)), entries, *count),
             (Self::Drawn(inverse_cdf), Receptor::Index(receptor)) => {

@@ -12,6 +12,7 @@ use crate::wiring::{BATCH, RowBatch, Scratch, SynapseBatch};
 
 /// The hardware's own prefetcher takes over on longer rows.
 const MOST_PREFETCHED_WORDS: usize = 1024;
+const WORDS_PER_LINE: usize = 32;
 
 impl StoredRows {
     pub fn has_runs(&self) -> bool {
@@ -78,23 +79,24 @@ impl StoredRows {
         for at in 0..self.find(rows) {
             let ((row, words), step) = (self.row(rows, at), rows.steps[at]);
             match self.format.delays {
+                // A row is never empty here. Most short ones take a single turn, which the processor then foresees.
                 DelayFormat::Shared => {
-                    for done in (0..words / WORDS).step_by(LANES) {
-                        append!(
-                            load_entries::<S, WORDS>(simd, &row[WORDS * done..]),
-                            LANES.min(words / WORDS - done)
-                        );
+                    let (len, mut done) = (words / WORDS, 0);
+                    while done == 0 || done < len {
+                        append!(load_entries::<S, WORDS>(simd, &row[WORDS * done..]), LANES.min(len - done));
+                        done += LANES;
                     }
                 }
                 DelayFormat::Each => {
-                    let len = words / (WORDS + 1);
-                    for done in (0..len).step_by(LANES) {
+                    let (len, mut done) = (words / (WORDS + 1), 0);
+                    while done == 0 || done < len {
                         let delays = load_entries::<S, 1>(simd, &row[WORDS * len + done..]);
                         append!(
                             load_entries::<S, WORDS>(simd, &row[WORDS * done..]),
                             LANES.min(len - done),
                             delays + step
                         );
+                        done += LANES;
                     }
                 }
                 DelayFormat::Runs => {
@@ -140,9 +142,13 @@ impl StoredRows {
         if at < rows.len {
             let (first, len) =
                 (rows.firsts[at] as usize, MOST_PREFETCHED_WORDS.min(rows.lengths[at] as usize));
-            (first..first + len + 2 * LANES)
-                .step_by(2 * LANES)
-                .for_each(|word| hints::prefetch(&self.words, word));
+            hints::prefetch(&self.words, first);
+            hints::prefetch(&self.words, first + len - 1);
+            let mut word = first + WORDS_PER_LINE;
+            while word < first + len {
+                hints::prefetch(&self.words, word);
+                word += WORDS_PER_LINE;
+            }
         }
     }
 }

@@ -150,7 +150,7 @@ impl HashedLengths {
             let (last_mark, mut sums) = (last_mark(share * until), u32x16::splat(simd, 0));
             for first in (0..sources).step_by(WIDE) {
                 let lanes = wide!(|i| simd::lane_numbers(simd) + (i * LANES) as u32);
-                let (lengths, marks) = self.before_top_up(wide!(|i| lanes[i] + first), [u32x16::splat(simd, band); 4]);
+                let (lengths, marks) = self.before_top_up(wide!(|i| lanes[i] + first), [u32x16::splat(simd, band); simd::VECTORS]);
                 wide!(|i| sums += lanes[i].simd_lt(sources - first).select(lengths[i], u32x16::splat(simd, 0)));
                 for lane in simd::lanes_at_most(marks, last_mark).take_while(|&lane| (lane as u32) < sources - first) {
                     early_rows.push([first + lane as u32, band, marks[lane / LANES][lane % LANES]]);
