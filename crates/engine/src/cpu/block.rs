@@ -8,7 +8,7 @@ use std::time::Instant;
 use crossbeam_utils::CachePadded;
 use ranvier_model::Step;
 
-use crate::delivery::{self, Inputs, PartialInput, STEPS_AHEAD, SpikeHistory};
+use crate::delivery::{self, Inputs, PartialInput, Role, STEPS_AHEAD, SpikeHistory};
 use crate::lock::lock;
 use crate::neurons::{self, Neurons};
 use crate::sums::FixedPointScale;
@@ -160,7 +160,10 @@ impl Block {
     ///
     /// While the block waits, that is one of the steps that it will take next, whenever more spikes are known.
     /// While another thread advances it, any later step will do, once: that is how threads share a busy block.
-    pub fn prepare(&self, scratch: &mut Scratch) -> bool {
+    pub fn prepare(&self, role: Role, scratch: &mut Scratch) -> bool {
+        if role == Role::Guest && !self.inputs.can_be_shared() {
+            return false;
+        }
         let (now, horizon) = (self.step(), self.inputs.horizon());
         let is_advancing = self.progress.is_advancing.load(Relaxed);
         let steps = if is_advancing && self.stride > 0 {
@@ -177,7 +180,7 @@ impl Block {
             {
                 coming.prepared_at.store(horizon, Relaxed);
                 self.timed(partial.step, &self.counters.deliver_ns, || {
-                    self.inputs.prepare(&mut partial, &mut scratch.delivery)
+                    self.inputs.prepare(role, &mut partial, &mut scratch.delivery)
                 });
                 return true;
             }

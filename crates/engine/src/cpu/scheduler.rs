@@ -21,6 +21,7 @@ use ranvier_model::Step;
 
 use super::block::{Block, Scratch};
 use super::parker::Parker;
+use crate::delivery::Role;
 
 /// How long a small block must have been ready before it is stolen. Its owner is most likely about to come.
 const STEAL_AFTER: Duration = Duration::from_micros(10);
@@ -82,7 +83,7 @@ impl Scheduler {
 
     /// Prepares one step of one of the worker's own blocks, if there is any to prepare.
     pub fn prepare_own(&self, worker: &mut Worker) -> bool {
-        self.blocks[worker.share.clone()].iter().any(|block| block.prepare(&mut worker.scratch))
+        self.blocks[worker.share.clone()].iter().any(|block| block.prepare(Role::Owner, &mut worker.scratch))
     }
 
     fn work(&self, worker: &mut Worker, is_done: impl Fn() -> bool) {
@@ -155,6 +156,7 @@ impl Scheduler {
     }
 
     fn share_large_block(&self, worker: &mut Worker) -> bool {
-        self.others(&worker.share).any(|block| block.is_large() && block.prepare(&mut worker.scratch))
+        self.others(&worker.share)
+            .any(|block| block.is_large() && block.prepare(Role::Guest, &mut worker.scratch))
     }
 }

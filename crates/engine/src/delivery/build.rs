@@ -290,7 +290,13 @@ impl InputsBuilder<'_> {
         };
         let source = |(population, lookahead)| (Arc::clone(&self.histories[&population]), lookahead);
         Inputs {
-            shape: BlockShape { level: self.level, neurons, receptors, start: self.start },
+            shape: BlockShape {
+                level: self.level,
+                neurons,
+                receptors,
+                start: self.start,
+                has_cached_buffers: !self.buffers.exceeds_cache,
+            },
             direct: parts.direct,
             queues: parts.queues.into_iter().map(queue).collect(),
             sources: parts.lookaheads.into_iter().map(source).collect(),

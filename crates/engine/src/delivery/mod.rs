@@ -56,12 +56,21 @@ struct BlockShape {
     receptors: usize,
     /// The step at which the engine began.
     start: Step,
+    has_cached_buffers: bool,
 }
 
 impl BlockShape {
     fn sums(&self, pool: &mut SumsPool) -> Sums {
         pool.take(self.neurons, self.receptors)
     }
+}
+
+/// What a thread is to a block.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Role {
+    /// The block is of its share, and so in its cache.
+    Owner,
+    Guest,
 }
 
 /// The input of one step, as far as it has been gathered.
@@ -102,19 +111,30 @@ impl Inputs {
     }
 
     /// Adds what has become known to `partial`.
-    pub fn prepare(&self, partial: &mut PartialInput, scratch: &mut Scratch) {
-        partial.sums = Some(self.gather(partial, false, scratch));
+    pub fn prepare(&self, role: Role, partial: &mut PartialInput, scratch: &mut Scratch) {
+        let mut sums = self.add_direct(partial, scratch);
+        // Buffers in the owner's cache would take longer to move to another core than to work through.
+        for queue in self.queues.iter().filter(|_| role == Role::Owner || !self.shape.has_cached_buffers) {
+            queue.add_unless_busy(&self.shape, partial.step, &mut sums, scratch);
+        }
+        partial.sums = Some(sums);
     }
 
     /// The whole input of `partial`'s step, which must be within the horizon. `partial` moves [`STEPS_AHEAD`] on.
     pub fn finish(&self, partial: &mut PartialInput, scratch: &mut Scratch) -> Sums {
-        let sums = self.gather(partial, true, scratch);
+        let mut sums = self.add_direct(partial, scratch);
+        self.queues.iter().for_each(|queue| queue.add(&self.shape, partial.step, &mut sums, scratch));
         partial.step += STEPS_AHEAD;
         partial.added_through.fill(0);
         sums
     }
 
-    fn gather(&self, partial: &mut PartialInput, is_final: bool, scratch: &mut Scratch) -> Sums {
+    /// Whether a guest has anything to prepare.
+    pub fn can_be_shared(&self) -> bool {
+        !self.direct.is_empty() || !self.queues.is_empty() && !self.shape.has_cached_buffers
+    }
+
+    fn add_direct(&self, partial: &mut PartialInput, scratch: &mut Scratch) -> Sums {
         let mut sums = partial.sums.take().unwrap_or_else(|| self.shape.sums(&mut scratch.sums));
         for (input, added_through) in self.direct.iter().zip(&mut partial.added_through) {
             input.add(
@@ -125,9 +145,6 @@ impl Inputs {
                 &mut scratch.wiring,
                 &mut scratch.counts,
             );
-        }
-        for queue in &self.queues {
-            queue.add(&self.shape, partial.step, is_final, &mut sums, scratch);
         }
         sums
     }

@@ -46,13 +46,28 @@ impl InputQueue {
         Self { inputs, weights, receptor, state: Mutex::new(state) }
     }
 
-    /// Adds to the `sums` of `step` what the known spikes bring. If another thread is at the queue, it waits
-    /// for that one if it `must`, and else does nothing.
-    pub fn add(&self, block: &BlockShape, step: Step, must: bool, sums: &mut Sums, scratch: &mut Scratch) {
-        let state = if must { Some(lock(&self.state)) } else { self.state.try_lock().ok() };
-        let Some(mut state) = state else { return };
+    /// Adds to the `sums` of `step` what the known spikes bring.
+    pub fn add(&self, block: &BlockShape, step: Step, sums: &mut Sums, scratch: &mut Scratch) {
+        self.add_locked(&mut lock(&self.state), block, step, sums, scratch);
+    }
+
+    /// The same, unless another thread is at the queue.
+    pub fn add_unless_busy(&self, block: &BlockShape, step: Step, sums: &mut Sums, scratch: &mut Scratch) {
+        if let Ok(mut state) = self.state.try_lock() {
+            self.add_locked(&mut state, block, step, sums, scratch);
+        }
+    }
+
+    fn add_locked(
+        &self,
+        state: &mut State,
+        block: &BlockShape,
+        step: Step,
+        sums: &mut Sums,
+        scratch: &mut Scratch,
+    ) {
         if state.horizon < step {
-            self.fill(block, step, &mut state, scratch);
+            self.fill(block, step, state, scratch);
         }
         let place = state.buffer.place_of(step);
         state.buffer.drain(place, |entries| {
