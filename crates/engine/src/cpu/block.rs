@@ -1,4 +1,4 @@
-//! Consecutive neurons of one population with all their input, and the two things that a thread can do to them.
+//! Consecutive neurons of one population with all their input, and what a thread can do to them.
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Instant;
 
 use crossbeam_utils::CachePadded;
-use ranvier_model::Step;
+use ranvier_model::{NeuronStates, Step};
 
 use crate::delivery::{self, Inputs, PartialInput, Role, STEPS_AHEAD, SpikeHistory};
 use crate::lock::lock;
@@ -30,6 +30,7 @@ pub struct Block {
     neurons: CachePadded<Mutex<Neurons>>,
     /// The input of step `s` is gathered at `s % STEPS_AHEAD`.
     coming: [CachePadded<ComingStep>; STEPS_AHEAD as usize],
+    saved: Mutex<Option<NeuronStates>>,
     pub counters: CachePadded<Counters>,
 }
 
@@ -88,12 +89,22 @@ impl Block {
             progress: Progress { step: start.into(), ..Progress::default() }.into(),
             neurons: Mutex::new(neurons).into(),
             coming,
+            saved: Mutex::default(),
             counters: CachePadded::default(),
         }
     }
 
     pub fn neurons(&self) -> MutexGuard<'_, Neurons> {
         lock(&self.neurons)
+    }
+
+    /// Copies the state of its neurons, for [`Self::take_saved`].
+    pub fn save(&self) {
+        *lock(&self.saved) = Some(self.neurons().save());
+    }
+
+    pub fn take_saved(&self) -> Option<NeuronStates> {
+        lock(&self.saved).take()
     }
 
     /// The last step that it has taken.

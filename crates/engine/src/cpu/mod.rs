@@ -151,7 +151,8 @@ impl Engine for CpuEngine {
     }
 
     fn states(&mut self) -> Vec<NeuronStates> {
-        self.scheduler.blocks.iter().map(|block| block.neurons().save()).collect()
+        self.scheduler.save(&mut self.own_worker);
+        self.scheduler.blocks.iter().filter_map(Block::take_saved).collect()
     }
 
     fn take_samples(&mut self) -> Vec<Sample> {

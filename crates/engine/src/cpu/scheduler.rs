@@ -35,9 +35,11 @@ pub struct Scheduler {
     pub blocks: Vec<Block>,
     /// Whether each thread has a core to itself.
     spin: bool,
-    /// The step that all blocks are to reach, and how many have yet to.
+    /// The step that all blocks are to reach, and how many have yet to, or have yet to be saved.
     until: CachePadded<AtomicU32>,
     unfinished: CachePadded<AtomicUsize>,
+    /// While states are being saved, how many blocks nobody has begun to save.
+    unsaved: CachePadded<AtomicUsize>,
     /// Set when the engine is dropped, or when one of its threads has panicked.
     stopped: AtomicBool,
     parker: CachePadded<Parker>,
@@ -58,13 +60,31 @@ impl Worker {
 impl Scheduler {
     pub fn new(blocks: Vec<Block>, start: Step, spin: bool) -> Self {
         let (until, unfinished) = (AtomicU32::new(start).into(), CachePadded::default());
-        Self { blocks, spin, until, unfinished, stopped: false.into(), parker: CachePadded::default() }
+        Self {
+            blocks,
+            spin,
+            until,
+            unfinished,
+            unsaved: CachePadded::default(),
+            stopped: false.into(),
+            parker: CachePadded::default(),
+        }
     }
 
     /// Has all blocks advance to `until`, with the calling thread as one of the workers.
     pub fn advance(&self, until: Step, worker: &mut Worker) {
+        self.run(worker, || self.until.store(until, Release));
+    }
+
+    /// Has all blocks [save](Block::save) their state.
+    pub fn save(&self, worker: &mut Worker) {
+        self.run(worker, || self.unsaved.store(self.blocks.len(), Release));
+    }
+
+    /// Calls `begin` to give all blocks a task, and works until all have finished it.
+    fn run(&self, worker: &mut Worker, begin: impl FnOnce()) {
         self.unfinished.store(self.blocks.len(), Release);
-        self.until.store(until, Release);
+        begin();
         self.parker.wake_all();
         self.work(worker, || self.unfinished.load(Acquire) == 0);
         assert!(!self.stopped.load(Acquire), "a thread of the engine panicked");
@@ -93,6 +113,7 @@ impl Scheduler {
             let steals_first =
                 !self.spin || self.blocks[worker.share.clone()].first().is_none_or(Block::is_large);
             if !(self.advance_own(worker)
+                || self.save_any()
                 || steals_first && self.steal(worker, None)
                 || self.prepare_own(worker))
             {
@@ -116,6 +137,17 @@ impl Scheduler {
         true
     }
 
+    fn save_any(&self) -> bool {
+        let Ok(left) = self.unsaved.fetch_update(AcqRel, Acquire, |left| left.checked_sub(1)) else {
+            return false;
+        };
+        self.blocks[left - 1].save();
+        if self.unfinished.fetch_sub(1, AcqRel) == 1 {
+            self.parker.wake_all();
+        }
+        true
+    }
+
     /// Advances one of the others' blocks. A small one is left to its owner unless it is `overdue`.
     fn steal(&self, worker: &mut Worker, overdue: Option<&Block>) -> bool {
         let wanted = self.others(&worker.share).filter(|block| block.is_large() || !self.spin);
@@ -130,6 +162,7 @@ impl Scheduler {
     /// Waits until the worker has work of its own again, or has done some for another thread.
     fn idle(&self, worker: &mut Worker, is_over: impl Fn() -> bool) {
         let is_ready = |block: &Block| block.is_ready(self.until.load(Acquire));
+        let is_over = || is_over() || self.unsaved.load(Acquire) > 0;
         let own = &self.blocks[worker.share.clone()];
         let (began, mut seen_ready) = (Instant::now(), None::<(&Block, Step)>);
         while self.spin && began.elapsed() < SLEEP_AFTER {

@@ -6,12 +6,14 @@ use ranvier_model::{Network, NeuronId};
 
 use crate::Config;
 use crate::delivery::{DelayFormat, Format, InputSpec};
-use crate::wiring::{Bands, TargetRule, Tiling};
+use crate::wiring::{TargetRule, Tiling};
 
 /// One neuron for one step.
 pub const NEURON_NS: f64 = 1.3;
-/// Looking at one input of a block in a step, whatever it brings.
+/// Taking up a block for a step, looking at one of its inputs, and at one tile of a procedural one, whatever they bring.
+pub const BLOCK_NS: f64 = 600.0;
 const INPUT_NS: f64 = 150.0;
+const TILE_NS: f64 = 150.0;
 /// Finding an event's weight and adding it to a sum, however it came.
 const ADD_NS: f64 = 1.2;
 /// Putting an event in a delay buffer, and taking it out.
@@ -31,18 +33,18 @@ const MISS_NS: f64 = 30.0;
 const READ_NS: f64 = 0.12;
 const RUN_NS: f64 = 4.0;
 /// Sorting a synapse into fresh memory at build.
-const STORE_NS: f64 = 8.0;
+const STORE_NS: f64 = 14.0;
 
 /// The time that `spec` takes in a step on a block of so many `neurons`, if its edges waste nothing.
 pub fn step_ns(network: &Network, spec: &InputSpec, neurons: usize, config: &Config) -> f64 {
-    let spike_ns = match &spec.tiling {
-        Some(tiling) if !spec.stored => {
-            let tiles = neurons as f64 / f64::from(tiling.width.min(tiling.targets));
-            draw_ns(tiling, tiles, neurons) + add_ns(&tiling.bands, tiling.mean_row(neurons))
+    INPUT_NS
+        + match &spec.tiling {
+            Some(tiling) if !spec.stored => {
+                let tiles = neurons as f64 / f64::from(tiling.width.min(tiling.targets));
+                procedural_ns(tiling, spikes_per_step(network, spec, config), tiles, neurons, neurons)
+            }
+            _ => spikes_per_step(network, spec, config) * stored_spike_ns(network, spec, neurons),
         }
-        _ => stored_spike_ns(network, spec, neurons),
-    };
-    INPUT_NS + spikes_per_step(network, spec, config) * spike_ns
 }
 
 /// The time that a block wastes in a step, on average, at an edge that is a multiple of `grain`. It has to draw the
@@ -50,7 +52,8 @@ pub fn step_ns(network: &Network, spec: &InputSpec, neurons: usize, config: &Con
 pub fn edge_ns(network: &Network, spec: &InputSpec, grain: u32, config: &Config) -> f64 {
     let cut_tiles = spec.tiling.as_ref().filter(|tiling| !spec.stored && tiling.width > grain);
     cut_tiles.map_or(0.0, |tiling| {
-        spikes_per_step(network, spec, config) * draw_ns(tiling, 1.0, tiling.targets_of(0).len()) / 2.0
+        procedural_ns(tiling, spikes_per_step(network, spec, config), 1.0, tiling.targets_of(0).len(), 0)
+            / 2.0
     })
 }
 
@@ -62,12 +65,12 @@ pub fn saved_by_storing_ns(
     config: &Config,
 ) -> f64 {
     let Some(tiling) = &spec.tiling else { return 0.0 };
-    let spikes = spikes_per_step(network, spec, config) * f64::from(config.steps_left);
-    let saved_ns =
-        procedural_spike_ns(network, spec, tiling, block) - stored_spike_ns(network, spec, block.len());
-    let (tiles, targets) = covered(network, spec, tiling, block);
+    let (spikes, (tiles, targets)) =
+        (spikes_per_step(network, spec, config), covered(network, spec, tiling, block));
+    let procedural_ns = procedural_ns(tiling, spikes, tiles as f64, targets, block.len());
+    let saved_ns = procedural_ns - spikes * stored_spike_ns(network, spec, block.len());
     let build_ns = draw_ns(tiling, tiles as f64, targets) + STORE_NS * tiling.mean_row(block.len());
-    spikes * saved_ns - f64::from(tiling.sources) * build_ns
+    f64::from(config.steps_left) * saved_ns - f64::from(tiling.sources) * build_ns
 }
 
 pub fn spikes_per_step(network: &Network, spec: &InputSpec, config: &Config) -> f64 {
@@ -94,9 +97,12 @@ pub fn covered(
     (tiles.len(), (tiling.targets_before(tiles.end) - tiling.targets_before(tiles.start)) as usize)
 }
 
-fn procedural_spike_ns(network: &Network, spec: &InputSpec, tiling: &Tiling, block: &Range<NeuronId>) -> f64 {
-    let (tiles, targets) = covered(network, spec, tiling, block);
-    draw_ns(tiling, tiles as f64, targets) + add_ns(&tiling.bands, tiling.mean_row(block.len()))
+/// One step with so many `spikes` on some tiles, of whose `targets` so many are `kept`.
+fn procedural_ns(tiling: &Tiling, spikes: f64, tiles: f64, targets: usize, kept: usize) -> f64 {
+    // Rows of single delays are looked at in each step in which any arrives, and the rest only for new spikes.
+    let visits = (spikes * f64::from(tiling.bands.singles.max(1))).min(1.0);
+    let add_ns = tiling.mean_row(kept) * (ADD_NS + BUFFER_NS * tiling.bands.rest_share());
+    TILE_NS * tiles * visits + spikes * (draw_ns(tiling, tiles, targets) + add_ns)
 }
 
 /// Drawing all of one source's synapses in some tiles, which have so many `targets`.
@@ -124,8 +130,4 @@ fn stored_spike_ns(network: &Network, spec: &InputSpec, neurons: usize) -> f64 {
         + READ_NS * format.row_bytes(network, projection, mean_row)
         + buffer_ns
         + ADD_NS * mean_row
-}
-
-fn add_ns(bands: &Bands, events: f64) -> f64 {
-    events * (ADD_NS + BUFFER_NS * bands.rest_share())
 }

@@ -107,7 +107,8 @@ impl Stretch {
         // The cost of a block is nearly linear in its size, so two sizes tell it.
         let large = (neurons.len() as u32).clamp(2, MOST_NEURONS);
         let block_ns = |len: u32| {
-            inputs.iter().map(|spec| cost::step_ns(network, spec, len as usize, config)).sum::<f64>()
+            cost::BLOCK_NS
+                + inputs.iter().map(|spec| cost::step_ns(network, spec, len as usize, config)).sum::<f64>()
         };
         let (large_ns, small_ns) = (block_ns(large), block_ns(large.div_ceil(4)));
         let piece_ns = (small_ns - (large_ns - small_ns) / 3.0).max(0.0);
@@ -153,9 +154,12 @@ impl Stretch {
     }
 }
 
-/// Cuts `neurons` where the widest tiles end.
+/// One block if that can hold `neurons`. Else it cuts them where the widest tiles end.
 fn blocks(network: &Network, population: usize, mut neurons: Range<NeuronId>) -> Vec<Range<NeuronId>> {
     let (first, mut blocks) = (network.populations[population].neurons.start, Vec::new());
+    if (1..=MOST_NEURONS as usize).contains(&neurons.len()) {
+        return vec![neurons];
+    }
     while !neurons.is_empty() {
         let end = neurons
             .end
