@@ -45,14 +45,9 @@ impl CpuEngine {
             (Layout::new(&network, owned, config), checkpoint.map_or(0, |checkpoint| checkpoint.step));
         let (sources, level) = (Sources::new(&network, &layout, step), config.instructions.level());
         let histories = sources.histories();
-        let build_piece = |piece: &Piece, exceeds_cache| {
+        let build_piece = |(piece, buffers): (&Piece, BufferSize)| {
             let Piece { population, ref blocks, blocks_before } = *piece;
             let (specs, scale) = (&layout.inputs[&population], layout.scale(&network, population));
-            let neurons: usize = blocks.iter().map(Range::len).sum();
-            let buffers = BufferSize {
-                expected_bytes: layout.buffered_bytes(&network, piece, config) / neurons as f64,
-                exceeds_cache,
-            };
             let builder = InputsBuilder {
                 level,
                 network: &network,
@@ -79,8 +74,11 @@ impl CpuEngine {
             parts.enumerate().map(block).collect::<Result<Vec<_>, BuildError>>()
         };
         let shares = in_parallel(&layout.shares, |pieces| {
-            let exceeds_cache = layout.exceeds_cache(&network, pieces, config);
-            pieces.iter().map(|piece| build_piece(piece, exceeds_cache)).collect::<Result<Vec<_>, _>>()
+            pieces
+                .iter()
+                .zip(layout.buffer_sizes(&network, pieces, config))
+                .map(build_piece)
+                .collect::<Result<Vec<_>, _>>()
         })?;
 
         let (mut blocks, mut workers) = (Vec::new(), Vec::new());

@@ -9,13 +9,13 @@ use fearless_simd::dispatch;
 use fearless_simd::prelude::*;
 use ranvier_model::{Receptor, Step};
 
-use super::delay_buffer::{DelayBuffer, Writer};
+use super::delay_buffer::{Adder, DelayBuffer};
 use super::input::BufferedInput;
 use super::{BlockShape, Scratch};
 use crate::lock::lock;
 use crate::simd;
 use crate::sums::Sums;
-use crate::wiring::{SynapseBatch, Weights};
+use crate::wiring::{Counts, SynapseBatch, Weights};
 
 pub struct InputQueue {
     inputs: Vec<BufferedInput>,
@@ -70,13 +70,15 @@ impl InputQueue {
             self.fill(block, step, state, scratch);
         }
         let place = state.buffer.place_of(step);
-        state.buffer.drain(place, |entries| {
-            self.weights.add(block.level, entries, self.receptor, sums, &mut scratch.counts)
-        });
+        state.buffer.drain(place, &mut self.adder(block, &mut scratch.counts), sums);
         if let Some(mut overflow) = state.overflow.remove(&place) {
             sums.take_from(&mut overflow);
             scratch.sums.give_back(overflow);
         }
+    }
+
+    fn adder<'a>(&'a self, block: &BlockShape, counts: &'a mut Counts) -> Adder<'a> {
+        Adder { level: block.level, weights: &self.weights, receptor: self.receptor, counts }
     }
 
     /// Buffers the spikes of the inputs that `step` cannot do without. The others wait until it is their turn,
@@ -84,35 +86,34 @@ impl InputQueue {
     fn fill(&self, block: &BlockShape, step: Step, state: &mut State, scratch: &mut Scratch) {
         let State { buffer, overflow, buffered_through, horizon } = state;
         let Scratch { wiring, counts, sorter, sums } = scratch;
-        let mut add_up_overfull = |writer: &mut Writer| {
-            writer.drain_overfull(|place, entries| {
-                let sums = overflow.entry(place).or_insert_with(|| block.sums(sums));
-                self.weights.add(block.level, entries, self.receptor, sums, counts);
-            });
+        let mut adder = self.adder(block, counts);
+        let mut add_up_overfull = |buffer: &mut DelayBuffer| {
+            while let Some(place) = buffer.take_overfull() {
+                buffer.drain(place, &mut adder, overflow.entry(place).or_insert_with(|| block.sums(sums)));
+            }
         };
         BufferedInput::prefetch_all(self.inputs.iter().zip(buffered_through.iter().copied()), step);
-        let mut writer = buffer.writer(sorter);
         for (input, after) in self.inputs.iter().zip(&mut *buffered_through) {
             let Some((through, mut spikes)) = input.due(*after, step) else { continue };
             // After a restart, the events that had arrived by then are part of the restored state.
             let has_past = *after + input.lookahead < block.start;
             while input.next_rows(&mut spikes, &mut wiring.rows) {
                 match input.stored() {
-                    Some(rows) if rows.has_runs() && !has_past => rows.write_runs(&mut wiring.rows, &mut writer),
+                    Some(rows) if rows.has_runs() && !has_past => rows.write_runs(&mut wiring.rows, buffer, sorter),
                     _ => input.events(wiring, &mut |batch| {
                         if has_past {
                             drop_past(block, batch);
                         }
-                        dispatch!(block.level, simd => writer.add_each(simd, &batch.entries[..batch.len], &batch.steps[..]));
-                        add_up_overfull(&mut writer);
+                        dispatch!(block.level, simd => buffer.add_each(simd, &batch.entries[..batch.len], &batch.steps[..], sorter));
+                        add_up_overfull(buffer);
                     }),
                 }
-                add_up_overfull(&mut writer);
+                add_up_overfull(buffer);
             }
             *after = through;
         }
-        dispatch!(block.level, simd => writer.finish(simd));
-        add_up_overfull(&mut writer);
+        buffer.finish(block.level, sorter);
+        add_up_overfull(buffer);
         let horizons =
             self.inputs.iter().zip(&*buffered_through).map(|(input, after)| after + input.lookahead);
         *horizon = horizons.min().unwrap_or(Step::MAX);

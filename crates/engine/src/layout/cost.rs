@@ -13,7 +13,7 @@ pub const NEURON_NS: f64 = 1.3;
 /// Taking up a block for a step, looking at one of its inputs, and at one tile of a procedural one, whatever they bring.
 pub const BLOCK_NS: f64 = 600.0;
 const INPUT_NS: f64 = 150.0;
-const TILE_NS: f64 = 150.0;
+const TILE_NS: f64 = 100.0;
 /// Finding an event's weight and adding it to a sum, however it came.
 const ADD_NS: f64 = 1.2;
 /// Putting an event in a delay buffer, and taking it out.
@@ -33,7 +33,7 @@ const MISS_NS: f64 = 30.0;
 const READ_NS: f64 = 0.12;
 const RUN_NS: f64 = 4.0;
 /// Sorting a synapse into fresh memory at build.
-const STORE_NS: f64 = 14.0;
+const STORE_NS: f64 = 18.0;
 
 /// The time that `spec` takes in a step on a block of so many `neurons`, if its edges waste nothing.
 pub fn step_ns(network: &Network, spec: &InputSpec, neurons: usize, config: &Config) -> f64 {

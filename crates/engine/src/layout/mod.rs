@@ -10,7 +10,7 @@ use std::ops::Range;
 use ranvier_model::{Network, NeuronId, Step};
 
 pub use self::memory::{Footprint, footprint};
-use crate::delivery::InputSpec;
+use crate::delivery::{BufferSize, InputSpec};
 use crate::sums::FixedPointScale;
 use crate::wiring::{self, Tiling};
 use crate::{Config, SynapseMode};
@@ -19,6 +19,8 @@ use crate::{Config, SynapseMode};
 const SHARE_OF_MEMORY: f64 = 0.7;
 /// About what a core's own cache and its share of the common one hold.
 const CACHE_BYTES: f64 = 3e6;
+/// What a thread's rings of counts may take. They are touched at random, so they need the core's own cache.
+const RING_BYTES: f64 = 1e6;
 /// A block numbers the words of a projection's stored synapses in 32 bits.
 const MOST_STORED_SYNAPSES: f64 = (1u64 << 30) as f64;
 
@@ -35,6 +37,12 @@ pub struct Piece {
     pub blocks: Vec<Range<NeuronId>>,
     /// How many of the engine's blocks of that population come before these.
     pub blocks_before: usize,
+}
+
+impl Piece {
+    fn neurons(&self) -> usize {
+        self.blocks.iter().map(Range::len).sum()
+    }
 }
 
 /// How the spikes of a population matter to an engine, in steps from a spike to the sums that it is added to.
@@ -119,20 +127,25 @@ impl Layout {
         blocks
     }
 
-    /// The bytes that the delay buffers of `piece` are expected to hold.
-    pub fn buffered_bytes(&self, network: &Network, piece: &Piece, config: &Config) -> f64 {
-        let of_block = |block: &Range<NeuronId>| -> f64 {
-            self.inputs[&piece.population]
-                .iter()
-                .map(|spec| memory::in_flight_bytes(network, spec, block.len(), config))
-                .sum()
-        };
-        piece.blocks.iter().map(of_block).sum()
+    /// For each piece of a thread's `share`, the size of the delay buffers of one of its neurons.
+    pub fn buffer_sizes(&self, network: &Network, share: &[Piece], config: &Config) -> Vec<BufferSize> {
+        let exceeds_cache = self.exceeds_cache(network, share, config);
+        let cache_bytes = RING_BYTES / share.iter().map(Piece::neurons).sum::<usize>() as f64;
+        let bytes_each =
+            share.iter().map(|piece| self.in_flight_bytes(network, piece, config) / piece.neurons() as f64);
+        bytes_each.map(|expected_bytes| BufferSize { expected_bytes, exceeds_cache, cache_bytes }).collect()
     }
 
     /// Whether the delay buffers of a thread's `share` are too large for its cache.
-    pub fn exceeds_cache(&self, network: &Network, share: &[Piece], config: &Config) -> bool {
-        share.iter().map(|piece| self.buffered_bytes(network, piece, config)).sum::<f64>() > CACHE_BYTES
+    fn exceeds_cache(&self, network: &Network, share: &[Piece], config: &Config) -> bool {
+        share.iter().map(|piece| self.in_flight_bytes(network, piece, config)).sum::<f64>() > CACHE_BYTES
+    }
+
+    fn in_flight_bytes(&self, network: &Network, piece: &Piece, config: &Config) -> f64 {
+        let block_len = piece.neurons().div_ceil(piece.blocks.len());
+        let specs = self.inputs[&piece.population].iter();
+        specs.map(|spec| memory::in_flight_bytes(network, spec, block_len, config)).sum::<f64>()
+            * piece.blocks.len() as f64
     }
 
     pub fn scale(&self, network: &Network, population: usize) -> FixedPointScale {

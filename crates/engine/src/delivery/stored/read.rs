@@ -5,7 +5,7 @@ use fearless_simd::{dispatch, u16x32, u32x16};
 use ranvier_model::Step;
 
 use super::{DelayFormat, RUN_LENGTH_BITS, StoredRows};
-use crate::delivery::delay_buffer::Writer;
+use crate::delivery::delay_buffer::{DelayBuffer, Sorter};
 use crate::hints;
 use crate::simd::{self, LANES};
 use crate::wiring::{BATCH, RowBatch, Scratch, SynapseBatch};
@@ -31,10 +31,10 @@ impl StoredRows {
     }
 
     /// Moves the runs of `rows` whole to a delay buffer, which is much quicker than event by event.
-    pub fn write_runs(&self, rows: &mut RowBatch, writer: &mut Writer) {
+    pub fn write_runs(&self, rows: &mut RowBatch, buffer: &mut DelayBuffer, sorter: &mut Option<Sorter>) {
         dispatch!(self.level, simd => match self.format.entry_words {
-            1 => self.move_runs::<_, 1>(simd, rows, writer),
-            _ => self.move_runs::<_, 2>(simd, rows, writer),
+            1 => self.move_runs::<_, 1>(simd, rows, buffer, sorter),
+            _ => self.move_runs::<_, 2>(simd, rows, buffer, sorter),
         });
     }
 
@@ -47,11 +47,17 @@ impl StoredRows {
     }
 
     #[inline(always)]
-    fn move_runs<S: Simd, const WORDS: usize>(&self, simd: S, rows: &mut RowBatch, writer: &mut Writer) {
+    fn move_runs<S: Simd, const WORDS: usize>(
+        &self,
+        simd: S,
+        rows: &mut RowBatch,
+        buffer: &mut DelayBuffer,
+        sorter: &mut Option<Sorter>,
+    ) {
         for at in 0..self.find(rows) {
             let (mut runs, step) = (Runs::<S, WORDS>::of(simd, self.row(rows, at).0), rows.steps[at]);
             while !runs.headers.is_empty() {
-                writer.add_runs(simd, runs.take_batch(step));
+                buffer.add_runs(simd, runs.take_batch(step), sorter);
             }
         }
     }
