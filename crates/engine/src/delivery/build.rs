@@ -278,14 +278,10 @@ impl InputsBuilder<'_> {
 
     fn finish(&self, neurons: usize, parts: Parts) -> Inputs {
         let receptors = self.network.populations[self.population].receptors();
-        let queues = parts.queues.len();
         let queue = |queue: QueueParts| {
-            let size = BufferSize {
-                expected_bytes: self.buffers.expected_bytes * neurons as f64,
-                cache_bytes: self.buffers.cache_bytes * neurons as f64 / queues as f64,
-                ..self.buffers
-            };
-            let buffer = DelayBuffer::new(neurons, queue.reach, &queue.weights, size);
+            let size =
+                BufferSize { expected_bytes: self.buffers.expected_bytes * neurons as f64, ..self.buffers };
+            let buffer = DelayBuffer::new(neurons, queue.reach, size);
             InputQueue::new(queue.inputs, queue.weights, queue.receptor, buffer)
         };
         let source = |(population, lookahead)| (Arc::clone(&self.histories[&population]), lookahead);

@@ -9,7 +9,7 @@ use fearless_simd::dispatch;
 use fearless_simd::prelude::*;
 use ranvier_model::{Receptor, Step};
 
-use super::delay_buffer::{Adder, DelayBuffer};
+use super::delay_buffer::DelayBuffer;
 use super::input::BufferedInput;
 use super::{BlockShape, Scratch};
 use crate::lock::lock;
@@ -70,15 +70,22 @@ impl InputQueue {
             self.fill(block, step, state, scratch);
         }
         let place = state.buffer.place_of(step);
-        state.buffer.drain(place, &mut self.adder(block, &mut scratch.counts), sums);
+        self.add_up(block, &mut state.buffer, place, sums, &mut scratch.counts);
         if let Some(mut overflow) = state.overflow.remove(&place) {
             sums.take_from(&mut overflow);
             scratch.sums.give_back(overflow);
         }
     }
 
-    fn adder<'a>(&'a self, block: &BlockShape, counts: &'a mut Counts) -> Adder<'a> {
-        Adder { level: block.level, weights: &self.weights, receptor: self.receptor, counts }
+    fn add_up(
+        &self,
+        block: &BlockShape,
+        buffer: &mut DelayBuffer,
+        place: usize,
+        sums: &mut Sums,
+        counts: &mut Counts,
+    ) {
+        buffer.drain(place, |entries| self.weights.add(block.level, entries, self.receptor, sums, counts));
     }
 
     /// Buffers the spikes of the inputs that `step` cannot do without. The others wait until it is their turn,
@@ -86,10 +93,15 @@ impl InputQueue {
     fn fill(&self, block: &BlockShape, step: Step, state: &mut State, scratch: &mut Scratch) {
         let State { buffer, overflow, buffered_through, horizon } = state;
         let Scratch { wiring, counts, sorter, sums } = scratch;
-        let mut adder = self.adder(block, counts);
         let mut add_up_overfull = |buffer: &mut DelayBuffer| {
             while let Some(place) = buffer.take_overfull() {
-                buffer.drain(place, &mut adder, overflow.entry(place).or_insert_with(|| block.sums(sums)));
+                self.add_up(
+                    block,
+                    buffer,
+                    place,
+                    overflow.entry(place).or_insert_with(|| block.sums(sums)),
+                    counts,
+                );
             }
         };
         BufferedInput::prefetch_all(self.inputs.iter().zip(buffered_through.iter().copied()), step);

@@ -19,8 +19,6 @@ use crate::{Config, SynapseMode};
 const SHARE_OF_MEMORY: f64 = 0.7;
 /// About what a core's own cache and its share of the common one hold.
 const CACHE_BYTES: f64 = 3e6;
-/// What a thread's rings of counts may take. They are touched at random, so they need the core's own cache.
-const RING_BYTES: f64 = 1e6;
 /// A block numbers the words of a projection's stored synapses in 32 bits.
 const MOST_STORED_SYNAPSES: f64 = (1u64 << 30) as f64;
 
@@ -130,10 +128,9 @@ impl Layout {
     /// For each piece of a thread's `share`, the size of the delay buffers of one of its neurons.
     pub fn buffer_sizes(&self, network: &Network, share: &[Piece], config: &Config) -> Vec<BufferSize> {
         let exceeds_cache = self.exceeds_cache(network, share, config);
-        let cache_bytes = RING_BYTES / share.iter().map(Piece::neurons).sum::<usize>() as f64;
         let bytes_each =
             share.iter().map(|piece| self.in_flight_bytes(network, piece, config) / piece.neurons() as f64);
-        bytes_each.map(|expected_bytes| BufferSize { expected_bytes, exceeds_cache, cache_bytes }).collect()
+        bytes_each.map(|expected_bytes| BufferSize { expected_bytes, exceeds_cache }).collect()
     }
 
     /// Whether the delay buffers of a thread's `share` are too large for its cache.
