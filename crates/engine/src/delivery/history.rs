@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Mutex;
 use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 
 use crossbeam_utils::CachePadded;
 use ranvier_model::{NeuronId, Spike, Step};
@@ -20,14 +20,21 @@ pub struct SpikeHistory {
     first_neuron: NeuronId,
     /// Sources are counted from the start of the population.
     merged: SpikeRing,
-    /// The last step that has been merged.
-    complete: CachePadded<AtomicU32>,
+    head: CachePadded<Head>,
     /// Each block's spikes, and the last step that it has written.
     of_blocks: Vec<SpikeRing>,
     progress: Box<[AtomicU32]>,
     /// The step at which the blocks began.
     start: Step,
     remote: CachePadded<Mutex<Remote>>,
+}
+
+/// What readers look at first, in one cache line. For a small population that is mostly all that they need.
+struct Head {
+    /// The last step that has been merged.
+    complete: AtomicU32,
+    /// The last of those that has any spikes.
+    last_active: AtomicU32,
 }
 
 /// What the engine's caller has said. Its lock is also held for merging.
@@ -48,7 +55,7 @@ impl SpikeHistory {
         Self {
             first_neuron,
             merged: SpikeRing::new(reach + lead),
-            complete: AtomicU32::new(origin).into(),
+            head: Head { complete: origin.into(), last_active: origin.into() }.into(),
             of_blocks: (0..blocks).map(|_| SpikeRing::new(reach + lead)).collect(),
             progress: (0..blocks).map(|_| AtomicU32::new(start)).collect(),
             start,
@@ -60,13 +67,17 @@ impl SpikeHistory {
     /// The last step whose spikes are all here.
     #[inline]
     pub fn complete(&self) -> Step {
-        self.complete.load(Acquire)
+        self.head.complete.load(Acquire)
     }
 
     /// The spikes stamped later than `after` and at most `through`, which must be complete.
     #[inline]
     pub fn between(&self, after: Step, through: Step) -> Spikes<'_> {
-        self.merged.between(after, through)
+        if self.head.last_active.load(Relaxed) > after {
+            self.merged.between(after, through)
+        } else {
+            Spikes::NONE
+        }
     }
 
     /// Adds the spikes of a block's next steps, in order and `through` a step. Says whether that completes any.
@@ -128,9 +139,11 @@ impl SpikeHistory {
                 writer.extend(sources.drain(..));
                 remote.pending.push_back(sources);
             }
-            writer.end_step();
+            if writer.end_step() {
+                self.head.last_active.store(step, Relaxed);
+            }
         }
-        self.complete.store(through, Release);
+        self.head.complete.store(through, Release);
         true
     }
 }

@@ -104,12 +104,16 @@ impl BufferedInput {
         const FEW: usize = 8;
         let due =
             || inputs.clone().filter_map(|(input, after)| Some((input.stored()?, input.due(after, step)?.1)));
-        due().for_each(|(rows, spikes)| {
-            spikes.sources().take(FEW).for_each(|source| rows.prefetch_index(source))
-        });
-        due().for_each(|(rows, spikes)| {
-            spikes.sources().take(FEW).for_each(|source| rows.prefetch_start(source))
-        });
+        let mut spikes_seen = 0;
+        for (rows, spikes) in due() {
+            spikes.sources().take(FEW).for_each(|source| rows.prefetch_index(source));
+            spikes_seen += spikes.len();
+        }
+        if spikes_seen > 1 {
+            due().for_each(|(rows, spikes)| {
+                spikes.sources().take(FEW).for_each(|source| rows.prefetch_start(source))
+            });
+        }
     }
 
     /// Moves the next of `spikes` to `rows`. Says whether there were any.

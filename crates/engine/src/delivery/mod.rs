@@ -77,7 +77,7 @@ pub enum Role {
 pub struct PartialInput {
     pub step: Step,
     sums: Option<Sums>,
-    /// For each direct input, the last step whose spikes are in the sums.
+    /// For each direct input, the last step whose spikes are in the sums, if there are sums yet.
     added_through: Vec<Step>,
 }
 
@@ -125,7 +125,6 @@ impl Inputs {
         let mut sums = self.add_direct(partial, scratch);
         self.queues.iter().for_each(|queue| queue.add(&self.shape, partial.step, &mut sums, scratch));
         partial.step += STEPS_AHEAD;
-        partial.added_through.fill(0);
         sums
     }
 
@@ -135,8 +134,12 @@ impl Inputs {
     }
 
     fn add_direct(&self, partial: &mut PartialInput, scratch: &mut Scratch) -> Sums {
+        let is_fresh = partial.sums.is_none();
         let mut sums = partial.sums.take().unwrap_or_else(|| self.shape.sums(&mut scratch.sums));
         for (input, added_through) in self.direct.iter().zip(&mut partial.added_through) {
+            if is_fresh {
+                *added_through = 0;
+            }
             input.add(
                 self.shape.level,
                 partial.step,

@@ -86,9 +86,11 @@ impl RingWriter<'_> {
         }
     }
 
-    pub fn end_step(&mut self) {
+    /// Says whether the step has any spikes.
+    pub fn end_step(&mut self) -> bool {
         self.owner.count_through(self.step).store(self.kept.places.end, Relaxed);
         self.step += 1;
+        self.owner.count_through(self.step - 2).load(Relaxed) < self.kept.places.end
     }
 
     #[cold]
@@ -104,6 +106,8 @@ impl RingWriter<'_> {
 }
 
 impl Spikes<'_> {
+    pub const NONE: Self = Self { ring: &[], places: 0..0 };
+
     #[inline]
     pub fn len(&self) -> usize {
         (self.places.end - self.places.start) as usize
@@ -117,6 +121,9 @@ impl Spikes<'_> {
     /// Moves as many spikes as fit into the columns, and says how many.
     #[inline]
     pub fn read(&mut self, sources: &mut [u32], steps: &mut [Step]) -> usize {
+        if self.len() == 0 {
+            return 0;
+        }
         let (len, first) =
             (self.len().min(sources.len()), self.places.start as usize & (self.ring.len() - 1));
         let before_wrap = len.min(self.ring.len() - first);

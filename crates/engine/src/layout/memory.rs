@@ -167,7 +167,7 @@ fn mean_wait(network: &Network, spec: &InputSpec) -> f64 {
 fn buffered_bytes(network: &Network, spec: &InputSpec, neurons: usize, config: &Config) -> f64 {
     let in_flight = in_flight_bytes(network, spec, neurons, config);
     let buckets_in_use = (in_flight / size_of::<u32>() as f64).min(2.0 * mean_wait(network, spec));
-    in_flight + DelayBuffer::CHUNK_BYTES as f64 * buckets_in_use / 4.0
+    in_flight + (size_of::<u32>() * DelayBuffer::chunk_len(neurons)) as f64 * buckets_in_use / 4.0
 }
 
 /// A thread builds one input at a time, and the allocator may keep the room that the largest took.

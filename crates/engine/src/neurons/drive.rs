@@ -18,8 +18,9 @@ pub struct DriveSampler {
     dt_ms: f64,
     /// Counted from the start of their population.
     neurons: Range<u32>,
-    /// The first step of the segment that `active` was made for.
-    segment: Option<Step>,
+    /// The steps that `active` was made for, and their current.
+    steps: Range<Step>,
+    current_pa: f64,
     active: Vec<ActiveDrive>,
 }
 
@@ -48,16 +49,17 @@ impl ActiveDrive {
 impl DriveSampler {
     /// `key` is that of the population.
     pub fn new(stimulus: Arc<Stimulus>, key: Key, dt_ms: f64, neurons: Range<u32>) -> Self {
-        Self { stimulus, key, dt_ms, neurons, segment: None, active: Vec::new() }
+        Self { stimulus, key, dt_ms, neurons, steps: 0..0, current_pa: 0.0, active: Vec::new() }
     }
 
     /// Makes the tables for `step`, and gives its current in pA. Drives that were on before keep what has
     /// not changed.
     pub fn enter(&mut self, step: Step) -> f64 {
-        let segment = self.stimulus.at(step);
-        if self.segment.replace(segment.first_step) == Some(segment.first_step) {
-            return segment.current_pa;
+        if self.steps.contains(&step) {
+            return self.current_pa;
         }
+        let (segment, end) = self.stimulus.at(step);
+        (self.steps, self.current_pa) = (segment.first_step..end, segment.current_pa);
         let mut before = std::mem::take(&mut self.active).into_iter().peekable();
         for &(index, rate_hz) in &segment.drives {
             while before.next_if(|drive| drive.index < index).is_some() {}

@@ -128,7 +128,7 @@ impl Neurons {
     pub fn step(&mut self, step: Step, sums: &mut Sums, scale: FixedPointScale, scratch: &mut Scratch) {
         let Scratch { synaptic, drive, words, fired } = scratch;
         let [synaptic, drive] = [synaptic, drive].map(|columns| {
-            columns.resize(columns.len().max(self.receptors), Aligned([0.0; STRIP]));
+            columns.resize_with(columns.len().max(self.receptors), || Aligned([0.0; STRIP]));
             &mut columns[..self.receptors]
         });
         let current_pa = self.drive.as_mut().map_or(0.0, |sampler| sampler.enter(step));

@@ -66,8 +66,9 @@ impl Stimulus {
         Self { drives, segments: changes.into_iter().map(segment).collect() }
     }
 
-    /// The segment that holds `step`.
-    pub fn at(&self, step: Step) -> &Segment {
-        &self.segments[self.segments.partition_point(|segment| segment.first_step <= step) - 1]
+    /// The segment that holds `step`, and the first step of the next.
+    pub fn at(&self, step: Step) -> (&Segment, Step) {
+        let next = self.segments.partition_point(|segment| segment.first_step <= step);
+        (&self.segments[next - 1], self.segments.get(next).map_or(Step::MAX, |next| next.first_step))
     }
 }

@@ -1,5 +1,7 @@
 //! Random permutations that can be read at any place without being stored.
 
+const DOUBLE_ROUNDS: u32 = 3;
+
 /// A Feistel network over a grid that just covers `0..len`. What lands outside goes through again.
 #[derive(Clone, Copy)]
 pub struct FeistelPermutation {
@@ -20,37 +22,47 @@ impl FeistelPermutation {
         self.settle(key, self.once(key, index))
     }
 
-    /// The first half of [`Self::at`], which has no branch and so vectorises.
+    /// Replaces each of the first `len` indices by [`Self::at`] it, with the key that `key_at` gives for its place.
+    /// What follows them is overwritten too, so that the loops have whole vectors.
     #[inline(always)]
-    pub fn once(self, [mut key, stride]: [u32; 2], index: u32) -> u32 {
-        let mut noise = |half: u32| {
-            key = key.wrapping_add(stride | 1);
-            let x = (half ^ key).wrapping_mul(0x9e37_79b1);
-            (x ^ x >> 15).wrapping_mul(0x85eb_ca6b) >> 16
-        };
-        let mask = (1 << self.column_bits) - 1;
-        let (mut row, mut column) = (index >> self.column_bits, index & mask);
-        for _ in 0..3 {
-            row += (noise(column) * self.rows) >> 16;
-            row = row.min(row.wrapping_sub(self.rows));
-            column = (column + noise(row)) & mask;
+    pub fn at_each(self, indices: &mut [u32], len: usize, key_at: impl Fn(usize) -> [u32; 2]) {
+        // All rounds of one vector would be a single long chain of multiplications, each waiting for the last.
+        for round in 0..DOUBLE_ROUNDS {
+            for (place, item) in indices.iter_mut().enumerate() {
+                *item = self.double_round(key_at(place), round, *item);
+            }
         }
-        row << self.column_bits | column
+        for (first, items) in (0..).step_by(64).zip(indices[..len].chunks_mut(64)) {
+            if items.iter().fold(false, |any, &item| any | (item >= self.len)) {
+                for (place, item) in (first..).zip(items).filter(|(_, item)| **item >= self.len) {
+                    *item = self.settle(key_at(place), *item);
+                }
+            }
+        }
     }
 
-    /// Whether any of these results of [`Self::once`] has yet to settle.
-    #[inline(always)]
-    pub fn strays(self, items: &[u32]) -> bool {
-        items.iter().fold(false, |any, &item| any | (item >= self.len))
+    fn once(self, key: [u32; 2], index: u32) -> u32 {
+        (0..DOUBLE_ROUNDS).fold(index, |item, round| self.double_round(key, round, item))
     }
 
-    /// The second half, which seldom has anything to do.
-    #[inline(always)]
-    pub fn settle(self, key: [u32; 2], mut item: u32) -> u32 {
+    fn settle(self, key: [u32; 2], mut item: u32) -> u32 {
         while item >= self.len {
             item = self.once(key, item);
         }
         item
+    }
+
+    /// Moves an item to another row by a hash of its column, and then to another column by a hash of its row.
+    #[inline(always)]
+    fn double_round(self, [key, stride]: [u32; 2], round: u32, item: u32) -> u32 {
+        let noise = |half: u32, nth: u32| {
+            let x = (half ^ key.wrapping_add((stride | 1).wrapping_mul(nth))).wrapping_mul(0x9e37_79b1);
+            (x ^ x >> 15).wrapping_mul(0x85eb_ca6b) >> 16
+        };
+        let mask = (1 << self.column_bits) - 1;
+        let row = (item >> self.column_bits) + ((noise(item & mask, 2 * round + 1) * self.rows) >> 16);
+        let row = row.min(row.wrapping_sub(self.rows));
+        row << self.column_bits | item.wrapping_add(noise(row, 2 * round + 2)) & mask
     }
 }
 

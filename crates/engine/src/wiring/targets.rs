@@ -46,33 +46,32 @@ impl TargetSampler {
     /// Writes [`Self::target`] of each synapse in place of its entry. The loops are plain enough to vectorise.
     #[inline(always)]
     pub fn find(&self, batch: &mut SynapseBatch) {
-        // Whole vectors go through the first pass, and only real synapses through the second.
         let (len, rounded) = (batch.len, batch.len.next_multiple_of(LANES).min(BATCH));
         let (sources, numbers) = (&batch.sources[..rounded], &batch.numbers[..rounded]);
         let targets = &mut batch.entries[..rounded];
         match *self {
             Self::Uniform => {}
             Self::Distinct { order, key } => {
-                for ((target, &source), &number) in targets.iter_mut().zip(sources).zip(numbers) {
-                    *target = order.once(key.words([source, 0]), number);
+                let mut keys = [[0; BATCH]; 2];
+                for (at, &source) in sources.iter().enumerate() {
+                    [keys[0][at], keys[1][at]] = key.words([source, 0]);
                 }
-                for (targets, sources) in targets[..len].chunks_mut(LANES).zip(sources.chunks(LANES)) {
-                    if order.strays(targets) {
-                        for (target, &source) in
-                            targets.iter_mut().zip(sources).filter(|(target, _)| order.strays(&[**target]))
-                        {
-                            *target = order.settle(key.words([source, 0]), *target);
-                        }
-                    }
-                }
+                targets.copy_from_slice(numbers);
+                order.at_each(
+                    targets,
+                    len,
+                    #[inline(always)]
+                    |at| [keys[0][at], keys[1][at]],
+                );
             }
             Self::Slots { order, key, per_target } => {
-                for (slot, &number) in targets.iter_mut().zip(numbers) {
-                    *slot = order.once(key, number);
-                }
-                for slots in targets[..len].chunks_mut(LANES).filter(|slots| order.strays(slots)) {
-                    slots.iter_mut().for_each(|slot| *slot = order.settle(key, *slot));
-                }
+                targets.copy_from_slice(numbers);
+                order.at_each(
+                    targets,
+                    len,
+                    #[inline(always)]
+                    |_| key,
+                );
                 for slot in targets {
                     *slot = per_target.divide(*slot);
                 }

@@ -1,4 +1,6 @@
-//! The buckets of a delay buffer: linked lists of chunks, each of which holds a batch of entries.
+//! The buckets of a delay buffer: linked lists of chunks of entries.
+
+use std::ops::Range;
 
 use fearless_simd::prelude::*;
 use fearless_simd::u32x16;
@@ -6,7 +8,7 @@ use ranvier_model::Step;
 
 use super::line_store::LineStore;
 use crate::simd::{self, LANES};
-use crate::wiring::{BATCH, Entries};
+use crate::wiring::Entries;
 
 const NO_CHUNK: u32 = u32::MAX;
 
@@ -16,6 +18,7 @@ pub struct Buckets {
     ends: Vec<usize>,
     chunk_counts: Vec<u32>,
     store: LineStore,
+    chunk_bits: u32,
     /// The chunk before each in its bucket, or after it among the free ones. The last to be freed is the first
     /// to be used again, while it is still in cache.
     links: Vec<u32>,
@@ -26,17 +29,31 @@ pub struct Buckets {
 }
 
 impl Buckets {
-    pub fn new(len: usize, most_entries: usize, store: LineStore) -> Self {
-        let (ends, chunk_counts, most_chunks) = (vec![0; len], vec![0; len], (most_entries / BATCH) as u32);
+    /// `chunk_len` is a power of two, from a `Wide` up to a batch.
+    pub fn new(len: usize, chunk_len: usize, most_entries: usize, store: LineStore) -> Self {
+        let (ends, chunk_counts, most_chunks) =
+            (vec![0; len], vec![0; len], (most_entries / chunk_len) as u32);
+        let chunk_bits = chunk_len.ilog2();
         Self {
             ends,
             chunk_counts,
             store,
+            chunk_bits,
             links: Vec::new(),
             first_free: NO_CHUNK,
             most_chunks,
             overfull: Vec::new(),
         }
+    }
+
+    /// The bits of a place in the store that count within its chunk.
+    #[inline(always)]
+    fn chunk_mask(&self) -> usize {
+        (1 << self.chunk_bits) - 1
+    }
+
+    fn last_chunk(&self, place: usize) -> u32 {
+        self.ends[place].checked_sub(1).map_or(NO_CHUNK, |last| (last >> self.chunk_bits) as u32)
     }
 
     pub fn len(&self) -> usize {
@@ -45,10 +62,15 @@ impl Buckets {
 
     /// Puts each entry in the bucket of its step.
     pub fn push_each(&mut self, entries: &[u32], steps: &[Step]) {
-        let mut done = 0;
+        let (mut done, chunk_mask) = (0, self.chunk_mask());
         loop {
-            done +=
-                push_while_room(&mut self.ends, self.store.entries_mut(), &entries[done..], &steps[done..]);
+            done += push_while_room(
+                &mut self.ends,
+                self.store.entries_mut(),
+                chunk_mask,
+                &entries[done..],
+                &steps[done..],
+            );
             let Some(&entry) = entries.get(done) else { return };
             let at = self.make_room(steps[done] as usize & (self.len() - 1), 1).start;
             self.store.entries_mut()[at] = entry;
@@ -59,14 +81,14 @@ impl Buckets {
     /// Puts the used lanes of each vector in the bucket of its step.
     #[inline(always)]
     pub fn push_runs<S: Simd>(&mut self, mut runs: impl Iterator<Item = (u32x16<S>, usize, Step)>) {
-        let mask = self.len() - 1;
+        let (mask, chunk_mask) = (self.len() - 1, self.chunk_mask());
         loop {
             let (ends, store) = (&mut self.ends[..=mask], self.store.entries_mut());
             let (entries, len, step) = loop {
                 let Some((entries, len, step)) = runs.next() else { return };
                 let end = &mut ends[step as usize & mask];
                 // The whole vector is written, so all of it has to fit in the chunk.
-                if end.wrapping_sub(1) % BATCH >= BATCH - LANES {
+                if end.wrapping_sub(1) & chunk_mask > chunk_mask - LANES {
                     break (entries, len, step);
                 }
                 simd::store(entries, store, *end);
@@ -92,12 +114,12 @@ impl Buckets {
 
     /// Lengthens a bucket by as many of `wanted` entries as fit in one chunk, and says where they go.
     #[inline]
-    fn make_room(&mut self, place: usize, wanted: usize) -> std::ops::Range<usize> {
-        if self.ends[place].is_multiple_of(BATCH) {
+    fn make_room(&mut self, place: usize, wanted: usize) -> Range<usize> {
+        if self.ends[place] & self.chunk_mask() == 0 {
             self.add_chunk(place);
         }
         let start = self.ends[place];
-        self.ends[place] += wanted.min(BATCH - start % BATCH);
+        self.ends[place] = (start + wanted).min((start | self.chunk_mask()) + 1);
         start..self.ends[place]
     }
 
@@ -106,11 +128,11 @@ impl Buckets {
         if self.first_free == NO_CHUNK {
             self.first_free = self.links.len() as u32;
             self.links.push(NO_CHUNK);
-            self.store.grow(BATCH / LANES);
+            self.store.grow((1 << self.chunk_bits) / LANES);
         }
-        let (chunk, before) = (self.first_free as usize, last_chunk(self.ends[place]));
+        let (chunk, before) = (self.first_free as usize, self.last_chunk(place));
         self.first_free = std::mem::replace(&mut self.links[chunk], before);
-        self.ends[place] = chunk * BATCH;
+        self.ends[place] = chunk << self.chunk_bits;
         self.chunk_counts[place] += 1;
         if self.chunk_counts[place] == self.most_chunks + 1 {
             self.overfull.push(place);
@@ -119,35 +141,45 @@ impl Buckets {
 
     /// Empties a bucket, a chunk at a time. If the chunks are not in cache, each comes with the next to `prefetch`.
     pub fn drain(&mut self, place: usize, prefetch: bool, mut consume: impl FnMut(Entries)) {
-        let end = std::mem::take(&mut self.ends[place]);
-        let (mut chunk, mut len) = (last_chunk(end), end.wrapping_sub(1) % BATCH + 1);
-        let of_next_step = last_chunk(self.ends[(place + 1) & (self.ends.len() - 1)]);
-        let chunks = self.store.entries_mut().as_chunks::<BATCH>().0;
-        self.chunk_counts[place] = 0;
+        if self.ends[place] == 0 {
+            return;
+        }
+        let (mut chunk, of_next_step) =
+            (self.last_chunk(place), self.last_chunk((place + 1) & (self.len() - 1)));
+        let (mut len, chunk_len) = (((self.ends[place] - 1) & self.chunk_mask()) + 1, 1 << self.chunk_bits);
+        (self.ends[place], self.chunk_counts[place]) = (0, 0);
+        let store = &*self.store.entries_mut();
+        let entries_of = |chunk: u32| {
+            store.get(chunk as usize * chunk_len..(chunk as usize + 1) * chunk_len).unwrap_or(&[])
+        };
         while chunk != NO_CHUNK {
             let before = std::mem::replace(&mut self.links[chunk as usize], self.first_free);
-            let next = chunks
-                .get(if before == NO_CHUNK { of_next_step } else { before } as usize)
-                .filter(|_| prefetch);
-            consume(Entries { room: &chunks[chunk as usize], len, next: next.map_or(&[], |next| next) });
-            (self.first_free, chunk, len) = (chunk, before, BATCH);
+            let next = if before == NO_CHUNK { of_next_step } else { before };
+            consume(Entries {
+                room: entries_of(chunk),
+                len,
+                next: if prefetch { entries_of(next) } else { &[] },
+            });
+            (self.first_free, chunk, len) = (chunk, before, chunk_len);
         }
     }
-}
-
-fn last_chunk(end: usize) -> u32 {
-    end.checked_sub(1).map_or(NO_CHUNK, |last| (last / BATCH) as u32)
 }
 
 /// Stops at the first entry whose bucket needs a chunk, and says how many went before it.
 /// Out of line, it keeps everything in registers.
 #[inline(never)]
-fn push_while_room(ends: &mut [usize], store: &mut [u32], entries: &[u32], steps: &[Step]) -> usize {
+fn push_while_room(
+    ends: &mut [usize],
+    store: &mut [u32],
+    chunk_mask: usize,
+    entries: &[u32],
+    steps: &[Step],
+) -> usize {
     let Some(mask) = ends.len().checked_sub(1) else { return 0 };
     for (done, (&entry, &step)) in entries.iter().zip(steps).enumerate() {
         let end = &mut ends[step as usize & mask];
         let at = *end;
-        if at.is_multiple_of(BATCH) {
+        if at & chunk_mask == 0 {
             return done;
         }
         *end += 1;

@@ -14,6 +14,7 @@ use self::line_store::LineStore;
 pub use self::sorter::Sorter;
 use self::sorter::{LONG_RUN, MOST_BUCKETS};
 use self::streamed::StreamedBuckets;
+use crate::simd::WIDE;
 use crate::wiring::{BATCH, Entries};
 
 /// What a buffer is expected to hold, by which its form is chosen.
@@ -37,7 +38,11 @@ enum Form {
 }
 
 impl DelayBuffer {
-    pub const CHUNK_BYTES: usize = BATCH * size_of::<u32>();
+    /// The entries in a chunk of a bucket. A small block's buckets hold few, and large chunks would spread them
+    /// over far more of the cache than they need.
+    pub fn chunk_len(neurons: usize) -> usize {
+        neurons.next_power_of_two().clamp(WIDE, BATCH)
+    }
 
     /// A bucket with more entries than this is added up ahead of its time, which bounds the memory of a burst.
     pub fn most_entries(neurons: usize) -> usize {
@@ -47,7 +52,12 @@ impl DelayBuffer {
     /// For events onto so many `neurons` that are due at most `reach` steps ahead.
     pub fn new(neurons: usize, reach: Step, size: BufferSize) -> Self {
         let places = (reach as usize).next_power_of_two();
-        let buckets = Buckets::new(places, Self::most_entries(neurons), LineStore::new(size.expected_bytes));
+        let buckets = Buckets::new(
+            places,
+            Self::chunk_len(neurons),
+            Self::most_entries(neurons),
+            LineStore::new(size.expected_bytes),
+        );
         let is_streamed = size.exceeds_cache && places <= MOST_BUCKETS;
         let form =
             if is_streamed { Form::Streamed(StreamedBuckets::new(buckets)) } else { Form::Cached(buckets) };
