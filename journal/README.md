@@ -11,10 +11,18 @@ One entry for each decision: the problem, what was tried, the numbers, and the w
 
 **The engine**
 
+- [Drawing a synapse in the step in which it arrives](drawing-at-arrival.md)
+- [Exact totals with no index, and rules that forbid some synapses](exact-totals.md)
+- [Delay buffers, and reading stored rows](delay-buffers.md)
+- [Threads without a barrier](scheduling-blocks.md)
+- [One cost model for the engine](engine-cost-model.md)
+- [Sums, weights and the precision of neurons](sums-and-weights.md)
+
+**The first engine, which that one replaced**
+
 - [Rows and tiles: synapses as a pure function](rows-and-tiles.md)
 - [Stored or drawn](stored-or-drawn.md)
 - [Ring or buckets](ring-or-buckets.md)
-- [Sums, weights and the precision of neurons](sums-and-weights.md)
 - [Threads within a rank](threads.md)
 
 **Plans and exchange**

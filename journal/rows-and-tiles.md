@@ -1,5 +1,8 @@
 # Rows and tiles: synapses as a pure function
 
+*This is the first engine. Rows and tiles remain, but [the index is gone](drawing-at-arrival.md), and both of the first two
+ideas under "not built" have since been built.*
+
 **The problem.** The owner of any range of neurons must make its incoming synapses alone, in time that follows its own
 share, and get the same ones as any other owner would. Totals must be exact. And a spike must find its synapses at once,
 whether they are stored or drawn again.

@@ -1,5 +1,7 @@
 # Stored or drawn
 
+*This is the first engine. [A cost model](engine-cost-model.md) has replaced its rules.*
+
 **The problem.** halvard-full stored would take about 450 GB. Drawn again at each spike it needs only its index. Where both
 fit, which is sooner at the last commit?
 

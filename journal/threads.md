@@ -1,5 +1,7 @@
 # Threads within a rank
 
+*This is the first engine. Blocks and vectors remain, but [rounds are gone](scheduling-blocks.md).*
+
 **The problem.** With delays of one step, threads must meet every two steps: for the microcircuit, every 60 µs. A general
 pool takes a good part of that to wake.
 

@@ -1,0 +1,51 @@
+# Delay buffers, and reading stored rows
+
+**The problem.** Events that are not [drawn at arrival](drawing-at-arrival.md) must wait for their step. The first engine
+had [a ring of sums and buckets](ring-or-buckets.md), and a rule to choose between them. On halvard-full a quarter of all
+time went on appending to buckets, because each append waited for a line of memory that it was about to overwrite.
+
+Times are seconds a biological second on 32 threads of a Xeon, engine only. The machine had other guests, so each pair
+was run in turn, several times, and only differences that held up are given as differences.
+
+## Buckets in two forms
+
+A bucket is a list of chunks of 32-bit entries, and the chunks are reused, the warmest first.
+
+- **Streamed** (a4fcd02), when a thread's buffers exceed its cache. Events are first sorted by step in a small table, and go
+  to their buckets in whole cache lines, with stores that bypass the cache. This is half of what took halvard-full from
+  over 50 s to 36 s.
+- **Cached** (14f632d), for small models. There the stream was a loss: it pushed out to memory what would have stayed in
+  cache until its step. Each event is written straight to its bucket.
+
+A bucket that outgrows eight entries a neuron is added up ahead of its time, which bounds the memory of a burst.
+
+## Stored rows: at arrival, or once?
+
+If drawing at arrival is good, reading a stored row at arrival should be too. It needs no buffer at all. We built both.
+
+| | microcircuit, stored |
+|---|--:|
+| each delay of a row is read in its own step (a4fcd02) | 0.34 |
+| **the row is read once, and its runs of one delay are moved to the buckets as vectors** (14f632d) | 0.275 |
+
+**The wrong guess** was that a short row is as cheap to read as to draw. It cost about 14 ns even when it was in cache,
+for its place in the row and a loop whose end is mispredicted, and it has five synapses. Drawn rows avoid that by lying
+side by side in vectors, which rows in memory cannot. Six ways to prefetch them gained nothing. So 14f632d removed the
+first design.
+
+A stored entry takes two bytes if all weights of its projection are equal, and four otherwise.
+
+## A ring of counts
+
+With equal weights an event need only be counted. So a ring of small counters, one for each neuron and coming step, could
+take the buckets' place for `bursts.toml`, and handle each event once instead of twice. It was built (5abe3ff), and took
+0.177 s against 0.178 s. That model's time goes on reading rows and on waiting for the slowest thread, not on the
+buffer. It was removed in 63d274b. Its first version was faster and wrong, since it left some bits of an entry unmasked; the digest that is
+checked with every timing caught that.
+
+So the engine now has one kind of delay buffer, and the rule that chose between two is gone.
+
+## What it costs elsewhere
+
+Sorting rows into runs makes a stored build dearer: about 25 ns a synapse, of which two fifths are page faults. The
+[cost model](engine-cost-model.md) counts that, and so short runs are drawn.

@@ -1,0 +1,24 @@
+# One cost model for the engine
+
+**The problem.** The first engine [chose between stored and drawn](stored-or-drawn.md) by a saving for each event, with
+two patches on top: store nothing rather than less than a fifth, unless that is under a gigabyte. For the macaque model's
+ground state it still stored 53 GiB and built for 12 s, where drawing everything ended sooner. Threads got their shares by a
+second, simpler estimate.
+
+**Now** (a4fcd02, b5e3539) `layout/cost.rs` prices the operations that the engine performs: a row looked up, a synapse drawn,
+an event buffered, a byte read, a synapse sorted into fresh memory. A dozen constants, in nanoseconds, come from profiles on
+one machine. Three decisions follow from them and from nothing else:
+
+- **Stored or drawn.** A projection onto a block is stored if that ends the run sooner, the build included. The best go first
+  while memory lasts. The patches are gone, because what they stood for is now in the prices: a stored row costs a wait for
+  memory, a drawn one does not, and a drawn row of a single delay needs no buffer. So dense projections are seldom
+  worth storing, and those that need a permutation usually are.
+- **The threads' shares** are equal in that same cost.
+- **Where to cut.** A block must draw the whole of a tile that it shares with its neighbour. The cut weighs that waste against
+  the unevenness of cutting only at the tiles' edges.
+
+**What we got wrong at first.** The model priced only events. A thread that got many small populations then had far more
+to do than the others, and a projection with many narrow tiles looked free. Both have a fixed cost in each step, which is now counted.
+
+**What is left.** The constants are those of one Xeon with AVX-512. With AVX2 drawing is dearer, so the model stores somewhat
+too little there. A wrong choice costs time and never changes a spike.

@@ -1,0 +1,48 @@
+# Threads without a barrier
+
+**The problem.** [The first engine's threads](threads.md) all met every two steps, and waited for a third to two fifths of
+a small model's run. A thread could also do nothing while its rank waited for another's spikes, and one busy block could
+use only one thread.
+
+Times are seconds a biological second on 32 threads of a Xeon, engine only.
+
+## The design (a4fcd02)
+
+Each population has a *history* of its recent spikes, with the step through which it is complete. A block may advance as
+far as the histories of its own sources allow. Nothing else holds it back, so areas that are joined by long delays drift
+apart by as much.
+
+A step's input is a sum of integers, so it can be gathered in parts and by anyone. What older spikes bring can be
+*prepared* before the newest are known. A thread first advances its own blocks, then prepares their coming steps, and
+then helps others: it takes a block that its owner has not reached, or prepares a step of a large one. That last is how
+several threads share a busy tile. `Engine::prepare` offers the same work to a rank that waits for the network.
+
+## What was measured
+
+**One lock for a history, or a ring for each block** (only the second was committed). Blocks of one population tend to end a step at
+the same moment, and queued for the lock. Now each writes its spikes to a ring of its own, and the last to finish merges them.
+
+| | one lock | a ring for each block |
+|---|--:|--:|
+| `sparse.toml` | 0.25 to 0.28 | **0.19 to 0.23** |
+| `bursts.toml` | 0.29 to 0.36 | **0.18 to 0.21** |
+
+**Sharing small blocks too.** Idle threads prepared steps of any block. The drawn microcircuit went from 0.315 to 0.285, but
+the stored one from 0.287 to about 0.5, because its delay buffers moved from cache to cache. So a buffer that fits its
+owner's cache is left to its owner (29a1f03), and only large blocks are shared.
+
+**Fewer threads than cores** (24, 28 and 30), to leave room for the threads that commit: no gain that held up.
+
+**The fixed costs of a block.** With 1,000 populations of 20 neurons the new engine was at first much slower than the old.
+A thread's whole share of a small population is now one block (b5e3539), an idle history is skipped at a glance, and
+chunks follow the block's size (2e70d7f). That model still takes 0.24 s against 0.20 s before. A block costs about
+0.6 µs a step whatever it holds, and the remedy would be to let one block span several populations.
+
+## What limits the small models
+
+The microcircuit, `bursts.toml` and `sparse.toml` have delays of one step between all their populations, so their blocks
+cannot drift apart, and a step takes about 20 µs. Each step ends when the slowest block does. A fixed loop on every core
+showed that about 8 of our 32 virtual cores ran at half speed at any moment, and not always the same ones. A step then takes
+about twice the work of a fast core. Taking work from the slow thread is what should help, and the measurement above
+shows why it does not: at this size, moving a block's data costs as much as the work. When the host was quiet, the same
+program took 0.18 s for the microcircuit instead of 0.25 s.
