@@ -5,7 +5,7 @@ BIN := $(CURDIR)/.venv/bin
 RANVIER := target/release/ranvier
 CORES ?= $(shell nproc)
 
-.PHONY: demo test test-rust test-python test-s3 test-mpi test-mpich test-slurm lint docs validate bench bench-mpi build package
+.PHONY: demo test test-rust test-python test-s3 test-mpi test-mpich test-slurm mutants lint docs validate bench bench-mpi build package
 
 demo: build
 	rm -rf scratch/demo
@@ -38,6 +38,14 @@ test-mpich:
 test-slurm:
 	cargo build --locked --release -p ranvier-cli --features mpi
 	RANVIER=$(RANVIER) tools/clusters/with-slurm.sh tools/clusters/check-slurm.sh
+
+# Breaks the store in one place at a time, and lists the changes that no test notices. It takes cargo-mutants, and
+# is too slow for CI: see journal/mutation-testing.md. The limit on memory ends the mutants that allocate for ever.
+mutants:
+	mkdir -p scratch
+	ulimit -d 4000000 && PROPTEST_MAX_SHRINK_ITERS=0 cargo mutants -p ranvier-store --output scratch \
+		--jobs $$(( ($(CORES) + 3) / 4 )) --timeout 60 --cargo-arg=--tests \
+		--cargo-arg=--config=profile.dev.package.ranvier-store.opt-level=0 $(ARGS)
 
 lint: package
 	cargo fmt --all --check

@@ -47,3 +47,51 @@ cargo mutants -p ranvier-exchange -f 'crates/exchange/src/tcp/**' -j 6 --timeout
 
 A broken transport mostly hangs, so about half of its mutants end as timeouts, which count as caught. That makes the second
 command take over 20 minutes.
+
+## The store
+
+**The problem.** The tests still passed with every `fsync` removed. A missing sync shows only after a power cut, and the simulation
+that cuts power has a backend of its own. So promise 2 rested on calls that nothing checked.
+
+**Options.** Only the last was built.
+
+- *A trait for the file system,* with a version that records, would test our calls to the trait. The real version could still do nothing.
+- *Cutting the power of a block device* needs root, and ext4 syncs more than it was asked to, which hides a missing call.
+- *`strace`* sees what the kernel sees, with no hook in the code, and can make any call fail. `system_calls.rs` pins the sequence of each
+  kind of write, replays the trace of a small run against the rules of POSIX, and fails each sync in turn.
+
+Ten faults were planted by hand: each of the six syncs removed, one moved after its rename, one skipped for a folder that existed, and
+the errors of two ignored. The new tests caught all ten, and the store's older ones none. The backend itself was right.
+
+**What cargo-mutants 27.1 found,** with those tests in place and only the store's own tests running:
+
+| | mutants that compile | survived | after new tests |
+|---|--:|--:|--:|
+| the log, parts, readers, collection, the directory | 488 | 58 | 18 |
+| connection lists, parents and lost logs | 74 | 32 | 2 |
+| the S3 backend | 79 | | 5 |
+
+In the first row, the first count leaves out the unit tests and the slowest test, which catch a few of the 58. Of its 430 others, 71 ended as
+timeouts. The S3 backend had no test at all without Ceph. Now the real client meets gateways that fail on cue, in simulated time, which leaves
+25 mutants; tests on Ceph and of URLs catch 20 of those.
+
+The gaps that mattered:
+
+- **The rules for a repair record could be deleted whole.** Only the writer's earlier check was tested, and not what a reader believes.
+- `verify` could accept spikes outside their window, and readers a section with fewer events than its header says.
+- The digest of a voltage sample could change. Every test would agree with itself, and no old store would verify.
+- Every error could count as transient, so that a run would wait for ever at a damaged part.
+- A follower could hold everything back until the run's end, and a reader could fetch a whole run at once.
+- Keeping a connection list could do nothing, and a parent's seed could be ignored, as far as the store's own tests knew.
+
+Of the 25 that are left, four swap `|` for `^` between bits that cannot overlap. Most others move the size of a batch, a threshold or a timeout, or
+change the words of a message. One cuts a download off at 16 MiB, which only a test on Ceph reaches. One could make `status` loop on a log that lacks
+an epoch, and one loosens the check of a parent that is too old to have a fingerprint.
+
+```sh
+cargo install --locked cargo-mutants
+make mutants
+make mutants ARGS='-f crates/store/src/log/history.rs'
+```
+
+It runs without Ceph, so it also lists the S3 mutants that only Ceph catches.

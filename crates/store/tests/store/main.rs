@@ -3,6 +3,7 @@
 mod collection;
 mod damage;
 mod fixture;
+mod lists;
 mod log;
 mod reading;
 mod rules;

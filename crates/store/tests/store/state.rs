@@ -90,3 +90,38 @@ async fn a_fork_from_before_fingerprints_knows_its_parent_by_its_spikes() {
         ParentMatch::Different
     );
 }
+
+#[tokio::test]
+async fn a_parent_is_told_from_runs_that_differ_only_in_their_seed_or_their_end() {
+    let script = Script::small();
+    let run = async |seed, until, windows| {
+        let (folder, store) = temporary();
+        let mut history = store.found(Genesis { seed, ..script.genesis() }).await.unwrap();
+        let first = Record::Epoch(Epoch { until, ..epoch(&history, 1) });
+        assert_eq!(store.append(&mut history, first).await, Ok(Appended::Won));
+        script.commit(&store, &mut history, windows, 1).await;
+        (folder, store, history)
+    };
+    let fork = async |parent: &Store, lineage: &History| {
+        let (folder, store) = temporary();
+        let history = store.fork(script.genesis(), parent, lineage).await.unwrap();
+        (folder, store, history)
+    };
+    let (_folder, parent, lineage) = run(1, 3 * WINDOW, 2).await;
+    let (_folder, child, child_history) = fork(&parent, &lineage).await;
+    let recorded = child_history.genesis().parent.as_ref().unwrap();
+    for (seed, until, windows, expected) in [
+        (1, 3, 2, ParentMatch::Same),
+        (1, 3, 3, ParentMatch::Advanced),
+        (1, 3, 1, ParentMatch::Different),
+        (1, 4, 3, ParentMatch::Different),
+        (2, 3, 2, ParentMatch::Different),
+    ] {
+        let (.., history) = run(seed, until * WINDOW, windows).await;
+        assert_eq!(recorded.compare(&history), expected, "seed {seed}, {windows} of {until} windows");
+    }
+
+    // A fork can be a parent before it has committed anything.
+    let (.., grandchild) = fork(&child, &child_history).await;
+    assert_eq!(grandchild.genesis().parent.as_ref().unwrap().compare(&child_history), ParentMatch::Same);
+}

@@ -1,0 +1,118 @@
+//! The store's copies of connection lists, in a directory and, through a tap, on a medium without local files.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use ranvier_model::{ListColumns, Model, Network};
+use ranvier_store::*;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::fixture::*;
+use crate::tap::Tap;
+
+/// A network with one list, which three projections use, and an empty store.
+struct Setup {
+    folder: TempDir,
+    store: Store,
+    original: PathBuf,
+    network: Network,
+}
+
+impl Setup {
+    fn on_each_medium() -> [Self; 2] {
+        [open, |path: &Path| Tap::on(path).1].map(|open| {
+            let folder = TempDir::new().unwrap();
+            let original = folder.path().join("list.parquet");
+            write_list(&original, &[0, 1]);
+            let projection = json!({"source": "A", "target": "A", "rule": {"list": original}});
+            let model = json!({
+                "populations": [{"name": "A", "size": 2, "model": "iaf_psc_exp"}],
+                "projections": [projection, projection, projection],
+            });
+            let network = Model::from_tree(model).unwrap().check().unwrap();
+            Self { store: open(&folder.path().join("run")), folder, original, network }
+        })
+    }
+
+    async fn found(&self) -> History {
+        self.store.keep_lists(&self.network).await.unwrap();
+        self.store.found(Genesis::new(Value::Null, &self.network, 1, 1)).await.unwrap()
+    }
+
+    fn copies(&self) -> Vec<PathBuf> {
+        files(&self.folder.path().join("run/connection-lists"))
+    }
+
+    async fn fetch(&self) -> Result<Vec<u8>> {
+        let path = self.store.fetch_list(self.network.lists().next().unwrap(), self.folder.path()).await?;
+        Ok(fs::read(path).unwrap())
+    }
+
+    async fn damage(&self) -> Vec<Content> {
+        self.store.verify().await.unwrap().damage.iter().map(|damage| damage.content).collect()
+    }
+}
+
+fn write_list(path: &Path, neurons: &[u32]) {
+    let ones = vec![1.0; neurons.len()];
+    let columns =
+        ListColumns { source: neurons, target: neurons, weight: Some(&ones), delay_ms: Some(&ones) };
+    columns.write(path).unwrap();
+}
+
+#[tokio::test]
+async fn a_kept_list_outlives_its_original_and_collection() {
+    for setup in Setup::on_each_medium() {
+        let (history, contents) = (setup.found().await, fs::read(&setup.original).unwrap());
+        fs::remove_file(&setup.original).unwrap();
+        let copy = setup.copies().remove(0);
+        let under_way = copy.with_file_name("other.parquet~a");
+        for draft in [&copy.with_extension("parquet~a"), &under_way] {
+            fs::write(draft, "").unwrap();
+        }
+        setup.store.collect(&history).await.unwrap();
+        assert_eq!(setup.copies(), [copy, under_way]);
+
+        assert_eq!(setup.store.keep_lists(&setup.network).await, Ok(()));
+        assert_eq!((setup.fetch().await, setup.damage().await), (Ok(contents), vec![]));
+    }
+}
+
+#[tokio::test]
+async fn a_list_that_changed_since_the_model_was_read_is_not_kept() {
+    for setup in Setup::on_each_medium() {
+        write_list(&setup.original, &[1]);
+        assert!(matches!(setup.store.keep_lists(&setup.network).await, Err(StoreError::LostList { .. })));
+        assert!(setup.copies().is_empty());
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_copy_is_found_and_gives_way_only_to_the_very_list() {
+    for setup in Setup::on_each_medium() {
+        setup.found().await;
+        let copy = setup.copies().remove(0);
+        write_list(&copy, &[0]);
+        assert_eq!(setup.damage().await, [Content::List]);
+
+        write_list(&setup.original, &[1]);
+        assert!(matches!(setup.fetch().await, Err(StoreError::LostList { .. })));
+        assert!(matches!(setup.store.repair_lists(&setup.network).await, Err(StoreError::LostList { .. })));
+        assert!(copy.exists());
+
+        write_list(&setup.original, &[0, 1]);
+        setup.store.repair_lists(&setup.network).await.unwrap();
+        assert_eq!(setup.damage().await, []);
+    }
+}
+
+/// Ranks read that copy, and each checks only its own rows.
+#[tokio::test]
+async fn a_launch_replaces_a_damaged_copy_in_a_directory() {
+    let [setup, _] = Setup::on_each_medium();
+    setup.found().await;
+    write_list(&setup.copies()[0], &[0]);
+    setup.store.keep_lists(&setup.network).await.unwrap();
+    assert_eq!(setup.damage().await, []);
+}
