@@ -57,11 +57,12 @@ impl Value {
         }
     }
 
-    /// The distribution of those draws that are at least `floor`, of which there must be some.
+    /// The distribution of those draws that are at least `floor`. If there are none, it is the upper bound.
     pub fn above(mut self, floor: f64) -> Self {
-        if let Self::Uniform { min, .. } | Self::Normal { min, .. } | Self::Lognormal { min, .. } = &mut self
+        if let Self::Uniform { min, max } | Self::Normal { min, max, .. } | Self::Lognormal { min, max, .. } =
+            &mut self
         {
-            *min = min.max(floor);
+            *min = floor.clamp(*min, *max);
         }
         self
     }

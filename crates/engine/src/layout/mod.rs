@@ -11,7 +11,7 @@ use ranvier_model::{Network, NeuronId, Step};
 
 pub use self::memory::{Footprint, footprint};
 use crate::delivery::{BufferSize, InputSpec};
-use crate::sums::FixedPointScale;
+use crate::sums::{FixedPointScale, MOST_NEURONS};
 use crate::wiring::{self, Tiling};
 use crate::{Config, SynapseMode};
 
@@ -87,12 +87,11 @@ impl Layout {
         let mut candidates = Vec::new();
         for (population, specs) in &mut self.inputs {
             let blocks = &blocks[population];
+            // The blocks are cut anew after this choice, and may grow.
+            let widest = blocks.iter().map(Range::len).sum::<usize>().min(MOST_NEURONS as usize);
             for spec in specs.iter_mut() {
                 let Some(tiling) = &spec.tiling else { continue };
-                if blocks
-                    .iter()
-                    .all(|block| tiling.mean_indegree * (block.len() as f64) < MOST_STORED_SYNAPSES)
-                {
+                if tiling.mean_indegree * (widest as f64) < MOST_STORED_SYNAPSES {
                     let saved_ns: f64 = blocks
                         .iter()
                         .map(|block| cost::saved_by_storing_ns(network, spec, block, config))

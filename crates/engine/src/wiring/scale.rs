@@ -48,6 +48,8 @@ pub fn coarsest_quantum(projection: &Projection) -> f64 {
 
 /// The greatest magnitude that a weight can have.
 fn heaviest(projection: &Projection) -> f64 {
-    let rarest = if projection.rule.list().is_some() { 0.0 } else { InverseCdf::RAREST };
-    projection.weight.quantile(rarest).abs().max(projection.weight.quantile(1.0 - rarest).abs())
+    // A list has its very extremes, which lie a hair beyond the last quantiles, and its counts have no bit to spare.
+    let (rarest, margin) =
+        if projection.rule.list().is_some() { (0.0, 1.0 + 1e-9) } else { (InverseCdf::RAREST, 1.0) };
+    margin * projection.weight.quantile(rarest).abs().max(projection.weight.quantile(1.0 - rarest).abs())
 }

@@ -74,6 +74,7 @@ impl StoredBuilder {
     }
 
     pub fn finish(mut self) -> StoredRows {
+        assert!(u32::try_from(self.rows.words.len()).is_ok(), "a block's stored rows outgrew their index");
         self.rows.words.extend([0; 2 * LANES]);
         self.rows
     }
