@@ -1,20 +1,16 @@
 //! The limits of the number formats, and what is refused.
 
-use ranvier_engine::{BuildError, Checkpoint, Config, CpuEngine, Engine, SynapseMode, check};
+use ranvier_engine::{BuildError, Checkpoint, Config, CpuEngine, Engine, SynapseMode, check, footprint};
 use ranvier_model::Spike;
 use serde_json::{Value as Json, json};
 
+use crate::delivery::metered;
 use crate::ensemble::{Member, Record, run_alone};
-use crate::{meters, network, projection, synapses, synapses_onto, with};
+use crate::{meters, network, projection, synapses, synapses_onto};
 
 /// Sources that all fire in each of the first ten steps, onto `targets` meters.
 fn volleys(sources: u32, targets: u32, projections: &[Json]) -> Json {
-    let params = json!({"rate": 10_000, "stop": 1});
-    let ends = |keys: &Json| with(json!({"source": "volley", "target": "meters"}), keys.clone());
-    json!({
-        "populations": [{"name": "volley", "size": sources, "model": "poisson_source", "params": params}, meters(targets)],
-        "projections": projections.iter().map(ends).collect::<Json>(),
-    })
+    metered(sources, json!({"rate": 10_000, "stop": 1}), targets, projections)
 }
 
 #[test]
@@ -61,7 +57,6 @@ fn a_burst_on_long_delays_loses_no_event() {
 #[test]
 fn a_delay_of_any_length_arrives_on_time() {
     for steps in [1, 2, 63, 64, 65, 255, 256, 257, 4096, 65_000] {
-        // One target's input waits in a ring, and that of many in buckets.
         for targets in [1, 300_000 / (steps + 10)] {
             let wire = json!({"rule": "all_to_all", "weight": 1, "delay": f64::from(steps) * 0.1});
             let samples = run_alone(&network(volleys(1, targets, &[wire])), 1, 2 * steps + 20).samples;
@@ -114,6 +109,16 @@ fn a_vanishing_probability_makes_no_synapses() {
 fn an_indegree_beyond_the_numbering_is_refused() {
     let network = projection(10, Some(1), json!({"rule": {"fixed_total_number": 5e9}}));
     assert!(matches!(check(&network), Err(BuildError::Indegree { projection: 0, .. })));
+}
+
+#[test]
+fn synapses_are_drawn_where_one_block_could_have_too_many_to_store() {
+    let config = Config { threads: 16, synapses: SynapseMode::Stored, ..Config::default() };
+    for (indegree, is_stored) in [(100_000, true), (300_000, false)] {
+        let network = projection(8192, None, json!({"rule": {"fixed_indegree": indegree}}));
+        let footprint = footprint(&network, &Member::sole(&network, config.clone()).owned, &config);
+        assert_eq!(footprint.stored_bytes > footprint.drawn_bytes, is_stored);
+    }
 }
 
 #[test]

@@ -8,7 +8,7 @@ use ranvier_engine::{NUMERICS_VERSION, synapse_digest};
 use ranvier_model::Digest;
 
 use crate::ensemble::run_alone;
-use crate::specimen::specimen;
+use crate::specimen::{dense_specimen, grouped_specimen, specimen};
 use crate::synapses;
 
 #[test]
@@ -34,4 +34,12 @@ fn the_numerics_are_those_of_this_version() {
     let lines = digests.iter().map(|(label, (count, digest))| format!("{label:22} {count:7} {digest}\n"));
     expect_file!["golden.txt"]
         .assert_eq(&format!("numerics {NUMERICS_VERSION}\n{}", String::from_iter(lines)));
+}
+
+#[test]
+fn bands_groups_and_replacements_are_those_of_this_version() {
+    let lines = [("dense", dense_specimen()), ("grouped", grouped_specimen())].map(|(name, network)| {
+        format!("{name:8} {}\n", synapses(&network, 1).iter().map(synapse_digest).sum::<Digest>())
+    });
+    expect_file!["golden_wiring.txt"].assert_eq(&format!("numerics {NUMERICS_VERSION}\n{}", lines.concat()));
 }

@@ -11,23 +11,23 @@ use ranvier_engine::{Config, Instructions, SynapseMode, footprint, synapse_diges
 use ranvier_model::{Digest, Network, Step, arbitrary};
 
 use crate::ensemble::{Member, Record, run_alone};
-use crate::specimen::specimen;
+use crate::specimen::{dense_specimen, specimen};
 use crate::{synapses, synapses_onto};
 
 const MODES: [SynapseMode; 3] = [SynapseMode::Stored, SynapseMode::Drawn, SynapseMode::Auto];
-const INSTRUCTIONS: [Instructions; 3] = [Instructions::Best, Instructions::Avx2, Instructions::Portable];
-/// Rates that an engine is told to expect. They decide its threads' shares, and between rings and buckets.
+pub const INSTRUCTIONS: [Instructions; 3] = [Instructions::Best, Instructions::Avx2, Instructions::Portable];
+/// Rates that an engine is told to expect. They decide its threads' shares, and how delay buffers are written.
 const RATES_HZ: [f64; 4] = [0.0, 5.0, 2000.0, 1e7];
 
 /// A way to share any network among engines.
 #[derive(Clone, Debug)]
-struct Split {
+pub struct Split {
     /// Where a range of neurons starts, and who owns it.
     cuts: Vec<(Index, Index)>,
     members: Vec<Member>,
 }
 
-fn split() -> impl Strategy<Value = Split> {
+pub fn split() -> impl Strategy<Value = Split> {
     let config =
         (1..6usize, select(&MODES), select(&INSTRUCTIONS), vec(select(&RATES_HZ), 0..10), any::<bool>())
             .prop_map(|(threads, synapses, instructions, rates_hz, spin)| Config {
@@ -72,7 +72,7 @@ fn leave_room_for_half(network: &Network, member: &mut Member) {
 }
 
 /// Stops at each of `stops`, and resumes under the next split.
-fn run_in_legs(network: &Arc<Network>, seed: u64, legs: &[(Index, Split)], steps: Step) -> Record {
+pub fn run_in_legs(network: &Arc<Network>, seed: u64, legs: &[(Index, Split)], steps: Step) -> Record {
     let mut stops: Vec<Step> = legs.iter().map(|(stop, _)| stop.index(steps as usize) as Step).collect();
     stops[0] = steps;
     stops.sort_unstable();
@@ -132,11 +132,12 @@ fn every_configuration_runs_a_large_network_alike() {
 #[test]
 fn a_large_network_survives_splits_and_restarts() {
     let folder = tempfile::tempdir().unwrap();
-    let network = specimen(folder.path());
-    let (expected, mut runner) = (run_alone(&network, 2, 600), TestRunner::deterministic());
-    for _ in 0..8 {
-        let legs = vec((any::<Index>(), split()), 3).new_tree(&mut runner).unwrap().current();
-        run_in_legs(&network, 2, &legs, 600).assert_same(&expected, &format!("{legs:?}"));
+    for network in [specimen(folder.path()), dense_specimen()] {
+        let (expected, mut runner) = (run_alone(&network, 2, 600), TestRunner::deterministic());
+        for _ in 0..8 {
+            let legs = vec((any::<Index>(), split()), 3).new_tree(&mut runner).unwrap().current();
+            run_in_legs(&network, 2, &legs, 600).assert_same(&expected, &format!("{legs:?}"));
+        }
     }
 }
 

@@ -9,7 +9,7 @@ use proptest::prelude::*;
 use ranvier_model::{Dynamics, Iaf, Network, PscShape, Spike, Step, Trace, Value, arbitrary};
 
 use crate::ensemble::{assert_same_spikes, run_alone};
-use crate::specimen::specimen;
+use crate::specimen::{dense_specimen, specimen};
 use crate::synapses;
 
 /// A neuron's variables: the voltage above rest, the injected current, and a current and its slope for each sign.
@@ -188,4 +188,9 @@ fn a_large_network_matches_the_reference() {
         iaf.params.i_e_pa = Value::Constant(390.0);
     }
     assert!(assert_matches_reference(network, 1, 700) > 20_000);
+}
+
+#[test]
+fn a_dense_network_matches_the_reference() {
+    assert!(assert_matches_reference(Arc::unwrap_or_clone(dense_specimen()), 1, 700) > 3000);
 }

@@ -5,10 +5,10 @@ use proptest::prelude::*;
 use ranvier_engine::{Instructions, Method, synapse_digest, synapses_by};
 use ranvier_model::{Digest, Network, Synapse, arbitrary};
 use serde_json::{Value as Json, json};
-use statrs::distribution::{Binomial, ContinuousCDF, Normal};
+use statrs::distribution::{Binomial, ContinuousCDF, LogNormal, Normal, Uniform};
 
-use crate::specimen::specimen;
-use crate::statistics::{assert_counts_follow, assert_follows, assert_independent};
+use crate::specimen::{dense_specimen, grouped_specimen, specimen};
+use crate::statistics::{assert_count, assert_counts_follow, assert_follows, assert_independent};
 use crate::{projection, synapses, with};
 
 fn assert_kernels_match_definition(network: &Network, seed: u64) {
@@ -34,7 +34,9 @@ proptest! {
 #[test]
 fn kernels_make_the_defined_synapses_of_a_large_network() {
     let folder = tempfile::tempdir().unwrap();
-    assert_kernels_match_definition(&specimen(folder.path()), 1);
+    for network in [specimen(folder.path()), dense_specimen(), grouped_specimen()] {
+        assert_kernels_match_definition(&network, 1);
+    }
 }
 
 /// So dense that the common delays get a band each, and with a tail that does not.
@@ -103,6 +105,27 @@ fn the_delays_of_one_source_are_independent() {
             |of: fn(&Synapse) -> f64| all.iter().map(move |it| (f64::from(it.delay_steps), of(it)));
         assert_independent(&format!("weights of {keys}"), with_delay(|synapse| synapse.weight));
         assert_independent(&format!("targets of {keys}"), with_delay(|synapse| synapse.target.into()));
+    }
+}
+
+/// More delays than can have a band each, and a tail so steep that it is drawn through its logarithm.
+#[test]
+fn the_band_of_the_rest_goes_on_where_the_single_delays_end() {
+    let (even, skewed) = (Uniform::new(0.05, 40.0).unwrap(), LogNormal::new(1.0, 0.6).unwrap());
+    let cases: [(Json, &dyn Fn(f64) -> f64); 2] = [
+        (json!({"uniform": {"min": 0.05, "max": 40}}), &|ms| even.cdf(ms)),
+        (json!({"lognormal": {"mean": 1, "std": 0.6}}), &|ms| skewed.cdf(ms)),
+    ];
+    for (delay, cdf) in cases {
+        let keys = json!({"rule": {"fixed_total_number": TOTAL}, "delay": delay});
+        let mut counts = [0; 1000];
+        for synapse in synapses(&projection(900, Some(1000), keys), 8) {
+            counts[synapse.delay_steps as usize] += 1;
+        }
+        for (steps, count) in (0..).zip(counts) {
+            let [from, to] = [-0.5, 0.5].map(|half| cdf((f64::from(steps) + half) * 0.1));
+            assert_count(&format!("{steps} steps of {delay}"), count, TOTAL as usize, to - from);
+        }
     }
 }
 

@@ -192,6 +192,44 @@ fn pairs_repeat_as_often_as_chance_has_it() {
     }
 }
 
+/// Such sources share the entries of an index in groups.
+#[test]
+fn a_fixed_indegree_draws_evenly_from_very_many_sources() {
+    let (sources, targets, indegree) = (600_003, 70, 15_000);
+    let rule = json!({"fixed_indegree": indegree});
+    for (allow_multapses, trials, p) in [(true, targets * indegree, 1.0), (false, targets, indegree as f64)] {
+        assert_exact(sources, Some(5), &rule, [true, allow_multapses], &[0.5], 1);
+        let keys = json!({"rule": rule, "allow_multapses": allow_multapses});
+        let all = synapses(&projection(sources, Some(targets as u32), keys), 6);
+        let outdegrees = degrees(all.iter().map(|it| it.source), &(0..sources));
+        assert_independent(
+            "neighbours",
+            outdegrees.chunks_exact(2).map(|two| (two[0] as f64, two[1] as f64)),
+        );
+        assert_counts_follow("out-degrees", outdegrees, binomial(trials, p / f64::from(sources)));
+    }
+}
+
+/// In a tiny population a large share of the synapses replace forbidden ones, so a bias in them would show.
+#[test]
+fn replacements_favour_no_pair_and_no_delay() {
+    let (size, seeds) = (4, 3000);
+    for (rule, number) in [("fixed_total_number", 8), ("fixed_indegree", 2), ("fixed_outdegree", 2)] {
+        for allow_multapses in [true, false] {
+            let keys = json!({"rule": {rule: number}, "allow_autapses": false, "allow_multapses": allow_multapses,
+                "delay": {"uniform": {"min": 0.05, "max": 0.25}}});
+            let (what, network) = (keys.to_string(), projection(size, None, keys));
+            let all: Vec<_> = (0..seeds).flat_map(|seed| synapses(&network, seed)).collect();
+            let pairs = multiplicities(&all);
+            assert_eq!(pairs.len() as u32, size * (size - 1), "{what}");
+            for count in pairs.into_values() {
+                assert_count(&what, count as usize, all.len(), 1.0 / f64::from(size * (size - 1)));
+            }
+            assert_count(&what, all.iter().filter(|it| it.delay_steps == 1).count(), all.len(), 0.5);
+        }
+    }
+}
+
 /// Shared input correlates neurons, so neighbours in a tile must have no more of it than strangers.
 #[test]
 fn neighbours_share_sources_by_chance_alone() {

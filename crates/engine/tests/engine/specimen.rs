@@ -1,4 +1,4 @@
-//! A network with some of everything, and large enough for many tiles, blocks and threads.
+//! Networks with some of everything, and large enough for many tiles, blocks and threads.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -6,7 +6,7 @@ use std::sync::Arc;
 use ranvier_model::{ListColumns, Network};
 use serde_json::json;
 
-use crate::network;
+use crate::{network, projection, with};
 
 /// Its connection list is written to `folder`.
 pub fn specimen(folder: &Path) -> Arc<Network> {
@@ -56,4 +56,36 @@ pub fn specimen(folder: &Path) -> Arc<Network> {
         {"source": "cue", "target": "exp", "rule": "all_to_all", "weight": 300, "delay": uniform(1.0, 9.0)},
     ]);
     network(json!({"populations": populations, "projections": projections}))
+}
+
+/// What [`specimen`] is too sparse for: bands of delays with and without a rest, and autapses to replace.
+pub fn dense_specimen() -> Arc<Network> {
+    let population = |name: &str, size: u32, model: &str| {
+        json!({"name": name, "size": size, "model": model, "params": {"I_e": 450},
+            "initial": {"V_m": {"uniform": {"min": -70, "max": -55}}}})
+    };
+    let populations =
+        [population("cortex", 1500, "iaf_psc_exp"), population("nucleus", 333, "iaf_psc_delta")];
+    let tailed = json!({"normal": {"mean": 1.5, "std": 0.75, "min": 0.05}});
+    let even = json!({"uniform": {"min": 0.25, "max": 1.05}});
+    let weight = json!({"normal": {"mean": -0.01, "std": 0.2}});
+    let wire = |source: &str, target: &str, rule, delay| {
+        json!({"source": source, "target": target, "rule": rule, "weight": weight, "delay": delay,
+            "allow_autapses": false})
+    };
+    let distinct = |wire| with(wire, json!({"allow_multapses": false}));
+    let projections = [
+        wire("cortex", "cortex", json!({"fixed_total_number": 400_000}), &tailed),
+        wire("cortex", "nucleus", json!({"fixed_total_number": 100_000}), &even),
+        distinct(wire("nucleus", "cortex", json!({"fixed_total_number": 30_000}), &tailed)),
+        wire("nucleus", "nucleus", json!({"fixed_indegree": 100}), &json!(0.7)),
+        wire("nucleus", "nucleus", json!({"fixed_outdegree": 100}), &even),
+        distinct(wire("nucleus", "nucleus", json!({"fixed_outdegree": 200}), &tailed)),
+    ];
+    network(json!({"populations": populations, "projections": projections}))
+}
+
+/// So many sources that they share the entries of an index in groups, of which the last is not full.
+pub fn grouped_specimen() -> Arc<Network> {
+    projection(262_145, Some(33), json!({"rule": {"fixed_indegree": 30_000}, "allow_multapses": false}))
 }

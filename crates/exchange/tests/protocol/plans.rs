@@ -64,6 +64,12 @@ impl Member {
             let was_missing = self.need(network, spike).is_some_and(|need| self.missing.remove(&need));
             assert!(was_missing, "{spike:?} is heard twice, or is not needed");
         }
+        for (population, through) in self.exchange.received_through() {
+            let last_due = through + self.lookaheads[population].expect("it takes only what it needs");
+            let mut due = self.missing.iter().take_while(|(due, _)| *due <= last_due);
+            let early = due.find(|(_, spike)| network.population_of(spike.neuron) == population);
+            assert_eq!(early, None, "said to be received through step {through}");
+        }
     }
 
     fn can_act(&self, end: Step) -> bool {
