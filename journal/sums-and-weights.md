@@ -36,7 +36,8 @@ With 8 bits (bfe6c55, undone in aac57cc) the delay fits in the same word, and a 
 
 Seconds a biological second on 32 threads of a Xeon (Emerald Rapids), engine only, median of three with the range. Eight bits build
 faster, since flat rows are then the smaller and nothing is sorted, but run no faster. They leave 256 different weights, of
-which one takes 3% of all draws, and no room for delays beyond 255 steps. We keep 16.
+which one takes 3% of all draws, and no room for delays beyond 255 steps. We kept 16. In [the second engine](drawing-at-arrival.md) a weight has 19 evenly spaced
+bits, and its delay is not in the same word.
 
 **Single or double precision** (7c85a9b, undone in 953ef9d).
 
