@@ -57,3 +57,20 @@ mispredicts it. So sixteen rows lie side by side, and all that still have a pair
 A hash is asked for every (tile, source, band), also where the row turns out empty. For a projection with far less than
 one synapse in a row, an index could skip those. We feared for such models, and measured one: it takes 1.24 s against
 1.9 s before on 32 threads, and 21.5 s against 24.4 s on one. A hash in a vector is cheaper than a miss in an index.
+
+**A rank of a large run gains far less than a whole machine does.** On 1,024 ranks, a quiet rank of halvard-full owns about
+9,000 neurons, and one in the busy area 900. Its buffers are small, so the first engine did not wait for memory there as it
+did on one machine. And a tile is now 8,192 wide where it was 2,048, so that a band has enough synapses: the quiet rank draws twice
+what it keeps, and the busy one nine times. `examples/one_rank.rs` in the engine times such a rank by itself:
+
+| seconds a biological second, one thread | 9,000 quiet neurons | 900 busy ones, drawn | the same, `auto`, with its build |
+|---|--:|--:|--:|
+| the first engine (2dd8353) | 1.27 | 1.46 | 0.99 + 0.33 |
+| **tiles with 4 synapses in the average band** | 0.99 | 2.05 | 1.01 + 0.14 |
+| tiles half as wide (`LEAST_MEAN_BAND` 2) | 1.02 | 1.49 | 1.11 + 0.15 |
+
+Each is the best of seven runs, because half of the machine's cores ran at half speed. Narrower tiles waste less at the edges and
+spend it again on twice the rows. They help only a busy rank that is told not to store, and they cost the whole model on one machine
+4 to 6%. So the tiles stay wide, and the cost model stores the busy rank's local projections. The waste would go if
+several of a machine's cores shared a tile, as the threads of one rank do. So a large run should prefer few ranks of
+many threads.
