@@ -56,3 +56,13 @@ a test of its own, and the test of delays now goes through buckets too (ef9ae46)
 
 A distance between two simulators means nothing without a scale, so docs/validation.md puts the distance between
 NEST's own seeds beside each.
+
+## The second engine
+
+It was read by someone who had not written it, with 23 bugs planted by hand and 1,600 extreme models. That found three real ones
+(daa4b9b). A short list's heaviest weight could overflow if it was a power of two. Delays that crowded under an upper bound of half a
+step made the build panic. And a limit on stored synapses was checked before the blocks had their final size.
+
+It also found that the golden digests pinned neither the bands of delays nor the groups of sources: their models were too small to
+have any, so a change of the wiring passed unnoticed. `golden_wiring.txt` now pins them, and `delivery.rs` compares the paths
+that only large models take with plain sums (e278e50).

@@ -20,5 +20,16 @@ one machine. Three decisions follow from them and from nothing else:
 **What we got wrong at first.** The model priced only events. A thread that got many small populations then had far more
 to do than the others, and a projection with many narrow tiles looked free. Both have a fixed cost in each step, which is now counted.
 
+**Does it choose well?** Seconds from launch to the last commit, on 32 threads, medians of five:
+
+| | `auto` | `stored` | `drawn` |
+|---|--:|--:|--:|
+| microcircuit, 1 s | 0.33 | 0.51 | 0.35 |
+| microcircuit, 4 s | 0.99 | 1.04 | 1.08 |
+| halvard-small, 2 s | 0.73 | 0.73 | 0.72 |
+| `bursts.toml`, 2 s | 0.36 | 0.39 | 0.81 |
+
+For the macaque's ground state it now takes 2.9 GiB, and 27 s for 2.5 biological seconds, where the first engine took 49 s.
+
 **What is left.** The constants are those of one Xeon with AVX-512. With AVX2 drawing is dearer, so the model stores somewhat
 too little there. A wrong choice costs time and never changes a spike.
