@@ -17,6 +17,7 @@ One entry for each decision: the problem, what was tried, the numbers, and the w
 - [Threads without a barrier](scheduling-blocks.md)
 - [One cost model for the engine](engine-cost-model.md)
 - [Sums, weights and the precision of neurons](sums-and-weights.md)
+- [Long schedules of input](long-schedules.md)
 
 **The first engine, which that one replaced**
 

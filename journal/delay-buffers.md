@@ -12,8 +12,8 @@ was run in turn, several times, and only differences that held up are given as d
 A bucket is a list of chunks of 32-bit entries, and the chunks are reused, the warmest first.
 
 - **Streamed** (a4fcd02), when a thread's buffers exceed its cache. Events are first sorted by step in a small table, and go
-  to their buckets in whole cache lines, with stores that bypass the cache. This is half of what took halvard-full from
-  over 50 s to 36 s.
+  to their buckets in whole cache lines, with stores that bypass the cache. This and the kernel for short rows together took halvard-full
+  from over 50 s to 36 s.
 - **Cached** (14f632d), for small models. There the stream was a loss: it pushed out to memory what would have stayed in
   cache until its step. Each event is written straight to its bucket.
 

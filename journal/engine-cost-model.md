@@ -20,7 +20,7 @@ one machine. Three decisions follow from them and from nothing else:
 **What we got wrong at first.** The model priced only events. A thread that got many small populations then had far more
 to do than the others, and a projection with many narrow tiles looked free. Both have a fixed cost in each step, which is now counted.
 
-**Does it choose well?** Seconds from launch to the last commit, on 32 threads, medians of five:
+**Does it choose well?** Seconds from launch to the last commit, on 32 threads, as the median build plus the median run of five:
 
 | | `auto` | `stored` | `drawn` |
 |---|--:|--:|--:|

@@ -9,8 +9,8 @@ Times are seconds a biological second on 32 threads of a Xeon, engine only.
 ## The design (a4fcd02)
 
 Each population has a *history* of its recent spikes, with the step through which it is complete. A block may advance as
-far as the histories of its own sources allow. Nothing else holds it back, so areas that are joined by long delays drift
-apart by as much.
+far as the histories of its own sources allow. So areas that are joined by long delays drift apart by as much. The threads
+meet only at the end of a call of `advance`, or after 128 steps, which bounds the histories.
 
 A step's input is a sum of integers, so it can be gathered in parts and by anyone. What older spikes bring can be
 *prepared* before the newest are known. A thread first advances its own blocks, then prepares their coming steps, and
