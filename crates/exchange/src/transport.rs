@@ -18,6 +18,14 @@ pub trait Transport {
     ///
     /// Returns once there was a frame, or `wait` has passed, or another thread has woken it.
     fn receive(&mut self, wait: Duration, each: &mut dyn FnMut(Rank, &[u8])) -> Result<(), LinkError>;
+
+    /// For each peer on another machine whose link has carried frames: the median round trip since the last call,
+    /// or, if no ping came back, how long one has been overdue.
+    ///
+    /// A round trip includes the wait behind earlier frames, and until either end next calls `receive`.
+    fn take_round_trips(&mut self) -> Vec<(Rank, Duration)> {
+        Vec::new()
+    }
 }
 
 /// A link is lost for the rest of the epoch. It is reported once, and the other links go on.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use nix::sys::signal::{Signal, kill};
 use ranvier_epoch::Term;
 use ranvier_exchange::Transport;
-use ranvier_exchange::tcp::{Listener, Tcp};
+use ranvier_exchange::tcp::{Listener, Peer, Tcp};
 use ranvier_store::Store;
 
 use crate::lab::{Lab, eventually};
@@ -60,10 +60,10 @@ fn a_rank_talks_to_whoever_has_the_secret_in_the_store() {
     let is_first = |member: &ranvier_epoch::Member| member.process.pid.cast_signed() == first.pid().as_raw();
     let place = term.members.iter().position(is_first).unwrap();
     let (rank, listeners) = (term.ranks_of(place).start, &term.members[place].listeners);
-    let peers = [(rank, SocketAddr::new(listeners.ip, listeners.ports[0]))];
+    let peers = [Peer { rank, address: SocketAddr::new(listeners.ip, listeners.ports[0]), is_local: false }];
     let mut listener = Listener::bind(Ipv4Addr::LOCALHOST.into(), None).unwrap();
     let (secret, timeout) = (secret_of(&lab, "store"), Duration::from_secs(1000));
-    let mut tcp = Tcp::connect(&mut listener, rank + 1, term.number, secret, &peers, timeout, false);
+    let mut tcp = Tcp::connect(&mut listener, rank + 1, term.number, secret, &peers, timeout, Duration::ZERO);
     eventually("a frame from the rank", || {
         let mut has_come = false;
         tcp.receive(Duration::from_millis(10), &mut |_, _| has_come = true).unwrap();

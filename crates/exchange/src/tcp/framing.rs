@@ -1,4 +1,4 @@
-//! Frames on a byte stream: each follows its length.
+//! Messages on a byte stream: each follows its length and its kind.
 
 use std::io::{self, ErrorKind, Read, Write};
 
@@ -9,26 +9,52 @@ use crate::MAX_FRAME_BYTES;
 /// An empty buffer larger than this was grown by a burst, and is given back.
 const KEPT_BYTES: usize = 1 << 18;
 
+/// What a message is for. Only frames leave the transport.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Frame,
+    Ping,
+    Pong,
+}
+
+impl Kind {
+    /// In the order of their numbers on the wire.
+    const ALL: [Self; 3] = [Self::Frame, Self::Ping, Self::Pong];
+}
+
 /// What the kernel has not taken yet.
 #[derive(Default)]
 pub struct Outbox {
     bytes: BytesMut,
     grown: bool,
+    /// How many of the bytes must go before the last pong has gone.
+    through_pong: usize,
 }
 
 impl Outbox {
-    pub fn push(&mut self, frame: &[u8]) {
-        assert!(frame.len() <= MAX_FRAME_BYTES, "a frame of {} bytes is too long", frame.len());
-        self.bytes.put_u32_le(frame.len() as u32);
-        self.bytes.extend_from_slice(frame);
+    pub fn push(&mut self, kind: Kind, body: &[u8]) {
+        assert!(body.len() <= MAX_FRAME_BYTES, "a frame of {} bytes is too long", body.len());
+        self.bytes.put_u32_le(body.len() as u32 | (kind as u32) << 24);
+        self.bytes.extend_from_slice(body);
         self.grown |= self.bytes.len() > KEPT_BYTES;
+    }
+
+    /// Does nothing while the last pong still waits here, so a peer that pings and never reads takes no memory.
+    pub fn push_pong(&mut self) {
+        if self.through_pong == 0 {
+            self.push(Kind::Pong, &[]);
+            self.through_pong = self.bytes.len();
+        }
     }
 
     /// Writes until the kernel is full.
     pub fn flush(&mut self, stream: &mut impl Write) -> io::Result<()> {
         while !self.bytes.is_empty() {
             match stream.write(&self.bytes) {
-                Ok(count) => self.bytes.advance(count),
+                Ok(count) => {
+                    self.bytes.advance(count);
+                    self.through_pong = self.through_pong.saturating_sub(count);
+                }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
                 Err(error) => return Err(error),
             }
@@ -40,12 +66,12 @@ impl Outbox {
     }
 }
 
-/// The start of a frame whose end is still on its way.
+/// The start of a message whose end is still on its way.
 #[derive(Default)]
 pub struct Inbox(Vec<u8>);
 
 impl Inbox {
-    /// Reads all that has arrived. Frames that arrive whole are handed over straight from `scratch`.
+    /// Reads all that has arrived. Messages that arrive whole are handed over straight from `scratch`.
     ///
     /// A short read shows that nothing is left, which saves a system call. Only the end of the stream can hide
     /// behind one, so the caller says whether the stream is `closing`.
@@ -54,7 +80,7 @@ impl Inbox {
         stream: &mut impl Read,
         closing: bool,
         scratch: &mut [u8],
-        each: &mut impl FnMut(&[u8]),
+        each: &mut impl FnMut(Kind, &[u8]),
     ) -> io::Result<()> {
         loop {
             let count = match stream.read(scratch) {
@@ -64,10 +90,10 @@ impl Inbox {
                 Err(error) => return Err(error),
             };
             if self.0.is_empty() {
-                self.0.extend_from_slice(split_frames(&scratch[..count], each)?);
+                self.0.extend_from_slice(split_messages(&scratch[..count], each)?);
             } else {
                 self.0.extend_from_slice(&scratch[..count]);
-                let used = self.0.len() - split_frames(&self.0, each)?.len();
+                let used = self.0.len() - split_messages(&self.0, each)?.len();
                 self.0.drain(..used);
                 if self.0.is_empty() {
                     self.0.shrink_to(KEPT_BYTES);
@@ -80,18 +106,16 @@ impl Inbox {
     }
 }
 
-/// Hands over the whole frames at the start of `bytes`, and returns the rest.
-fn split_frames<'a>(mut bytes: &'a [u8], each: &mut impl FnMut(&[u8])) -> io::Result<&'a [u8]> {
-    while let Some((length, rest)) = bytes.split_first_chunk() {
-        let length = u32::from_le_bytes(*length) as usize;
-        if length > MAX_FRAME_BYTES {
-            return Err(io::Error::new(
-                ErrorKind::InvalidData,
-                format!("it announced a frame of {length} bytes"),
-            ));
-        }
-        let Some((frame, rest)) = rest.split_at_checked(length) else { break };
-        each(frame);
+/// Hands over the whole messages at the start of `bytes`, and returns the rest.
+fn split_messages<'a>(mut bytes: &'a [u8], each: &mut impl FnMut(Kind, &[u8])) -> io::Result<&'a [u8]> {
+    while let Some((&[low, middle, high, number], rest)) = bytes.split_first_chunk() {
+        let length = u32::from_le_bytes([low, middle, high, 0]) as usize;
+        let Some(&kind) = Kind::ALL.get(usize::from(number)).filter(|_| length <= MAX_FRAME_BYTES) else {
+            let message = format!("it announced a message of kind {number} and {length} bytes");
+            return Err(io::Error::new(ErrorKind::InvalidData, message));
+        };
+        let Some((body, rest)) = rest.split_at_checked(length) else { break };
+        each(kind, body);
         bytes = rest;
     }
     Ok(bytes)
@@ -109,7 +133,7 @@ mod tests {
     /// The frames in `stream`, read `chunk` bytes at a time, and how it ended.
     fn read(mut stream: &[u8], chunk: usize) -> (Vec<Vec<u8>>, ErrorKind) {
         let mut frames = Vec::new();
-        let mut each = |frame: &[u8]| frames.push(frame.to_vec());
+        let mut each = |_, frame: &[u8]| frames.push(frame.to_vec());
         let end = Inbox::default().drain(&mut stream, true, &mut vec![0; chunk], &mut each);
         (frames, end.unwrap_err().kind())
     }
@@ -121,7 +145,7 @@ mod tests {
         far.write_all(b"\x04\0\0\0full").unwrap();
         // The frame fills the scratch space exactly, so that it takes a second read to find the stream empty.
         let mut frames = 0;
-        Inbox::default().drain(&mut near, false, &mut [0; 8], &mut |_| frames += 1).unwrap();
+        Inbox::default().drain(&mut near, false, &mut [0; 8], &mut |_, _| frames += 1).unwrap();
         assert_eq!(frames, 1);
     }
 
@@ -130,11 +154,21 @@ mod tests {
         let (mut near, far) = UnixStream::pair().unwrap();
         near.write_all(b"never read, so that closing resets the stream").unwrap();
         drop(far);
-        let reading = Inbox::default().drain(&mut near, true, &mut [0; 8], &mut |_| {});
+        let reading = Inbox::default().drain(&mut near, true, &mut [0; 8], &mut |_, _| {});
         assert_eq!(reading.unwrap_err().kind(), ErrorKind::ConnectionReset);
         let mut outbox = Outbox::default();
-        outbox.push(b"frame");
+        outbox.push(Kind::Frame, b"frame");
         assert_eq!(outbox.flush(&mut near).unwrap_err().kind(), ErrorKind::BrokenPipe);
+    }
+
+    #[test]
+    fn a_flood_of_pings_gets_one_pong_until_that_has_gone() {
+        let (mut outbox, mut stream) = (Outbox::default(), Vec::new());
+        for _ in 0..2 {
+            (0..1000).for_each(|_| outbox.push_pong());
+            outbox.flush(&mut stream).unwrap();
+        }
+        assert_eq!(stream, [0, 0, 0, 2, 0, 0, 0, 2]);
     }
 
     proptest! {
@@ -142,10 +176,10 @@ mod tests {
         fn frames_survive_any_cut_until_one_is_oversized(
             frames in vec(vec(any::<u8>(), 0..200), 0..20),
             chunk in 1..500usize,
-            oversized in MAX_FRAME_BYTES as u32 + 1..,
+            oversized in prop_oneof![MAX_FRAME_BYTES as u32 + 1..1 << 24, (Kind::ALL.len() as u32) << 24..],
         ) {
             let (mut outbox, mut stream) = (Outbox::default(), Vec::new());
-            frames.iter().for_each(|frame| outbox.push(frame));
+            frames.iter().for_each(|frame| outbox.push(Kind::Frame, frame));
             outbox.flush(&mut stream).unwrap();
             prop_assert_eq!(read(&stream, chunk), (frames.clone(), ErrorKind::UnexpectedEof));
             stream.extend(oversized.to_le_bytes());

@@ -12,10 +12,11 @@ use mio::net::TcpStream;
 use mio::{Interest, Registry};
 use ranvier_plan::Rank;
 
-use super::Slot;
 use super::call::{Call, tune};
-use super::framing::{Inbox, Outbox};
+use super::framing::{Inbox, Kind, Outbox};
 use super::handshake::{Credentials, Proof};
+use super::round_trips::RoundTrips;
+use super::{Peer, Slot};
 
 /// A peer in another epoch hangs up. It is called again after this long, doubled each time up to the longest.
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
@@ -36,6 +37,8 @@ pub struct Link {
     index: usize,
     state: State,
     outbox: Outbox,
+    /// Only a link to another machine is timed.
+    round_trips: Option<RoundTrips>,
     call: Option<Call>,
     next_call: Instant,
     pause: Duration,
@@ -51,7 +54,8 @@ enum State {
 }
 
 impl Link {
-    pub fn new(peer: Rank, address: SocketAddr, index: usize, context: &Context) -> Self {
+    pub fn new(peer: &Peer, index: usize, context: &Context) -> Self {
+        let &Peer { rank: peer, address, is_local } = peer;
         let calls = peer < context.credentials.me;
         Self {
             peer,
@@ -59,6 +63,7 @@ impl Link {
             index,
             state: if calls { State::Calling } else { State::Awaiting },
             outbox: Outbox::default(),
+            round_trips: (!is_local).then(RoundTrips::default),
             call: None,
             next_call: if calls { context.now } else { next_probe(context) },
             pause: FIRST_PAUSE,
@@ -113,7 +118,8 @@ impl Link {
 
     pub fn send(&mut self, frame: &[u8]) -> io::Result<()> {
         if !matches!(self.state, State::Lost) {
-            self.outbox.push(frame);
+            self.outbox.push(Kind::Frame, frame);
+            self.ping_if_due();
         }
         self.flush()
     }
@@ -128,13 +134,31 @@ impl Link {
         let State::Open(stream, inbox) = &mut self.state else { return Ok(()) };
         let closing = event.is_read_closed() || event.is_error();
         if event.is_readable() || closing {
-            inbox.drain(stream, closing, scratch, &mut |frame| each(self.peer, frame))?;
+            let mut has_frames = false;
+            inbox.drain(stream, closing, scratch, &mut |kind, body| match kind {
+                Kind::Frame => {
+                    has_frames = true;
+                    each(self.peer, body);
+                }
+                Kind::Ping => self.outbox.push_pong(),
+                Kind::Pong => {
+                    self.round_trips.iter_mut().for_each(|trips| trips.receive_pong(Instant::now()))
+                }
+            })?;
+            if has_frames {
+                self.ping_if_due();
+            }
             self.shows_life(context);
         }
         self.flush()
     }
 
+    pub fn take_round_trip(&mut self, now: Instant) -> Option<Duration> {
+        self.round_trips.as_mut()?.take_median(now)
+    }
+
     pub fn close(&mut self) {
+        self.round_trips = None;
         (self.state, self.call, self.outbox) = (State::Lost, None, Outbox::default());
     }
 
@@ -146,6 +170,14 @@ impl Link {
         self.state = State::Open(stream, Inbox::default());
         self.shows_life(context);
         self.flush()
+    }
+
+    /// Not before the link is open, or the time that the peer takes to build would count as a round trip.
+    fn ping_if_due(&mut self) {
+        let is_open = matches!(self.state, State::Open(..));
+        if is_open && self.round_trips.as_mut().is_some_and(|trips| trips.start_ping(Instant::now())) {
+            self.outbox.push(Kind::Ping, &[]);
+        }
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -9,6 +9,7 @@ mod handshake;
 mod link;
 mod listener;
 mod lobby;
+mod round_trips;
 mod slot;
 
 use std::collections::VecDeque;
@@ -27,8 +28,6 @@ use self::lobby::Lobby;
 use self::slot::Slot;
 use crate::{LinkError, Transport};
 
-/// How long a rank that has its cores to itself looks for frames before it sleeps.
-const SPIN: Duration = Duration::from_micros(500);
 /// Peers are read between handfuls of new connections, so that a flood of those starves nobody.
 const ACCEPTS_AT_ONCE: usize = 16;
 /// Bounds the descriptors that a rank spends on quiet peers.
@@ -36,12 +35,23 @@ const PROBES_AT_ONCE: usize = 64;
 /// The links are looked over at least this often.
 const TICK: Duration = Duration::from_millis(100);
 
+/// A rank to link with.
+#[derive(Clone, Copy, Debug)]
+pub struct Peer {
+    /// Its rank in this epoch.
+    pub rank: Rank,
+    /// Where it listens.
+    pub address: SocketAddr,
+    /// Whether it is on the same machine.
+    pub is_local: bool,
+}
+
 /// One rank's connections for one epoch. Dropping it closes them, which its peers see as a lost link.
 pub struct Tcp<'a> {
     listener: &'a mut Listener,
     credentials: Credentials,
     timeout: Duration,
-    spin: bool,
+    spin: Duration,
     /// Ascending by peer.
     links: Vec<Link>,
     lobby: Lobby,
@@ -58,24 +68,23 @@ impl<'a> Tcp<'a> {
     /// they wait for the handshake, which goes on inside [`receive`](Transport::receive).
     ///
     /// A peer is lost when its port refuses, its connection ends, or its host is out of reach for `timeout`.
-    /// Set `spin` if no other process wants this core.
+    /// A wait looks for frames for `spin` before it sleeps, which pays if no other process wants this core.
     pub fn connect(
         listener: &'a mut Listener,
         me: Rank,
         epoch: u64,
         secret: [u8; 32],
-        peers: &[(Rank, SocketAddr)],
+        peers: &[Peer],
         timeout: Duration,
-        spin: bool,
+        spin: Duration,
     ) -> Self {
         let credentials = Credentials::new(me, epoch, &secret);
         let now = Instant::now();
         let context = Context { credentials: &credentials, registry: listener.poll.registry(), timeout, now };
         let mut peers = peers.to_vec();
-        peers.sort_unstable();
-        let links = peers.into_iter().zip(0..);
+        peers.sort_unstable_by_key(|peer| peer.rank);
         Self {
-            links: links.map(|((peer, address), index)| Link::new(peer, address, index, &context)).collect(),
+            links: peers.iter().zip(0..).map(|(peer, index)| Link::new(peer, index, &context)).collect(),
             listener,
             credentials,
             timeout,
@@ -194,7 +203,7 @@ impl Transport for Tcp<'_> {
             if self.backlog {
                 self.accept();
             }
-            let busy = self.backlog || !self.unreported.is_empty() || (self.spin && now - began < SPIN);
+            let busy = self.backlog || !self.unreported.is_empty() || now - began < self.spin;
             let sleep = if busy { Duration::ZERO } else { wait.saturating_sub(now - began) };
             if let Err(error) =
                 self.listener.poll.poll(&mut self.events, Some(sleep.min(self.next_tick - now)))
@@ -214,6 +223,11 @@ impl Transport for Tcp<'_> {
                 return Ok(());
             }
         }
+    }
+
+    fn take_round_trips(&mut self) -> Vec<(Rank, Duration)> {
+        let now = Instant::now();
+        self.links.iter_mut().filter_map(|link| Some((link.peer, link.take_round_trip(now)?))).collect()
     }
 }
 

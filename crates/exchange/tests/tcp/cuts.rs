@@ -104,9 +104,9 @@ fn a_cut_shorter_than_the_timeout_is_ridden_out() {
     in_namespace(|| {
         let ([mut a, mut b], addresses) = listeners();
         let patient = |port, me: Rank| {
-            let peer = (1 - me, addresses[1 - me as usize]);
+            let peer = Peer { rank: 1 - me, address: addresses[1 - me as usize], is_local: false };
             End {
-                tcp: Tcp::connect(port, me, 1, SECRET, &[peer], PATIENCE, false),
+                tcp: Tcp::connect(port, me, 1, SECRET, &[peer], PATIENCE, Duration::ZERO),
                 frames: vec![],
                 lost: vec![],
             }

@@ -8,12 +8,13 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use ranvier_exchange::tcp::{Listener, Tcp};
+use ranvier_exchange::tcp::{Listener, Peer, Tcp};
 use ranvier_exchange::{LinkError, Transport};
 use ranvier_plan::Rank;
 
 const SECRET: [u8; 32] = [7; 32];
 const TIMEOUT: Duration = Duration::from_secs(2);
+const SPIN: Duration = Duration::from_micros(500);
 /// Only turns a hang into a failure.
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -43,8 +44,9 @@ impl<'a> End<'a> {
         epoch: u64,
         secret: [u8; 32],
     ) -> Self {
-        let peers: Vec<_> = (0..).zip(addresses.iter().copied()).filter(|&(rank, _)| rank != me).collect();
-        let tcp = Tcp::connect(listener, me, epoch, secret, &peers, TIMEOUT, me % 2 == 1);
+        let others = (0..).zip(addresses).filter(|&(rank, _)| rank != me);
+        let peers: Vec<_> = others.map(|(rank, &address)| Peer { rank, address, is_local: false }).collect();
+        let tcp = Tcp::connect(listener, me, epoch, secret, &peers, TIMEOUT, me % 2 * SPIN);
         Self { tcp, frames: Vec::new(), lost: Vec::new() }
     }
 

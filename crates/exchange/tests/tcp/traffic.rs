@@ -128,6 +128,35 @@ fn all_peers_are_called_at_once_but_only_64_are_probed_at_once() {
 }
 
 #[test]
+fn a_round_trip_includes_the_time_that_the_peer_did_not_read() {
+    const BUSY: Duration = Duration::from_millis(300);
+    let ([mut a, mut b], addresses) = listeners();
+    let (mut zero, mut one) = (End::new(&mut a, 0, &addresses), End::new(&mut b, 1, &addresses));
+    assert_linked(&mut zero, &mut one);
+    // An idle link is not timed.
+    until(|| {
+        repeat_for(BUSY, || turn(&mut zero, &mut one));
+        zero.tcp.take_round_trips().is_empty()
+    });
+    zero.send(1, b"followed by a ping");
+    repeat_for(BUSY, || zero.turn());
+    let is_slow = |trips: Vec<(Rank, Duration)>| matches!(trips[..], [(1, trip)] if trip >= BUSY);
+    assert!(is_slow(zero.tcp.take_round_trips()), "while it is overdue");
+    // Whatever is sent after the pong arrives after it.
+    run_until(&mut [&mut one], |ends| !ends[0].frames.is_empty());
+    one.send(0, b"after the pong");
+    run_until(&mut [&mut zero], |ends| !ends[0].frames.is_empty());
+    assert!(is_slow(zero.tcp.take_round_trips()), "once it is answered");
+}
+
+#[test]
+fn a_transport_can_move_to_another_thread() {
+    let ([mut a, mut b], addresses) = listeners();
+    let (mut zero, mut one) = (End::new(&mut a, 0, &addresses), End::new(&mut b, 1, &addresses));
+    thread::scope(|scope| _ = scope.spawn(move || assert_linked(&mut zero, &mut one)));
+}
+
+#[test]
 fn another_thread_can_end_a_wait() {
     let ([mut port], addresses) = listeners();
     let waker = port.waker();

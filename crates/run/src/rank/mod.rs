@@ -7,12 +7,13 @@ mod recorder;
 mod stepper;
 
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 use std::{io, thread};
 
 use ranvier_engine::{Checkpoint, CpuEngine, NUMERICS_VERSION};
 use ranvier_epoch::{Assignment, Effort, Listeners, Order, Report};
 use ranvier_exchange::Transport;
-use ranvier_exchange::tcp::{Listener, Tcp};
+use ranvier_exchange::tcp::{Listener, Peer, Tcp};
 use ranvier_model::Step;
 use ranvier_plan::Rank;
 use ranvier_store::RankWindow;
@@ -26,6 +27,8 @@ use crate::control::{News, Setup, Team};
 use crate::host;
 use crate::pulse::metronome;
 
+/// How long a rank that has its cores to itself looks for frames before it sleeps.
+const SPIN: Duration = Duration::from_micros(500);
 /// On a slower network a spin rarely sees the answer, and takes the core from whatever carries it.
 const LATENCY_WORTH_SPINNING_S: f64 = 200e-6;
 
@@ -58,9 +61,12 @@ impl Fabric for Listener {
             ));
         }
         let Assignment { epoch, plan, ranks, addresses, secret, .. } = assignment;
-        let peers: Vec<_> = peers.iter().map(|&peer| (peer, addresses[peer as usize])).collect();
+        let local = plan.ranks_of(plan.machine_of(ranks.start));
+        let peer =
+            |&rank: &Rank| Peer { rank, address: addresses[rank as usize], is_local: local.contains(&rank) };
+        let peers: Vec<_> = peers.iter().map(peer).collect();
         let is_near = plan.machines().len() == 1 || plan.costs().latency_s < LATENCY_WORTH_SPINNING_S;
-        let spin = setup.resources.own_cores && is_near;
+        let spin = if setup.resources.own_cores && is_near { SPIN } else { Duration::ZERO };
         Ok(Tcp::connect(self, ranks.start, *epoch, *secret, &peers, setup.timeout, spin))
     }
 }
