@@ -42,3 +42,30 @@ then poll the store. Guessing MPI is no better: `srun` starts it only with the r
 - `srun --mem` outside an allocation sets no variable for its tasks. There, only the cgroup tells the limit.
 - The sum that ends a job was first declared without a type, and so was received as 32 bits though sent as 64. The
   crate does not hold the two together, and every test passed. The same slip in the benchmark gave a wrong count.
+
+## Four faults that a review found by reading
+
+Each got a test, which was first run on the old code.
+
+**A stop during a long build exited with 1.** The thread that must finalise MPI was inside the build, and the others gave up
+on it after 60 s. Waiting longer would run into the scheduler's SIGKILL. Exiting with 75 without finalising leaves the code to
+each launcher's idea of a crash. So under MPI the build has a thread of its own, which a dismissed rank leaves behind. The test
+makes a build endless by turning a connection list into a pipe.
+
+**The thread level that MPI grants was ignored.** Less than `MPI_THREAD_FUNNELED` is now refused. The test preloads a wrapper
+that makes the real library grant `MPI_THREAD_SINGLE`.
+
+**One slow peer held up the frames to all.** There was one queue and one credit of 8 MiB. Equal shares of the credit would
+leave a hub 8 KiB for each of 1,024 ranks, less than one of its frames. Now each peer has a queue and 16 KiB of its own, and
+borrows up to 1 MiB from the 8 that are shared. Credit is spent piece by piece, since a whole frame too many for each peer would
+not fit MPI's buffer.
+
+That did not pass the test, because we had been wrong above: `MPI_Bsend` does not always return at once. Within a node Open MPI
+has a ring of 4 KiB for each pair of processes, and the debugger found the sender waiting inside `MPI_Bsend` for room in it.
+`MPI_Isend` would never wait, but it takes `unsafe` code to keep a buffer with its request, and we have none outside the kernels.
+So for a peer on the same node the outbox also counts what its messages take of that ring. The test passes in shared memory
+and over Open MPI's TCP. Another library or fabric may have such a limit of its own; then a sender waits for a slow peer, which
+costs time and nothing else. The extra marks do not show: 2 s of the microcircuit at scale 0.3 on 8 ranks spent 0.11, 0.08 and
+0.09 s on the exchange before, and 0.11, 0.09 and 0.09 s after, with the same digest.
+
+**Ranks with different `--from`** were told apart already, since b479547. The test now also has two different parents.

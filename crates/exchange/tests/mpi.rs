@@ -1,8 +1,9 @@
 //! The MPI transport between real processes. The test starts copies of itself under Open MPI's `mpirun`.
 
-use std::env;
+use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
+use std::{env, fs, thread};
 
 use bytes::Bytes;
 use mpi::traits::Communicator;
@@ -11,7 +12,7 @@ use ranvier_exchange::{MAX_FRAME_BYTES, Transport};
 
 const RANKS: u32 = 3;
 /// Around the end of a piece, and enough of the largest to overflow MPI's buffer if nothing held them back.
-const LENGTHS: [usize; 7] = [0, 1, 3991, 3992, 3993, 7992, MAX_FRAME_BYTES];
+const LENGTHS: [usize; 8] = [0, 1, 900, 3991, 3992, 3993, 7992, MAX_FRAME_BYTES];
 const FRAMES: usize = 100 * LENGTHS.len();
 
 fn frame(epoch: u64, from: u32, number: usize) -> Bytes {
@@ -19,20 +20,56 @@ fn frame(epoch: u64, from: u32, number: usize) -> Bytes {
     (0..LENGTHS[number % LENGTHS.len()]).map(|index| ((index + salt) % 251) as u8).collect()
 }
 
-#[test]
-fn floods_arrive_whole_in_order_and_in_their_own_epoch() {
-    if env::var_os("OMPI_COMM_WORLD_RANK").is_some() {
-        return take_part();
+/// Runs the calling test in each process of a job, with a folder that they share.
+fn in_a_job(take_part: impl FnOnce(u32, &mut Endpoint, &Path)) {
+    if let Some(folder) = env::var_os("SHARED_FOLDER") {
+        let (universe, _) = mpi::initialize_with_threading(mpi::Threading::Funneled).unwrap();
+        let process = universe.world().rank() as u32;
+        let mut endpoint = Endpoint::new(universe);
+        take_part(process, &mut endpoint, folder.as_ref());
+        return endpoint.close();
     }
-    let mut mpirun = Command::new("mpirun");
+    let (folder, mut mpirun) = (tempfile::tempdir().unwrap(), Command::new("mpirun"));
     mpirun.args(["--allow-run-as-root", "--oversubscribe", "--timeout", "300", "-n", &RANKS.to_string()]);
-    assert!(mpirun.arg(env::current_exe().unwrap()).status().unwrap().success());
+    mpirun.arg(env::current_exe().unwrap()).args(["--exact", thread::current().name().unwrap()]);
+    mpirun.env("SHARED_FOLDER", folder.path()).env("TMPDIR", folder.path());
+    assert!(mpirun.status().unwrap().success());
 }
 
-fn take_part() {
-    let (universe, _) = mpi::initialize_with_threading(mpi::Threading::Funneled).unwrap();
-    let process = universe.world().rank() as u32;
-    let mut endpoint = Endpoint::new(universe);
+/// Process 2 makes no call to MPI, as during a build, until process 1 has all its frames from process 0.
+#[test]
+fn a_peer_that_does_not_receive_holds_up_only_its_own_frames() {
+    in_a_job(|process, endpoint, folder| {
+        let received = |process: u32| folder.join(process.to_string());
+        let peers: Vec<_> = (0..RANKS).map(|peer| (peer, peer as i32)).collect();
+        let mut links = endpoint.connect(1, &peers, false);
+        if process == 0 {
+            for peer in [2, 1] {
+                (0..FRAMES).for_each(|number| links.send(peer, frame(1, peer, number)).unwrap());
+            }
+            return;
+        }
+        while process == 2 && !received(1).exists() {
+            thread::sleep(Duration::from_millis(10));
+        }
+        let mut count = 0;
+        while count < FRAMES {
+            let mut check = |_, bytes: &[u8]| {
+                assert!(bytes == frame(1, process, count));
+                count += 1;
+            };
+            links.receive(Duration::from_secs(1), &mut check).unwrap();
+        }
+        fs::write(received(process), "").unwrap();
+    });
+}
+
+#[test]
+fn floods_arrive_whole_in_order_and_in_their_own_epoch() {
+    in_a_job(|process, endpoint, _| flood(process, endpoint));
+}
+
+fn flood(process: u32, endpoint: &mut Endpoint) {
     for epoch in 1..=3 {
         // Each epoch numbers the ranks anew.
         let rank_of = |process| (process + epoch as u32) % RANKS;
@@ -53,5 +90,4 @@ fn take_part() {
             links.receive(Duration::from_secs(1), &mut check).unwrap();
         }
     }
-    endpoint.close();
 }

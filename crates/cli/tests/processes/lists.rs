@@ -10,7 +10,7 @@ use crate::lab::{Lab, results};
 
 const LIST: &str = "list.parquet";
 
-fn lab_with_list() -> Lab {
+pub fn lab_with_list() -> Lab {
     let projection = format!("source = 'A/E'\ntarget = 'B/E'\nrule.list = '{LIST}'\nweight = 400\ndelay = 1");
     let lab = Lab::with_model(&format!("{}\n[[projections]]\n{projection}", include_str!("two-areas.toml")));
     write_list(&lab, 0..200);
@@ -24,7 +24,7 @@ fn write_list(lab: &Lab, rows: impl Iterator<Item = u32>) {
         .unwrap();
 }
 
-fn first_file(lab: &Lab, folder: &str) -> PathBuf {
+pub fn first_file(lab: &Lab, folder: &str) -> PathBuf {
     let entries = walkdir::WalkDir::new(lab.path(folder)).sort_by_file_name().into_iter().map(Result::unwrap);
     entries.map(walkdir::DirEntry::into_path).find(|path| path.is_file()).unwrap()
 }

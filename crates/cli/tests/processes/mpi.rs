@@ -3,13 +3,15 @@
 use std::ffi::OsStr;
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::PermissionsExt;
-use std::process::{Output, Stdio};
+use std::process::{Command, Output, Stdio};
 
 use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
+use nix::sys::stat::Mode;
+use nix::unistd::{Pid, mkfifo};
 use procfs::process::all_processes;
 
 use crate::lab::{Job, Lab, eventually, results};
+use crate::lists::{first_file, lab_with_list};
 
 /// Each lab keeps MPI's files to itself, since launches race for the directory that they would share.
 fn mpirun(lab: &Lab, options: &str) -> Lab {
@@ -103,6 +105,50 @@ fn a_signal_commits_and_asks_to_be_launched_again() {
 }
 
 #[test]
+fn a_signal_does_not_wait_for_a_build() {
+    // The job checks its connection list, and then waits for its turn behind another launch.
+    let lab = lab_with_list();
+    let earlier = lab.start_run("store", "");
+    lab.await_commit("store");
+    let mut job = mpirun(&lab, "-n 3").start_run("store", "");
+    eventually("the job's notice", || lab.status("store")["machines"].as_array().unwrap().len() == 2);
+
+    // Nobody writes to this pipe, so a build that opens it never ends.
+    let copy = first_file(&lab, "store/connection-lists");
+    fs::rename(&copy, lab.path("copy")).unwrap();
+    mkfifo(&copy, Mode::S_IRWXU).unwrap();
+    drop(earlier);
+    eventually("the job's epoch", || lab.status("store")["machines"][0]["ranks"] == 3);
+    eventually("a build", || ranks(&lab).into_iter().any(is_opening_a_pipe));
+
+    job.signal(Signal::SIGUSR1);
+    assert_eq!(job.exit_code(), Some(75));
+    fs::rename(lab.path("copy"), &copy).unwrap();
+    lab.finish_and_compare("store", "");
+}
+
+fn is_opening_a_pipe(pid: Pid) -> bool {
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+    let mut waits = threads.filter_map(|thread| fs::read_to_string(thread.path().join("wchan")).ok());
+    waits.any(|function| ["wait_for_partner", "fifo_open"].contains(&function.as_str()))
+}
+
+#[test]
+fn a_library_that_allows_no_threads_is_refused() {
+    const NO_THREADS: &str = "#include <mpi.h>
+        int MPI_Init_thread(int *argc, char ***argv, int required, int *provided) {
+            return PMPI_Init_thread(argc, argv, MPI_THREAD_SINGLE, provided);
+        }";
+    let lab = Lab::new();
+    fs::write(lab.path("single.c"), NO_THREADS).unwrap();
+    let mut compile = Command::new("mpicc");
+    compile.args(["-shared", "-fPIC", "single.c", "-o", "single.so"]).current_dir(lab.path(""));
+    assert!(compile.status().unwrap().success());
+    let lab = mpirun(&lab, &format!("-n 2 -x LD_PRELOAD={}", lab.path("single.so").display()));
+    assert!(refusal(&lab, "").contains("MPI_THREAD_FUNNELED"));
+}
+
+#[test]
 fn a_killed_rank_ends_the_job() {
     for rank in [0, 2] {
         last_words(&mpirun(&Lab::new(), "-n 3"), rank, Signal::SIGKILL);
@@ -160,6 +206,8 @@ fn copies_that_would_not_make_one_run_are_refused() {
     lab.run("warm", 5.0, "");
     let forked = other.replace("--out other", "--out store --from warm");
     assert!(refusal(&mpirun(&lab, &forked), "").contains("job array"));
+    lab.run("warmer", 5.0, "");
+    assert!(refusal(&mpirun(&lab, &forked), "--from warmer").contains("job array"));
     let foreign = lab.under("env PMI_RANK=0 PMI_SIZE=4 MPI_LOCALNRANKS=4");
     assert!(refusal(&foreign, "").contains("4 copies were started"));
 }

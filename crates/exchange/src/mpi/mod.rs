@@ -48,7 +48,7 @@ pub struct Endpoint {
 }
 
 impl Endpoint {
-    /// Takes over MPI, on the thread that initialised it.
+    /// Takes over MPI, on the thread that initialised it. All processes must call this together.
     pub fn new(mut universe: Universe) -> Self {
         Self {
             world: universe.world(),

@@ -6,7 +6,7 @@
 
 mod roll_call;
 
-use std::sync::mpsc;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -21,8 +21,11 @@ use crate::crew::serve_as_recruit;
 use crate::rank::{Fabric, Post, RankThreads};
 use crate::{Error, Node};
 
-/// How long a rank that is done waits for the others. One may be in the middle of a build.
+/// How long a rank that is done waits for the others, whose machines may still be committing or collecting.
 const FAREWELL: Duration = Duration::from_secs(60);
+
+/// How often a rank that is being built checks whether it is still wanted.
+const DISMISSAL_POLL: Duration = Duration::from_millis(50);
 
 /// This process's part in an MPI job. If it ends without [leaving](Self::leave), the launcher ends the job.
 pub struct MpiJob {
@@ -103,5 +106,22 @@ impl Fabric for Links {
             "machines from outside this MPI job take part in the same run; stop them, or use another store",
         )?;
         Ok(self.endpoint.connect(assignment.epoch, &peers, setup.resources.own_cores))
+    }
+
+    /// No process of the job can end in good order until this thread has finalised MPI. A build cannot be
+    /// interrupted, so it gets a thread of its own, which a dismissed rank leaves behind.
+    fn build<T: Send + 'static>(
+        &self,
+        build: impl FnOnce() -> T + Send + 'static,
+        is_dismissed: impl Fn() -> bool,
+    ) -> Option<T> {
+        let (done, built) = mpsc::channel();
+        thread::Builder::new().name("build".to_owned()).spawn(move || done.send(build()).ok()).ok()?;
+        loop {
+            match built.recv_timeout(DISMISSAL_POLL) {
+                Err(RecvTimeoutError::Timeout) if !is_dismissed() => {}
+                outcome => return outcome.ok(),
+            }
+        }
     }
 }

@@ -41,10 +41,17 @@ impl Directory {
 /// Initialises MPI.
 pub fn attend(tasks: Option<u32>, purpose: &str) -> Result<(Universe, Directory, Seat), Error> {
     host::raise_open_file_limit();
-    let (universe, _) = mpi::initialize_with_threading(Threading::Funneled)
+    let (universe, granted) = mpi::initialize_with_threading(Threading::Funneled)
         .ok_or_else(|| Error::Refused("MPI is already in use in this process".to_owned()))?;
     // Finalising waits for all, so a process that fails must not.
     let universe = ManuallyDrop::new(universe);
+    if granted < Threading::Funneled {
+        return Err(Error::Refused(format!(
+            "this MPI library ({}) allows a process only one thread, and a rank has several; use one that \
+             supports MPI_THREAD_FUNNELED, or start one copy on each node, with --transport tcp",
+            library()
+        )));
+    }
     let world = universe.world();
     check(&world, tasks, purpose)?;
 
@@ -72,8 +79,7 @@ pub fn attend(tasks: Option<u32>, purpose: &str) -> Result<(Universe, Directory,
 
 fn check(world: &SimpleCommunicator, tasks: Option<u32>, purpose: &str) -> Result<(), Error> {
     if let Some(tasks) = tasks.filter(|&tasks| tasks != world.size() as u32) {
-        let library = mpi::environment::library_version().unwrap_or_default();
-        let library = library.split([',', '\n']).next().unwrap_or_default();
+        let library = library();
         return Err(Error::Refused(format!(
             "{tasks} copies were started, but MPI ({library}) joins {}; use the mpirun of that library, \
              or give srun the --mpi that suits it (see `srun --mpi=list`)",
@@ -89,6 +95,12 @@ fn check(world: &SimpleCommunicator, tasks: Option<u32>, purpose: &str) -> Resul
         ));
     }
     Ok(())
+}
+
+/// The name and version of the MPI library.
+fn library() -> String {
+    let description = mpi::environment::library_version().unwrap_or_default();
+    description.split([',', '\n']).next().unwrap_or_default().to_owned()
 }
 
 /// In the block that is reserved for addresses that lead nowhere.

@@ -43,6 +43,15 @@ pub trait Fabric {
         assignment: &Assignment,
         peers: &[Rank],
     ) -> Result<impl Transport, String>;
+
+    /// Runs a rank's `build`. It may give up on it, with `None`, once the rank `is_dismissed`.
+    fn build<T: Send + 'static>(
+        &self,
+        build: impl FnOnce() -> T + Send + 'static,
+        _is_dismissed: impl Fn() -> bool,
+    ) -> Option<T> {
+        Some(build())
+    }
 }
 
 impl Fabric for Listener {
@@ -173,11 +182,13 @@ impl Post {
 
         let owned = plan.owned(network, rank);
         let config = resources.engine_config(network, plan, &owned, assignment.until - assignment.start);
-        let states = assignment.states.take();
-        let checkpoint = states.as_deref().map(|states| Checkpoint { step: assignment.start, states });
-        let built = CpuEngine::build(network.clone(), *seed, &owned, &config, checkpoint);
-        drop(states);
-        let engine = match built {
+        let (shared, seed, step, states) =
+            (network.clone(), *seed, assignment.start, assignment.states.take());
+        let build = move || {
+            let checkpoint = states.as_deref().map(|states| Checkpoint { step, states });
+            CpuEngine::build(shared, seed, &owned, &config, checkpoint)
+        };
+        let engine = match fabric.build(build, || self.reports.is_closed())? {
             Ok(engine) => Box::new(engine),
             Err(error) => {
                 let reason = format!("rank {rank} cannot be built: {error}");
