@@ -30,6 +30,7 @@ pub struct Setup {
     pub resources: Resources,
     pub ip: IpAddr,
     pub ports: Option<RangeInclusive<u16>>,
+    pub shared_memory: bool,
     /// How long a process or a link may be silent.
     pub timeout: Duration,
     /// The program and its first arguments, for starting more processes.

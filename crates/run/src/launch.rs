@@ -42,6 +42,8 @@ pub struct Launch {
     pub layout: Layout,
     /// Whether measured costs may change the plan.
     pub replan: bool,
+    /// Whether the ranks of this machine may exchange spikes through shared memory, and not only through sockets.
+    pub shared_memory: bool,
     /// How this machine gets on with others.
     pub cluster: Cluster,
     /// A program and its first arguments, which reach [`work`](crate::work) when followed by
@@ -105,6 +107,7 @@ impl Launch {
             resources,
             ip,
             ports: self.cluster.ports.clone(),
+            shared_memory: self.shared_memory,
             timeout: settings.timeout,
             command: self.command.clone(),
             slots: 0..self.layout.ranks,

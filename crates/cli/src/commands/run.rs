@@ -80,6 +80,7 @@ async fn machine(
         window_ms: args.window,
         layout,
         replan: !args.no_replan,
+        shared_memory: !args.no_shared_memory,
         cluster: ranvier_run::Cluster { min_machines, spare, timeout, interface, address, ports },
         command,
         launched,

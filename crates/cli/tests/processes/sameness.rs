@@ -51,6 +51,13 @@ fn any_thread_count_and_synapse_mode() {
 }
 
 #[test]
+fn sockets_in_place_of_shared_memory() {
+    let options =
+        |exchange| format!("--ranks 7 --placement interleaved --exchange {exchange} --no-shared-memory");
+    assert_layouts_agree(["direct", "group"].map(options));
+}
+
+#[test]
 fn ranks_below_relays() {
     assert_layouts_agree(["--ranks 70 --placement area --window 25".to_owned()]);
 }

@@ -15,11 +15,15 @@ pub enum Kind {
     Frame,
     Ping,
     Pong,
+    /// Says where the sender's shared memory is.
+    Offer,
+    /// Ends the receiver's sleep, since there is a frame in its shared memory.
+    WakeUp,
 }
 
 impl Kind {
     /// In the order of their numbers on the wire.
-    const ALL: [Self; 3] = [Self::Frame, Self::Ping, Self::Pong];
+    const ALL: [Self; 5] = [Self::Frame, Self::Ping, Self::Pong, Self::Offer, Self::WakeUp];
 }
 
 /// What the kernel has not taken yet.
@@ -45,6 +49,10 @@ impl Outbox {
             self.push(Kind::Pong, &[]);
             self.through_pong = self.bytes.len();
         }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.bytes.is_empty()
     }
 
     /// Writes until the kernel is full.
@@ -80,7 +88,7 @@ impl Inbox {
         stream: &mut impl Read,
         closing: bool,
         scratch: &mut [u8],
-        each: &mut impl FnMut(Kind, &[u8]),
+        each: &mut impl FnMut(Kind, &[u8]) -> io::Result<()>,
     ) -> io::Result<()> {
         loop {
             let count = match stream.read(scratch) {
@@ -107,7 +115,10 @@ impl Inbox {
 }
 
 /// Hands over the whole messages at the start of `bytes`, and returns the rest.
-fn split_messages<'a>(mut bytes: &'a [u8], each: &mut impl FnMut(Kind, &[u8])) -> io::Result<&'a [u8]> {
+fn split_messages<'a>(
+    mut bytes: &'a [u8],
+    each: &mut impl FnMut(Kind, &[u8]) -> io::Result<()>,
+) -> io::Result<&'a [u8]> {
     while let Some((&[low, middle, high, number], rest)) = bytes.split_first_chunk() {
         let length = u32::from_le_bytes([low, middle, high, 0]) as usize;
         let Some(&kind) = Kind::ALL.get(usize::from(number)).filter(|_| length <= MAX_FRAME_BYTES) else {
@@ -115,7 +126,7 @@ fn split_messages<'a>(mut bytes: &'a [u8], each: &mut impl FnMut(Kind, &[u8])) -
             return Err(io::Error::new(ErrorKind::InvalidData, message));
         };
         let Some((body, rest)) = rest.split_at_checked(length) else { break };
-        each(kind, body);
+        each(kind, body)?;
         bytes = rest;
     }
     Ok(bytes)
@@ -133,7 +144,10 @@ mod tests {
     /// The frames in `stream`, read `chunk` bytes at a time, and how it ended.
     fn read(mut stream: &[u8], chunk: usize) -> (Vec<Vec<u8>>, ErrorKind) {
         let mut frames = Vec::new();
-        let mut each = |_, frame: &[u8]| frames.push(frame.to_vec());
+        let mut each = |_, frame: &[u8]| {
+            frames.push(frame.to_vec());
+            Ok(())
+        };
         let end = Inbox::default().drain(&mut stream, true, &mut vec![0; chunk], &mut each);
         (frames, end.unwrap_err().kind())
     }
@@ -145,7 +159,12 @@ mod tests {
         far.write_all(b"\x04\0\0\0full").unwrap();
         // The frame fills the scratch space exactly, so that it takes a second read to find the stream empty.
         let mut frames = 0;
-        Inbox::default().drain(&mut near, false, &mut [0; 8], &mut |_, _| frames += 1).unwrap();
+        Inbox::default()
+            .drain(&mut near, false, &mut [0; 8], &mut |_, _| {
+                frames += 1;
+                Ok(())
+            })
+            .unwrap();
         assert_eq!(frames, 1);
     }
 
@@ -154,7 +173,7 @@ mod tests {
         let (mut near, far) = UnixStream::pair().unwrap();
         near.write_all(b"never read, so that closing resets the stream").unwrap();
         drop(far);
-        let reading = Inbox::default().drain(&mut near, true, &mut [0; 8], &mut |_, _| {});
+        let reading = Inbox::default().drain(&mut near, true, &mut [0; 8], &mut |_, _| Ok(()));
         assert_eq!(reading.unwrap_err().kind(), ErrorKind::ConnectionReset);
         let mut outbox = Outbox::default();
         outbox.push(Kind::Frame, b"frame");

@@ -16,6 +16,7 @@ use super::call::{Call, tune};
 use super::framing::{Inbox, Kind, Outbox};
 use super::handshake::{Credentials, Proof};
 use super::round_trips::RoundTrips;
+use super::shared_memory::{Delivery, LARGEST_RING_BYTES, Rings};
 use super::{Peer, Slot};
 
 /// A peer in another epoch hangs up. It is called again after this long, doubled each time up to the longest.
@@ -30,6 +31,18 @@ pub struct Context<'a> {
     pub now: Instant,
 }
 
+/// Where messages are read to.
+pub struct Scratch {
+    socket: Box<[u8]>,
+    ring: Box<[u8]>,
+}
+
+impl Default for Scratch {
+    fn default() -> Self {
+        Self { socket: vec![0; 1 << 16].into(), ring: vec![0; LARGEST_RING_BYTES].into() }
+    }
+}
+
 pub struct Link {
     pub peer: Rank,
     address: SocketAddr,
@@ -37,6 +50,8 @@ pub struct Link {
     index: usize,
     state: State,
     outbox: Outbox,
+    /// Only a link within a machine has them.
+    rings: Option<Rings>,
     /// Only a link to another machine is timed.
     round_trips: Option<RoundTrips>,
     call: Option<Call>,
@@ -54,7 +69,7 @@ enum State {
 }
 
 impl Link {
-    pub fn new(peer: &Peer, index: usize, context: &Context) -> Self {
+    pub fn new(peer: &Peer, index: usize, rings: Option<Rings>, context: &Context) -> Self {
         let &Peer { rank: peer, address, is_local } = peer;
         let calls = peer < context.credentials.me;
         Self {
@@ -63,6 +78,7 @@ impl Link {
             index,
             state: if calls { State::Calling } else { State::Awaiting },
             outbox: Outbox::default(),
+            rings,
             round_trips: (!is_local).then(RoundTrips::default),
             call: None,
             next_call: if calls { context.now } else { next_probe(context) },
@@ -117,37 +133,52 @@ impl Link {
     }
 
     pub fn send(&mut self, frame: &[u8]) -> io::Result<()> {
-        if !matches!(self.state, State::Lost) {
-            self.outbox.push(Kind::Frame, frame);
-            self.ping_if_due();
+        if matches!(self.state, State::Lost) {
+            return Ok(());
         }
+        match self.rings.as_mut().map_or(Delivery::LeftToSocket, |rings| rings.send(frame)) {
+            Delivery::Written => return Ok(()),
+            Delivery::WrittenToSleeper => self.outbox.push(Kind::WakeUp, &[]),
+            Delivery::LeftToSocket => self.outbox.push(Kind::Frame, frame),
+        }
+        self.ping_if_due();
         self.flush()
+    }
+
+    /// Hands over the frames in shared memory, and says whether there is or may be work on the socket.
+    pub fn read_ring(
+        &mut self,
+        scratch: &mut Scratch,
+        each: &mut dyn FnMut(Rank, &[u8]),
+        context: &Context,
+    ) -> io::Result<bool> {
+        let (State::Open(..), Some(rings)) = (&self.state, &mut self.rings) else {
+            return Ok(!matches!(self.state, State::Lost));
+        };
+        let mut has_frames = false;
+        let expects_socket = rings.reader.drain(&mut scratch.ring, &mut |frame| {
+            has_frames = true;
+            each(self.peer, frame);
+        })?;
+        if has_frames {
+            self.shows_life(context);
+        }
+        Ok(expects_socket || !self.outbox.is_empty())
     }
 
     pub fn stream_ready(
         &mut self,
         event: &mio::event::Event,
-        scratch: &mut [u8],
+        scratch: &mut Scratch,
         each: &mut dyn FnMut(Rank, &[u8]),
         context: &Context,
     ) -> io::Result<()> {
-        let State::Open(stream, inbox) = &mut self.state else { return Ok(()) };
         let closing = event.is_read_closed() || event.is_error();
-        if event.is_readable() || closing {
-            let mut has_frames = false;
-            inbox.drain(stream, closing, scratch, &mut |kind, body| match kind {
-                Kind::Frame => {
-                    has_frames = true;
-                    each(self.peer, body);
-                }
-                Kind::Ping => self.outbox.push_pong(),
-                Kind::Pong => {
-                    self.round_trips.iter_mut().for_each(|trips| trips.receive_pong(Instant::now()))
-                }
-            })?;
-            if has_frames {
-                self.ping_if_due();
-            }
+        if matches!(self.state, State::Open(..)) && (event.is_readable() || closing) {
+            let outcome = self.read_stream(closing, scratch, each);
+            // Even if the peer is gone: its last frames may be there.
+            self.read_ring(scratch, each, context)?;
+            outcome?;
             self.shows_life(context);
         }
         self.flush()
@@ -158,7 +189,7 @@ impl Link {
     }
 
     pub fn close(&mut self) {
-        self.round_trips = None;
+        (self.rings, self.round_trips) = (None, None);
         (self.state, self.call, self.outbox) = (State::Lost, None, Outbox::default());
     }
 
@@ -168,8 +199,42 @@ impl Link {
         // Registering anew also reports the frames that came on the heels of the handshake.
         context.registry.reregister(&mut stream, Slot::Stream(self.index).into(), interest)?;
         self.state = State::Open(stream, Inbox::default());
+        if let Some(rings) = &self.rings {
+            self.outbox.push(Kind::Offer, &rings.offer);
+        }
         self.shows_life(context);
         self.flush()
+    }
+
+    fn read_stream(
+        &mut self,
+        closing: bool,
+        scratch: &mut Scratch,
+        each: &mut dyn FnMut(Rank, &[u8]),
+    ) -> io::Result<()> {
+        let State::Open(stream, inbox) = &mut self.state else { return Ok(()) };
+        let mut has_frames = false;
+        inbox.drain(stream, closing, &mut scratch.socket, &mut |kind, body| {
+            match (kind, &mut self.rings, &mut self.round_trips) {
+                (Kind::Frame, rings, _) => {
+                    if let Some(Rings { reader, .. }) = rings {
+                        reader.drain(&mut scratch.ring, &mut |earlier| each(self.peer, earlier))?;
+                        reader.count_socket_frame();
+                    }
+                    has_frames = true;
+                    each(self.peer, body);
+                }
+                (Kind::Ping, ..) => self.outbox.push_pong(),
+                (Kind::Pong, _, Some(round_trips)) => round_trips.receive_pong(Instant::now()),
+                (Kind::Offer, Some(rings), _) => rings.accept(body),
+                (Kind::Pong | Kind::Offer | Kind::WakeUp, ..) => {}
+            }
+            Ok(())
+        })?;
+        if has_frames {
+            self.ping_if_due();
+        }
+        Ok(())
     }
 
     /// Not before the link is open, or the time that the peer takes to build would count as a round trip.

@@ -4,6 +4,7 @@ use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use mio::net::TcpListener;
 use mio::{Interest, Poll};
@@ -18,13 +19,18 @@ const BACKLOG: i32 = 65_535;
 pub struct Listener {
     pub(super) socket: TcpListener,
     pub(super) poll: Poll,
-    waker: Waker,
+    pub(super) waker: Waker,
+    pub(super) shares_memory: bool,
     port: u16,
 }
 
 /// Interrupts a wait for frames from another thread.
 #[derive(Clone, Debug)]
-pub struct Waker(Arc<mio::Waker>);
+pub struct Waker {
+    /// A wait that only watches shared memory sees this, and one that sleeps is ended by the poller.
+    is_woken: Arc<AtomicBool>,
+    poller: Arc<mio::Waker>,
+}
 
 impl Listener {
     /// Listens on the first of `ports` that is free, or on any port.
@@ -38,8 +44,14 @@ impl Listener {
         })??;
         let poll = Poll::new()?;
         poll.registry().register(&mut socket, Slot::Listener.into(), Interest::READABLE)?;
-        let waker = Waker(Arc::new(mio::Waker::new(poll.registry(), Slot::Waker.into())?));
-        Ok(Self { port: socket.local_addr()?.port(), socket, poll, waker })
+        let poller = Arc::new(mio::Waker::new(poll.registry(), Slot::Waker.into())?);
+        let waker = Waker { is_woken: Arc::default(), poller };
+        Ok(Self { port: socket.local_addr()?.port(), socket, poll, waker, shares_memory: true })
+    }
+
+    /// Whether frames to and from the ranks of this machine go through shared memory where they can. By default they do.
+    pub fn with_shared_memory(self, shares_memory: bool) -> Self {
+        Self { shares_memory, ..self }
     }
 
     /// The port that was bound.
@@ -56,8 +68,14 @@ impl Listener {
 impl Waker {
     /// Ends the present wait, or else the next.
     pub fn wake(&self) {
+        self.is_woken.store(true, Ordering::Release);
         // Only a closed descriptor could refuse, and this one is owned.
-        let _ = self.0.wake();
+        let _ = self.poller.wake();
+    }
+
+    /// Whether it was woken since the last call.
+    pub(super) fn take(&self) -> bool {
+        self.is_woken.load(Ordering::Relaxed) && self.is_woken.swap(false, Ordering::Acquire)
     }
 }
 

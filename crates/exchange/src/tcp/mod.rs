@@ -2,6 +2,7 @@
 //!
 //! It runs on the caller's thread and only while it is called. Whether a peer can be reached is for the two
 //! kernels to find out, so a rank that builds or computes for minutes is never taken for lost.
+//! Between the ranks of one machine, most frames bypass the connection through shared memory.
 
 mod call;
 mod framing;
@@ -10,9 +11,12 @@ mod link;
 mod listener;
 mod lobby;
 mod round_trips;
+mod shared_memory;
 mod slot;
 
+use std::cell::Cell;
 use std::collections::VecDeque;
+use std::hint;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -22,9 +26,10 @@ use mio::Events;
 use ranvier_plan::Rank;
 
 use self::handshake::Credentials;
-use self::link::{Context, Link};
+use self::link::{Context, Link, Scratch};
 pub use self::listener::{Listener, Waker};
 use self::lobby::Lobby;
+use self::shared_memory::{Rings, Segment};
 use self::slot::Slot;
 use crate::{LinkError, Transport};
 
@@ -34,6 +39,8 @@ const ACCEPTS_AT_ONCE: usize = 16;
 const PROBES_AT_ONCE: usize = 64;
 /// The links are looked over at least this often.
 const TICK: Duration = Duration::from_millis(100);
+/// While all frames come through shared memory, the sockets are only looked at this often, for a peer's death.
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// A rank to link with.
 #[derive(Clone, Copy, Debug)]
@@ -54,12 +61,16 @@ pub struct Tcp<'a> {
     spin: Duration,
     /// Ascending by peer.
     links: Vec<Link>,
+    /// The indices of those that have rings in `segment`.
+    shared_links: Vec<usize>,
+    segment: Option<Segment>,
     lobby: Lobby,
     /// Whether connections may be waiting to be accepted.
     backlog: bool,
     next_tick: Instant,
+    next_poll: Instant,
     events: Events,
-    scratch: Box<[u8]>,
+    scratch: Scratch,
     unreported: VecDeque<LinkError>,
 }
 
@@ -83,8 +94,21 @@ impl<'a> Tcp<'a> {
         let context = Context { credentials: &credentials, registry: listener.poll.registry(), timeout, now };
         let mut peers = peers.to_vec();
         peers.sort_unstable_by_key(|peer| peer.rank);
+        let local = peers.iter().filter(|peer| peer.is_local).count();
+        let shares = listener.shares_memory && local > 0 && Segment::fits_file_limit(peers.len(), local);
+        // Whatever fails here, the sockets can carry everything.
+        let segment = shares.then(|| Segment::create(local).ok()).flatten();
+        let (mut links, mut shared_links) = (Vec::new(), Vec::new());
+        for (index, peer) in peers.iter().enumerate() {
+            let segment = segment.as_ref().filter(|_| peer.is_local);
+            let rings = segment.and_then(|segment| Rings::new(segment, shared_links.len()).ok());
+            shared_links.extend(rings.is_some().then_some(index));
+            links.push(Link::new(peer, index, rings, &context));
+        }
         Self {
-            links: peers.iter().zip(0..).map(|(peer, index)| Link::new(peer, index, &context)).collect(),
+            links,
+            shared_links,
+            segment,
             listener,
             credentials,
             timeout,
@@ -92,8 +116,9 @@ impl<'a> Tcp<'a> {
             lobby: Lobby::default(),
             backlog: true,
             next_tick: now,
+            next_poll: now,
             events: Events::with_capacity(256),
-            scratch: vec![0; 1 << 16].into(),
+            scratch: Scratch::default(),
             unreported: VecDeque::new(),
         }
     }
@@ -135,11 +160,33 @@ impl<'a> Tcp<'a> {
         }
     }
 
-    /// Serves the sockets that are ready, and says whether another thread asked for attention.
-    fn serve(&mut self, now: Instant, each: &mut dyn FnMut(Rank, &[u8])) -> bool {
+    /// Hands over the frames in shared memory, and says whether any link needs its socket to be watched.
+    fn read_rings(&mut self, now: Instant, each: &mut dyn FnMut(Rank, &[u8])) -> bool {
         let registry = self.listener.poll.registry();
         let context = Context { credentials: &self.credentials, registry, timeout: self.timeout, now };
-        let mut woken = false;
+        let mut needs_sockets = self.shared_links.len() < self.links.len();
+        for &index in &self.shared_links {
+            let link = &mut self.links[index];
+            match link.read_ring(&mut self.scratch, each, &context) {
+                Ok(needs_socket) => needs_sockets |= needs_socket,
+                Err(cause) => self.unreported.extend(settle(link, Err(cause)).err()),
+            }
+        }
+        needs_sockets
+    }
+
+    /// Finds the sockets that are ready.
+    fn poll(&mut self, sleep: Duration) {
+        if let Err(error) = self.listener.poll.poll(&mut self.events, Some(sleep)) {
+            assert_eq!(error.kind(), ErrorKind::Interrupted, "the poller is broken: {error}");
+        }
+    }
+
+    /// Serves the sockets that were found ready.
+    fn serve(&mut self, now: Instant, each: &mut dyn FnMut(Rank, &[u8])) {
+        self.next_poll = now + POLL_INTERVAL;
+        let registry = self.listener.poll.registry();
+        let context = Context { credentials: &self.credentials, registry, timeout: self.timeout, now };
         for event in &self.events {
             let (index, outcome) = match event.token().into() {
                 Slot::Stream(index) => {
@@ -169,14 +216,10 @@ impl<'a> Tcp<'a> {
                     self.backlog = true;
                     continue;
                 }
-                Slot::Waker => {
-                    woken = true;
-                    continue;
-                }
+                Slot::Waker => continue,
             };
             self.unreported.extend(settle(&mut self.links[index], outcome).err());
         }
-        woken
     }
 
     fn index_of(&self, peer: Rank) -> Option<usize> {
@@ -193,8 +236,14 @@ impl Transport for Tcp<'_> {
     }
 
     fn receive(&mut self, wait: Duration, each: &mut dyn FnMut(Rank, &[u8])) -> Result<(), LinkError> {
+        let has_frames = Cell::new(false);
+        let each = &mut |peer, frame: &[u8]| {
+            has_frames.set(true);
+            each(peer, frame);
+        };
         let began = Instant::now();
         let mut now = began;
+        let mut is_woken = self.listener.waker.take();
         loop {
             if now >= self.next_tick {
                 self.tick(now);
@@ -203,25 +252,34 @@ impl Transport for Tcp<'_> {
             if self.backlog {
                 self.accept();
             }
-            let busy = self.backlog || !self.unreported.is_empty() || now - began < self.spin;
-            let sleep = if busy { Duration::ZERO } else { wait.saturating_sub(now - began) };
-            if let Err(error) =
-                self.listener.poll.poll(&mut self.events, Some(sleep.min(self.next_tick - now)))
-            {
-                assert_eq!(error.kind(), ErrorKind::Interrupted, "the poller is broken: {error}");
+            let waited = now - began;
+            let is_drowsy = (self.spin..wait).contains(&waited) && !self.backlog && !is_woken;
+            if is_drowsy {
+                self.segment.iter().for_each(|segment| segment.sleep_flag.raise());
             }
-            now = Instant::now();
-            let mut heard = false;
-            let woken = self.serve(now, &mut |peer, frame| {
-                heard = true;
-                each(peer, frame);
-            });
+            let needs_sockets = self.read_rings(now, each);
+            let sleeps = is_drowsy && !has_frames.get() && self.unreported.is_empty();
+            let polls = sleeps || needs_sockets || now >= self.next_poll;
+            if polls {
+                self.poll(if sleeps { (wait - waited).min(self.next_tick - now) } else { Duration::ZERO });
+                now = Instant::now();
+            }
+            if is_drowsy {
+                self.segment.iter().for_each(|segment| segment.sleep_flag.lower());
+            }
+            if polls {
+                self.serve(now, each);
+                self.read_rings(now, each);
+            }
             if let Some(error) = self.unreported.pop_front() {
                 return Err(error);
             }
-            if heard || woken || now - began >= wait {
+            is_woken = is_woken || self.listener.waker.take();
+            if has_frames.get() || is_woken || now - began >= wait {
                 return Ok(());
             }
+            hint::spin_loop();
+            now = Instant::now();
         }
     }
 

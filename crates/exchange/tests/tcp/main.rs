@@ -1,6 +1,7 @@
 //! The TCP transport, on real sockets.
 
 mod cuts;
+mod one_machine;
 mod strangers;
 mod traffic;
 
@@ -24,6 +25,11 @@ fn listeners<const N: usize>() -> ([Listener; N], [SocketAddr; N]) {
     (listeners, addresses)
 }
 
+fn peers_of(me: Rank, addresses: &[SocketAddr], is_local: bool) -> Vec<Peer> {
+    let others = (0..).zip(addresses).filter(|&(rank, _)| rank != me);
+    others.map(|(rank, &address)| Peer { rank, address, is_local }).collect()
+}
+
 /// A transport, and all that it has reported.
 struct End<'a> {
     tcp: Tcp<'a>,
@@ -44,9 +50,16 @@ impl<'a> End<'a> {
         epoch: u64,
         secret: [u8; 32],
     ) -> Self {
-        let others = (0..).zip(addresses).filter(|&(rank, _)| rank != me);
-        let peers: Vec<_> = others.map(|(rank, &address)| Peer { rank, address, is_local: false }).collect();
-        let tcp = Tcp::connect(listener, me, epoch, secret, &peers, TIMEOUT, me % 2 * SPIN);
+        Self::among(listener, me, &peers_of(me, addresses, false), epoch, secret)
+    }
+
+    /// The same as `new`, with all ranks on one machine.
+    fn local(listener: &'a mut Listener, me: Rank, addresses: &[SocketAddr]) -> Self {
+        Self::among(listener, me, &peers_of(me, addresses, true), 1, SECRET)
+    }
+
+    fn among(listener: &'a mut Listener, me: Rank, peers: &[Peer], epoch: u64, secret: [u8; 32]) -> Self {
+        let tcp = Tcp::connect(listener, me, epoch, secret, peers, TIMEOUT, me % 2 * SPIN);
         Self { tcp, frames: Vec::new(), lost: Vec::new() }
     }
 

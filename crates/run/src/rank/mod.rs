@@ -92,7 +92,8 @@ pub struct RankThreads {
 
 impl RankThreads {
     pub fn over_tcp(setup: Setup) -> io::Result<Self> {
-        let mut listener = Listener::bind(setup.ip, setup.ports.clone())?;
+        let mut listener =
+            Listener::bind(setup.ip, setup.ports.clone())?.with_shared_memory(setup.shared_memory);
         let listeners = Listeners { ip: setup.ip, ports: vec![listener.port()] };
         let waker = listener.waker();
         let (rank, post) = Self::new(setup, listeners, Box::new(move || waker.wake()))?;

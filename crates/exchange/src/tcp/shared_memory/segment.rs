@@ -1,0 +1,199 @@
+//! The memory in which a rank receives, and how its peers come to map it.
+//!
+//! For each epoch a rank makes one *segment* of shared memory, with a ring for each peer on its machine to
+//! write to. It is a memfd, which has no name in any directory, so nothing is left behind when a process is killed.
+//!
+//! ```text
+//! | first page: is the owner asleep? | ring of one peer | ring of the next | ...
+//! ```
+//!
+//! The rank *offers* each peer its ring over their connection. The peer maps only that ring and the first page. If it
+//! cannot, it says nothing and goes on using the socket.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering, fence};
+
+use bytes::{Buf, BufMut};
+use rustix::fs::{MemfdFlags, SealFlags};
+use rustix::param::page_size;
+use rustix::process::{Resource, getrlimit};
+use vm_memory::{FileOffset, MmapRegion, VolatileMemory};
+
+use super::ring::{RingReader, RingWriter};
+use crate::tcp::handshake;
+
+/// A rank's rings share this much, but each has at least a page.
+const ALL_RINGS_BYTES: usize = 512 << 10;
+/// A longer frame goes over the socket, and takes long enough to decode that the system calls do not matter.
+pub const LARGEST_RING_BYTES: usize = 64 << 10;
+/// Each mapped peer takes a descriptor. These are left for probes, unproved callers and the rest of the process.
+const SPARE_FILES: usize = 256;
+
+pub struct Segment {
+    file: Arc<File>,
+    /// Random, and part of the file's name.
+    id: u128,
+    ring_bytes: usize,
+    pub sleep_flag: SleepFlag,
+}
+
+impl Segment {
+    /// Whether a rank with this many sockets may also open the segments of `rings` peers.
+    pub fn fits_file_limit(sockets: usize, rings: usize) -> bool {
+        getrlimit(Resource::Nofile)
+            .current
+            .is_none_or(|limit| (sockets + rings + SPARE_FILES) as u64 <= limit)
+    }
+
+    pub fn create(rings: usize) -> io::Result<Self> {
+        let ring_pages = (ALL_RINGS_BYTES / rings).min(LARGEST_RING_BYTES) / page_size();
+        let ring_bytes = ring_pages.max(1) * page_size();
+        let id = u128::from_le_bytes(handshake::nonce()?);
+        let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
+        let file = Arc::new(File::from(rustix::fs::memfd_create(name(id), flags)?));
+        file.set_len((page_size() + rings * ring_bytes) as u64)?;
+        // Touching a page that was cut off the file would kill whoever has it mapped.
+        rustix::fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
+        Ok(Self { sleep_flag: SleepFlag(map(&file, 0, page_size())?), file, id, ring_bytes })
+    }
+
+    /// The reading end of a ring, and what to tell the peer that is to write to it.
+    pub fn ring(&self, index: usize) -> io::Result<(RingReader, Offer)> {
+        let (start, bytes) = (page_size() + index * self.ring_bytes, self.ring_bytes);
+        let (pid, descriptor) = (std::process::id(), self.file.as_raw_fd());
+        let offer = Offer { pid, descriptor, id: self.id, start: start as u64, bytes: bytes as u32 };
+        Ok((RingReader::new(map(&self.file, offer.start, bytes)?), offer))
+    }
+}
+
+/// Where a peer finds its ring.
+#[derive(Clone, Copy)]
+pub struct Offer {
+    pid: u32,
+    descriptor: i32,
+    id: u128,
+    start: u64,
+    bytes: u32,
+}
+
+impl Offer {
+    pub fn encode(&self) -> Vec<u8> {
+        let mut message = Vec::new();
+        message.put_u32_le(self.pid);
+        message.put_i32_le(self.descriptor);
+        message.put_u128_le(self.id);
+        message.put_u64_le(self.start);
+        message.put_u32_le(self.bytes);
+        message
+    }
+
+    pub fn decode(mut message: &[u8]) -> io::Result<Self> {
+        Ok(Self {
+            pid: message.try_get_u32_le()?,
+            descriptor: message.try_get_i32_le()?,
+            id: message.try_get_u128_le()?,
+            start: message.try_get_u64_le()?,
+            bytes: message.try_get_u32_le()?,
+        })
+    }
+
+    /// The writing end of the ring, and its reader's flag. Fails if the reader belongs to another user or container.
+    pub fn accept(&self) -> io::Result<(RingWriter, SleepFlag)> {
+        // In another container the same numbers can name any file or device, which must not even be opened.
+        let path = format!("/proc/{}/fd/{}", self.pid, self.descriptor);
+        self.check_name(&path)?;
+        let file = Arc::new(File::options().read(true).write(true).open(path)?);
+        // The descriptor may have been closed and used again in between.
+        self.check_name(&format!("/proc/self/fd/{}", file.as_raw_fd()))?;
+
+        let bytes = self.bytes as usize;
+        let cannot_shrink = rustix::fs::fcntl_get_seals(&file)?.contains(SealFlags::SHRINK);
+        let is_inside = self.start.saturating_add(bytes as u64) <= file.metadata()?.len();
+        if !(cannot_shrink && is_inside && bytes.is_multiple_of(page_size())) {
+            return Err(ErrorKind::InvalidData.into());
+        }
+        Ok((RingWriter::new(map(&file, self.start, bytes)?), SleepFlag(map(&file, 0, page_size())?)))
+    }
+
+    fn check_name(&self, link: &str) -> io::Result<()> {
+        let is_segment = fs::read_link(link)?.as_os_str() == &*format!("/memfd:{} (deleted)", name(self.id));
+        if is_segment { Ok(()) } else { Err(ErrorKind::NotFound.into()) }
+    }
+}
+
+/// Tells writers that the owner of a segment sleeps, and has to be woken through a socket.
+///
+/// The owner raises it and then looks at its rings. A writer fills a ring and then looks at the flag. Each has a
+/// fence in between, so at least one of them sees what the other did, and no wake-up is lost.
+pub struct SleepFlag(MmapRegion);
+
+impl SleepFlag {
+    pub fn raise(&self) {
+        self.word().store(1, Ordering::Relaxed);
+        fence(Ordering::SeqCst);
+    }
+
+    pub fn lower(&self) {
+        self.word().store(0, Ordering::Relaxed);
+    }
+
+    /// Lowers the flag, and says whether it was raised. So only the first of many writers wakes the owner.
+    pub fn take(&self) -> bool {
+        fence(Ordering::SeqCst);
+        self.word().load(Ordering::Relaxed) != 0 && self.word().swap(0, Ordering::Relaxed) != 0
+    }
+
+    fn word(&self) -> &AtomicU32 {
+        self.0.get_atomic_ref(0).expect("a page holds a word")
+    }
+}
+
+fn name(id: u128) -> String {
+    format!("ranvier-{id:032x}")
+}
+
+fn map(file: &Arc<File>, start: u64, bytes: usize) -> io::Result<MmapRegion> {
+    MmapRegion::from_file(FileOffset::from_arc(file.clone(), start), bytes).map_err(io::Error::other)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_true_offer_is_accepted() {
+        let segment = Segment::create(2).unwrap();
+        let (_, offer) = segment.ring(1).unwrap();
+        let message = offer.encode();
+        assert!(Offer::decode(&message).unwrap().accept().is_ok());
+        assert!(Offer::decode(&message[1..]).is_err());
+
+        let other = Segment::create(2).unwrap();
+        let unsealed = File::from(rustix::fs::memfd_create(name(offer.id), MemfdFlags::CLOEXEC).unwrap());
+        unsealed.set_len(1 << 20).unwrap();
+        for wrong in [
+            Offer { pid: u32::MAX, ..offer },
+            Offer { descriptor: other.file.as_raw_fd(), ..offer },
+            Offer { descriptor: unsealed.as_raw_fd(), ..offer },
+            Offer { start: offer.start + page_size() as u64, ..offer },
+            Offer { start: offer.start - 1, ..offer },
+            Offer { start: u64::MAX, ..offer },
+            Offer { bytes: 0, ..offer },
+            Offer { bytes: 8, ..offer },
+        ] {
+            assert!(wrong.accept().is_err());
+        }
+    }
+
+    #[test]
+    fn one_writer_wakes_a_sleeper() {
+        let segment = Segment::create(2).unwrap();
+        let [first, second] = [0, 1].map(|index| segment.ring(index).unwrap().1.accept().unwrap().1);
+        assert!(!first.take());
+        segment.sleep_flag.raise();
+        assert!(second.take() && !first.take() && !second.take());
+    }
+}
