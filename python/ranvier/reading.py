@@ -169,8 +169,8 @@ class Run:
             with contextlib.suppress(StoreUnavailableError):
                 # Asking first means that no window can slip in between the last look and the end.
                 over = until() if until else self.finished
-                self._log.refresh()
-                for window in self._log.windows(after):
+                committed, _ = self._log.refresh()
+                for window in self._log.windows(after, committed):
                     yield self._spikes(chosen, after, window["end"])
                     after = window["end"]
                 if over:
@@ -189,11 +189,11 @@ class Run:
 
     def windows(self) -> list[Window]:
         """Return all that were committed."""
-        self._log.refresh()
+        committed, _ = self._log.refresh()
         ms = self._clock.ms
         return [
             Window(ms(it["start"]), ms(it["end"]), it["epoch"], _when(it), np.array(it["counts"], np.int64))
-            for it in self._log.windows(0)
+            for it in self._log.windows(0, committed)
         ]
 
     def timing(self, epoch: int | None = None) -> Timing:
@@ -277,7 +277,7 @@ class Run:
     ) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
         if self._has_slice(chosen):
             raise UsageError("windows count only whole populations; give a `bin` to count a slice")
-        windows = [it for it in self._log.windows(after) if it["start"] < through and after < through]
+        windows = self._log.windows(after, through)
         edges = [windows[0]["start"] if windows else after, *(it["end"] for it in windows)]
         counts = np.array([it["counts"] for it in windows], np.int64).reshape(-1, len(self.populations))
         counts = counts.T[np.isin(list(self.populations), [it.name for it in chosen])]
@@ -304,7 +304,7 @@ class Run:
         edges = np.append(np.arange(after, through, width), through)
         counts = np.zeros((len(chosen), len(edges) - 1), np.int64)
         # A window at a time, so that memory does not grow with the run.
-        for window in self._log.windows(after):
+        for window in self._log.windows(after, through):
             span = max(window["start"], after), min(window["end"], through)
             steps, neurons = self._log.spikes(*span, bounds(chosen))
             np.add.at(

@@ -2,7 +2,7 @@
 
 use ranvier_model::Step;
 use ranvier_plan::Rank;
-use ranvier_store::{History, StoreError};
+use ranvier_store::{LogSummary, StoreError};
 
 /// News for a progress bar or a batch log.
 #[derive(Clone, Debug, PartialEq)]
@@ -60,7 +60,7 @@ pub struct Outcome {
     /// Why it left.
     pub ending: Ending,
     /// The log as it then stood: the commit point, spike counts and digest.
-    pub history: History,
+    pub log: LogSummary,
     /// What the windows cost that were committed since this launch.
     pub cost: Cost,
 }
@@ -76,7 +76,8 @@ pub enum Ending {
     Aborted,
 }
 
-/// Totals over all machines. Zero where nothing was committed, except `synapses`.
+/// Totals over all machines. Zero where nothing was committed, except `synapses` and `busiest_over_mean`, which
+/// are then those of the last commit.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Cost {
     /// Steps committed.
@@ -103,6 +104,8 @@ pub struct Cost {
     pub wait_s: f64,
     /// Encoding windows, and waiting for commits.
     pub commit_s: f64,
+    /// How long the busiest rank computed under the last plan, over the mean.
+    pub busiest_over_mean: f64,
 }
 
 /// Why a machine gave up. The store is intact, and the same command resumes once the cause is gone.

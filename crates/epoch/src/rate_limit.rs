@@ -5,6 +5,11 @@ use ranvier_store::Commit;
 
 use crate::Error;
 
+/// How many steps [`check`] looks back.
+pub(crate) fn span(network: &Network, limit_hz: f64, window: Step) -> Step {
+    window.max(network.ceil_to_steps(1e3 / limit_hz))
+}
+
 /// Fails if a population was too fast at the end of `commits`. Every machine reads the same commits, and so
 /// they all stop. Sources fire as they are told, and are exempt.
 ///
@@ -14,7 +19,7 @@ use crate::Error;
 /// so the population must also have fired more than once a neuron.
 pub(crate) fn check(network: &Network, limit_hz: f64, window: Step, commits: &[Commit]) -> Result<(), Error> {
     let Some(last) = commits.last() else { return Ok(()) };
-    let latest_start = last.end().saturating_sub(window.max(network.ceil_to_steps(1e3 / limit_hz)));
+    let latest_start = last.end().saturating_sub(span(network, limit_hz, window));
     let first = &commits[commits.partition_point(|commit| commit.start <= latest_start).saturating_sub(1)];
     let grid = TimeGrid::new(network.dt_ms);
 

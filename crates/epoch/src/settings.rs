@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ranvier_model::{Model, Network, Step};
-use ranvier_store::Store;
+use ranvier_store::{LOG_CHECKPOINT_INTERVAL, Store};
 use serde::{Deserialize, Serialize};
 
 /// Leaves 20 s for the rebuild and the first window, if the next commit is to follow a loss within 30 s.
@@ -60,6 +60,8 @@ pub struct Settings {
     pub replan: bool,
     /// Stop when a population fires faster than this over a window.
     pub max_rate_hz: Option<f64>,
+    /// How many records a leader lets pass between two checkpoints of the log.
+    pub log_checkpoint_interval: u64,
 }
 
 impl Settings {
@@ -77,6 +79,7 @@ impl Settings {
             carrier: ranvier_plan::Carrier::default(),
             replan: true,
             max_rate_hz: None,
+            log_checkpoint_interval: LOG_CHECKPOINT_INTERVAL,
         }
     }
 }

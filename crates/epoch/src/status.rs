@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ranvier_model::Step;
 use ranvier_plan::Rank;
-use ranvier_store::{Glance, Store, StoreError};
+use ranvier_store::{LogSummary, Store, StoreError};
 
 use crate::notice::{Notice, read_notices};
 use crate::pace::Pace;
@@ -23,7 +23,7 @@ pub struct Status {
     /// The last epoch that had members.
     pub term: Option<Term>,
     /// The commit point, spike counts and digest.
-    pub log: Glance,
+    pub log: LogSummary,
 }
 
 /// What a run is doing.
@@ -54,7 +54,7 @@ pub struct Presence {
     pub step: Option<Step>,
 }
 
-/// Glances at the log and reads all notices. With one look there is only the wall clock to tell a notice's age by,
+/// Reads the end of the log and all notices. With one look there is only the wall clock to tell a notice's age by,
 /// so `now_unix_ms` should be within a second or two of the machines' clocks. `has_ended` is as
 /// [`Crew::has_outlived`](crate::Crew::has_outlived).
 pub async fn status(
@@ -65,10 +65,10 @@ pub async fn status(
     // In this order, a run that ends meanwhile is seen as finished and not as stopped.
     let notices = read_notices(store, Vec::new(), true).await?.into_iter().filter_map(|(_, notice)| notice);
     let notices: Vec<_> = notices.filter(|notice| !has_ended(&notice.process)).collect();
-    let log = store.glance().await?;
-    let epochs = log.epochs.iter().map(Term::of).collect::<Result<Vec<_>, _>>()?;
-    let charter = epochs.last().map(|latest| latest.charter.clone());
-    let term = epochs.iter().rfind(|term| !term.members.is_empty());
+    let log = store.existing_summary().await?;
+    let charter = log.epoch().map(Term::of).transpose()?.map(|latest| latest.charter);
+    let term = log.epoch_with_members().map(Term::of).transpose()?;
+    let term = term.as_ref();
 
     let timeout = charter.as_ref().map_or(crate::DEFAULT_TIMEOUT, |charter| charter.timeout);
     let pace = Pace::new(timeout, notices.len(), 0);
@@ -93,6 +93,7 @@ pub async fn status(
     let is_silent = |machine: &&Presence| machine.silence.is_none_or(|silence| silence > 3 * pace.beat);
     let silent = names(machines.iter().filter(is_silent).map(|machine| &machine.process));
     let first_silent = machines.iter().find(is_silent).map(|machine| machine.ranks.start);
+    let is_any_member_heard = machines.iter().any(|machine| !is_silent(&machine));
     let others = alive.iter().filter(|notice| term.is_none_or(|term| term.place_of(notice.id()).is_none()));
     machines.extend(others.map(|notice| presence(&notice.process, 0..0)));
 
@@ -101,9 +102,9 @@ pub async fn status(
         if log.is_finished() { State::Finished } else { State::Stopped }
     } else if let Some(why) = leading.and_then(|notice| notice.waiting.clone()) {
         State::Waiting(why)
-    } else if !silent.is_empty() {
+    } else if !silent.is_empty() && is_any_member_heard {
         State::Waiting(format!("for a sign of life from {silent}"))
-    } else if term.is_none() || leading.is_none() {
+    } else if !is_any_member_heard || leading.is_none() {
         State::Waiting("for its machines to find each other".into())
     } else {
         State::Running

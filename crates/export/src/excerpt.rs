@@ -3,41 +3,63 @@
 use std::ops::Range;
 
 use ranvier_model::{Model, ModelError, Network, NeuronId, Spike, Step, TimeGrid};
-use ranvier_store::{Commit, Event, History, Query, Reader, Roster, Store, StoreError};
+use ranvier_store::{Commit, Epoch, Event, History, LogSummary, Query, Reader, Roster, Store, StoreError};
 use serde_json::{Value, json};
 
 /// A fixed part of a run. It reads the same each time, also while the run goes on.
 #[derive(Debug)]
 pub struct Excerpt {
     store: Store,
-    history: History,
+    log: LogSummary,
+    /// Those that overlap the span.
+    commits: Vec<Commit>,
     populations: Vec<usize>,
     span: Range<Step>,
 }
 
 impl Excerpt {
-    /// The steps of `query` that `history` has committed, for the populations that the query touches.
-    pub fn new(store: Store, history: History, query: &Query) -> Self {
-        let genesis = history.genesis();
+    /// The steps of `query` that `log` has committed, for the populations that the query touches.
+    pub async fn new(store: Store, log: LogSummary, query: &Query) -> Result<Self, StoreError> {
+        let mut excerpt = Self::without_commits(store, log, query);
+        excerpt.commits = excerpt.store.commits(&excerpt.log, excerpt.span()).await?;
+        Ok(excerpt)
+    }
+
+    /// The same, for a caller that has read the whole log already.
+    pub fn of_history(store: Store, history: &History, query: &Query) -> Self {
+        let mut excerpt = Self::without_commits(store, LogSummary::clone(history), query);
+        let overlaps =
+            |commit: &&Commit| commit.start < excerpt.span.end && excerpt.span.start < commit.end();
+        excerpt.commits = history.commits().iter().filter(overlaps).cloned().collect();
+        excerpt
+    }
+
+    fn without_commits(store: Store, log: LogSummary, query: &Query) -> Self {
+        let genesis = log.genesis();
         let is_asked = |Roster { neurons, .. }: &Roster| {
             let touches = |asked: &Range<NeuronId>| asked.start < neurons.end && neurons.start < asked.end;
             query.neurons.as_ref().is_none_or(|ranges| ranges.iter().any(touches))
         };
         let indices = 0..genesis.populations.len();
         let populations = indices.filter(|&index| is_asked(&genesis.populations[index])).collect();
-        let start = query.steps.start().saturating_sub(1).clamp(genesis.start(), history.committed());
-        let end = (*query.steps.end()).clamp(start, history.committed());
-        Self { store, history, populations, span: start..end }
+        let start = query.steps.start().saturating_sub(1).clamp(genesis.start(), log.committed());
+        let end = (*query.steps.end()).clamp(start, log.committed());
+        Self { store, log, commits: Vec::new(), populations, span: start..end }
     }
 
-    /// The whole run's log.
-    pub fn history(&self) -> &History {
-        &self.history
+    /// Where the whole run stands.
+    pub fn log(&self) -> &LogSummary {
+        &self.log
+    }
+
+    /// The epoch with which the whole run began.
+    pub(crate) async fn first_epoch(&self) -> Result<Option<Epoch>, StoreError> {
+        self.store.epoch(&self.log, 1).await
     }
 
     /// The whole run's network.
     pub fn network(&self) -> Result<Network, ModelError> {
-        Model::from_tree(self.history.genesis().model.clone())?.check()
+        Model::from_tree(self.log.genesis().model.clone())?.check()
     }
 
     /// Like a window, it covers the steps after `start`, up to and including `end`.
@@ -52,7 +74,7 @@ impl Excerpt {
 
     /// Its populations in the model's order, each with its index there.
     pub fn populations(&self) -> impl Iterator<Item = (usize, &Roster)> {
-        self.populations.iter().map(|&index| (index, &self.history.genesis().populations[index]))
+        self.populations.iter().map(|&index| (index, &self.log.genesis().populations[index]))
     }
 
     /// Those of them whose spikes were kept.
@@ -62,13 +84,13 @@ impl Excerpt {
 
     /// The index in the model of the population that holds `neuron`.
     pub fn population_of(&self, neuron: NeuronId) -> usize {
-        self.history.genesis().populations.partition_point(|population| population.neurons.end <= neuron)
+        self.log.genesis().populations.partition_point(|population| population.neurons.end <= neuron)
     }
 
     /// The windows that it overlaps, each with the span that they have in common.
     pub fn windows(&self) -> impl DoubleEndedIterator<Item = (&Commit, Range<Step>)> {
         let common = |commit: &Commit| commit.start.max(self.span.start)..commit.end().min(self.span.end);
-        let windows = self.history.commits().iter().map(move |commit| (commit, common(commit)));
+        let windows = self.commits.iter().map(move |commit| (commit, common(commit)));
         windows.filter(|(_, common)| !common.is_empty())
     }
 
@@ -76,12 +98,12 @@ impl Excerpt {
     pub fn read<E: Event>(&self, span: Range<Step>) -> Reader<E> {
         let neurons = self.populations().map(|(_, population)| population.neurons.clone()).collect();
         let query = Query { steps: span.start + 1..=span.end, neurons: Some(neurons), follow: false };
-        self.store.read(self.history.clone(), &query)
+        self.store.read(self.log.clone(), &query).with_commits(&self.commits)
     }
 
     /// How many spikes it has, for each population of the model. Only windows that it cuts are read.
     pub(crate) async fn spike_counts(&self) -> Result<Vec<u64>, StoreError> {
-        let mut counts = vec![0; self.history.genesis().populations.len()];
+        let mut counts = vec![0; self.log.genesis().populations.len()];
         for (commit, common) in self.windows() {
             if common == (commit.start..commit.end()) {
                 self.recorded().for_each(|(index, _)| counts[index] += commit.activity.counts[index]);
@@ -96,12 +118,12 @@ impl Excerpt {
     }
 
     pub(crate) fn time_grid(&self) -> TimeGrid {
-        self.history.genesis().time_grid()
+        self.log.genesis().time_grid()
     }
 
     /// What every file says of its origin. Silent neurons, and the span, cannot be told from spikes alone.
     pub(crate) fn provenance(&self) -> Value {
-        let genesis = self.history.genesis();
+        let genesis = self.log.genesis();
         let populations = self.recorded().map(|(_, Roster { name, neurons, .. })| {
             json!({ "name": name, "first_neuron": neurons.start, "size": neurons.len() })
         });
@@ -112,8 +134,8 @@ impl Excerpt {
             "dt_ms": genesis.dt_ms,
             "from_ms": self.ms(self.span.start),
             "to_ms": self.ms(self.span.end),
-            "committed_ms": self.ms(self.history.committed()),
-            "spike_digest": self.history.totals().digest,
+            "committed_ms": self.ms(self.log.committed()),
+            "spike_digest": self.log.totals().digest,
             "parent": genesis.parent.as_ref().map(|parent| &parent.location),
             "populations": populations.collect::<Vec<_>>(),
         })

@@ -19,7 +19,7 @@ pub async fn write(excerpt: &Excerpt, draft: &Draft) -> Result<u64> {
     file.root.set_attr_array_numeric("version", &[0_u32, 1])?;
     file.root.set_attr_string("ranvier", &excerpt.provenance().to_string())?;
 
-    let populations = &excerpt.history().genesis().populations;
+    let populations = &excerpt.log().genesis().populations;
     let (names, counts) = (hdf5::group_names(populations), excerpt.spike_counts().await?);
     let report = file.root.create_group("spikes")?;
     let mut arrays = HashMap::new();

@@ -55,7 +55,7 @@ fn properties(excerpt: &Excerpt) -> WriterProperties {
 type Group<'a, 'f> = SerializedRowGroupWriter<'a, &'f File>;
 
 fn write_group(mut group: Group, excerpt: &Excerpt, spikes: &[Spike]) -> Result<(), ParquetError> {
-    let populations = excerpt.history().genesis().populations.iter();
+    let populations = excerpt.log().genesis().populations.iter();
     let names: Vec<ByteArray> = populations.map(|population| population.name.as_str().into()).collect();
     let grid = excerpt.time_grid();
     write_column::<Int32Type>(&mut group, spikes, |spike| spike.step.cast_signed())?;

@@ -7,7 +7,7 @@ use pyo3::prelude::*;
 use pythonize::pythonize;
 use ranvier_model::{Model, NeuronId, Sample, Spike, Step};
 use ranvier_run::{Results, Status};
-use ranvier_store::{Event, History, Query, Store};
+use ranvier_store::{Commit, Event, History, LogSummary, Query, Store};
 use serde::Serialize;
 use tokio::sync::Mutex;
 
@@ -25,40 +25,49 @@ type Neurons = Vec<(NeuronId, NeuronId)>;
 #[pyclass(frozen, module = "ranvier._native")]
 pub struct Log {
     location: String,
-    history: Mutex<Arc<History>>,
+    summary: Mutex<LogSummary>,
+    /// The answer to the last question about windows. Their spikes are often read next, one window at a time.
+    windows: Mutex<Arc<[Commit]>>,
+    /// All of the log, once a question about the whole run has needed it.
+    history: Mutex<Option<History>>,
 }
 
 #[pymethods]
 impl Log {
     #[new]
     fn open(py: Python, location: String) -> Result<Self> {
-        let history = wait(py, async || Ok(Store::open(&location)?.existing_history().await?))?;
-        Ok(Self { location, history: Mutex::new(history.into()) })
+        let summary = wait(py, async || Ok(Store::open(&location)?.existing_summary().await?))?;
+        Ok(Self {
+            location,
+            summary: Mutex::new(summary),
+            windows: Mutex::default(),
+            history: Mutex::default(),
+        })
     }
 
     /// Takes in new records. Gives the committed step, and whether that is the end.
     fn refresh(&self, py: Python) -> Result<(Step, bool)> {
         wait(py, async || {
-            let mut history = self.history.lock().await;
-            Store::open(&self.location)?.refresh(Arc::make_mut(&mut history)).await?;
-            Ok((history.committed(), history.is_finished()))
+            let mut log = self.summary.lock().await;
+            Store::open(&self.location)?.refresh(&mut *log).await?;
+            Ok((log.committed(), log.is_finished()))
         })
     }
 
     fn origin<'py>(&self, py: Python<'py>) -> Result<Bound<'py, PyAny>> {
-        plain(py, &Origin::of(self.history(py).genesis()))
+        plain(py, &Origin::of(self.summary(py).genesis()))
     }
 
     fn model(&self, py: Python) -> String {
-        self.history(py).genesis().model.to_string()
+        self.summary(py).genesis().model.to_string()
     }
 
     fn traced(&self, py: Python) -> Result<Vec<NeuronId>> {
-        Ok(Model::from_tree(self.history(py).genesis().model.clone())?.traced_neurons()?)
+        Ok(Model::from_tree(self.summary(py).genesis().model.clone())?.traced_neurons()?)
     }
 
     fn results<'py>(&self, py: Python<'py>) -> Result<Bound<'py, PyAny>> {
-        plain(py, &Results::of(&self.history(py).glance()))
+        plain(py, &Results::of(&self.summary(py)))
     }
 
     fn status<'py>(&self, py: Python<'py>) -> Result<Bound<'py, PyAny>> {
@@ -66,19 +75,25 @@ impl Log {
     }
 
     fn epochs<'py>(&self, py: Python<'py>) -> Result<Bound<'py, PyAny>> {
-        let history = self.history(py);
-        plain(py, &history.epochs().iter().map(|it| Ok(EpochRecord::of(it)?)).collect::<Result<Vec<_>>>()?)
+        let records =
+            |history: &History| history.epochs().iter().map(|it| Ok(EpochRecord::of(it)?)).collect();
+        plain(py, &self.ask_history::<Result<Vec<_>>>(py, records)??)
     }
 
-    /// Those that end later than `after`.
-    fn windows<'py>(&self, py: Python<'py>, after: Step) -> Result<Bound<'py, PyAny>> {
-        let history = self.history(py);
-        let later = history.commits().iter().filter(|commit| commit.end() > after);
-        plain(py, &later.map(WindowRecord::of).collect::<Vec<_>>())
+    /// Those that overlap the steps `(after, through]`.
+    fn windows<'py>(&self, py: Python<'py>, after: Step, through: Step) -> Result<Bound<'py, PyAny>> {
+        let log = self.summary(py);
+        let commits = wait(py, async || {
+            let commits: Arc<[_]> = Store::open(&self.location)?.commits(&log, after..through).await?.into();
+            *self.windows.lock().await = commits.clone();
+            Ok(commits)
+        })?;
+        plain(py, &commits.iter().map(WindowRecord::of).collect::<Vec<_>>())
     }
 
     fn phases<'py>(&self, py: Python<'py>, epoch: u64) -> Result<Bound<'py, PyAny>> {
-        plain(py, &Phases::of(self.history(py).commits().iter().filter(|commit| commit.epoch == epoch)))
+        let phases = |history: &History| Phases::of(history.commits().iter().filter(|it| it.epoch == epoch));
+        plain(py, &self.ask_history(py, phases)?)
     }
 
     /// The steps and neurons of the spikes in `(after, through]`.
@@ -111,9 +126,20 @@ impl Log {
 }
 
 impl Log {
-    fn history(&self, py: Python) -> Arc<History> {
+    fn summary(&self, py: Python) -> LogSummary {
         // Whoever holds the lock may need the interpreter before it lets go.
-        py.detach(|| self.history.blocking_lock().clone())
+        py.detach(|| self.summary.blocking_lock().clone())
+    }
+
+    /// Answers a question about the whole run. The first one reads all of the log.
+    fn ask_history<T: Send>(&self, py: Python, question: impl FnOnce(&History) -> T + Send) -> Result<T> {
+        let summary = self.summary(py);
+        wait(py, async || {
+            let mut history = self.history.lock().await;
+            let history = history.get_or_insert_with(|| History::new(summary.genesis().clone()));
+            Store::open(&self.location)?.read_through(history, summary.records()).await?;
+            Ok(question(history))
+        })
     }
 
     fn read<E: Event>(
@@ -126,9 +152,10 @@ impl Log {
     ) -> Result<()> {
         let neurons = Some(neurons.into_iter().map(|(start, end)| start..end).collect());
         let query = Query { steps: after.saturating_add(1)..=through, neurons, follow: false };
-        let history = self.history(py);
+        let log = self.summary(py);
         wait(py, async || {
-            let mut reader = Store::open(&self.location)?.read(history, &query);
+            let windows = self.windows.lock().await.clone();
+            let mut reader = Store::open(&self.location)?.read(log, &query).with_commits(&windows);
             while let Some(batch) = reader.next_batch().await? {
                 batch.events.into_iter().for_each(&mut keep);
                 // Decoding never waits, and so would never see a signal.

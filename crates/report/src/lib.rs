@@ -14,7 +14,7 @@ mod wiring;
 use ranvier_epoch::Term;
 use ranvier_export::Excerpt;
 use ranvier_model::ModelError;
-use ranvier_store::StoreError;
+use ranvier_store::{History, StoreError};
 use serde_json::json;
 
 /// No figure decodes more spikes than this, unless a single window holds more.
@@ -41,13 +41,13 @@ pub enum ReportError {
     Model(#[from] ModelError),
 }
 
-/// The page. Its raster and rates are those of the excerpt, and all else is about the whole run.
-pub async fn page(excerpt: &Excerpt) -> Result<String, ReportError> {
+/// The page. Its raster and rates are those of the excerpt, and all else is about the whole `history`.
+pub async fn page(excerpt: &Excerpt, history: &History) -> Result<String, ReportError> {
     let network = excerpt.network()?;
-    let terms = excerpt.history().epochs().iter().map(Term::of).collect::<Result<Vec<_>, _>>()?;
-    let stints = epochs::Stint::all(&terms, excerpt.history());
+    let terms = history.epochs().iter().map(Term::of).collect::<Result<Vec<_>, _>>()?;
+    let stints = epochs::Stint::all(&terms, history);
     let report = json!({
-        "summary": summary::Summary::of(excerpt, &network),
+        "summary": summary::Summary::of(excerpt, history, &network),
         "raster": raster::Raster::of(excerpt).await?,
         "rates": rates::Rates::of(excerpt).await?,
         "wiring": wiring::Wiring::of(excerpt, &network),

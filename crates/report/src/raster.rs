@@ -82,7 +82,7 @@ fn affordable_end(excerpt: &Excerpt) -> (Range<Step>, f64) {
 
 /// So many of a band's neurons, evenly spaced.
 fn spread(excerpt: &Excerpt, band: &Band, count: u64) -> Vec<NeuronId> {
-    let populations = &excerpt.history().genesis().populations;
+    let populations = &excerpt.log().genesis().populations;
     let neurons = band.populations.iter().flat_map(|&index| populations[index].neurons.clone());
     neurons.step_by((band.neurons as f64 / count as f64).round().max(1.0) as usize).collect()
 }

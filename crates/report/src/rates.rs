@@ -115,8 +115,8 @@ struct Histogram {
 
 impl Histogram {
     fn new(excerpt: &Excerpt, bands: &[Band], from_spikes: bool) -> Self {
-        let (span, history) = (excerpt.span(), excerpt.history());
-        let grain = match history.epoch() {
+        let (span, log) = (excerpt.span(), excerpt.log());
+        let grain = match log.epoch() {
             Some(epoch) if !from_spikes => epoch.window_steps,
             _ => (1.0 / excerpt.ms(1)).round().max(1.0) as Step,
         };
@@ -128,7 +128,7 @@ impl Histogram {
         let starts = starts.filter(|&start| start == span.start || span.end - start >= width / 2);
         let edges: Vec<_> = starts.chain([span.end]).collect();
         let counts = vec![vec![0.0; edges.len() - 1]; bands.len()];
-        let populations = history.genesis().populations.len();
+        let populations = log.genesis().populations.len();
         Self {
             edges,
             width,

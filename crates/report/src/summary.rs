@@ -3,6 +3,7 @@
 use ranvier_epoch::Timing;
 use ranvier_export::Excerpt;
 use ranvier_model::{Digest, Network};
+use ranvier_store::History;
 use serde::Serialize;
 
 #[derive(Serialize)]
@@ -29,8 +30,7 @@ pub struct Summary {
 }
 
 impl Summary {
-    pub fn of(excerpt: &Excerpt, network: &Network) -> Self {
-        let history = excerpt.history();
+    pub fn of(excerpt: &Excerpt, history: &History, network: &Network) -> Self {
         let genesis = history.genesis();
         let expected: f64 = network.projections.iter().map(|it| network.expected_synapses(it)).sum();
         let mut summary = Self {

@@ -28,7 +28,7 @@ struct Matrix {
 
 impl Wiring {
     pub fn of(excerpt: &Excerpt, network: &Network) -> Self {
-        let populations = || excerpt.history().genesis().populations.iter().enumerate();
+        let populations = || excerpt.log().genesis().populations.iter().enumerate();
         let areas = Band::by_area(populations(), MOST_BANDS / 2);
         let has_areas = populations().any(|(_, population)| population.name.contains('/'));
         let by_area = has_areas && (2..network.populations.len()).contains(&areas.len());

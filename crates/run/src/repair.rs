@@ -4,22 +4,28 @@ use std::sync::Arc;
 
 use ranvier_engine::{Checkpoint, CpuEngine, Engine, NUMERICS_VERSION};
 use ranvier_model::Step;
-use ranvier_store::{Content, SavedState, Store, Verdict};
+use ranvier_store::{Content, LOG_CHECKPOINT_INTERVAL, SavedState, Store, Verdict};
 
 use crate::rank::Recorder;
 use crate::resources::{Layout, Resources};
 use crate::{Error, ModelSource};
 
 /// Replaces the damaged windows of `verdict`, on all cores of this process, and its damaged connection lists
-/// from the files that they came from.
+/// from the files that they came from. The checkpoints of the log are made anew in any case.
 ///
 /// Old states are not kept, so it simulates from the run's start to the last damaged window, and tells
 /// `on_window` the end of each on the way. The store accepts a window only if it has the committed digest.
 pub async fn repair(store: &Store, verdict: &Verdict, mut on_window: impl FnMut(Step)) -> Result<(), Error> {
     let Verdict { history, damage, .. } = verdict;
     let genesis = history.genesis();
+    store.replace_log_checkpoints(history).await?;
+    let damage: Vec<_> = damage.iter().filter(|damage| damage.content != Content::LogCheckpoint).collect();
+    if damage.is_empty() {
+        return Ok(());
+    }
     let (network, _downloads) = ModelSource::of_run(store, genesis)?.network().await?;
-    let (lists, damage): (Vec<_>, Vec<_>) = damage.iter().partition(|damage| damage.content == Content::List);
+    let (lists, damage): (Vec<_>, Vec<_>) =
+        damage.into_iter().partition(|damage| damage.content == Content::List);
     if !lists.is_empty() {
         store.repair_lists(&network).await?;
     }
@@ -57,6 +63,9 @@ pub async fn repair(store: &Store, verdict: &Verdict, mut on_window: impl FnMut(
             store.repair(&mut latest, end, &window.encode(&network)).await?;
         }
         on_window(end);
+    }
+    if latest.records() >= LOG_CHECKPOINT_INTERVAL {
+        store.checkpoint_log(&latest).await?;
     }
     Ok(())
 }

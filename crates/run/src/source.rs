@@ -53,7 +53,11 @@ impl ModelSource {
 
     async fn of_store(location: &str) -> Result<Self, Error> {
         let store = Store::open(location)?;
-        Self::of_run(&store, &store.glance().await?.genesis)
+        match store.genesis().await? {
+            Some(genesis) => Self::of_run(&store, &genesis),
+            // Reading the log tells an empty store from one that has lost records.
+            None => Self::of_run(&store, store.existing_summary().await?.genesis()),
+        }
     }
 
     pub(crate) fn of_run(store: &Store, genesis: &Genesis) -> Result<Self, Error> {

@@ -3,7 +3,7 @@
 use indexmap::IndexMap;
 use ranvier_epoch::{Ending, Outcome, Timing};
 use ranvier_model::Digest;
-use ranvier_store::{Glance, History};
+use ranvier_store::LogSummary;
 use serde::Serialize;
 
 /// What is committed. All but `epochs` depends only on the model, the seed and the time.
@@ -33,8 +33,8 @@ pub struct Results {
 
 impl Results {
     /// Sums up a log.
-    pub fn of(log: &Glance) -> Self {
-        let (genesis, totals) = (&log.genesis, log.totals());
+    pub fn of(log: &LogSummary) -> Self {
+        let (genesis, totals) = (log.genesis(), log.totals());
         let simulated_s = genesis.time_grid().seconds(log.committed() - genesis.start());
         let rate_hz = |spikes: u64, neurons: usize| ratio(spikes as f64, neurons as f64 * simulated_s);
         let rates = genesis.populations.iter().zip(&totals.counts);
@@ -43,14 +43,14 @@ impl Results {
             spikes: totals.spikes(),
             spike_digest: totals.digest,
             neurons: genesis.neuron_count(),
-            synapses: log.commit.as_ref().map_or(0, |commit| Timing::of(commit).synapses),
+            synapses: log.last_commit().map_or(0, |commit| Timing::of(commit).synapses),
             rates_hz: rates
                 .map(|(it, &spikes)| (it.name.clone(), rate_hz(spikes, it.neurons.len())))
                 .collect(),
             mean_rate_hz: rate_hz(totals.spikes(), genesis.neuron_count() as usize),
             seed: genesis.seed,
             dt_ms: genesis.dt_ms,
-            epochs: log.epochs.last().map_or(0, |epoch| epoch.number),
+            epochs: log.epoch_count(),
         }
     }
 }
@@ -95,11 +95,11 @@ pub struct Summary {
 
 impl Summary {
     /// Sums up a launch of this process.
-    pub fn of(Outcome { ending, history, cost }: &Outcome) -> Self {
-        let simulated_ms = history.genesis().time_grid().ms(cost.steps);
+    pub fn of(Outcome { ending, log, cost }: &Outcome) -> Self {
+        let simulated_ms = log.genesis().time_grid().ms(cost.steps);
         let all_s = cost.update_s + cost.deliver_s + cost.exchange_s + cost.wait_s + cost.commit_s;
         Self {
-            results: Results::of(&history.glance()),
+            results: Results::of(log),
             finished: *ending == Ending::Finished,
             simulated_ms,
             build_s: cost.build_s,
@@ -114,17 +114,9 @@ impl Summary {
             exchange_s: cost.exchange_s,
             wait_s: cost.wait_s,
             commit_s: cost.commit_s,
-            busiest_over_mean: busiest_over_mean(history),
+            busiest_over_mean: cost.busiest_over_mean,
         }
     }
-}
-
-fn busiest_over_mean(history: &History) -> f64 {
-    let last_epoch = history.commits().chunk_by(|a, b| a.epoch == b.epoch).next_back().unwrap_or_default();
-    let windows = last_epoch.iter().map(|commit| Timing::of(commit).busy_s());
-    let busy_s = windows.reduce(|sums, window| sums.iter().zip(window).map(|(a, b)| a + b).collect());
-    let busy_s = busy_s.unwrap_or_default();
-    ratio(busy_s.iter().copied().fold(0.0, f64::max) * busy_s.len() as f64, busy_s.iter().sum())
 }
 
 pub fn mib(bytes: u64) -> f64 {

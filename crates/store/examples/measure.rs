@@ -37,16 +37,17 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let began = Instant::now();
     let history = store.existing_history().await?;
     println!("open {} records: {:.1?}", history.records(), began.elapsed());
+    store.checkpoint_log(&history).await?;
     let began = Instant::now();
-    store.glance().await?;
-    println!("glance: {:.1?}", began.elapsed());
+    store.existing_summary().await?;
+    println!("open from a checkpoint: {:.1?}", began.elapsed());
 
     let middle = history.committed() / 2;
     let neurons = Some(vec![network.populations[100].neurons.clone()]);
     let narrow = Query { steps: middle + 1..=middle + WINDOW_STEPS, neurons, follow: false };
     for (what, query) in [("one population for 100 ms", narrow), ("everything", Query::default())] {
         let (began, mut spikes) = (Instant::now(), 0);
-        let mut reader = store.read::<Spike>(store.existing_history().await?, &query);
+        let mut reader = store.read::<Spike>(store.existing_summary().await?, &query);
         while let Some(batch) = reader.next_batch().await? {
             spikes += batch.events.len();
         }

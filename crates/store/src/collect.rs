@@ -2,7 +2,9 @@
 //!
 //! An object goes only if its name, held against some prefix of the log, shows that no longer log can
 //! need it. Such a verdict never expires, so a collector may be paused for any time, work from an old
-//! history, or run beside others. What its history does not decide yet, it leaves alone.
+//! prefix, or run beside others. What its prefix does not decide yet, it leaves alone.
+
+use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ranvier_model::Step;
@@ -11,21 +13,67 @@ use crate::layout::{
     DRAFT_MARK, LISTS, LOG, NOTICES, SPIKES, STATE, parse_part_name, parse_record_name, target_of,
 };
 use crate::store::CALLS_IN_FLIGHT;
-use crate::{Author, History, Result, Store};
+use crate::{Author, Epoch, History, LogSummary, Parts, Result, Store};
+
+/// A writer that dies leaves its unfinished record at the end of the log, and a collection soon follows.
+const RECENT_RECORDS: u64 = 256;
+
+/// Some epochs that a later one has ended. The spikes that they saved beyond its start will never be committed.
+#[derive(Clone, Debug)]
+pub struct EndedEpochs {
+    numbers: Range<u64>,
+    last_step: Step,
+}
+
+impl EndedEpochs {
+    /// The epochs from the number `first` up to `successor`, which must be in the log.
+    pub fn before(successor: &Epoch, first: u64) -> Self {
+        Self { numbers: first.max(1)..successor.number, last_step: successor.start }
+    }
+}
 
 impl Store {
     /// Deletes old and orphaned state, and gives the number of objects. Cheap enough to follow each commit.
-    pub async fn collect_state(&self, history: &History) -> Result<usize> {
-        self.delete_all(self.dead_parts(STATE, history).await?).await
+    pub async fn collect_state(&self, log: &LogSummary) -> Result<usize> {
+        self.delete_all(self.dead_state(log).await?).await
     }
 
-    /// Also deletes orphaned spikes and unfinished writes. It lists the whole store, so it suits the start
-    /// of an epoch or the end of a run.
+    /// Also deletes the orphaned spikes of the `ended` epochs, and recent unfinished writes. It lists only the ends
+    /// of those epochs and of the log, so a long run makes it no slower.
+    pub async fn collect_recent(&self, log: &LogSummary, ended: &[EndedEpochs]) -> Result<usize> {
+        let mut dead = self.dead_state(log).await?;
+        let epochs = ended.iter().flat_map(|it| it.numbers.clone().map(|number| (number, it.last_step)));
+        let listings: Vec<_> = epochs.map(|(number, last_step)| self.orphans(number, last_step)).collect();
+        dead.extend(stream::iter(listings).buffered(CALLS_IN_FLIGHT).try_concat().await?);
+        dead.extend(self.dead_drafts(log, log.records().saturating_sub(RECENT_RECORDS)).await?);
+        self.delete_all(dead).await
+    }
+
+    /// Deletes all that is dead, including the parts that repairs have replaced. It lists the whole store.
     pub async fn collect(&self, history: &History) -> Result<usize> {
-        let mut dead = self.dead_parts(STATE, history).await?;
-        dead.extend(self.dead_parts(SPIKES, history).await?);
-        dead.extend(self.keys_where(LOG, |name| is_dead_draft(history, name)).await?);
-        if !history.genesis().lists.is_empty() {
+        let mut dead = self.dead_state(history).await?;
+        let named = |_, end| history.commit_ending(end).map(|commit| &commit.spikes);
+        dead.extend(self.dead_parts(SPIKES, history, named).await?);
+        dead.extend(self.dead_drafts(history, 0).await?);
+        self.delete_all(dead).await
+    }
+
+    /// The spikes parts of an epoch beyond `last_step`, and unfinished writes of the window that ends there.
+    async fn orphans(&self, epoch: u64, last_step: Step) -> Result<Vec<String>> {
+        let folder = format!("{SPIKES}/{}", Author::Epoch(epoch));
+        let names = self.backend.list_after(&folder, &format!("{last_step:010}")).await?;
+        let is_dead = |name: &&String| {
+            parse_part_name(target_of(name)).is_some_and(|end| end > last_step || name.contains(DRAFT_MARK))
+        };
+        Ok(names.iter().filter(is_dead).map(|name| format!("{folder}/{name}")).collect())
+    }
+
+    /// Unfinished writes of lists, of notices, and of the records from `first_record` on.
+    async fn dead_drafts(&self, log: &LogSummary, first_record: u64) -> Result<Vec<String>> {
+        let names = self.list_log_from(first_record).await?;
+        let drafts = names.iter().filter(|name| is_dead_draft(log, name));
+        let mut dead: Vec<_> = drafts.map(|name| format!("{LOG}/{name}")).collect();
+        if !log.genesis().lists.is_empty() {
             // A copy that is still under way is not needed either, once another has taken its name.
             let lists = self.backend.list(LISTS).await?;
             let is_overtaken =
@@ -37,20 +85,34 @@ impl Store {
         let is_forsaken =
             |name: &str| name.contains(DRAFT_MARK) && !machines.iter().any(|it| it == target_of(name));
         dead.extend(self.keys_where(NOTICES, is_forsaken).await?);
-        self.delete_all(dead).await
+        Ok(dead)
     }
 
-    async fn dead_parts(&self, folder: &str, history: &History) -> Result<Vec<String>> {
+    async fn dead_state(&self, log: &LogSummary) -> Result<Vec<String>> {
+        let named =
+            |author, _| if matches!(author, Author::Fork(_)) { log.first_state() } else { log.state() };
+        self.dead_parts(STATE, log, named).await
+    }
+
+    /// `named` gives the parts that the log names in the place of some author's parts of a window.
+    async fn dead_parts<'a>(
+        &self,
+        folder: &str,
+        log: &LogSummary,
+        named: impl Fn(Author, Step) -> Option<&'a Parts>,
+    ) -> Result<Vec<String>> {
         let mut authors = self.backend.list(folder).await?;
         authors.sort_unstable();
         let mut dead = Vec::new();
         for author in authors.iter().filter_map(|name| name.parse().ok()) {
             let is_dead = |name: &str| {
                 let target = target_of(name);
-                parse_part_name(target).is_some_and(|end| match fate(history, folder, author, end) {
-                    Fate::Open => false,
-                    Fate::Needed => name != target,
-                    Fate::Dead => true,
+                parse_part_name(target).is_some_and(|end| {
+                    match fate(log, named(author, end), folder, author, end) {
+                        Fate::Open => false,
+                        Fate::Needed => name != target,
+                        Fate::Dead => true,
+                    }
                 })
             };
             dead.extend(self.keys_where(&format!("{folder}/{author}"), is_dead).await?);
@@ -63,7 +125,7 @@ impl Store {
         Ok(names.iter().filter(|name| chosen(name)).map(|name| format!("{folder}/{name}")).collect())
     }
 
-    async fn delete_all(&self, mut keys: Vec<String>) -> Result<usize> {
+    pub(crate) async fn delete_all(&self, mut keys: Vec<String>) -> Result<usize> {
         keys.sort_unstable();
         let deletions: Vec<_> = keys.iter().map(|key| self.backend.delete(key)).collect();
         stream::iter(deletions).buffered(CALLS_IN_FLIGHT).try_collect::<()>().await?;
@@ -74,24 +136,19 @@ impl Store {
 enum Fate {
     /// A later record may name it.
     Open,
-    /// The history names it.
+    /// The log names it.
     Needed,
     /// Neither.
     Dead,
 }
 
-fn fate(history: &History, folder: &str, author: Author, end: Step) -> Fate {
-    let committed = history.committed();
-    let named = match (folder, author) {
-        (STATE, Author::Fork(_)) => history.first_state(),
-        (STATE, _) => history.state(),
-        _ => history.commit_ending(end).map(|commit| &commit.spikes),
-    };
+fn fate(log: &LogSummary, named: Option<&Parts>, folder: &str, author: Author, end: Step) -> Fate {
+    let committed = log.committed();
     if named.is_some_and(|parts| (parts.author, parts.end) == (author, end)) {
         return Fate::Needed;
     }
     let open = match author {
-        Author::Epoch(number) => number >= history.epochs().len() as u64 && end > committed,
+        Author::Epoch(number) => number >= log.epoch_count() && end > committed,
         // Any window's spikes may be under repair, but only the latest state is worth one.
         Author::Repair(_) => folder == SPIKES || end >= committed,
         // The genesis is written, and it chose another copy.
@@ -100,7 +157,7 @@ fn fate(history: &History, folder: &str, author: Author, end: Step) -> Fate {
     if open { Fate::Open } else { Fate::Dead }
 }
 
-fn is_dead_draft(history: &History, name: &str) -> bool {
+fn is_dead_draft(log: &LogSummary, name: &str) -> bool {
     let target = target_of(name);
-    name != target && parse_record_name(target).is_some_and(|number| number < history.records())
+    name != target && parse_record_name(target).is_some_and(|number| number < log.records())
 }

@@ -64,7 +64,7 @@ pub enum StoreError {
         /// The name of the copy in the store.
         key: String,
     },
-    /// The log has moved on, and the state that was asked for is gone. Refresh the history.
+    /// The log has moved on, and the state that was asked for is gone. Read the log again.
     #[error("the state at step {0} has been replaced by a later one")]
     Superseded(Step),
     /// The caller offered a record that cannot follow its history.

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::Parts;
 
 pub const LOG: &str = "log";
+pub const LOG_CHECKPOINTS: &str = "log-checkpoints";
 pub const SPIKES: &str = "spikes";
 pub const STATE: &str = "state";
 pub const LISTS: &str = "connection-lists";
@@ -68,7 +69,17 @@ impl TryFrom<String> for Author {
 }
 
 pub fn record_key(number: u64) -> String {
-    format!("{LOG}/{number:010}.json")
+    format!("{LOG}/{}", record_name(number))
+}
+
+/// The key of the checkpoint that covers so many records.
+pub fn checkpoint_key(records: u64) -> String {
+    format!("{LOG_CHECKPOINTS}/{}", record_name(records))
+}
+
+/// These names sort as their numbers do.
+pub fn record_name(number: u64) -> String {
+    format!("{number:010}.json")
 }
 
 pub fn parse_record_name(name: &str) -> Option<u64> {

@@ -2,7 +2,7 @@
 //!
 //! A rank encodes its [`RankWindow`]; its machine [saves](Store::save) the ranks' windows as one [`Share`];
 //! the leader [appends](Store::append) a [`Commit`] of all shares. Everyone else folds the log into a
-//! [`History`] and reads only what that names. `docs/store-format.md` describes the bytes.
+//! [`LogSummary`] and reads only what that names. `docs/store-format.md` describes the bytes.
 //!
 //! Above the [`Backend`] nothing spawns a task or reads the wall clock, so all of it can be simulated.
 //! Nothing retries either: after a [transient](StoreError::is_transient) error, make the same call again.
@@ -24,6 +24,7 @@ mod verify;
 mod window;
 
 pub use backend::{Backend, BackendError, Creation};
+pub use collect::EndedEpochs;
 pub use error::{Result, StoreError};
 pub use layout::Author;
 pub use log::*;

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::layout::{STATE, part_key, window_glob};
 use crate::part::{Kind, Selection, damaged, malformed};
-use crate::{Author, Genesis, History, Parent, Parts, Result, Store, StoreError};
+use crate::{Author, Genesis, History, LogSummary, Parent, Parts, Result, Store, StoreError};
 
 /// All that some neurons need to go on from a step.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,10 +33,10 @@ impl SavedState {
 }
 
 impl Store {
-    /// The state of `neurons` at the history's committed step, whoever saved it. Fetches little else.
-    pub async fn load_state(&self, history: &History, neurons: &[Range<NeuronId>]) -> Result<SavedState> {
-        match self.load(history.state(), neurons).await {
-            Err(error) => Err(self.unless_superseded(history, error).await),
+    /// The state of `neurons` at the log's committed step, whoever saved it. Fetches little else.
+    pub async fn load_state(&self, log: &LogSummary, neurons: &[Range<NeuronId>]) -> Result<SavedState> {
+        match self.load(log.state(), neurons).await {
+            Err(error) => Err(self.unless_superseded(log, error).await),
             loaded => loaded,
         }
     }
@@ -44,10 +44,10 @@ impl Store {
     /// The state of `neurons` where the run began: at time 0, or where it was forked.
     pub async fn load_first_state(
         &self,
-        history: &History,
+        log: &LogSummary,
         neurons: &[Range<NeuronId>],
     ) -> Result<SavedState> {
-        self.load(history.first_state(), neurons).await
+        self.load(log.first_state(), neurons).await
     }
 
     async fn load(&self, parts: Option<&Parts>, neurons: &[Range<NeuronId>]) -> Result<SavedState> {
@@ -79,22 +79,22 @@ impl Store {
     }
 
     /// State that is missing is only damaged if the log still names it.
-    pub(crate) async fn unless_superseded(&self, history: &History, error: StoreError) -> StoreError {
+    pub(crate) async fn unless_superseded(&self, log: &LogSummary, error: StoreError) -> StoreError {
         if !matches!(error, StoreError::DamagedPart { .. }) {
             return error;
         }
-        let mut latest = history.clone();
+        let mut latest = log.clone();
         match self.refresh(&mut latest).await {
-            Ok(_) if latest.state() == history.state() => error,
-            Ok(_) => StoreError::Superseded(history.committed()),
+            Ok(_) if latest.state() == log.state() => error,
+            Ok(_) => StoreError::Superseded(log.committed()),
             Err(error) => error,
         }
     }
 
-    /// Like [`Store::found`], but the run starts at the committed step of `parent`, whose history is
+    /// Like [`Store::found`], but the run starts at the committed step of `parent`, whose log is
     /// `lineage`. The state is copied, so the parent may then be deleted. Whether the new model may
     /// continue the old one is for the caller to check.
-    pub async fn fork(&self, mut genesis: Genesis, parent: &Store, lineage: &History) -> Result<History> {
+    pub async fn fork(&self, mut genesis: Genesis, parent: &Store, lineage: &LogSummary) -> Result<History> {
         if let Some(history) = self.history().await? {
             return Ok(history);
         }
@@ -111,7 +111,7 @@ impl Store {
                 let copy = part_key(STATE, author, state.end, state.shares.len());
                 state.shares.push(self.write_part(&copy, sections.iter().collect()).await?);
             }
-            genesis.parent = Some(Parent::new(parent.to_string(), lineage, state));
+            genesis.parent = Some(Parent::new(parent, lineage, state).await?);
         }
         self.found(genesis).await
     }

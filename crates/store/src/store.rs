@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 
 use crate::backend::{Directory, S3};
-use crate::layout::{LISTS, LOG, NOTICES, PROBES, SECRET, SPIKES, STATE, target_of};
+use crate::layout::{LISTS, LOG, LOG_CHECKPOINTS, NOTICES, PROBES, SECRET, SPIKES, STATE, target_of};
 use crate::{Backend, BackendError, Creation, Result, StoreError};
 
 /// How many small calls one operation keeps going at once.
@@ -49,12 +49,12 @@ impl Store {
     }
 
     async fn refuse_strangers(&self) -> Result<()> {
-        let expected = [LOG, SPIKES, STATE, LISTS, NOTICES, PROBES, SECRET, "lost+found"];
+        let expected = [LOG, LOG_CHECKPOINTS, SPIKES, STATE, LISTS, NOTICES, PROBES, SECRET, "lost+found"];
         let names = self.backend.list("").await?;
         let strangers =
             names.iter().filter(|name| !name.starts_with('.') && !expected.contains(&target_of(name)));
         match strangers.min() {
-            Some(name) if self.listed_records().await? == 0 => {
+            Some(name) if self.genesis().await?.is_none() => {
                 Err(self.unfit(format!("it holds `{name}` and no run; choose a new or empty place")))
             }
             _ => Ok(()),

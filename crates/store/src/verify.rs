@@ -4,7 +4,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use ranvier_model::{NeuronId, Sample, Spike, Step};
 use serde::Serialize;
 
-use crate::layout::{SPIKES, STATE, list_key, window_glob};
+use crate::layout::{SPIKES, STATE, checkpoint_key, list_key, window_glob};
+use crate::log::Restored;
 use crate::part::{Event, Kind, Section, Selection, malformed};
 use crate::{Activity, Commit, Genesis, History, Parts, Result, Store, StoreError};
 
@@ -19,6 +20,8 @@ pub struct Verdict {
     pub damage: Vec<Damage>,
     /// False if a live run replaced the last state before it could be read.
     pub state_checked: bool,
+    /// A sentence for each checkpoint of the log that readers pass over. Such a one only costs time.
+    pub unusable_checkpoints: Vec<String>,
 }
 
 /// A part that is not what the log says.
@@ -29,7 +32,7 @@ pub struct Damage {
     pub key: String,
     /// What is wrong with it.
     pub why: String,
-    /// The last step of its window. For a list, the step at which the run began.
+    /// The last step of its window. For a list or a checkpoint of the log, the step at which the run began.
     pub end: Step,
     /// What it held.
     pub content: Content,
@@ -47,12 +50,14 @@ pub enum Content {
     FirstState,
     /// A connection list. Only the file that it was copied from can replace it.
     List,
+    /// A checkpoint of the log that readers would use, though it does not sum up the log's records.
+    LogCheckpoint,
 }
 
 impl Store {
     /// Checks every record and part, and recomputes counts and digests. A damaged log is an error.
     pub async fn verify(&self) -> Result<Verdict> {
-        let history = self.existing_history().await?;
+        let (history, wrong_checkpoints, unusable_checkpoints) = self.verify_log().await?;
         let genesis = history.genesis();
         // The last state goes first, since a live run soon collects it.
         let mut damage = match history.commits().last() {
@@ -62,6 +67,7 @@ impl Store {
         if let Some(first) = history.first_state() {
             damage.extend(self.verify_state(genesis, first, Content::FirstState).await?);
         }
+        damage.extend(wrong_checkpoints);
         damage.extend(self.verify_lists(genesis).await?);
         let windows: Vec<_> =
             history.commits().iter().map(|commit| self.verify_window(genesis, commit)).collect();
@@ -76,10 +82,42 @@ impl Store {
         damage.retain(|damage| match damage.content {
             Content::Spikes => spikes(&latest, damage.end) == spikes(&history, damage.end),
             Content::LastState => !superseded,
-            Content::FirstState | Content::List => true,
+            Content::FirstState | Content::List | Content::LogCheckpoint => true,
         });
         damage.sort_by_key(|damage| damage.end);
-        Ok(Verdict { history, damage, state_checked })
+        Ok(Verdict { history, damage, state_checked, unusable_checkpoints })
+    }
+
+    /// Reads every record, and holds each checkpoint against those that it covers. Gives the history, the
+    /// checkpoints that are wrong, and those that are unusable.
+    async fn verify_log(&self) -> Result<(History, Vec<Damage>, Vec<String>)> {
+        let (mut restored, mut wrong, mut unusable) = (Vec::new(), Vec::new(), Vec::new());
+        for records in self.list_checkpoints().await?.into_iter().rev() {
+            match self.restore(records).await? {
+                Restored::Summary(summary) => restored.push(summary),
+                Restored::Unusable(why) => unusable.push(format!("{} {why}", checkpoint_key(records))),
+                Restored::Deleted => {}
+            }
+        }
+        let listed = self.records_unless_lost().await?;
+        if listed == 0 {
+            return Err(StoreError::NoRun(self.to_string()));
+        }
+        let mut history = History::new(self.durable_genesis().await?);
+        for summary in restored {
+            self.read_through(&mut history, summary.records()).await?;
+            if *summary != *history {
+                let (key, why) = (checkpoint_key(summary.records()), "does not agree with the log".into());
+                wrong.push(Damage {
+                    key,
+                    why,
+                    end: history.genesis().start(),
+                    content: Content::LogCheckpoint,
+                });
+            }
+        }
+        self.read_through(&mut history, listed).await?;
+        Ok((history, wrong, unusable))
     }
 
     async fn verify_lists(&self, genesis: &Genesis) -> Result<Vec<Damage>> {

@@ -30,15 +30,15 @@ async fn print<E: Event>(
     row: impl Fn(&mut Csv, E) -> io::Result<()>,
 ) -> Result<Exit> {
     let store = Store::open(&args.selection.store)?;
-    let history = match patiently(args.follow, async || store.existing_history().await).await {
+    let log = match patiently(args.follow, async || store.existing_summary().await).await {
         Err(StoreError::NoRun(location)) if args.follow => {
             note(format_args!("waiting for a run in {location}"));
-            patiently(true, async || store.await_history().await).await?
+            patiently(true, async || store.await_summary().await).await?
         }
-        history => history?,
+        log => log?,
     };
-    let query = Query { follow: args.follow, ..query(&args.selection, history.genesis())? };
-    let mut reader = store.read(history, &query);
+    let query = Query { follow: args.follow, ..query(&args.selection, log.genesis())? };
+    let mut reader = store.read(log, &query);
     let mut csv = Csv::new(header)?;
     csv.flush()?;
     while let Some(batch) = patiently(args.follow, async || reader.next_batch().await).await? {

@@ -29,10 +29,13 @@ pub async fn export(Write { selection, file }: Write) -> Result<Exit> {
 }
 
 pub async fn report(Write { selection, file }: Write) -> Result<Exit> {
-    let excerpt = excerpt(&selection, false).await?;
+    // Most of a report is about the whole run, so this is one reader that needs all of the log.
+    let store = Store::open(&selection.store)?;
+    let history = store.existing_history().await?;
+    let excerpt = Excerpt::of_history(store, &history, &selection.query(history.genesis(), false)?);
     unless_interrupted(async {
         let draft = Draft::of(&file)?;
-        draft.file().write_all(ranvier_report::page(&excerpt).await?.as_bytes())?;
+        draft.file().write_all(ranvier_report::page(&excerpt, &history).await?.as_bytes())?;
         draft.publish()?;
         note(format_args!("wrote {}", file.display()));
         Ok(())
@@ -42,9 +45,9 @@ pub async fn report(Write { selection, file }: Write) -> Result<Exit> {
 
 async fn excerpt(selection: &Selection, needs_recording: bool) -> Result<Excerpt> {
     let store = Store::open(&selection.store)?;
-    let history = store.existing_history().await?;
-    let query = selection.query(history.genesis(), needs_recording)?;
-    Ok(Excerpt::new(store, history, &query))
+    let log = store.existing_summary().await?;
+    let query = selection.query(log.genesis(), needs_recording)?;
+    Ok(Excerpt::new(store, log, &query).await?)
 }
 
 /// Dropping the work removes its draft, which dying by the signal would leave behind.

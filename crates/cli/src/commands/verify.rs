@@ -25,13 +25,20 @@ pub async fn verify(args: Verify) -> Result<Exit> {
     let store = Store::open(&args.store)?;
     let mut verdict = store.verify().await?;
     let mut repaired = Vec::new();
-    if args.repair && !verdict.damage.is_empty() {
+    if args.repair {
         recompute(&store, &verdict).await?;
-        repaired = std::mem::replace(&mut verdict, store.verify().await?).damage;
+        verdict.unusable_checkpoints.clear();
+        if !verdict.damage.is_empty() {
+            repaired = std::mem::replace(&mut verdict, store.verify().await?).damage;
+        }
+        store.collect(&verdict.history).await?;
+    }
+    for remark in &verdict.unusable_checkpoints {
+        note(format_args!("note: {remark}; that only costs time, and `--repair` replaces it"));
     }
 
     let Verdict { history, damage, .. } = &verdict;
-    let (results, windows) = (Results::of(&history.glance()), history.commits().len());
+    let (results, windows) = (Results::of(history), history.commits().len());
     if args.json {
         print_json(&Findings { results, windows, damaged: damage, repaired: &repaired })?;
     } else {
@@ -52,7 +59,8 @@ pub async fn verify(args: Verify) -> Result<Exit> {
 }
 
 async fn recompute(store: &Store, verdict: &Verdict) -> Result<()> {
-    let windows = verdict.damage.iter().filter(|part| part.content != Content::List);
+    let windows =
+        verdict.damage.iter().filter(|part| !matches!(part.content, Content::List | Content::LogCheckpoint));
     let last = windows.map(|part| part.end).max().unwrap_or(0);
     if last > 0 && !io::stderr().is_terminal() {
         note(format_args!("simulating again, up to step {last}"));

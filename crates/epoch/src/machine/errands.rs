@@ -27,6 +27,8 @@ pub(super) enum Lane {
     Save(Step),
     /// Collecting garbage.
     Collect,
+    /// Writing a checkpoint of the log.
+    Checkpoint,
 }
 
 impl Lane {
@@ -35,7 +37,7 @@ impl Lane {
     fn patience(self, pace: Pace) -> (Duration, Duration) {
         match self {
             Self::Post => (pace.timeout / 4, 2 * pace.timeout),
-            Self::Log | Self::Look => (pace.timeout / 2, 4 * pace.timeout),
+            Self::Log | Self::Look | Self::Checkpoint => (pace.timeout / 2, 4 * pace.timeout),
             Self::Load | Self::Save(_) | Self::Collect => (2 * pace.timeout, 128 * pace.timeout),
         }
     }
@@ -174,7 +176,7 @@ impl<'a, T> Errands<'a, T> {
 
     /// What is wrong with the store, once a lane that the run needs has failed for longer than a hiccup.
     pub fn trouble(&self, pace: Pace) -> Option<String> {
-        let needed = self.lanes.iter().filter(|(lane, _)| **lane != Lane::Collect);
+        let needed = self.lanes.iter().filter(|(lane, _)| !matches!(lane, Lane::Collect | Lane::Checkpoint));
         let mut failures = needed.filter_map(|(_, errand)| errand.failure.as_ref());
         failures.find(|failure| failure.since.elapsed() >= pace.beat).map(|failure| failure.why.clone())
     }

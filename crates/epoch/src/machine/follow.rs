@@ -1,7 +1,7 @@
 //! Taking in the log's new records.
 
 use ranvier_model::Step;
-use ranvier_store::{Commit, History};
+use ranvier_store::{Commit, LogFold, LogSummary, Record, Violation};
 use tokio::time::Instant;
 
 use super::Machine;
@@ -9,8 +9,35 @@ use crate::leader::Leader;
 use crate::timing::mean_s;
 use crate::{Charter, Cost, Crew, Error, Event, Term, Timing, rate_limit};
 
-/// What a machine keeps at hand while an errand holds the history.
+/// The log as the errands read and write it.
+pub(super) struct LogTail {
+    pub summary: LogSummary,
+    /// The records that the machine has yet to act on.
+    unseen: Vec<Record>,
+}
+
+impl LogTail {
+    pub fn new(summary: LogSummary) -> Self {
+        Self { summary, unseen: Vec::new() }
+    }
+}
+
+impl LogFold for LogTail {
+    fn summary(&self) -> &LogSummary {
+        &self.summary
+    }
+
+    fn apply(&mut self, record: Record) -> Result<(), Violation> {
+        self.summary.apply(record.clone())?;
+        self.unseen.push(record);
+        Ok(())
+    }
+}
+
+/// What a machine keeps at hand while an errand holds the [`LogTail`].
 pub(super) struct Ledger {
+    /// The prefix of the log that all this reflects.
+    pub log: LogSummary,
     /// The latest epoch's number.
     pub epoch: u64,
     /// The latest epoch's.
@@ -21,26 +48,29 @@ pub(super) struct Ledger {
     pub term_began: Instant,
     pub terms_since_commit: u32,
     pub committed: Step,
-    commits: usize,
-    /// How much of the log all this reflects.
-    pub records: u64,
+    /// The latest commits, as far back as the rate limit looks.
+    recent_commits: Vec<Commit>,
+    /// How long each rank has computed in the epoch of the last commit, and that epoch's number.
+    busy_s: (Vec<f64>, u64),
     pub cost: Cost,
 }
 
 impl Ledger {
     /// Commits from before the launch count as seen, and epochs do not.
-    pub fn new(history: &History) -> Self {
-        let synapses = history.commits().last().map_or(0, |commit| Timing::of(commit).synapses);
+    pub fn new(log: &LogSummary, recent_commits: Vec<Commit>) -> Self {
+        let last = log.last_commit().map(Timing::of).unwrap_or_default();
+        let busiest_over_mean = largest_over_mean(&last.busy_s());
         Self {
+            log: log.clone(),
             epoch: 0,
             charter: None,
             term: None,
             term_began: Instant::now(),
             terms_since_commit: 0,
-            committed: history.committed(),
-            commits: history.commits().len(),
-            records: 0,
-            cost: Cost { synapses, ..Cost::default() },
+            committed: log.committed(),
+            recent_commits,
+            busy_s: (Vec::new(), 0),
+            cost: Cost { synapses: last.synapses, busiest_over_mean, ..Cost::default() },
         }
     }
 
@@ -62,27 +92,47 @@ impl Ledger {
         cost.wait_s += mean_s(&timing.wait_us);
         cost.commit_s += mean_s(&timing.commit_us);
         (self.committed, self.terms_since_commit) = (commit.end(), 0);
-        self.commits += 1;
+
+        let (mut busy_s, (earlier_s, epoch)) = (timing.busy_s(), &self.busy_s);
+        if *epoch == commit.epoch {
+            busy_s.iter_mut().zip(earlier_s).for_each(|(sum, earlier)| *sum += earlier);
+        }
+        cost.busiest_over_mean = largest_over_mean(&busy_s);
+        self.busy_s = (busy_s, commit.epoch);
     }
+}
+
+fn largest_over_mean(times_s: &[f64]) -> f64 {
+    let (largest, sum) = (times_s.iter().copied().fold(0.0, f64::max), times_s.iter().sum::<f64>());
+    if sum > 0.0 { largest * times_s.len() as f64 / sum } else { 0.0 }
 }
 
 impl<C: Crew> Machine<'_, C> {
     pub(super) fn follow_log(&mut self) -> Result<(), Error> {
-        let history = self.log.try_lock().expect("no errand is in the log's lane");
-        self.ledger.records = history.records();
-        for index in self.ledger.commits..history.commits().len() {
-            self.follow_commit(&history, index)?;
+        let mut tail = self.log.try_lock().expect("no errand is in the log's lane");
+        let mut window = self.ledger.log.epoch().map_or(0, |epoch| epoch.window_steps);
+        self.ledger.log = tail.summary.clone();
+        for record in std::mem::take(&mut tail.unseen) {
+            match record {
+                Record::Commit(commit) => self.follow_commit(commit, window)?,
+                Record::Epoch(epoch) => {
+                    window = epoch.window_steps;
+                    self.upkeep.epoch_began(&epoch);
+                }
+                Record::Genesis(_) | Record::Repair(_) => {}
+            }
         }
-        let new_epochs = &history.epochs()[self.ledger.epoch as usize..];
-        let Some(latest) = new_epochs.last().map(Term::of).transpose()? else { return Ok(()) };
-        if let Some(staffed) = new_epochs.iter().rfind(|epoch| !epoch.members.is_empty()) {
+        let known = self.ledger.epoch;
+        let latest = tail.summary.epoch().filter(|epoch| epoch.number > known);
+        let Some(latest) = latest.map(Term::of).transpose()? else { return Ok(()) };
+        if let Some(staffed) = tail.summary.epoch_with_members().filter(|epoch| epoch.number > known) {
             self.ledger.term = Some(Term::of(staffed)?);
             self.ledger.term_began = Instant::now();
             self.ledger.terms_since_commit += 1;
         }
         // What was there at the launch is most often the end of an earlier one, and no news.
         let is_news = self.is_posted && !latest.members.is_empty();
-        self.enter(&latest, &history);
+        self.enter(&latest);
         if is_news {
             (self.on_event)(Event::Epoch {
                 number: latest.number,
@@ -105,7 +155,6 @@ impl<C: Crew> Machine<'_, C> {
             let leader = self.leader.get_or_insert_with(first);
             if !latest.members.is_empty() {
                 leader.epoch_began(now);
-                self.chores.epoch_began();
             }
         } else {
             self.leader = None;
@@ -113,21 +162,24 @@ impl<C: Crew> Machine<'_, C> {
         (self.ledger.epoch, self.ledger.charter) = (latest.number, Some(latest.charter));
     }
 
-    fn follow_commit(&mut self, history: &History, index: usize) -> Result<(), Error> {
-        let commit = &history.commits()[index];
-        let timing = Timing::of(commit);
-        self.ledger.account(commit, &timing, self.host.launched);
+    /// `window` is the length of a window in the commit's epoch.
+    fn follow_commit(&mut self, commit: Commit, window: Step) -> Result<(), Error> {
+        let timing = Timing::of(&commit);
+        self.ledger.account(&commit, &timing, self.host.launched);
         (self.on_event)(Event::Committed { step: commit.end(), spikes: commit.totals.spikes() });
         if let Some(limit_hz) = self.settings.max_rate_hz {
-            let window = history.epochs()[commit.epoch as usize - 1].window_steps;
-            rate_limit::check(&self.experiment.network, limit_hz, window, &history.commits()[..=index])?;
+            let (network, recent) = (&self.experiment.network, &mut self.ledger.recent_commits);
+            let span = rate_limit::span(network, limit_hz, window.max(self.settings.window));
+            recent.drain(..recent.partition_point(|old| old.end() <= commit.end().saturating_sub(span)));
+            recent.push(commit.clone());
+            rate_limit::check(network, limit_hz, window, recent)?;
         }
         self.release();
         if let (Some(leader), Some(term)) = (&mut self.leader, &self.ledger.term) {
             let proposal =
-                self.settings.replan.then(|| self.planner.observe(term, commit, &timing)).flatten();
+                self.settings.replan.then(|| self.planner.observe(term, &commit, &timing)).flatten();
             leader.committed(proposal.filter(|plan| self.crew.fits(plan, &term.machines()).is_ok()));
-            self.chores.committed();
+            self.upkeep.committed();
         }
         Ok(())
     }

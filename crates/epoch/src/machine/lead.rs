@@ -2,39 +2,14 @@
 
 use std::time::Duration;
 
-use futures::future::try_join_all;
 use ranvier_plan::Plan;
-use ranvier_store::{History, Record, Store, StoreError};
-use tokio::sync::Mutex;
+use ranvier_store::{LogSummary, Record, StoreError};
 
 use super::errands::Lane;
 use super::{Done, Machine};
 use crate::leader::{Decision, Leader, View};
-use crate::notice::{Notice, Role, Saved, name_of};
+use crate::notice::{Notice, Role, Saved};
 use crate::{Charter, Crew, Error, Member, Term, Timing};
-
-/// The garbage that a leader has yet to collect.
-pub(super) struct Chores<'a> {
-    /// The collector reads the log for itself, so that it never holds up a commit.
-    log: &'a Mutex<Option<History>>,
-    old_state: bool,
-    /// The uncommitted parts of earlier epochs.
-    orphans: bool,
-}
-
-impl<'a> Chores<'a> {
-    pub fn new(log: &'a Mutex<Option<History>>) -> Self {
-        Self { log, old_state: false, orphans: false }
-    }
-
-    pub fn epoch_began(&mut self) {
-        self.orphans = true;
-    }
-
-    pub fn committed(&mut self) {
-        self.old_state = true;
-    }
-}
 
 /// What is next offered to the log.
 enum Offer {
@@ -53,16 +28,16 @@ impl<C: Crew> Machine<'_, C> {
         // A leader learns soon enough that it was deposed, when its next record loses.
         let gap = if self.leader.is_some() { pace.beat } else { pace.poll };
         if offer.is_some() || self.errands.is_due(Lane::Log, gap) {
-            let seen = self.ledger.records;
+            let seen = self.ledger.log.records();
             self.errands.start(Lane::Log, async move {
-                let mut history = log.lock().await;
+                let mut log = log.lock().await;
                 // A read that failed halfway may have brought records that the decision did not know of.
-                let record = match offer.filter(|_| history.records() == seen) {
-                    None => return store.refresh(&mut history).await.map(|_| Done::Logged),
+                let record = match offer.filter(|_| log.summary.records() == seen) {
+                    None => return store.refresh(&mut *log).await.map(|_| Done::Logged),
                     Some(Offer::Epoch(record)) => *record,
-                    Some(Offer::Commit(saved)) => commit(&history, saved, unix_ms)?,
+                    Some(Offer::Commit(saved)) => commit(&log.summary, saved, unix_ms)?,
                 };
-                store.append(&mut history, record).await.map(|_| Done::Logged)
+                store.append(&mut *log, record).await.map(|_| Done::Logged)
             });
         }
         Ok(())
@@ -158,51 +133,11 @@ impl<C: Crew> Machine<'_, C> {
         };
         notice.waiting.clone().or(idle)
     }
-
-    pub(super) fn collect(&mut self) {
-        let pace = self.pace();
-        if self.leader.is_none()
-            || !self.chores.old_state
-            || !self.errands.is_due(Lane::Collect, 5 * pace.poll)
-        {
-            return;
-        }
-        self.chores.old_state = false;
-        let (store, log, orphans) = (self.store, self.chores.log, std::mem::take(&mut self.chores.orphans));
-        let long_gone: Vec<_> = self.watch.silent_for(4 * pace.timeout).map(name_of).collect();
-        let collect = async move {
-            let mut log = log.lock().await;
-            let history = match &mut *log {
-                Some(history) => history,
-                None => log.insert(store.existing_history().await?),
-            };
-            store.refresh(history).await?;
-            if orphans {
-                store.collect(history).await?
-            } else {
-                store.collect_state(history).await?
-            };
-            try_join_all(long_gone.iter().map(|name| store.remove_notice(name))).await
-        };
-        self.errands.start(Lane::Collect, async move {
-            let lasting = collect.await.err().filter(|error| !error.is_transient());
-            Ok(Done::Collected(lasting.map(|error| format!("old state is not being deleted: {error}"))))
-        });
-    }
 }
 
-fn commit(history: &History, saved: Vec<Saved>, unix_ms: u64) -> Result<Record, StoreError> {
+fn commit(log: &LogSummary, saved: Vec<Saved>, unix_ms: u64) -> Result<Record, StoreError> {
     let start = Timing { unix_ms, ..Timing::default() };
     let timing = saved.iter().map(|saved| &saved.timing).fold(start, Timing::extended);
     let shares: Vec<_> = saved.into_iter().map(|saved| saved.share).collect();
-    Ok(Record::Commit(history.next_commit(&shares, serde_json::json!(timing))?))
-}
-
-/// Listing the whole store is worth it only if some epoch may have left orphans.
-pub(super) async fn collect_at_last(store: &Store, history: &History) -> Result<(), StoreError> {
-    store.collect_state(history).await?;
-    if history.epochs().iter().filter(|epoch| !epoch.members.is_empty()).count() > 1 {
-        store.collect(history).await?;
-    }
-    Ok(())
+    Ok(Record::Commit(log.next_commit(&shares, serde_json::json!(timing))?))
 }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use ranvier_model::Step;
-use ranvier_store::{EncodedWindow, History, SavedState};
+use ranvier_store::{EncodedWindow, LogSummary, SavedState};
 use tokio::time::Instant;
 
 use super::errands::Lane;
@@ -20,8 +20,8 @@ pub(super) struct Duty {
     term: Term,
     /// Among the members.
     place: usize,
-    /// The history to load from, until the ranks have begun.
-    loading: Option<Rc<History>>,
+    /// The log to load from, until the ranks have begun.
+    loading: Option<LogSummary>,
     /// The end of the last window that the ranks have finished.
     finished: Step,
     /// By their ends. There are few, because ranks wait for commits.
@@ -30,7 +30,7 @@ pub(super) struct Duty {
 
 impl<C: Crew> Machine<'_, C> {
     /// Drops all that belongs to earlier epochs.
-    pub(super) fn enter(&mut self, term: &Term, history: &History) {
+    pub(super) fn enter(&mut self, term: &Term) {
         let had_duty = self.drop_duty();
         self.notice.enter(term.number);
         self.has_news = true;
@@ -39,7 +39,7 @@ impl<C: Crew> Machine<'_, C> {
         self.duty = place.map(|place| Duty {
             term: term.clone(),
             place,
-            loading: Some(Rc::new(history.clone())),
+            loading: Some(self.ledger.log.clone()),
             finished: term.start,
             unsaved: BTreeMap::new(),
         });
@@ -56,12 +56,12 @@ impl<C: Crew> Machine<'_, C> {
     pub(super) fn do_duty(&mut self) {
         let store = self.store;
         let Some(Duty { term, place, loading, unsaved, .. }) = &self.duty else { return };
-        if let (Some(history), Some(plan)) = (loading.clone(), &term.charter.plan)
+        if let (Some(log), Some(plan)) = (loading.clone(), &term.charter.plan)
             && self.errands.is_due(Lane::Load, Duration::ZERO)
         {
             let network = &self.experiment.network;
             let neurons: Vec<_> = term.ranks_of(*place).flat_map(|rank| plan.owned(network, rank)).collect();
-            let load = async move { store.load_state(&history, &neurons).await.map(Done::Loaded) };
+            let load = async move { store.load_state(&log, &neurons).await.map(Done::Loaded) };
             self.errands.start(Lane::Load, load);
         }
         for (&end, (window, timing)) in unsaved {

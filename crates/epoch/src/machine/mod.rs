@@ -6,21 +6,23 @@ mod lead;
 mod member;
 mod opening;
 mod planner;
+mod upkeep;
 
 use std::pin::pin;
 use std::time::Duration;
 
 use futures::{Stream, StreamExt};
 use ranvier_model::Step;
-use ranvier_store::{History, SavedState, Store};
+use ranvier_store::{LogSummary, SavedState, Store};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
 use self::errands::{Errands, Lane};
-use self::follow::Ledger;
-use self::lead::Chores;
+use self::follow::{Ledger, LogTail};
 use self::member::Duty;
+use self::opening::Opened;
 use self::planner::Planner;
+use self::upkeep::Upkeep;
 use crate::leader::Leader;
 use crate::notice::{Notice, Role, Saved, name_of, read_notices};
 use crate::pace::Pace;
@@ -40,22 +42,28 @@ pub async fn take_part(
     mut on_event: impl FnMut(Event),
 ) -> Result<Outcome, Error> {
     let mut interrupts = pin!(interrupts.chain(futures::stream::pending()));
-    let (history, secret) = tokio::select! {
+    let mut notice = Notice::new(host, settings);
+    let opened = tokio::select! {
         biased;
         Some(interrupt) = interrupts.next() => {
             let ending = if interrupt == Interrupt::Stop { Ending::Stopped } else { Ending::Aborted };
-            let known = tokio::time::timeout(Duration::from_millis(200), store.history()).await;
-            let history = known.ok().and_then(Result::ok).flatten();
-            let history = history.unwrap_or_else(|| History::new(experiment.genesis()));
-            return Ok(Outcome { ending, history, cost: Cost::default() });
+            let known = tokio::time::timeout(Duration::from_millis(200), store.summary()).await;
+            let log = known.ok().and_then(Result::ok).flatten();
+            let log = log.unwrap_or_else(|| LogSummary::new(experiment.genesis()));
+            opening::withdraw(store, &notice).await;
+            return Ok(Outcome { ending, log, cost: Cost::default() });
         }
-        opened = opening::open(store, experiment, settings, host, &mut on_event) => opened?,
+        opened = opening::open(store, experiment, settings, host, &mut notice, &mut on_event) => opened,
     };
-    let ledger = Ledger::new(&history);
-    if history.committed() >= settings.until {
-        return Ok(Outcome { ending: Ending::Finished, history, cost: ledger.cost });
+    if !opened.as_ref().is_ok_and(|opened| opened.log.committed() < settings.until) {
+        opening::withdraw(store, &notice).await;
     }
-    let (log, collectors_log) = (Mutex::new(history), Mutex::new(None));
+    let Opened { log, recent_commits, secret, .. } = opened?;
+    let (ledger, upkeep) = (Ledger::new(&log, recent_commits), Upkeep::new(&log));
+    if log.committed() >= settings.until {
+        return Ok(Outcome { ending: Ending::Finished, log, cost: ledger.cost });
+    }
+    let log = Mutex::new(LogTail::new(log));
     let mut machine = Machine {
         store,
         experiment,
@@ -67,7 +75,7 @@ pub async fn take_part(
         log: &log,
         ledger,
         errands: Errands::new(),
-        notice: Notice::new(host, settings),
+        notice,
         has_news: true,
         is_posted: false,
         watch: Watch::default(),
@@ -76,14 +84,14 @@ pub async fn take_part(
         crew_failures: 0,
         leader: None,
         planner: Planner::new(&experiment.network, &settings.plan, settings.carrier),
-        chores: Chores::new(&collectors_log),
+        upkeep,
         held_up: None,
         stop: None,
     };
     let ending = machine.serve(interrupts).await;
     let cost = machine.ledger.cost;
     machine.leave(matches!(ending, Ok(Ending::Aborted))).await;
-    Ok(Outcome { ending: ending?, history: log.into_inner(), cost })
+    Ok(Outcome { ending: ending?, log: log.into_inner().summary, cost })
 }
 
 struct Machine<'a, C> {
@@ -95,7 +103,7 @@ struct Machine<'a, C> {
     crew: &'a mut C,
     on_event: &'a mut dyn FnMut(Event),
     /// Locked only by the errand in [`Lane::Log`].
-    log: &'a Mutex<History>,
+    log: &'a Mutex<LogTail>,
     ledger: Ledger,
     errands: Errands<'a, Done>,
     notice: Notice,
@@ -112,7 +120,7 @@ struct Machine<'a, C> {
     /// Set while this machine leads the latest epoch.
     leader: Option<Leader>,
     planner: Planner<'a>,
-    chores: Chores<'a>,
+    upkeep: Upkeep,
     /// Whom the run waits for, as far as this machine can tell.
     held_up: Option<String>,
     stop: Option<Stop>,
@@ -120,7 +128,7 @@ struct Machine<'a, C> {
 
 /// What an errand brings back.
 enum Done {
-    /// The history may have grown.
+    /// The log may have grown.
     Logged,
     Posted,
     Looked {
@@ -130,6 +138,11 @@ enum Done {
     Loaded(SavedState),
     Saved(Box<Saved>),
     Collected(Option<String>),
+    /// A checkpoint of so many records was written, or cannot be.
+    Checkpointed {
+        records: u64,
+        warning: Option<String>,
+    },
 }
 
 /// A request to leave once the window in progress is committed.
@@ -158,6 +171,7 @@ impl<'a, C: Crew> Machine<'a, C> {
             self.post();
             self.look();
             self.collect();
+            self.checkpoint_log();
             let pace = self.pace();
             tokio::select! {
                 biased;
@@ -193,6 +207,10 @@ impl<'a, C: Crew> Machine<'a, C> {
             Done::Loaded(state) => self.begin(state),
             Done::Saved(saved) => self.announce(*saved),
             Done::Collected(warning) => warning.into_iter().map(Event::Warning).for_each(&mut self.on_event),
+            Done::Checkpointed { records, warning } => {
+                self.upkeep.checkpointed(records);
+                warning.into_iter().map(Event::Warning).for_each(&mut self.on_event);
+            }
         }
         Ok(())
     }
@@ -269,13 +287,13 @@ impl<'a, C: Crew> Machine<'a, C> {
 
     /// Withdraws the notice, so that nobody waits for a timeout. Nothing depends on this getting done.
     async fn leave(self, in_haste: bool) {
-        let Self { store, host, log, errands, leader, .. } = self;
+        let Self { store, settings, host, ledger, errands, leader, upkeep, .. } = self;
         let farewell = async {
             // A notice still on its way would undo the withdrawal.
             errands.finish(Lane::Post).await;
             _ = store.remove_notice(&name_of(host.process.id)).await;
             if leader.is_some() && !in_haste {
-                _ = lead::collect_at_last(store, &*log.lock().await).await;
+                upkeep.finish(store, &ledger.log, settings.log_checkpoint_interval).await;
             }
         };
         _ = tokio::time::timeout(Duration::from_millis(if in_haste { 300 } else { 3000 }), farewell).await;

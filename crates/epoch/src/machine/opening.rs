@@ -3,12 +3,19 @@
 use std::path::Path;
 use std::time::Duration;
 
-use futures::future::try_join;
+use futures::future::{join, try_join};
 use ranvier_model::Model;
-use ranvier_store::{Genesis, History, ParentMatch, Store, StoreError};
+use ranvier_store::{Commit, Genesis, LogSummary, ParentMatch, Store, StoreError};
+use tokio::sync::Notify;
+use tokio::time::timeout;
 
 use super::errands::{is_passing, too_slow};
-use crate::{Error, Event, Experiment, Host, Parent, Settings};
+use crate::notice::{Notice, name_of};
+use crate::pace::Pace;
+use crate::{Error, Event, Experiment, Host, Parent, Settings, rate_limit};
+
+/// A machine that takes longer than this to open the store says meanwhile that it is there.
+const QUIET_OPENING: Duration = Duration::from_millis(250);
 
 impl Experiment {
     pub(super) fn genesis(&self) -> Genesis {
@@ -56,7 +63,7 @@ impl Experiment {
         let origin = format!("{} at {} ms", recorded.location, self.network.time_ms(recorded.state.end));
         let warn = |remark: &str| Ok(Some(format!("this run began from {origin}, {remark}")));
         let Some(Parent { store, location }) = &self.parent else { return warn("not at time 0") };
-        let Some(history) = store.history().await? else {
+        let Some(log) = store.summary().await? else {
             // A fork has its own copy of the state, so the same command resumes it after the parent is deleted.
             if Path::new(&store.to_string()) == Path::new(&recorded.location) {
                 return warn("and that run is no longer there to compare with");
@@ -64,11 +71,11 @@ impl Experiment {
             let reason = StoreError::NoRun(store.to_string()).to_string();
             return Err(Error::Parent { location: location.clone(), reason });
         };
-        match recorded.compare(&history) {
+        match recorded.compare(store, &log).await? {
             ParentMatch::Same => Ok(None),
             ParentMatch::Advanced => warn(&format!(
                 "although that run has since gone on to {} ms",
-                self.network.time_ms(history.committed())
+                self.network.time_ms(log.committed())
             )),
             ParentMatch::Different => Err(Error::Different(vec![format!(
                 "the one now in {location} is not the run that it began from, which was in {origin}"
@@ -78,43 +85,97 @@ impl Experiment {
 }
 
 /// A store that this machine may take part in.
-struct Opened {
-    history: History,
-    secret: [u8; 32],
+pub(super) struct Opened {
+    pub log: LogSummary,
+    /// As far back as the rate limit looks.
+    pub recent_commits: Vec<Commit>,
+    pub secret: [u8; 32],
     warning: Option<String>,
 }
 
-/// Gives the run's history and secret, waiting for as long as the store is away. Writes nothing to a store that
-/// is refused, or that has nothing left to do.
+/// Waits for as long as the store is away. It writes nothing to a store that is refused, or that has nothing left to
+/// do, except perhaps `notice`: a caller that does not go on should [`withdraw`] it.
 pub(super) async fn open(
     store: &Store,
     experiment: &Experiment,
     settings: &Settings,
     host: &Host,
+    notice: &mut Notice,
     on_event: &mut dyn FnMut(Event),
-) -> Result<(History, [u8; 32]), Error> {
+) -> Result<Opened, Error> {
+    let ended = Notify::new();
+    let opening = async {
+        let opened = keep_trying(store, experiment, settings, host, on_event).await;
+        ended.notify_one();
+        opened
+    };
+    // Without a notice, `status` would take a run whose machines are all starting for one that is stopped.
+    let beat = Pace::new(settings.timeout, settings.machines, 0).beat;
+    let announcing = async {
+        let mut pause = QUIET_OPENING;
+        while timeout(pause, ended.notified()).await.is_err() {
+            _ = timeout(beat, announce(store, experiment, host, notice)).await;
+            pause = beat;
+        }
+    };
+    join(opening, announcing).await.0
+}
+
+/// Posts the notice, if the store holds a run of this experiment.
+async fn announce(
+    store: &Store,
+    experiment: &Experiment,
+    host: &Host,
+    notice: &mut Notice,
+) -> Result<(), StoreError> {
+    let is_ours =
+        |it: Genesis| experiment.differences(&it, |model| model.differences(&experiment.model)).is_empty();
+    if notice.beat > 0 || store.genesis().await?.is_some_and(is_ours) {
+        notice.beat += 1;
+        notice.unix_ms = host.unix_ms();
+        store.post_notice(&name_of(notice.id()), notice).await?;
+    }
+    Ok(())
+}
+
+/// Takes down the notice that [`open`] may have posted. Nothing depends on this getting done.
+pub(super) async fn withdraw(store: &Store, notice: &Notice) {
+    if notice.beat > 0 {
+        _ = timeout(Duration::from_secs(1), store.remove_notice(&name_of(notice.id()))).await;
+    }
+}
+
+async fn keep_trying(
+    store: &Store,
+    experiment: &Experiment,
+    settings: &Settings,
+    host: &Host,
+    on_event: &mut dyn FnMut(Event),
+) -> Result<Opened, Error> {
     // Copying connection lists into the store takes longer the more synapses they hold: allow 2 µs for each.
     let listed_synapses: u64 = experiment.network.lists().map(|list| list.synapses).sum();
     let first_patience = settings.timeout + 2 * Duration::from_micros(listed_synapses);
     // Copying a parent's state can take any time.
     let most_patience = first_patience * if experiment.parent.is_some() { 256 } else { 8 };
     let (mut patience, mut pause, mut told) = (first_patience, Duration::from_millis(50), false);
+    let mut read_so_far = None;
     loop {
-        let error = match tokio::time::timeout(patience, attempt(store, experiment, settings, host)).await {
-            Ok(Err(Error::Store(error))) if is_passing(&error) => error,
-            Ok(result) => {
-                let Opened { history, secret, warning } = result?;
-                if told {
-                    on_event(Event::Resumed);
+        let error =
+            match timeout(patience, attempt(store, experiment, settings, host, &mut read_so_far)).await {
+                Ok(Err(Error::Store(error))) if is_passing(&error) => error,
+                Ok(result) => {
+                    let mut opened = result?;
+                    if told {
+                        on_event(Event::Resumed);
+                    }
+                    opened.warning.take().into_iter().map(Event::Warning).for_each(on_event);
+                    return Ok(opened);
                 }
-                warning.into_iter().map(Event::Warning).for_each(on_event);
-                return Ok((history, secret));
-            }
-            Err(_) => {
-                patience = (patience * 2).min(most_patience);
-                too_slow()
-            }
-        };
+                Err(_) => {
+                    patience = (patience * 2).min(most_patience);
+                    too_slow()
+                }
+            };
         if !std::mem::replace(&mut told, true) {
             on_event(Event::Waiting(format!("for the store: {error}")));
         }
@@ -128,16 +189,22 @@ async fn attempt(
     experiment: &Experiment,
     settings: &Settings,
     host: &Host,
+    read_so_far: &mut Option<LogSummary>,
 ) -> Result<Opened, Error> {
-    if let Some(history) = store.history().await? {
-        let warning = experiment.accept(history.genesis()).await?;
-        if history.committed() >= settings.until {
-            return Ok(Opened { history, secret: host.secret, warning });
+    store.read_summary(read_so_far).await?;
+    if let Some(log) = read_so_far.clone() {
+        let warning = experiment.accept(log.genesis()).await?;
+        if log.committed() >= settings.until {
+            return Ok(Opened { log, recent_commits: Vec::new(), secret: host.secret, warning });
         }
-        store.check_log_is_complete(&history).await?;
-        let ((), secret) = try_join(store.probe(), store.secret(host.secret)).await?;
+        let checks = async {
+            store.check_log_is_complete(&log).await?;
+            try_join(store.probe(), store.secret(host.secret)).await
+        };
+        let (((), secret), recent_commits) =
+            try_join(checks, recent_commits(store, &log, experiment, settings)).await?;
         store.keep_lists(&experiment.network).await?;
-        return Ok(Opened { history, secret, warning });
+        return Ok(Opened { log, recent_commits, secret, warning });
     }
     let lineage = match &experiment.parent {
         Some(parent) => Some((&parent.store, lineage(experiment, settings, parent).await?)),
@@ -154,25 +221,38 @@ async fn attempt(
     let (history, secret) = try_join(founding, store.secret(host.secret)).await?;
     // Another machine may have founded the run first, with another model or another parent.
     let warning = experiment.accept(history.genesis()).await?;
-    Ok(Opened { history, secret, warning })
+    Ok(Opened { recent_commits: history.commits().to_vec(), log: history.into(), secret, warning })
 }
 
-async fn lineage(experiment: &Experiment, settings: &Settings, parent: &Parent) -> Result<History, Error> {
+/// The commits that the rate limit will look back on.
+async fn recent_commits(
+    store: &Store,
+    log: &LogSummary,
+    experiment: &Experiment,
+    settings: &Settings,
+) -> Result<Vec<Commit>, StoreError> {
+    let Some(limit_hz) = settings.max_rate_hz else { return Ok(Vec::new()) };
+    let window = log.epoch().map_or(0, |epoch| epoch.window_steps).max(settings.window);
+    let span = rate_limit::span(&experiment.network, limit_hz, window);
+    store.commits(log, log.committed().saturating_sub(span)..log.committed()).await
+}
+
+async fn lineage(experiment: &Experiment, settings: &Settings, parent: &Parent) -> Result<LogSummary, Error> {
     let refuse = |reason| Err(Error::Parent { location: parent.location.clone(), reason });
-    let Some(history) = parent.store.history().await?.filter(|history| history.state().is_some()) else {
+    let Some(log) = parent.store.summary().await?.filter(|log| log.state().is_some()) else {
         return refuse("it holds no committed window".into());
     };
-    let obstacles = experiment.differences(history.genesis(), |theirs| {
+    let obstacles = experiment.differences(log.genesis(), |theirs| {
         experiment.model.may_continue(theirs).err().iter().map(ToString::to_string).collect()
     });
     if !obstacles.is_empty() {
         return refuse(obstacles.join("; "));
     }
-    if history.committed() >= settings.until {
-        let reached_ms = experiment.network.time_ms(history.committed());
+    if log.committed() >= settings.until {
+        let reached_ms = experiment.network.time_ms(log.committed());
         return refuse(format!(
             "it has reached {reached_ms} ms, and the duration is an end time, so give a later one"
         ));
     }
-    Ok(history)
+    Ok(log)
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::executor::block_on;
 use ranvier_model::{Digest, Spike, Step};
-use ranvier_store::{Batch, History, Query, StoreError};
+use ranvier_store::{Batch, LogSummary, Query, StoreError};
 
 use crate::medium::Medium;
 use crate::neurons::{Neurons, Reference};
@@ -68,7 +68,8 @@ impl Auditor {
 
     pub fn check_store(&self) {
         let acknowledged = self.acknowledged.get();
-        match block_on(self.medium.after_the_worst().verify()) {
+        let store = self.medium.after_the_worst();
+        match block_on(store.verify()) {
             Err(StoreError::NoRun(_)) if acknowledged == 0 => {}
             Err(error) => self.require(false, Promise::Durable, || error.to_string()),
             Ok(verdict) => {
@@ -79,11 +80,13 @@ impl Auditor {
                     )
                 });
                 self.check_history(&verdict.history);
+                let agrees = block_on(store.existing_summary()).is_ok_and(|log| log == *verdict.history);
+                self.require(agrees, Promise::Durable, || "a checkpoint changes what the log says".into());
             }
         }
     }
 
-    pub fn check_history(&self, history: &History) {
+    pub fn check_history(&self, history: &LogSummary) {
         let expected = self.reference.spikes(history.genesis().start(), history.committed());
         let is_right = history.totals().digest == Digest::of_spikes(expected);
         self.require(is_right, Promise::SameSpikes, || {
@@ -106,7 +109,7 @@ pub async fn read_live(world: Rc<World>) {
     let (store, auditor) = (world.medium.store(u64::MAX), &world.auditor);
     let follow = async || {
         let query = Query { steps: auditor.read.get() + 1..=Step::MAX, neurons: None, follow: true };
-        let mut reader = store.read(store.await_history().await?, &query);
+        let mut reader = store.read(store.await_summary().await?, &query);
         loop {
             match reader.next_batch().await {
                 Ok(Some(batch)) => auditor.was_read(&batch),

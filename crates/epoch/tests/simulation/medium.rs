@@ -13,6 +13,8 @@ use ranvier_store::{Backend, BackendError, Creation, Store};
 
 use crate::world::Bug;
 
+pub const LOG_CHECKPOINTS: &str = "log-checkpoints/";
+
 #[derive(Clone)]
 pub struct Medium(Arc<Mutex<Disk>>);
 
@@ -26,6 +28,8 @@ pub struct Disk {
     writes: u64,
     /// Of notices and log records.
     pub small_writes: u64,
+    /// How often a machine has read a checkpoint of the log.
+    pub checkpoint_reads: u64,
     pub weather: Weather,
     pub bug: Option<Bug>,
 }
@@ -58,6 +62,7 @@ impl Medium {
             power_cuts: 0,
             writes: 0,
             small_writes: 0,
+            checkpoint_reads: 0,
             weather,
             bug: None,
         })))
@@ -105,6 +110,23 @@ impl Medium {
         }
         visible.clone_from(synced);
         *power_cuts += 1;
+    }
+
+    /// Each checkpoint of the log is lost, torn, replaced by the oldest one, or left alone.
+    pub fn spoil_checkpoints(&self) {
+        let Disk { rng, visible, synced, .. } = &mut *self.disk();
+        let all: Vec<_> = visible.extract_if(.., |key, _| key.starts_with(LOG_CHECKPOINTS)).collect();
+        for (key, bytes) in &all {
+            synced.remove(key);
+            let spoilt = match rng.u8(..4) {
+                0 => continue,
+                1 => bytes.slice(..rng.usize(..=bytes.len())),
+                2 => all[0].1.clone(),
+                _ => bytes.clone(),
+            };
+            visible.insert(key.clone(), spoilt.clone());
+            synced.insert(key.clone(), spoilt);
+        }
     }
 
     async fn travel(&self) {
@@ -262,6 +284,8 @@ impl Backend for Client {
     }
 
     async fn get(&self, key: &str) -> Result<Option<Bytes>, BackendError> {
+        let is_machine = ![0, u64::MAX].contains(&self.id);
+        self.medium.disk().checkpoint_reads += u64::from(is_machine && key.starts_with(LOG_CHECKPOINTS));
         self.read(|disk| disk.visible.get(key).cloned()).await
     }
 

@@ -8,6 +8,7 @@ use ranvier_plan::Pattern;
 use tokio::time::sleep;
 
 use crate::machines::{Fate, Machine};
+use crate::medium::LOG_CHECKPOINTS;
 use crate::medium::Weather;
 use crate::world::{Physics, World, scenario};
 
@@ -204,7 +205,7 @@ fn a_machine_that_is_asked_to_stop_costs_the_others_no_timeout() {
             machines[leaver].interrupt(Interrupt::Stop);
             assert!(recovery(world).await < 8 * SECOND);
             assert_eq!(machines[leaver].outcome().ending, Ending::Stopped);
-            assert!(machines[leaver].outcome().history.committed() > before);
+            assert!(machines[leaver].outcome().log.committed() > before);
         });
     }
 }
@@ -215,7 +216,7 @@ fn each_machine_leaves_at_its_own_last_step() {
         let machines = [(50, 20), (333, 7), (400, 30)]
             .map(|(until, window)| world.launch(&Settings { until, window, ..settings(3) }));
         world.settle().await;
-        assert_eq!(machines.map(|machine| machine.outcome().history.committed()), [50, 333, 400]);
+        assert_eq!(machines.map(|machine| machine.outcome().log.committed()), [50, 333, 400]);
         assert_eq!(sizes(world).await, [3, 2, 1]);
     });
 }
@@ -277,4 +278,25 @@ fn a_killed_process_is_given_up_sooner_because_its_links_break() {
             assert!(took < 8 * SECOND);
         });
     }
+}
+
+#[test]
+fn machines_that_take_long_to_open_the_store_are_not_reported_as_stopped() {
+    scenario(CLUSTER, async |world| {
+        let machines = running(world, &settings(3)).await;
+        world.pass(1500).await;
+        machines.iter().for_each(|machine| machine.end(Fate::Vanished));
+        world.medium.cut_power();
+        sleep(20 * SECOND).await;
+        assert_eq!(world.status().await.state, State::Stopped);
+
+        // The store is slow after the power cut, and the whole log has to be read.
+        world.medium.disk().visible.retain(|key, _| !key.starts_with(LOG_CHECKPOINTS));
+        world.medium.disk().weather.latency_ms = 400;
+        (0..3).for_each(|_| _ = world.launch(&settings(3)));
+        sleep(3 * SECOND / 2).await;
+        world.medium.disk().weather.latency_ms = 0;
+        assert_eq!(world.status().await.state, State::Waiting("for its machines to find each other".into()));
+        world.settle().await;
+    });
 }

@@ -43,6 +43,8 @@ pub enum Fault {
     StoreFlaky,
     /// Of the store and all who use it.
     PowerCut,
+    /// And a machine is launched, which has to read them.
+    SpoilCheckpoints,
 }
 
 /// What a schedule got to exercise.
@@ -52,6 +54,8 @@ pub struct Coverage {
     pub faults: Vec<Fault>,
     /// Of the epochs.
     pub reasons: Vec<String>,
+    /// Whether a machine was launched into a log with a checkpoint.
+    pub read_a_checkpoint: bool,
 }
 
 pub fn play(seed: u64, bug: Option<Bug>) -> Aftermath<Option<Coverage>> {
@@ -76,6 +80,7 @@ pub fn play(seed: u64, bug: Option<Bug>) -> Aftermath<Option<Coverage>> {
             placement: [Placement::Auto, Placement::Area, Placement::Interleaved][rng.usize(..3)],
             pattern: [Pattern::Hub, Pattern::Mesh, Pattern::Butterfly][rng.usize(..3)],
         },
+        log_checkpoint_interval: 1 + seed % 5,
         ..Settings::new(physics.until, rng.u32(4..20))
     };
     simulate(seed, physics, bug, async |world| {
@@ -141,7 +146,8 @@ impl Story {
         let events =
             world.machines.borrow().iter().flat_map(|machine| machine.events.take()).collect::<Vec<_>>();
         let reason = |event| if let Event::Epoch { reason, .. } = event { Some(reason) } else { None };
-        Coverage { faults, reasons: events.into_iter().filter_map(reason).collect() }
+        let read_a_checkpoint = world.medium.disk().checkpoint_reads > 0;
+        Coverage { faults, reasons: events.into_iter().filter_map(reason).collect(), read_a_checkpoint }
     }
 
     async fn demand_progress(&self) {
@@ -163,8 +169,8 @@ impl Story {
             let is_right = match &*machine.result.borrow() {
                 None => true,
                 Some(Ok(outcome)) => {
-                    auditor.check_history(&outcome.history);
-                    let is_finished = outcome.history.committed() >= machine.settings.until;
+                    auditor.check_history(&outcome.log);
+                    let is_finished = outcome.log.committed() >= machine.settings.until;
                     if outcome.ending == Ending::Finished {
                         is_finished
                     } else {
@@ -253,6 +259,10 @@ impl Story {
                 self.weather(2 * lasting, move |weather, on| {
                     weather.flakiness = if on { share } else { 0.0 }
                 });
+            }
+            Fault::SpoilCheckpoints => {
+                world.medium.spoil_checkpoints();
+                self.launch(None, settings);
             }
             Fault::PowerCut => {
                 alive.iter().for_each(|machine| machine.end(Fate::Vanished));

@@ -44,7 +44,9 @@ fn ten_thousand_fault_schedules_keep_the_promises_and_finish() {
         let reasons =
             REASONS.iter().filter(|words| coverage.reasons.iter().any(|reason| reason.contains(*words)));
         let faults = Fault::VARIANTS.iter().filter(|fault| coverage.faults.contains(fault));
-        Ok(reasons.map(|words| words.to_string()).chain(faults.map(|fault| format!("{fault:?}"))).collect())
+        let checkpoint = coverage.read_a_checkpoint.then_some(&"a launch from a checkpoint");
+        let words = reasons.chain(checkpoint).map(|words| words.to_string());
+        Ok(words.chain(faults.map(|fault| format!("{fault:?}"))).collect())
     };
     let results: Vec<Result<Vec<_>, _>> =
         (0..number("SCHEDULES").unwrap_or(10_000)).into_par_iter().map(summarise).collect();
@@ -59,7 +61,11 @@ fn ten_thousand_fault_schedules_keep_the_promises_and_finish() {
     let mut seen = BTreeMap::new();
     results.iter().flatten().flatten().for_each(|what| *seen.entry(what).or_insert(0) += 1);
     println!("schedules that met each fault, and each reason for an epoch: {seen:#?}");
-    assert_eq!(seen.len(), Fault::VARIANTS.len() + REASONS.len(), "the schedules no longer reach everything");
+    assert_eq!(
+        seen.len(),
+        Fault::VARIANTS.len() + REASONS.len() + 1,
+        "the schedules no longer reach everything"
+    );
 }
 
 #[test]

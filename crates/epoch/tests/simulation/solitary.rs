@@ -35,7 +35,7 @@ fn nothing_waits_for_a_poll() {
         world.settle().await;
         assert!(world.now() <= (100 + 1000 + 3) * MS, "{:?}", world.now());
         let outcome = machine.outcome();
-        assert_eq!((outcome.history.epochs().len(), outcome.history.commits().len()), (1, 100));
+        assert_eq!((outcome.log.epoch_count(), world.history().await.commits().len()), (1, 100));
         let cost = outcome.cost;
         assert_eq!((cost.steps, cost.synapses), (3000, world.experiment.network.neuron_count().into()));
         assert!((cost.build_s - 0.1).abs() < 0.003 && (cost.wall_s - 1.0).abs() < 0.003, "{cost:?}");
@@ -74,7 +74,7 @@ fn a_second_launch_stands_by_and_takes_over() {
         assert_eq!(world.terms().await.len(), 1);
         first.end(Fate::Killed);
         world.settle().await;
-        assert_eq!(second.outcome().history.committed(), 3000);
+        assert_eq!(second.outcome().log.committed(), 3000);
     });
 }
 
@@ -132,7 +132,7 @@ fn a_run_starts_from_the_state_of_another() {
 
         let machine = launch(world, &child, 200);
         world.settle().await;
-        let history = machine.outcome().history;
+        let history = machine.outcome().log;
         world.auditor.check_history(&history);
         let digest = history.totals().digest;
         let spikes: Vec<Spike> =
@@ -151,10 +151,7 @@ fn a_stop_commits_the_window_in_progress_and_an_abort_does_not() {
             world.pass(0).await;
             machine.interrupt(interrupt);
             world.settle().await;
-            assert_eq!(
-                (machine.outcome().ending, machine.outcome().history.committed()),
-                (ending, committed)
-            );
+            assert_eq!((machine.outcome().ending, machine.outcome().log.committed()), (ending, committed));
             assert_eq!(world.status().await.state, State::Stopped);
         });
     }

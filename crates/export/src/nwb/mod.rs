@@ -17,17 +17,16 @@ pub async fn write(excerpt: &Excerpt, draft: &Draft) -> Result<u64> {
     let network = excerpt.network()?;
     let mut file = hdf5::File::create(draft)?;
     let root = &file.root;
-    describe_session(root, excerpt, &network.name)?;
+    describe_session(root, excerpt, &network.name).await?;
     traces::write(excerpt, &network, &root.create_group("acquisition")?).await?;
     let spikes = units::write(excerpt, &root.create_group("units")?, draft.scratch()?).await?;
     file.close()?;
     Ok(spikes)
 }
 
-fn describe_session(root: &H5Group, excerpt: &Excerpt, model: &str) -> Result<()> {
-    let history = excerpt.history();
-    let genesis = history.genesis();
-    let first_term = history.epochs().first().map(Term::of).transpose()?;
+async fn describe_session(root: &H5Group, excerpt: &Excerpt, model: &str) -> Result<()> {
+    let genesis = excerpt.log().genesis();
+    let first_term = excerpt.first_epoch().await?.as_ref().map(Term::of).transpose()?;
     let began = first_term.and_then(|term| DateTime::from_timestamp_millis(term.charter.unix_ms as i64));
     let iso = |time: DateTime<Utc>| time.to_rfc3339_opts(SecondsFormat::Millis, false);
     let began = iso(began.unwrap_or_else(Utc::now));

@@ -11,7 +11,7 @@ use crate::lanes::Lanes;
 use crate::{Excerpt, Result, hdf5};
 
 pub async fn write(excerpt: &Excerpt, network: &Network, acquisition: &H5Group) -> Result<()> {
-    let names = hdf5::group_names(&excerpt.history().genesis().populations);
+    let names = hdf5::group_names(&excerpt.log().genesis().populations);
     let (mut series, mut lengths) = (HashMap::new(), vec![0; names.len()]);
     for (index, population) in excerpt.populations() {
         let Some(trace) = &network.populations[index].trace else { continue };

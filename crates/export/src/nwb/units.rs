@@ -60,7 +60,7 @@ struct Rows<'a> {
 
 impl<'a> Rows<'a> {
     fn of(excerpt: &'a Excerpt) -> Self {
-        let (mut skipped, mut count) = (vec![0; excerpt.history().genesis().populations.len()], 0);
+        let (mut skipped, mut count) = (vec![0; excerpt.log().genesis().populations.len()], 0);
         for (index, population) in excerpt.recorded() {
             skipped[index] = population.neurons.start - count;
             count += population.neurons.len() as u32;

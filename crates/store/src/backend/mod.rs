@@ -51,6 +51,13 @@ pub trait Backend: fmt::Display + Send + Sync {
     /// An unfinished write may show as its name, `~` and a suffix.
     async fn list(&self, folder: &str) -> Result<Vec<String>, BackendError>;
 
+    /// Those of the folder's names that sort after `name`. A medium whose listings are slow skips the others.
+    async fn list_after(&self, folder: &str, name: &str) -> Result<Vec<String>, BackendError> {
+        let mut names = self.list(folder).await?;
+        names.retain(|found| found.as_str() > name);
+        Ok(names)
+    }
+
     /// Removes an object or an unfinished write, if it exists. A power cut may bring it back.
     async fn delete(&self, key: &str) -> Result<(), BackendError>;
 }

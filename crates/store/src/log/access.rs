@@ -1,22 +1,22 @@
-//! Reading and appending. A record enters a [`History`] only once it is durable.
+//! Reading and appending. A record enters a [`LogFold`] only once it is durable.
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
-use super::{FORMAT_VERSION, Genesis, History, Record};
-use crate::layout::{LOG, parse_record_name, record_key};
+use super::{FORMAT_VERSION, Genesis, History, LogFold, Record, Violation};
+use crate::layout::{LOG, parse_record_name, record_key, record_name};
 use crate::seal::{seal, unseal};
 use crate::store::CALLS_IN_FLIGHT;
 use crate::{Creation, Result, Store, StoreError};
 
-/// Who got the next number of the log. Either way the history now holds the record with that number.
+/// Who got the next number of the log. Either way the fold now holds the record with that number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[must_use]
 pub enum Appended {
     /// Our record is in the log.
     Won,
-    /// Another's is. Look at the history again before offering ours anew.
+    /// Another's is. Look at the log again before offering ours anew.
     Lost,
 }
 
@@ -39,13 +39,13 @@ impl Store {
         self.existing_history().await
     }
 
-    /// Reads the whole log. `None` if no run has been founded.
+    /// Reads the whole log. `None` if no run has been founded. [`Store::summary`] is much cheaper.
     pub async fn history(&self) -> Result<Option<History>> {
         let listed = self.records_unless_lost().await?;
         if listed == 0 {
             return Ok(None);
         }
-        let mut history = History::new(self.genesis().await?);
+        let mut history = History::new(self.durable_genesis().await?);
         self.read_through(&mut history, listed).await?;
         Ok(Some(history))
     }
@@ -56,12 +56,12 @@ impl Store {
     }
 
     /// Takes in the records that are new, and tells whether there were any. Cheap enough to poll.
-    pub async fn refresh(&self, history: &mut History) -> Result<bool> {
-        let before = history.records();
+    pub async fn refresh(&self, log: &mut impl LogFold) -> Result<bool> {
+        let before = log.summary().records();
         // Looking one past the end tells a lost record from the end of the log.
         let mut reach = 2;
         loop {
-            let numbers = history.records()..history.records() + reach;
+            let numbers = log.summary().records()..log.summary().records() + reach;
             let found = try_join_all(numbers.clone().map(|number| self.record(number))).await?;
             let Some(last) = found.iter().rposition(Option::is_some) else { break };
             // Whoever wrote a record had made all before it durable.
@@ -72,60 +72,72 @@ impl Store {
                     Some(record) => record,
                     None => self.existing_record(number).await?,
                 };
-                believe(history, record)?;
+                believe(log, record)?;
             }
             reach = if last as u64 + 1 == reach { (reach * 4).min(CALLS_IN_FLIGHT as u64) } else { 2 };
         }
-        Ok(history.records() > before)
+        Ok(log.summary().records() > before)
     }
 
     /// Offers a record for the next number of the log.
     ///
     /// After an error the record may be in the log, or get there later. Offering it again tells.
-    pub async fn append(&self, history: &mut History, record: Record) -> Result<Appended> {
-        history.check(&record)?;
-        let number = history.records();
+    pub async fn append(&self, log: &mut impl LogFold, record: Record) -> Result<Appended> {
+        log.check(&record)?;
+        let number = log.summary().records();
         let (key, ours) = (record_key(number), self.encode(number, &record));
         if self.backend.create(&key, ours.clone()).await? == Creation::Created {
-            history.apply(record)?;
+            log.apply(record)?;
             return Ok(Appended::Won);
         }
         let found = self.read_back(&key).await?;
-        believe(history, decode(number, &found)?)?;
+        believe(log, decode(number, &found)?)?;
         Ok(if found == ours { Appended::Won } else { Appended::Lost })
     }
 
-    /// How many records there are at least, going by the highest name.
-    pub(crate) async fn listed_records(&self) -> Result<u64> {
-        let names = self.backend.list(LOG).await?;
-        let highest = names.iter().filter_map(|name| parse_record_name(name)).max();
-        Ok(highest.map_or(0, |number| number.saturating_add(1)))
+    /// What the run simulates. `None` if there is no such record, be it that the log is lost.
+    pub async fn genesis(&self) -> Result<Option<Genesis>> {
+        match self.record(0).await? {
+            Some(Record::Genesis(genesis)) => Ok(Some(genesis)),
+            Some(_) => Err(damaged(0, "is not a genesis")),
+            None => Ok(None),
+        }
     }
 
-    /// Extends a history to so many records, all of which must exist.
-    pub(crate) async fn read_through(&self, history: &mut History, records: u64) -> Result<()> {
-        while history.records() < records {
-            let numbers = history.records()..records.min(history.records() + CALLS_IN_FLIGHT as u64);
+    /// How many records there are at least, going by the highest name. The first `known` are not listed again.
+    pub(crate) async fn listed_records(&self, known: u64) -> Result<u64> {
+        let names = self.list_log_from(known).await?;
+        let highest = names.iter().filter_map(|name| parse_record_name(name)).max();
+        Ok(highest.map_or(known, |number| number.saturating_add(1)))
+    }
+
+    /// The names in the log's folder, without those of the records before `first`.
+    pub(crate) async fn list_log_from(&self, first: u64) -> Result<Vec<String>> {
+        let after = first.checked_sub(1).map(record_name).unwrap_or_default();
+        Ok(self.backend.list_after(LOG, &after).await?)
+    }
+
+    /// Extends a fold to so many records, all of which must exist.
+    pub async fn read_through(&self, log: &mut impl LogFold, records: u64) -> Result<()> {
+        while let next = log.summary().records()
+            && next < records
+        {
+            let numbers = next..records.min(next + CALLS_IN_FLIGHT as u64);
             let found = try_join_all(numbers.clone().map(|number| self.existing_record(number))).await?;
             if numbers.end == records {
                 self.backend.make_durable(&record_key(records - 1)).await?;
             }
-            found.into_iter().try_for_each(|record| believe(history, record))?;
+            found.into_iter().try_for_each(|record| believe(log, record))?;
         }
         Ok(())
     }
 
-    pub(super) async fn genesis(&self) -> Result<Genesis> {
-        match self.durable_record(0).await? {
-            Record::Genesis(genesis) => Ok(genesis),
-            _ => Err(damaged(0, "is not a genesis")),
-        }
-    }
-
-    pub(super) async fn durable_record(&self, number: u64) -> Result<Record> {
-        let record = self.existing_record(number).await?;
-        self.backend.make_durable(&record_key(number)).await?;
-        Ok(record)
+    pub(crate) async fn durable_genesis(&self) -> Result<Genesis> {
+        let Record::Genesis(genesis) = self.existing_record(0).await? else {
+            return Err(damaged(0, "is not a genesis"));
+        };
+        self.backend.make_durable(&record_key(0)).await?;
+        Ok(genesis)
     }
 
     /// Reads a record whose name, or whose successor, has been seen.
@@ -134,7 +146,7 @@ impl Store {
             return Ok(record);
         }
         // A file server's crash may take back a last record that was seen before it was synced.
-        if self.listed_records().await? <= number {
+        if self.listed_records(number).await? <= number {
             return Err(self.vanished(&record_key(number)));
         }
         self.record(number).await?.ok_or_else(|| damaged(number, "is missing"))
@@ -160,9 +172,13 @@ pub(super) fn decode(number: u64, bytes: &[u8]) -> Result<Record> {
     Ok(entry.record)
 }
 
-pub(super) fn believe(history: &mut History, record: Record) -> Result<()> {
-    let number = history.records();
-    history.apply(record).map_err(|violation| damaged(number, format!("breaks a rule: {violation}")))
+pub(super) fn believe(log: &mut impl LogFold, record: Record) -> Result<()> {
+    let number = log.summary().records();
+    log.apply(record).map_err(|violation| broken_rule(number, &violation))
+}
+
+pub(super) fn broken_rule(number: u64, violation: &Violation) -> StoreError {
+    damaged(number, format!("breaks a rule: {violation}"))
 }
 
 pub(super) fn damaged(number: u64, why: impl Into<String>) -> StoreError {

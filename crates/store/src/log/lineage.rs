@@ -3,7 +3,8 @@
 use ranvier_model::{Digest, Step};
 use serde_json::{Value, json};
 
-use super::{Genesis, History, Parent, Parts};
+use super::{Commit, Genesis, LogSummary, Parent, Parts};
+use crate::{Result, Store};
 
 /// How a run compares with the one that a fork began from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,38 +18,41 @@ pub enum ParentMatch {
 }
 
 impl Parent {
-    /// Describes the run with this `history` at its last commit, whose state was copied to `state`.
-    pub(crate) fn new(location: String, history: &History, state: Parts) -> Self {
-        Self {
-            location,
-            digest: history.totals().digest,
-            fingerprint: Some(history.genesis().fingerprint()),
-            until: history.until_when_committed(state.end),
+    /// Describes the run in `store` at the last commit of its `log`, whose state was copied to `state`.
+    pub(crate) async fn new(store: &Store, log: &LogSummary, state: Parts) -> Result<Self> {
+        Ok(Self {
+            location: store.to_string(),
+            digest: log.totals().digest,
+            fingerprint: Some(log.genesis().fingerprint()),
+            until: store.until_when_committed(log, log.last_commit()).await?,
             state,
-        }
+        })
     }
 
-    /// Compares the run that has this `history` with the one that is described here.
-    pub fn compare(&self, history: &History) -> ParentMatch {
-        let (genesis, step) = (history.genesis(), self.state.end);
+    /// Compares the run in `store`, which has this `log`, with the one that is described here.
+    pub async fn compare(&self, store: &Store, log: &LogSummary) -> Result<ParentMatch> {
+        let (genesis, step) = (log.genesis(), self.state.end);
+        let commit =
+            store.commits(log, step.saturating_sub(1)..step).await?.pop().filter(|it| it.end() == step);
         // The spikes alone are not enough: two warm-ups that stay below threshold have the same.
         let same_genesis = self.fingerprint.is_none_or(|ours| ours == genesis.fingerprint());
-        let same_spikes = match history.commit_ending(step) {
+        let same_spikes = match &commit {
             Some(commit) => commit.totals.digest == self.digest,
             None => step == genesis.start() && self.digest == Digest::default(),
         };
         // A warm-up that was deleted and run again for longer also passes the fork's step, but on its way
         // to another end.
-        let same_end = self.until.is_none() || self.until == history.until_when_committed(step);
-        if !(same_genesis && same_spikes) {
+        let same_end =
+            self.until.is_none() || self.until == store.until_when_committed(log, commit.as_ref()).await?;
+        Ok(if !(same_genesis && same_spikes) {
             ParentMatch::Different
-        } else if history.committed() == step {
+        } else if log.committed() == step {
             ParentMatch::Same
         } else if same_end {
             ParentMatch::Advanced
         } else {
             ParentMatch::Different
-        }
+        })
     }
 }
 
@@ -73,9 +77,10 @@ fn without_list_files(mut model: Value) -> Value {
     model
 }
 
-impl History {
-    /// The step at which the run was to end when it committed `step`.
-    fn until_when_committed(&self, step: Step) -> Option<Step> {
-        self.commit_ending(step).map(|commit| self.epochs()[commit.epoch as usize - 1].until)
+impl Store {
+    /// The step at which the run was to end when it made this commit.
+    async fn until_when_committed(&self, log: &LogSummary, commit: Option<&Commit>) -> Result<Option<Step>> {
+        let Some(commit) = commit else { return Ok(None) };
+        Ok(self.epoch(log, commit.epoch).await?.map(|epoch| epoch.until))
     }
 }

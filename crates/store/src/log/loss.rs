@@ -8,22 +8,26 @@ use std::collections::HashSet;
 
 use futures::future::try_join;
 
-use super::History;
+use super::LogSummary;
 use crate::layout::{SPIKES, STATE, parse_part_name};
 use crate::part::damaged;
-use crate::{Author, Result, Store, StoreError};
+use crate::{Author, BackendError, Result, Store, StoreError};
+
+/// With more epochs than this, the folders in `spikes` are not listed, but only those of the next few are tried.
+const MOST_EPOCHS_LISTED: u64 = 64;
+const EPOCHS_TRIED: u64 = 8;
 
 impl Store {
     /// Checks, before anything is added to a run, that its parts show no sign of records that the log has lost.
     /// The run may be live.
-    pub async fn check_log_is_complete(&self, history: &History) -> Result<()> {
+    pub async fn check_log_is_complete(&self, log: &LogSummary) -> Result<()> {
         let (orphan, missing) =
-            try_join(self.folder_of_epoch_after(history.epochs().len()), self.missing_state(history)).await?;
+            try_join(self.folder_of_epoch_after(log.epoch_count()), self.missing_state(log)).await?;
         if orphan.is_none() && missing.is_none() {
             return Ok(());
         }
         // A live run leaves the same signs, but then the log has grown.
-        if self.listed_records().await? > history.records() {
+        if self.listed_records(log.records()).await? > log.records() {
             return Ok(());
         }
         if let Some(folder) = orphan {
@@ -39,14 +43,14 @@ impl Store {
     }
 
     /// How many records there are at least. It is 0 only where no run has been founded.
-    pub(super) async fn records_unless_lost(&self) -> Result<u64> {
-        let listed = self.listed_records().await?;
+    pub(crate) async fn records_unless_lost(&self) -> Result<u64> {
+        let listed = self.listed_records(0).await?;
         if listed > 0 {
             return Ok(listed);
         }
         let Some(folder) = self.folder_of_epoch_after(0).await? else { return Ok(0) };
         // Another machine may have founded the run since the first listing.
-        match self.listed_records().await? {
+        match self.listed_records(0).await? {
             0 => Err(StoreError::LostLog {
                 location: self.to_string(),
                 why: format!(
@@ -59,14 +63,12 @@ impl Store {
     }
 
     /// The folder of the earliest epoch, beyond the first `epochs`, that has written parts.
-    async fn folder_of_epoch_after(&self, epochs: usize) -> Result<Option<String>> {
-        let (spikes, state) = try_join(self.backend.list(SPIKES), self.backend.list(STATE)).await?;
+    async fn folder_of_epoch_after(&self, epochs: u64) -> Result<Option<String>> {
+        let (spikes, state) = try_join(self.spikes_folders_to_ask(epochs), self.backend.list(STATE)).await?;
         let mut later = Vec::new();
         for (folder, names) in [(SPIKES, spikes), (STATE, state)] {
             later.extend(names.iter().filter_map(|name| match name.parse() {
-                Ok(Author::Epoch(number)) if number > epochs as u64 => {
-                    Some((number, format!("{folder}/{name}")))
-                }
+                Ok(Author::Epoch(number)) if number > epochs => Some((number, format!("{folder}/{name}"))),
                 _ => None,
             }));
         }
@@ -79,9 +81,18 @@ impl Store {
         Ok(None)
     }
 
+    /// Each epoch leaves a folder of spikes for good, so listing them would take longer and longer. Not much is
+    /// missed without: a lost epoch that has committed also shows by its state, and states are few.
+    async fn spikes_folders_to_ask(&self, epochs: u64) -> Result<Vec<String>, BackendError> {
+        if epochs <= MOST_EPOCHS_LISTED {
+            return self.backend.list(SPIKES).await;
+        }
+        Ok((epochs + 1..=epochs + EPOCHS_TRIED).map(|number| Author::Epoch(number).to_string()).collect())
+    }
+
     /// The key of a part of the last commit's state that is not in the store.
-    async fn missing_state(&self, history: &History) -> Result<Option<String>> {
-        let Some(commit) = history.commits().last() else { return Ok(None) };
+    async fn missing_state(&self, log: &LogSummary) -> Result<Option<String>> {
+        let Some(commit) = log.last_commit() else { return Ok(None) };
         let folder = format!("{STATE}/{}", commit.state.author);
         let names = self.backend.list(&folder).await?;
         let present: HashSet<_> = names.iter().map(|name| format!("{folder}/{name}")).collect();

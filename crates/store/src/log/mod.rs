@@ -1,17 +1,22 @@
-//! The commit log: its records, the history that they fold into, and how they are read and appended.
+//! The commit log: its records, what they fold into, and how they are read, found and appended.
 
 mod access;
-mod glance;
+mod checkpoint;
 mod history;
 mod lineage;
 mod loss;
 mod record;
+mod search;
+mod summary;
 
 pub use access::Appended;
-pub use glance::Glance;
-pub use history::{History, Violation};
+pub use checkpoint::LOG_CHECKPOINT_INTERVAL;
+pub(crate) use checkpoint::Restored;
+pub use history::History;
 pub use lineage::ParentMatch;
 pub use record::*;
+pub(crate) use search::CommitCursor;
+pub use summary::{LogFold, LogSummary, Violation};
 
 #[cfg(test)]
 mod tests;

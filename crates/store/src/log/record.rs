@@ -136,7 +136,7 @@ pub struct Member {
     pub details: Value,
 }
 
-/// A window that is saved for good. [`History::next_commit`](crate::History::next_commit) makes one.
+/// A window that is saved for good. [`LogSummary::next_commit`](crate::LogSummary::next_commit) makes one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Commit {
     /// The epoch that computed it.

@@ -4,7 +4,6 @@ mod merge;
 
 use std::collections::VecDeque;
 use std::ops::{Range, RangeInclusive};
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -12,9 +11,10 @@ use ranvier_model::{NeuronId, Step};
 
 use self::merge::Merge;
 use crate::layout::SPIKES;
+use crate::log::CommitCursor;
 use crate::part::{Event, Selection};
 use crate::store::CALLS_IN_FLIGHT;
-use crate::{Commit, History, Result, Store, StoreError};
+use crate::{Commit, LogSummary, Parts, Result, Store, StoreError};
 
 /// A batch ends with the first step that takes it past this many events.
 const BATCH_EVENTS: usize = 1 << 16;
@@ -60,18 +60,23 @@ pub struct Batch<E> {
 /// or is dropped gives nothing and loses nothing, so it can be made again.
 pub struct Reader<E> {
     store: Store,
-    history: Arc<History>,
+    log: LogSummary,
     selection: Selection,
     follow: bool,
     through: Step,
     last: Step,
+    /// The spikes parts of the windows after those in `windows`, as far as their commits have been read.
+    upcoming: VecDeque<Parts>,
+    /// Where the commits after those are.
+    cursor: CommitCursor,
     windows: VecDeque<Merge<E>>,
 }
 
 impl Store {
-    /// Reads the windows in `history`, and later ones if the query follows.
-    pub fn read<E: Event>(&self, history: impl Into<Arc<History>>, query: &Query) -> Reader<E> {
-        let history = history.into();
+    /// Reads the windows in `log`, and later ones if the query follows.
+    pub fn read<E: Event>(&self, log: impl Into<LogSummary>, query: &Query) -> Reader<E> {
+        let log = log.into();
+        let through = query.steps.start().saturating_sub(1).max(log.genesis().start());
         Reader {
             store: self.clone(),
             selection: match &query.neurons {
@@ -79,18 +84,20 @@ impl Store {
                 None => Selection::all(&[E::KIND]),
             },
             follow: query.follow,
-            through: query.steps.start().saturating_sub(1).max(history.genesis().start()),
+            through,
             last: *query.steps.end(),
             windows: VecDeque::new(),
-            history,
+            upcoming: VecDeque::new(),
+            cursor: CommitCursor::new(&log, through..*query.steps.end()),
+            log,
         }
     }
 
     /// Reads the log, after waiting for a run to be founded if there is none.
-    pub async fn await_history(&self) -> Result<History> {
+    pub async fn await_summary(&self) -> Result<LogSummary> {
         loop {
-            match self.history().await? {
-                Some(history) => return Ok(history),
+            match self.summary().await? {
+                Some(log) => return Ok(log),
                 None => tokio::time::sleep(POLL).await,
             }
         }
@@ -99,8 +106,20 @@ impl Store {
 
 impl<E: Event> Reader<E> {
     /// The log, as far as this reader has seen it.
-    pub fn history(&self) -> &History {
-        &self.history
+    pub fn log(&self) -> &LogSummary {
+        &self.log
+    }
+
+    /// Spares a new reader the search of the log. The `commits` are from [`Store::commits`], for any span.
+    pub fn with_commits(mut self, commits: &[Commit]) -> Self {
+        let later = &commits[commits.partition_point(|commit| commit.end() <= self.through)..];
+        if later.first().is_some_and(|first| first.start <= self.through) {
+            let wanted = later.iter().take_while(|commit| commit.start < self.last);
+            self.upcoming = wanted.map(|commit| commit.spikes.clone()).collect();
+            let known = self.upcoming.back().map_or(self.through, |parts| parts.end);
+            self.cursor = CommitCursor::new(&self.log, known..self.last);
+        }
+        self
     }
 
     /// The next events, about 65,000 at most unless one step has more. `None` at the end.
@@ -113,7 +132,7 @@ impl<E: Event> Reader<E> {
         }
         let window = &mut self.windows[0];
         let batch = window.take(self.through, BATCH_EVENTS, &self.selection);
-        let (end, batch) = (window.end, batch.inspect_err(|_| self.windows.clear())?);
+        let (end, batch) = (window.end, batch.inspect_err(|_| self.rewind())?);
         self.through = batch.through;
         if batch.through == end {
             self.windows.pop_front();
@@ -133,46 +152,50 @@ impl<E: Event> Reader<E> {
     /// Whether there is a committed step that we have not given.
     async fn await_commit(&mut self) -> Result<bool> {
         let mut polls = 0u32;
-        while self.follow && self.history.committed() <= self.through {
-            if self.store.refresh(Arc::make_mut(&mut self.history)).await? {
+        while self.follow && self.log.committed() <= self.through {
+            if self.store.refresh(&mut self.log).await? {
                 continue;
             }
-            if self.history.is_finished() {
+            if self.log.is_finished() {
                 break;
             }
             polls += 1;
             if polls.is_multiple_of(POLLS_A_LISTING) {
-                self.store
-                    .read_through(Arc::make_mut(&mut self.history), self.store.listed_records().await?)
-                    .await?;
+                let listed = self.store.listed_records(self.log.records()).await?;
+                self.store.read_through(&mut self.log, listed).await?;
             }
             tokio::time::sleep(POLL).await;
         }
-        Ok(self.history.committed() > self.through)
+        Ok(self.log.committed() > self.through)
     }
 
     /// Queues at least one window, unless the first has been repaired meanwhile.
     async fn fetch(&mut self) -> Result<()> {
-        let commits = self.history.commits();
-        let rest = &commits[commits.partition_point(|commit| commit.end() <= self.through)..];
-        let (mut bytes, mut parts) = (0, 0);
-        let near = rest.iter().take_while(|commit| {
-            let fits = bytes < BYTES_AHEAD && parts < PARTS_AHEAD;
-            parts += commit.spikes.shares.len();
-            bytes += commit.spikes.bytes();
-            fits && commit.start < self.last
+        if self.upcoming.is_empty() {
+            let commits = self.store.next_commits(&self.log, &mut self.cursor).await?;
+            self.upcoming.extend(commits.into_iter().map(|commit| commit.spikes));
+        }
+        let (mut bytes, mut parts, mut start) = (0, 0, self.through);
+        let near = self.upcoming.iter().take_while(|window| {
+            let is_wanted = bytes < BYTES_AHEAD && parts < PARTS_AHEAD && start < self.last;
+            (bytes, parts, start) = (bytes + window.bytes(), parts + window.shares.len(), window.end);
+            is_wanted
         });
-        let fetches: Vec<_> = near.map(|commit| self.fetch_window(commit)).collect();
-        let named = rest[0].spikes.clone();
+        let fetches: Vec<_> = near.map(|window| self.fetch_window(window)).collect();
         for window in join_all(fetches).await {
             match window {
-                Ok(window) => self.windows.push_back(window),
+                Ok(window) => {
+                    self.windows.push_back(window);
+                    self.upcoming.pop_front();
+                }
                 // What comes before the trouble is good. We meet it again in its turn.
                 Err(_) if !self.windows.is_empty() => break,
                 Err(error @ StoreError::DamagedPart { .. }) => {
-                    self.store.refresh(Arc::make_mut(&mut self.history)).await?;
-                    let same = self.history.commit_ending(named.end).is_some_and(|now| now.spikes == named);
-                    return if same { Err(error) } else { Ok(()) };
+                    let named = self.upcoming[0].clone();
+                    self.store.refresh(&mut self.log).await?;
+                    self.rewind();
+                    let now = self.store.commits(&self.log, self.through..self.through + 1).await?;
+                    return if now.iter().any(|it| it.spikes == named) { Err(error) } else { Ok(()) };
                 }
                 Err(error) => return Err(error),
             }
@@ -180,8 +203,15 @@ impl<E: Event> Reader<E> {
         Ok(())
     }
 
-    async fn fetch_window(&self, commit: &Commit) -> Result<Merge<E>> {
-        let parts = self.store.read_parts(SPIKES, &commit.spikes, &self.selection).await?;
-        Merge::new(parts, commit.end().min(self.last))
+    async fn fetch_window(&self, window: &Parts) -> Result<Merge<E>> {
+        let parts = self.store.read_parts(SPIKES, window, &self.selection).await?;
+        Merge::new(parts, window.end.min(self.last))
+    }
+
+    /// Forgets all that was read ahead.
+    fn rewind(&mut self) {
+        self.windows.clear();
+        self.upcoming.clear();
+        self.cursor = CommitCursor::new(&self.log, self.through..self.last);
     }
 }

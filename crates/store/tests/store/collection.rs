@@ -31,6 +31,23 @@ async fn only_what_the_log_names_remains() {
 }
 
 #[tokio::test]
+async fn the_orphans_of_ended_epochs_are_found_without_a_history() {
+    let ((folder, store), script) = (temporary(), Script::small());
+    let mut history = script.run(&store, 2).await;
+    for _ in 0..2 {
+        script.save(&store, &history, 1).await.unwrap();
+        begin(&store, &mut history, 1).await;
+    }
+    script.commit(&store, &mut history, 1, 1).await;
+    for draft in ["log/0000000005.json~a", "spikes/epoch-1/0000002000-0.part~a"] {
+        fs::write(folder.path().join(draft), "").unwrap();
+    }
+    store.collect_recent(&history, &[EndedEpochs::before(history.epoch().unwrap(), 1)]).await.unwrap();
+    assert_eq!(store.collect(&history).await, Ok(0));
+    assert_eq!(store.verify().await.unwrap().damage, []);
+}
+
+#[tokio::test]
 async fn collectors_of_any_age_spare_windows_in_flight_and_all_that_came_later() {
     let ((_folder, store), script) = (temporary(), Script::small());
     let mut history = store.found(script.genesis()).await.unwrap();
@@ -43,6 +60,8 @@ async fn collectors_of_any_age_spare_windows_in_flight_and_all_that_came_later()
         let commit = script.save(&store, &history, 1).await.unwrap();
         for stale in &past {
             store.collect(stale).await.unwrap();
+            let ended = stale.epochs().iter().map(|epoch| EndedEpochs::before(epoch, 1));
+            store.collect_recent(stale, &ended.collect::<Vec<_>>()).await.unwrap();
         }
         assert_eq!(store.verify().await.unwrap().damage, []);
         assert_eq!(store.append(&mut history, commit).await, Ok(Appended::Won));

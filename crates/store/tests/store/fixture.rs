@@ -188,7 +188,7 @@ pub fn open(path: &Path) -> Store {
 }
 
 pub async fn read<E: Event>(store: &Store, query: &Query) -> Result<Vec<E>> {
-    store.read(store.existing_history().await?, query).to_end().await
+    store.read(store.existing_summary().await?, query).to_end().await
 }
 
 pub async fn spikes(store: &Store) -> Result<Vec<Spike>> {
@@ -214,6 +214,8 @@ pub async fn lose_the_log(backend: Arc<dyn Backend>) {
     begin(&store, &mut history, 1).await;
     script.commit(&store, &mut history, 1, 1).await;
     store.collect(&history).await.unwrap();
+    store.checkpoint_log(&stale).await.unwrap();
+    store.checkpoint_log(&history).await.unwrap();
     // A history that is merely behind the log is no sign of a loss.
     for history in [&history, &stale] {
         assert_eq!(store.check_log_is_complete(history).await, Ok(()));
@@ -221,13 +223,13 @@ pub async fn lose_the_log(backend: Arc<dyn Backend>) {
 
     for number in (0..history.records()).rev() {
         backend.delete(&format!("log/{number:010}.json")).await.unwrap();
-        let outcome = async { store.check_log_is_complete(&store.existing_history().await?).await };
+        let outcome = async { store.check_log_is_complete(&store.existing_summary().await?).await };
         match outcome.await.unwrap_err() {
             StoreError::DamagedPart { .. } => assert_eq!(number, history.records() - 1),
             error => assert!(matches!(error, StoreError::LostLog { .. }), "{error}"),
         }
     }
-    assert!(matches!(store.glance().await, Err(StoreError::LostLog { .. })));
+    assert!(matches!(store.summary().await, Err(StoreError::LostLog { .. })));
     assert!(matches!(store.found(script.genesis()).await, Err(StoreError::LostLog { .. })));
     assert!(backend.list("log").await.unwrap().is_empty());
 }

@@ -45,7 +45,7 @@ async fn readers_and_losers_make_a_record_durable_before_they_believe_it() {
     let synced_the_last = || tap.dials().made_durable.remove("log/0000000002.json");
     store.history().await.unwrap();
     assert!(synced_the_last());
-    store.glance().await.unwrap();
+    store.summary().await.unwrap();
     assert!(synced_the_last());
     store.refresh(&mut old.clone()).await.unwrap();
     assert!(synced_the_last());
@@ -107,48 +107,7 @@ async fn a_long_log_reads_the_same_at_once_and_by_refreshing() {
     assert_eq!(store.refresh(&mut behind).await, Ok(false));
     assert_eq!(behind, history);
     assert_eq!(store.existing_history().await.unwrap(), history);
-    assert_eq!(store.glance().await.unwrap(), history.glance());
-}
-
-#[tokio::test]
-async fn a_glance_agrees_with_the_whole_log_after_every_record() {
-    let script = Script::small();
-    // Commits, epochs with and without members, and repairs of the first window.
-    for records in ["ecccccc", "nnenecrrrrrecrrcrnrrr", "ececrrrrrrrrrrccneecrc", "ecrrrrecrrrrrrrrrrrc"] {
-        let (_folder, store) = temporary();
-        let mut history = store.found(script.genesis()).await.unwrap();
-        assert_eq!(store.glance().await.unwrap(), history.glance());
-        for record in records.chars() {
-            match record {
-                'c' => script.commit(&store, &mut history, 1, 1).await,
-                'e' => begin(&store, &mut history, 2).await,
-                'n' => begin(&store, &mut history, 0).await,
-                _ => {
-                    let window = script.ranks(WINDOW, 1).into_iter().collect();
-                    store.repair(&mut history, WINDOW, &window).await.unwrap();
-                }
-            }
-            let glance = store.glance().await.unwrap();
-            assert_eq!(glance.epochs, history.glance().epochs, "{records}");
-            assert_eq!((glance.committed(), &glance.totals()), (history.committed(), history.totals()));
-            assert_eq!(glance.is_finished(), history.is_finished());
-        }
-    }
-}
-
-#[tokio::test]
-async fn a_glance_reads_little_of_a_long_log() {
-    let ((folder, writer), script) = (temporary(), Script::small());
-    let mut history = script.run(&writer, 0).await;
-    for _ in 0..300 {
-        begin(&writer, &mut history, 1).await;
-    }
-    script.commit(&writer, &mut history, 3, 1).await;
-
-    let (tap, store) = Tap::on(folder.path());
-    assert_eq!(store.glance().await.unwrap(), history.glance());
-    // The two ends, and a bisection of 304 records.
-    assert!((2..=2 + 9).contains(&tap.dials().whole_reads));
+    assert_eq!(store.existing_summary().await.unwrap(), *history);
 }
 
 #[tokio::test]
@@ -165,6 +124,7 @@ async fn a_lost_or_damaged_record_is_not_the_end_of_the_log() {
             let names_it =
                 |error| matches!(error, StoreError::DamagedLog { key, .. } if path.ends_with(&key));
             assert!(names_it(store.history().await.unwrap_err()));
+            assert!(names_it(store.summary().await.unwrap_err()));
             assert!(names_it(store.found(script.genesis()).await.unwrap_err()));
             assert!(
                 number == 0
@@ -187,7 +147,8 @@ async fn what_a_failed_fork_or_a_deleted_run_leaves_is_no_lost_log() {
     let ((folder, store), (_parent_folder, parent), script) = (temporary(), temporary(), Script::small());
     script.run(&store, 1).await;
     files(folder.path()).iter().for_each(|file| fs::remove_file(file).unwrap());
-    store.fork(script.genesis(), &parent, &script.run(&parent, 1).await).await.unwrap();
+    let lineage = script.run(&parent, 1).await;
+    store.fork(script.genesis(), &parent, &lineage).await.unwrap();
     fs::remove_file(folder.path().join("log/0000000000.json")).unwrap();
     assert_eq!(store.history().await, Ok(None));
 }

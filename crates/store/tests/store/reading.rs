@@ -64,7 +64,7 @@ async fn a_follower_may_come_first_and_ends_with_the_run() {
     let follower = tokio::spawn({
         let store = store.clone();
         async move {
-            let history = store.await_history().await?;
+            let history = store.await_summary().await?;
             store.read::<Spike>(history, &Query { follow: true, ..Query::default() }).to_end().await
         }
     });

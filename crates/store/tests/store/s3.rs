@@ -91,6 +91,18 @@ async fn a_log_longer_than_one_listing_is_read_whole() {
 
 #[tokio::test]
 #[ignore = "needs Ceph"]
+async fn a_listing_can_begin_after_a_name() {
+    let _shared = CLUSTER.read().await;
+    let bucket = bucket_at(&fresh_location());
+    for key in ["a/1", "a/2", "a/2~draft", "a/3", "b/4"] {
+        bucket.put(key, Vec::new()).await.unwrap();
+    }
+    assert_eq!(bucket.list_after("a", "2").await.unwrap(), ["2~draft", "3"]);
+    assert_eq!(bucket.list_after("a", "").await.unwrap().len(), 4);
+}
+
+#[tokio::test]
+#[ignore = "needs Ceph"]
 async fn a_missing_bucket_is_not_an_empty_store() {
     let _shared = CLUSTER.read().await;
     variable("RANVIER_TEST_S3");

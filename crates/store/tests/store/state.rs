@@ -82,13 +82,11 @@ async fn a_fork_from_before_fingerprints_knows_its_parent_by_its_spikes() {
     fields.remove("until").unwrap();
     let recorded: Parent = serde_json::from_value(recorded).unwrap();
 
-    assert_eq!(recorded.compare(&lineage), ParentMatch::Same);
+    assert_eq!(recorded.compare(&parent, &lineage).await, Ok(ParentMatch::Same));
     script.commit(&parent, &mut lineage, 1, 1).await;
-    assert_eq!(recorded.compare(&lineage), ParentMatch::Advanced);
-    assert_eq!(
-        recorded.compare(&Script::new(&[1000], 2, 0.001).run(&other, 2).await),
-        ParentMatch::Different
-    );
+    assert_eq!(recorded.compare(&parent, &lineage).await, Ok(ParentMatch::Advanced));
+    let stranger = Script::new(&[1000], 2, 0.001).run(&other, 2).await;
+    assert_eq!(recorded.compare(&other, &stranger).await, Ok(ParentMatch::Different));
 }
 
 #[tokio::test]
@@ -117,11 +115,18 @@ async fn a_parent_is_told_from_runs_that_differ_only_in_their_seed_or_their_end(
         (1, 4, 3, ParentMatch::Different),
         (2, 3, 2, ParentMatch::Different),
     ] {
-        let (.., history) = run(seed, until * WINDOW, windows).await;
-        assert_eq!(recorded.compare(&history), expected, "seed {seed}, {windows} of {until} windows");
+        let (_folder, store, history) = run(seed, until * WINDOW, windows).await;
+        assert_eq!(
+            recorded.compare(&store, &history).await,
+            Ok(expected),
+            "seed {seed}, {windows} of {until} windows"
+        );
     }
 
     // A fork can be a parent before it has committed anything.
     let (.., grandchild) = fork(&child, &child_history).await;
-    assert_eq!(grandchild.genesis().parent.as_ref().unwrap().compare(&child_history), ParentMatch::Same);
+    assert_eq!(
+        grandchild.genesis().parent.as_ref().unwrap().compare(&child, &child_history).await,
+        Ok(ParentMatch::Same)
+    );
 }

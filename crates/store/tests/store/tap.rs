@@ -18,6 +18,9 @@ pub struct Tap {
 pub struct Dials {
     pub bytes_read: usize,
     pub whole_reads: usize,
+    pub names_listed: usize,
+    /// All whole reads after so many fail.
+    pub most_whole_reads: Option<usize>,
     pub made_durable: BTreeSet<String>,
     /// The next creation takes effect, but reports an error.
     pub lose_answer: bool,
@@ -69,7 +72,13 @@ impl Backend for Tap {
     }
 
     async fn get(&self, key: &str) -> Result<Option<Bytes>, BackendError> {
-        self.dials().whole_reads += 1;
+        {
+            let mut dials = self.dials();
+            dials.whole_reads += 1;
+            if dials.most_whole_reads.is_some_and(|most| dials.whole_reads > most) {
+                return Err(BackendError::Transient("away".into()));
+            }
+        }
         self.directory.get(key).await
     }
 
@@ -85,11 +94,16 @@ impl Backend for Tap {
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<String>, BackendError> {
-        let mut names = self.directory.list(folder).await?;
+        self.list_after(folder, "").await
+    }
+
+    async fn list_after(&self, folder: &str, name: &str) -> Result<Vec<String>, BackendError> {
+        let mut names = self.directory.list_after(folder, name).await?;
         if let Some(records) = self.dials().listed_records.take_if(|_| folder == "log") {
             names.sort();
             names.truncate(records);
         }
+        self.dials().names_listed += names.len();
         Ok(names)
     }
 

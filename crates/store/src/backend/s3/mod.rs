@@ -158,9 +158,14 @@ impl Backend for S3 {
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<String>, BackendError> {
+        self.list_after(folder, "").await
+    }
+
+    async fn list_after(&self, folder: &str, name: &str) -> Result<Vec<String>, BackendError> {
+        let offset = (!name.is_empty()).then(|| self.path(&format!("{folder}/{name}")).to_string());
         let folder = self.path(folder);
         let prefix = (!folder.as_ref().is_empty()).then(|| format!("{folder}/"));
-        let mut options = PaginatedListOptions { delimiter: Some("/".into()), ..Default::default() };
+        let mut options = PaginatedListOptions { delimiter: Some("/".into()), offset, ..Default::default() };
         let mut names = Vec::new();
         loop {
             let page = self.call(0, |s3| s3.list_paginated(prefix.as_deref(), options.clone())).await?;

@@ -1,0 +1,238 @@
+//! Checkpoints of the log, so that its [`LogSummary`] takes a few reads however long it is.
+//!
+//! A checkpoint copies nothing from the log. It only gives the numbers of the records that still matter, and those
+//! are then read from the log itself and held against each other. It also names the checksum of the last record
+//! that it covers, which ties it to this very log. What it says of a prefix stays true for ever, so anybody may
+//! write one at any time, even a leader that was deposed long ago. One that does not hold up is passed over.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+
+use super::access::decode;
+use super::summary::{Numbered, RepairEntry};
+use super::{FORMAT_VERSION, Genesis, LogSummary, Record};
+use crate::layout::{LOG_CHECKPOINTS, checkpoint_key, parse_record_name, record_key, target_of};
+use crate::seal::{seal, unseal};
+use crate::{Result, Store, StoreError};
+
+/// A leader writes a checkpoint after this many records, which is few enough to read in one round of calls.
+pub const LOG_CHECKPOINT_INTERVAL: u64 = 16;
+
+/// Older ones stay for a while, for a reader that has just listed them, and in case the newest is damaged.
+const CHECKPOINTS_KEPT: usize = 3;
+
+/// How often a reader lists the checkpoints, if a live run keeps deleting them before they are read.
+const MOST_LISTINGS: usize = 3;
+
+#[derive(Serialize, Deserialize)]
+struct LogCheckpoint {
+    format: u32,
+    /// How many records it covers.
+    records: u64,
+    /// The CRC-32 of all bytes of the last of them.
+    last_record_crc32: u32,
+    /// The number of the record that holds the latest epoch. The next two are such numbers too.
+    epoch: Option<u64>,
+    epoch_with_members: Option<u64>,
+    commit: Option<u64>,
+    repairs: Arc<Vec<RepairEntry>>,
+}
+
+/// What became of a checkpoint that was listed.
+pub(crate) enum Restored {
+    Summary(Box<LogSummary>),
+    /// With the end of a sentence that says why.
+    Unusable(String),
+    Deleted,
+}
+
+impl Store {
+    /// Reads the log from its newest checkpoint on. `None` if no run has been founded.
+    pub async fn summary(&self) -> Result<Option<LogSummary>> {
+        let mut log = None;
+        self.read_summary(&mut log).await?;
+        Ok(log)
+    }
+
+    /// The same, but a call that fails or is dropped leaves in `progress` what it has read, and the next goes on
+    /// from there. That matters for a long log that has no checkpoint.
+    pub async fn read_summary(&self, progress: &mut Option<LogSummary>) -> Result<()> {
+        if progress.is_none() {
+            *progress = self.newest_checkpoint().await?;
+        }
+        if progress.is_none() && (self.genesis().await?.is_some() || self.records_unless_lost().await? > 0) {
+            *progress = Some(LogSummary::new(self.durable_genesis().await?));
+        }
+        let Some(log) = progress else { return Ok(()) };
+        self.refresh(log).await?;
+        // Only a listing shows records that lie beyond a wide gap.
+        let listed = self.listed_records(log.records()).await?;
+        self.read_through(log, listed).await
+    }
+
+    /// The same for a run that must exist.
+    pub async fn existing_summary(&self) -> Result<LogSummary> {
+        self.summary().await?.ok_or_else(|| StoreError::NoRun(self.to_string()))
+    }
+
+    /// Writes a checkpoint of `log`, and deletes old ones.
+    pub async fn checkpoint_log(&self, log: &LogSummary) -> Result<()> {
+        let (records, last_key) = (log.records, record_key(log.records - 1));
+        let last_record = self.backend.get(&last_key).await?.ok_or_else(|| self.vanished(&last_key))?;
+        let checkpoint = LogCheckpoint {
+            format: FORMAT_VERSION,
+            records,
+            last_record_crc32: crc32fast::hash(&last_record),
+            epoch: log.epoch.as_ref().map(|it| it.record),
+            epoch_with_members: log.epoch_with_members.as_ref().map(|it| it.record),
+            commit: log.commit.as_ref().map(|it| it.record),
+            repairs: log.repairs.clone(),
+        };
+        self.backend.put(&checkpoint_key(records), vec![seal(&checkpoint)]).await?;
+
+        let names = self.backend.list(LOG_CHECKPOINTS).await?;
+        let ours_and_older = newest_first(&names).into_iter().filter(|&covered| covered <= records);
+        let kept: Vec<_> = ours_and_older.take(CHECKPOINTS_KEPT).map(checkpoint_key).collect();
+        let is_older = |name: &&String| parse_record_name(target_of(name)).is_some_and(|it| it < records);
+        let older = names.iter().filter(is_older).map(|name| format!("{LOG_CHECKPOINTS}/{name}"));
+        self.delete_all(older.filter(|key| !kept.contains(key)).collect()).await.map(drop)
+    }
+
+    /// Replaces all checkpoints by one of `log`, or by none if it is short.
+    pub async fn replace_log_checkpoints(&self, log: &LogSummary) -> Result<()> {
+        let names = self.backend.list(LOG_CHECKPOINTS).await?;
+        self.delete_all(newest_first(&names).into_iter().map(checkpoint_key).collect()).await?;
+        if log.records >= LOG_CHECKPOINT_INTERVAL {
+            self.checkpoint_log(log).await?;
+        }
+        Ok(())
+    }
+
+    /// How many records each checkpoint covers, the newest first.
+    pub(crate) async fn list_checkpoints(&self) -> Result<Vec<u64>> {
+        match self.backend.list(LOG_CHECKPOINTS).await.map_err(StoreError::from) {
+            Ok(names) => Ok(newest_first(&names)),
+            Err(error) if error.is_transient() => Err(error),
+            Err(_) => Ok(Vec::new()),
+        }
+    }
+
+    async fn newest_checkpoint(&self) -> Result<Option<LogSummary>> {
+        for _ in 0..MOST_LISTINGS {
+            let mut are_replaced = false;
+            for records in self.list_checkpoints().await? {
+                match self.restore(records).await? {
+                    Restored::Summary(log) => return Ok(Some(*log)),
+                    Restored::Unusable(_) => {}
+                    Restored::Deleted => are_replaced = true,
+                }
+            }
+            if !are_replaced {
+                break;
+            }
+        }
+        Ok(None)
+    }
+
+    /// Only a passing failure of the medium is an error. If the log is at fault, reading it will say so.
+    pub(crate) async fn restore(&self, records: u64) -> Result<Restored> {
+        match self.try_restore(records).await {
+            Err(error) if !error.is_transient() => Ok(Restored::Unusable(format!("cannot be used: {error}"))),
+            outcome => outcome,
+        }
+    }
+
+    async fn try_restore(&self, records: u64) -> Result<Restored> {
+        let unusable = |why: &str| Ok(Restored::Unusable(why.into()));
+        let Some(bytes) = self.backend.get(&checkpoint_key(records)).await? else {
+            return Ok(Restored::Deleted);
+        };
+        let checkpoint = match unseal::<LogCheckpoint>(&bytes) {
+            Ok(checkpoint) if (checkpoint.format, checkpoint.records) == (FORMAT_VERSION, records) => {
+                checkpoint
+            }
+            Ok(_) => return unusable("has another format, or the wrong name"),
+            Err(why) => return unusable(&why),
+        };
+        let last = records - 1;
+        let named = [checkpoint.epoch, checkpoint.epoch_with_members, checkpoint.commit];
+        let numbers: BTreeSet<_> = named.into_iter().flatten().chain([0, last]).collect();
+        let read = |&number: &u64| async move { self.backend.get(&record_key(number)).await };
+        let mut found = BTreeMap::new();
+        for (&number, bytes) in numbers.iter().zip(try_join_all(numbers.iter().map(read)).await?) {
+            let is_ours =
+                |bytes: &[u8]| number != last || crc32fast::hash(bytes) == checkpoint.last_record_crc32;
+            let Some(bytes) = bytes.filter(|bytes| is_ours(bytes)) else {
+                return unusable("was made of records that this log does not have");
+            };
+            found.insert(number, decode(number, &bytes)?);
+        }
+        let Some(Record::Genesis(genesis)) = found.remove(&0) else { return unusable("finds no genesis") };
+        let Some(mut log) = checkpoint.assemble(genesis, &found).filter(is_consistent) else {
+            return unusable("contradicts the log");
+        };
+        if let Some(last) = &mut log.commit {
+            let last = std::slice::from_mut(Arc::make_mut(&mut last.content));
+            self.apply_repairs(&checkpoint.repairs, last).await?;
+        }
+        Ok(Restored::Summary(Box::new(log)))
+    }
+}
+
+impl LogCheckpoint {
+    /// `None` if a record is not of the kind that the checkpoint says.
+    fn assemble(&self, genesis: Genesis, found: &BTreeMap<u64, Record>) -> Option<LogSummary> {
+        let epoch_in = |record| match found.get(&record)? {
+            Record::Epoch(epoch) => Some(Numbered { record, content: Arc::new(epoch.clone()) }),
+            _ => None,
+        };
+        let mut log = LogSummary::new(genesis);
+        (log.records, log.repairs) = (self.records, self.repairs.clone());
+        if let Some(record) = self.epoch {
+            log.epoch = Some(epoch_in(record)?);
+        }
+        if let Some(record) = self.epoch_with_members {
+            log.epoch_with_members = Some(epoch_in(record)?);
+        }
+        if let Some(record) = self.commit {
+            let Record::Commit(commit) = found.get(&record)? else { return None };
+            log.totals = commit.totals.clone();
+            log.commit = Some(Numbered { record, content: Arc::new(commit.clone()) });
+        }
+        Some(log)
+    }
+}
+
+/// Whether the epoch and the commit are the last ones. Only repairs may follow the later of the two, and that one
+/// vouches for the other: a commit names the latest epoch, and an epoch starts at the end of the last commit.
+fn is_consistent(log: &LogSummary) -> bool {
+    let epoch_record = log.epoch.as_ref().map_or(0, |epoch| epoch.record);
+    let commit_record = log.commit.as_ref().map_or(0, |commit| commit.record);
+    let later = epoch_record.max(commit_record);
+    let committing_epoch = log.last_commit().map_or(0, |commit| commit.epoch);
+    let agree = if commit_record > epoch_record {
+        committing_epoch == log.epoch_count()
+    } else {
+        log.epoch().is_none_or(|epoch| epoch.start == log.committed())
+    };
+    let has_members = log.epoch().is_some_and(|epoch| !epoch.members.is_empty());
+    let members_agree = match log.epoch_with_members() {
+        Some(epoch) if has_members => epoch.number == log.epoch_count(),
+        Some(epoch) => {
+            !epoch.members.is_empty() && (committing_epoch..log.epoch_count()).contains(&epoch.number)
+        }
+        None => !has_members && committing_epoch == 0,
+    };
+    agree
+        && members_agree
+        && later < log.records
+        && (later + 1..log.records).all(|record| log.is_repair(record))
+}
+
+fn newest_first(names: &[String]) -> Vec<u64> {
+    let covered = names.iter().filter_map(|name| parse_record_name(name)).filter(|&records| records > 0);
+    covered.collect::<BTreeSet<_>>().into_iter().rev().collect()
+}

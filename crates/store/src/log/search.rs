@@ -1,0 +1,144 @@
+//! Finding old records without reading all that came before them. The committed step and the epoch's number only
+//! grow along the log, so it can be bisected.
+
+use std::ops::Range;
+
+use futures::future::try_join_all;
+use ranvier_model::Step;
+
+use super::access::{broken_rule, damaged};
+use super::summary::{RepairEntry, check_recomputed};
+use super::{Commit, Epoch, LogSummary, Record};
+use crate::store::CALLS_IN_FLIGHT;
+use crate::{Result, Store};
+
+/// A place in the sequence of commits.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct CommitCursor {
+    /// The next commit is the first that ends after this step.
+    after: Step,
+    /// No record before this one holds that commit. `None` until the log has been searched.
+    record: Option<u64>,
+    /// How many records to read at once. It starts from a guess, and grows.
+    reach: u64,
+}
+
+impl CommitCursor {
+    /// At the first of the windows that overlap the steps after `span.start` and up to `span.end`.
+    pub fn new(log: &LogSummary, span: Range<Step>) -> Self {
+        let windows = span.len() as u64 / log.epoch().map_or(1, |epoch| epoch.window_steps.into());
+        Self { after: span.start, record: None, reach: windows.clamp(1, CALLS_IN_FLIGHT as u64) }
+    }
+}
+
+impl Store {
+    /// The windows of `log` that have a step after `span.start` and up to `span.end`, with any repairs applied.
+    pub async fn commits(&self, log: &LogSummary, span: Range<Step>) -> Result<Vec<Commit>> {
+        let (mut cursor, mut commits) = (CommitCursor::new(log, span.clone()), Vec::new());
+        while cursor.after < span.end.min(log.committed()) && log.last_commit().is_some() {
+            commits.extend(self.next_commits(log, &mut cursor).await?);
+        }
+        commits.retain(|commit| commit.start < span.end);
+        Ok(commits)
+    }
+
+    /// The epoch of `log` that has this number.
+    pub async fn epoch(&self, log: &LogSummary, number: u64) -> Result<Option<Epoch>> {
+        let Some(latest) = log.epoch.as_ref().filter(|latest| (1..=latest.content.number).contains(&number))
+        else {
+            return Ok(None);
+        };
+        if number == latest.content.number {
+            return Ok(log.epoch().cloned());
+        }
+        let record = self.bisect(log, latest.record, |_, epoch| epoch >= number).await?;
+        match self.existing_record(record).await? {
+            Record::Epoch(epoch) if epoch.number == number => Ok(Some(epoch)),
+            _ => Err(damaged(record, format!("should begin epoch {number}"))),
+        }
+    }
+
+    /// Some commits from the cursor on, and at least one if `log` has any. The cursor moves only on success.
+    pub(crate) async fn next_commits(
+        &self,
+        log: &LogSummary,
+        cursor: &mut CommitCursor,
+    ) -> Result<Vec<Commit>> {
+        let CommitCursor { mut after, record, mut reach } = *cursor;
+        let Some(last) = log.commit.as_ref().filter(|last| last.content.end() > after) else {
+            return Ok(Vec::new());
+        };
+        if last.content.start <= after {
+            *cursor = CommitCursor { after: last.content.end(), record: Some(last.record + 1), reach };
+            return Ok(vec![Commit::clone(&last.content)]);
+        }
+        let mut next = match record {
+            Some(record) => record,
+            None => {
+                self.bisect(log, last.record, |committed, _| committed > after.max(log.genesis.start()))
+                    .await?
+            }
+        };
+        let mut commits = Vec::new();
+        while commits.is_empty() {
+            if next > last.record {
+                return Err(damaged(last.record, format!("follows no window after step {after}")));
+            }
+            let batch = next..(next + reach).min(last.record + 1);
+            (next, reach) = (batch.end, (4 * reach).min(CALLS_IN_FLIGHT as u64));
+            let numbers = batch.filter(|&number| !log.is_repair(number));
+            let found = try_join_all(numbers.clone().map(|number| self.existing_record(number))).await?;
+            for (number, record) in numbers.zip(found) {
+                let Record::Commit(commit) = record else { continue };
+                if !(commit.start..commit.end()).contains(&after.max(log.genesis.start())) {
+                    return Err(damaged(number, format!("does not hold the window after step {after}")));
+                }
+                after = commit.end();
+                commits.push(commit);
+            }
+        }
+        self.apply_repairs(&log.repairs, &mut commits).await?;
+        *cursor = CommitCursor { after, record: Some(next), reach };
+        Ok(commits)
+    }
+
+    /// Reads those of `repairs` that concern `commits`, which are in order, and applies them.
+    pub(super) async fn apply_repairs(&self, repairs: &[RepairEntry], commits: &mut [Commit]) -> Result<()> {
+        let place_of = |end| commits.binary_search_by_key(&end, Commit::end).ok();
+        let wanted: Vec<_> = repairs.iter().filter_map(|it| Some((it.record, place_of(it.end)?))).collect();
+        let found = try_join_all(wanted.iter().map(|&(number, _)| self.existing_record(number))).await?;
+        for ((number, place), record) in wanted.into_iter().zip(found) {
+            let Record::Repair(repair) = record else { return Err(damaged(number, "is not a repair")) };
+            check_recomputed(Some(&commits[place]), repair.spikes.end, &repair.activity)
+                .map_err(|violation| broken_rule(number, &violation))?;
+            commits[place].replace_parts(repair);
+        }
+        Ok(())
+    }
+
+    /// The first record after which `is_reached` holds for the committed step and the latest epoch's number.
+    /// It must hold after the record `last`.
+    async fn bisect(
+        &self,
+        log: &LogSummary,
+        last: u64,
+        is_reached: impl Fn(Step, u64) -> bool,
+    ) -> Result<u64> {
+        let mut left = 1..last;
+        while !left.is_empty() {
+            let middle = left.start.midpoint(left.end);
+            // A repair changes neither number, so the nearest other record before it stands in.
+            let mut is_past = false;
+            for number in (left.start..=middle).rev().filter(|&number| !log.is_repair(number)) {
+                is_past = match self.existing_record(number).await? {
+                    Record::Epoch(epoch) => is_reached(epoch.start, epoch.number),
+                    Record::Commit(commit) => is_reached(commit.end(), commit.epoch),
+                    Record::Genesis(_) | Record::Repair(_) => continue,
+                };
+                break;
+            }
+            left = if is_past { left.start..middle } else { middle + 1..left.end };
+        }
+        Ok(left.start)
+    }
+}

@@ -1,0 +1,280 @@
+//! The log, folded into what the next record has to agree with. Writers and readers apply the same rules, so a
+//! record that breaks them is never written, and never believed.
+
+use std::sync::Arc;
+
+use ranvier_model::Step;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use super::{Activity, Commit, Epoch, Genesis, Parts, Record, Repair, Share};
+use crate::Author;
+
+/// A rule of the log that a record breaks.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct Violation(String);
+
+macro_rules! require {
+    ($rule:expr, $($otherwise:tt)+) => {
+        if !$rule {
+            return Err(Violation(format!($($otherwise)+)));
+        }
+    };
+}
+
+/// Something that takes in the log's records in their order: a [`LogSummary`], or more that is built on one.
+pub trait LogFold {
+    /// Where the log stands after the records so far.
+    fn summary(&self) -> &LogSummary;
+
+    /// Whether a record may come next.
+    fn check(&self, record: &Record) -> Result<(), Violation> {
+        self.summary().check_next(record)
+    }
+
+    /// Takes in the next record, or changes nothing.
+    fn apply(&mut self, record: Record) -> Result<(), Violation>;
+}
+
+/// Where a run stands after a durable prefix of its log. It is all that a launch needs, its size does not grow
+/// with the windows or the epochs, and it is cheap to clone. A [`History`](super::History) also has all the rest.
+#[derive(Clone, Debug, PartialEq)]
+pub struct LogSummary {
+    pub(super) genesis: Arc<Genesis>,
+    pub(super) epoch: Option<Numbered<Epoch>>,
+    pub(super) epoch_with_members: Option<Numbered<Epoch>>,
+    /// With any repairs applied.
+    pub(super) commit: Option<Numbered<Commit>>,
+    pub(super) totals: Activity,
+    /// In the order of the log.
+    pub(super) repairs: Arc<Vec<RepairEntry>>,
+    pub(super) records: u64,
+}
+
+/// The content of a record, and its number in the log.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct Numbered<T> {
+    pub record: u64,
+    pub content: Arc<T>,
+}
+
+/// Says that a record repairs the window whose last step is `end`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct RepairEntry {
+    pub record: u64,
+    pub end: Step,
+}
+
+impl LogSummary {
+    /// The log of a run that has just been founded.
+    pub fn new(genesis: Genesis) -> Self {
+        Self {
+            totals: Activity::silence(genesis.populations.len()),
+            genesis: Arc::new(genesis),
+            epoch: None,
+            epoch_with_members: None,
+            commit: None,
+            repairs: Arc::default(),
+            records: 1,
+        }
+    }
+
+    /// What is simulated.
+    pub fn genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    /// The latest epoch, which is the only one that may commit.
+    pub fn epoch(&self) -> Option<&Epoch> {
+        self.epoch.as_ref().map(|epoch| &*epoch.content)
+    }
+
+    /// The latest epoch that did more than name a new leader.
+    pub fn epoch_with_members(&self) -> Option<&Epoch> {
+        self.epoch_with_members.as_ref().map(|epoch| &*epoch.content)
+    }
+
+    /// How many epochs there have been, and so the number of the latest.
+    pub fn epoch_count(&self) -> u64 {
+        self.epoch().map_or(0, |epoch| epoch.number)
+    }
+
+    /// The last window, with any repairs applied.
+    pub fn last_commit(&self) -> Option<&Commit> {
+        self.commit.as_ref().map(|commit| &*commit.content)
+    }
+
+    /// The step through which all is saved.
+    pub fn committed(&self) -> Step {
+        self.last_commit().map_or(self.genesis.start(), Commit::end)
+    }
+
+    /// Whether the latest epoch has reached its end. A longer run may still extend it.
+    pub fn is_finished(&self) -> bool {
+        self.epoch().is_some_and(|epoch| self.committed() >= epoch.until)
+    }
+
+    /// All committed activity. That of a parent is not included.
+    pub fn totals(&self) -> &Activity {
+        &self.totals
+    }
+
+    /// The state at the committed step. There is none at time 0.
+    pub fn state(&self) -> Option<&Parts> {
+        self.last_commit().map(|commit| &commit.state).or(self.first_state())
+    }
+
+    /// The state from which a forked run began.
+    pub fn first_state(&self) -> Option<&Parts> {
+        self.genesis.parent.as_ref().map(|parent| &parent.state)
+    }
+
+    /// How many records there are, and so the number of the next.
+    pub fn records(&self) -> u64 {
+        self.records
+    }
+
+    /// The commit of the next window, from the share of each member, in their order.
+    pub fn next_commit(&self, shares: &[Share], timing: Value) -> Result<Commit, Violation> {
+        let (spikes, state, activity) = gather(shares)?;
+        let mut totals = self.totals.clone();
+        totals += &activity;
+        let epoch = self.epoch_count();
+        let commit = Commit { epoch, start: self.committed(), spikes, state, activity, totals, timing };
+        self.check_commit(&commit)?;
+        Ok(commit)
+    }
+
+    pub(super) fn is_repair(&self, record: u64) -> bool {
+        self.repairs.binary_search_by_key(&record, |repair| repair.record).is_ok()
+    }
+
+    fn check_next(&self, record: &Record) -> Result<(), Violation> {
+        match record {
+            Record::Genesis(_) => Err(Violation("a run has only one genesis".into())),
+            Record::Epoch(epoch) => self.check_epoch(epoch),
+            Record::Commit(commit) => self.check_commit(commit),
+            Record::Repair(repair) => self.check_repair(repair),
+        }
+    }
+
+    fn check_epoch(&self, epoch: &Epoch) -> Result<(), Violation> {
+        let (&Epoch { number, start, until, .. }, committed) = (epoch, self.committed());
+        let latest = self.epoch_count();
+        require!(number == latest + 1, "epoch {number} cannot follow epoch {latest}");
+        require!(start == committed, "epoch {number} starts at step {start}, but {committed} is committed");
+        require!(until >= start, "epoch {number} ends before it starts");
+        require!(epoch.window_steps > 0, "epoch {number} has empty windows");
+        Ok(())
+    }
+
+    fn check_commit(&self, commit: &Commit) -> Result<(), Violation> {
+        let Some(epoch) = self.epoch().filter(|epoch| epoch.number == commit.epoch) else {
+            return Err(Violation(format!("epoch {} is not the latest, and cannot commit", commit.epoch)));
+        };
+        require!(!epoch.members.is_empty(), "epoch {} has no members, and cannot commit", epoch.number);
+        let (start, end, committed) = (commit.start, commit.end(), self.committed());
+        require!(start == committed, "a window starts at step {start}, but {committed} is committed");
+        let window_steps = u64::from(epoch.window_steps);
+        let latest = ((u64::from(start) / window_steps + 1) * window_steps).min(epoch.until.into());
+        require!(
+            start < end && u64::from(end) <= latest,
+            "the window after step {start} cannot end at {end}"
+        );
+        for Parts { author, end: saved, shares } in [&commit.spikes, &commit.state] {
+            require!(*author == Author::Epoch(epoch.number), "{author} is not the latest epoch");
+            require!(*saved == end, "the state at step {saved} does not end the window");
+            require!(shares.len() == epoch.members.len(), "the window lacks a share for each member");
+        }
+        let mut totals = self.totals.clone();
+        totals += &commit.activity;
+        require!(totals == commit.totals, "the totals at step {end} do not add up");
+        require!(totals.counts.len() == self.genesis.populations.len(), "unknown populations are counted");
+        Ok(())
+    }
+
+    /// The repair of an earlier window is held against its commit by whoever reads that commit.
+    fn check_repair(&self, Repair { spikes, state, activity }: &Repair) -> Result<(), Violation> {
+        let end = spikes.end;
+        if self.last_commit().is_none_or(|last| end > last.start) {
+            check_recomputed(self.last_commit(), end, activity)?;
+        }
+        for parts in state.iter().chain([spikes]) {
+            let its_own = matches!(parts.author, Author::Repair(_)) && parts.end == end;
+            require!(its_own, "the repair at step {end} names parts of another");
+        }
+        Ok(())
+    }
+}
+
+impl LogFold for LogSummary {
+    fn summary(&self) -> &Self {
+        self
+    }
+
+    fn apply(&mut self, next: Record) -> Result<(), Violation> {
+        self.check_next(&next)?;
+        let record = self.records;
+        self.records += 1;
+        match next {
+            Record::Genesis(_) => unreachable!("refused above"),
+            Record::Epoch(epoch) => {
+                let epoch = Numbered { record, content: Arc::new(epoch) };
+                if !epoch.content.members.is_empty() {
+                    self.epoch_with_members = Some(epoch.clone());
+                }
+                self.epoch = Some(epoch);
+            }
+            Record::Commit(commit) => {
+                self.totals.clone_from(&commit.totals);
+                self.commit = Some(Numbered { record, content: Arc::new(commit) });
+            }
+            Record::Repair(repair) => {
+                let end = repair.spikes.end;
+                Arc::make_mut(&mut self.repairs).push(RepairEntry { record, end });
+                if let Some(last) = self.commit.as_mut().filter(|last| last.content.end() == end) {
+                    Arc::make_mut(&mut last.content).replace_parts(repair);
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Commit {
+    pub(super) fn replace_parts(&mut self, Repair { spikes, state, .. }: Repair) {
+        self.spikes = spikes;
+        if let Some(state) = state {
+            self.state = state;
+        }
+    }
+}
+
+/// Whether the window that ends at `end` came out as `commit` says, when it was computed again.
+pub(super) fn check_recomputed(
+    commit: Option<&Commit>,
+    end: Step,
+    activity: &Activity,
+) -> Result<(), Violation> {
+    require!(
+        commit.is_some_and(|commit| commit.end() == end && commit.activity == *activity),
+        "what was recomputed for the window that ends at step {end} is not what was committed"
+    );
+    Ok(())
+}
+
+/// Joins the shares of one window into its spikes parts, its state parts and its activity.
+fn gather(shares: &[Share]) -> Result<(Parts, Parts, Activity), Violation> {
+    require!(!shares.is_empty(), "a window has no shares");
+    let Share { author, end, .. } = shares[0];
+    let mut activity = Activity::default();
+    for (member, share) in shares.iter().enumerate() {
+        let belongs = (share.author, share.end, share.member) == (author, end, member);
+        require!(belongs, "share {member} of the window that ends at step {end} belongs elsewhere");
+        activity += &share.activity;
+    }
+    let spikes = Parts { author, end, shares: shares.iter().map(|share| share.spikes.clone()).collect() };
+    let state = Parts { author, end, shares: shares.iter().map(|share| share.state.clone()).collect() };
+    Ok((spikes, state, activity))
+}
