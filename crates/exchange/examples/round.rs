@@ -9,8 +9,9 @@ use std::hint::{black_box, spin_loop};
 use std::net::Ipv4Addr;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
-use std::{env, thread};
+use std::{env, iter, thread};
 
+use bytes::Bytes;
 use ranvier_exchange::tcp::{Listener, Peer, Tcp};
 use ranvier_exchange::{Exchange, Transport};
 use ranvier_model::{Model, Network, Spike, Step};
@@ -83,6 +84,7 @@ struct Member<'a> {
     exchange: Exchange,
     tcp: Tcp<'a>,
     spikes: Vec<Spike>,
+    frames: Vec<(Rank, Bytes)>,
     times: [Vec<Duration>; PHASES.len()],
 }
 
@@ -108,7 +110,15 @@ impl<'a> Member<'a> {
         let routes = Routes { inbound: inbound.collect(), outbound: outbound.collect() };
         let tcp = Tcp::connect(listener, rank, 1, [0; 32], &peers, Duration::from_secs(60), Duration::ZERO);
         let exchange = Exchange::new(network, routes, 0);
-        Self { rank, ranks: all.len() as u32, exchange, tcp, spikes: Vec::new(), times: Default::default() }
+        Self {
+            rank,
+            ranks: all.len() as u32,
+            exchange,
+            tcp,
+            spikes: Vec::new(),
+            frames: Vec::new(),
+            times: Default::default(),
+        }
     }
 
     fn time(&mut self, phase: usize, act: impl FnOnce(&mut Self)) {
@@ -125,9 +135,9 @@ impl<'a> Member<'a> {
         self.spikes.clear();
         self.spikes.extend((through.saturating_sub(STEPS_A_ROUND) + 1..=through).map(spike));
         self.exchange.publish(through, &self.spikes);
-        while let Some((to, frame)) = self.exchange.poll_transmit() {
-            self.tcp.send(to, frame).unwrap();
-        }
+        self.frames.extend(iter::from_fn(|| self.exchange.poll_transmit()));
+        self.tcp.send_all(&self.frames).unwrap();
+        self.frames.clear();
     }
 
     fn receive(&mut self) {

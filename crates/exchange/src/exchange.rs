@@ -1,14 +1,15 @@
 //! One rank's side of the protocol, for one epoch.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
 use ranvier_model::{Network, NeuronId, Spike, Step};
-use ranvier_plan::{ChannelId, Rank, Routes};
+use ranvier_plan::{ChannelId, Inbound, Rank, Routes};
 
 use crate::inlet::{Inlet, Parsed, Piece};
-use crate::outlet::{Frames, Outlet};
+use crate::outlet::{Frames, Outlet, multiple_after};
+use crate::slowest::Slowest;
 use crate::source::Source;
 use crate::wire::{Reader, Violation};
 
@@ -33,15 +34,22 @@ pub struct Exchange {
     populations: Vec<Range<NeuronId>>,
     start: Step,
     inlets: Vec<Inlet>,
-    inlet_of: BTreeMap<(Rank, ChannelId), usize>,
-    /// For each population whose spikes the engine takes, the inlets that bring them.
-    inlets_taken: BTreeMap<usize, Vec<usize>>,
+    /// Each channel's [`key`], ascending, with its inlet.
+    inlet_of: Vec<(u64, usize)>,
+    /// One for each distinct set of inlets that the next two fields speak of.
+    slowest: Vec<Slowest>,
+    /// Each population whose spikes the engine takes, with the place in `slowest` of the inlets that bring them.
+    taken: Vec<(usize, usize)>,
+    /// Each lookahead, with the place in `slowest` of the inlets that have it.
+    lookaheads: Vec<(Step, usize)>,
+    /// The distinct periods of the outlets that send the rank's own spikes.
+    periods: Vec<Step>,
     /// One for each inlet, and last the rank's own.
     sources: Vec<Source>,
     /// Ascending by receiver and channel.
     outlets: Vec<Outlet>,
-    /// Receivers for whom a batch has become ready.
-    ready: VecDeque<Rank>,
+    /// Outlets whose batch has become ready.
+    ready: VecDeque<usize>,
     frames: Frames,
     messages_sent: u64,
     parsed: Parsed,
@@ -61,15 +69,41 @@ impl Exchange {
         for (index, outlet) in outlets.iter().enumerate() {
             outlet.sources.iter().for_each(|&source| sources[source].outlets.push(index));
         }
-        let mut inlets_taken = BTreeMap::<usize, Vec<usize>>::new();
-        for (index, route) in inbound.iter().enumerate() {
-            route.take.iter().for_each(|population| inlets_taken.entry(population).or_default().push(index));
+        let own_routes = outlets.iter().map(|outlet| &outlet.route).filter(|route| route.own);
+        let periods: BTreeSet<Step> = own_routes.map(|route| route.period).collect();
+
+        let channels: BTreeMap<_, usize> =
+            inbound.iter().map(|route| (route.from, route.channel)).zip(0..).collect();
+        let (mut by_population, mut by_lookahead) =
+            (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
+        for &index in channels.values() {
+            let Inbound { take, lookahead, .. } = &inbound[index];
+            take.iter().for_each(|population| by_population.entry(population).or_default().push(index));
+            lookahead.iter().for_each(|&steps| by_lookahead.entry(steps).or_default().push(index));
         }
+        // Most populations come through the same inlets as others do, and those share a `Slowest`.
+        let (mut slowest, mut places) = (Vec::new(), BTreeMap::new());
+        let mut place_of = |members: Vec<usize>| {
+            *places.entry(members).or_insert_with_key(|members| {
+                members.iter().for_each(|&member| sources[member].member_of.push(slowest.len()));
+                slowest.push(Slowest::among(members.clone()));
+                slowest.len() - 1
+            })
+        };
         Self {
-            inlets_taken,
+            taken: by_population
+                .into_iter()
+                .map(|(population, inlets)| (population, place_of(inlets)))
+                .collect(),
+            lookaheads: by_lookahead.into_iter().map(|(steps, inlets)| (steps, place_of(inlets))).collect(),
+            slowest,
+            periods: periods.into_iter().collect(),
             populations: network.populations.iter().map(|population| population.neurons.clone()).collect(),
             start,
-            inlet_of: inbound.iter().map(|route| (route.from, route.channel)).zip(0..).collect(),
+            inlet_of: channels
+                .into_iter()
+                .map(|((from, channel), index)| (key(from, channel), index))
+                .collect(),
             inlets: inbound.into_iter().map(Inlet::new).collect(),
             sources,
             outlets,
@@ -111,8 +145,9 @@ impl Exchange {
     /// The next frame to send. All batches that are ready for one peer share a frame, if they fit.
     pub fn poll_transmit(&mut self) -> Option<(Rank, Bytes)> {
         while self.frames.closed.is_empty() {
-            let to = self.ready.pop_front()?;
-            let first = self.outlets.partition_point(|outlet| outlet.route.to < to);
+            let ready = self.ready.pop_front()?;
+            let to = self.outlets[ready].route.to;
+            let first = ready - self.outlets[..ready].iter().rev().take_while(|it| it.route.to == to).count();
             for outlet in self.outlets[first..].iter_mut().take_while(|outlet| outlet.route.to == to) {
                 if outlet.is_ready() {
                     outlet.write_batch(&self.sources, &mut self.frames);
@@ -131,9 +166,7 @@ impl Exchange {
 
     /// Populations, each with a step through which all other ranks' spikes of it have arrived.
     pub fn received_through(&self) -> impl Iterator<Item = (usize, Step)> {
-        self.inlets_taken.iter().filter_map(|(&population, inlets)| {
-            Some((population, inlets.iter().map(|&inlet| self.sources[inlet].through).min()??))
-        })
+        self.taken.iter().filter_map(|&(population, place)| Some((population, self.slowest[place].through?)))
     }
 
     /// The last step that may be taken on what has been heard. `Step::MAX` if nothing feeds this rank.
@@ -143,8 +176,7 @@ impl Exchange {
 
     /// The next step at which others expect this rank to publish. `Step::MAX` if it feeds nobody.
     pub fn next_send(&self) -> Step {
-        let outlets = self.sources[self.inlets.len()].outlets.iter();
-        outlets.map(|&index| self.outlets[index].boundary_after(self.published())).min().unwrap_or(Step::MAX)
+        self.periods.iter().map(|&period| multiple_after(self.published(), period)).min().unwrap_or(Step::MAX)
     }
 
     /// The peer that holds this rank up, if it has reached its horizon.
@@ -163,10 +195,10 @@ impl Exchange {
 
     /// The least horizon that any channel allows, and its sender.
     fn tightest(&self) -> Option<(Step, Rank)> {
-        let horizons = self.inlets.iter().zip(&self.sources).filter_map(|(inlet, source)| {
-            let lookahead = inlet.route.lookahead?;
-            let horizon = source.through.map_or(self.start, |through| through.saturating_add(lookahead));
-            Some((horizon, inlet.route.from))
+        let horizons = self.lookaheads.iter().map(|&(lookahead, place)| {
+            let slowest = &self.slowest[place];
+            let horizon = slowest.through.map_or(self.start, |through| through.saturating_add(lookahead));
+            (horizon, self.inlets[slowest.source()].route.from)
         });
         horizons.min()
     }
@@ -180,8 +212,8 @@ impl Exchange {
         let mut previous = None;
         while !reader.0.is_empty() {
             let header = reader.header()?;
-            let index = self.inlet_of.get(&(from, header.channel));
-            let index = *index.ok_or(Violation::UnknownChannel(header.channel))?;
+            let found = self.inlet_of.binary_search_by_key(&key(from, header.channel), |&(key, _)| key);
+            let (_, index) = self.inlet_of[found.map_err(|_| Violation::UnknownChannel(header.channel))?];
             // With no channel twice in a frame, each piece can be checked against the state before the frame.
             if previous.replace(header.channel) >= Some(header.channel) {
                 return Err(Violation::OutOfSequence(header.channel));
@@ -199,14 +231,22 @@ impl Exchange {
     fn complete(&mut self, index: usize, through: Step) {
         let source = &mut self.sources[index];
         let mut sent_by_all = source.through;
-        for &outlet in &source.outlets {
-            let outlet = &mut self.outlets[outlet];
+        for &place in &source.outlets {
+            let outlet = &mut self.outlets[place];
             sent_by_all = sent_by_all.min(outlet.sent);
             if outlet.source_advanced(source.through, through) {
-                self.ready.push_back(outlet.route.to);
+                self.ready.push_back(place);
             }
         }
         source.forget(sent_by_all);
         source.complete(through, &self.populations);
+        for &place in &self.sources[index].member_of {
+            self.slowest[place].update(&self.sources);
+        }
     }
+}
+
+/// Orders channels by sender and then by number, in one comparison.
+fn key(from: Rank, channel: ChannelId) -> u64 {
+    u64::from(from) << 32 | u64::from(channel)
 }

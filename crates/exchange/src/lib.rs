@@ -8,6 +8,7 @@ mod inlet;
 #[cfg(feature = "mpi")]
 pub mod mpi;
 mod outlet;
+mod slowest;
 mod source;
 pub mod tcp;
 mod transport;

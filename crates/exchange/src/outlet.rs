@@ -12,6 +12,8 @@ use crate::wire::{Header, Item, MAX_NUMBER_BYTES, MAX_VOLLEY_SPIKES};
 
 /// A frame of this length is closed: the largest volley and the numbers around it still just fit.
 const FULL_FRAME_BYTES: usize = MAX_FRAME_BYTES - (MAX_VOLLEY_SPIKES + 16) * MAX_NUMBER_BYTES;
+/// Short frames share an allocation of this size.
+const ARENA_BYTES: usize = 4 << 10;
 
 pub struct Outlet {
     pub route: Outbound,
@@ -31,11 +33,6 @@ impl Outlet {
     pub fn new(route: Outbound, own: usize, start: Step) -> Self {
         let sources: Vec<usize> = route.merges.iter().copied().chain(route.own.then_some(own)).collect();
         Self { route, sent: None, due: start, lagging: sources.len(), sources, sequence: 0 }
-    }
-
-    /// The first multiple of the period after `step`.
-    pub fn boundary_after(&self, step: Step) -> Step {
-        (step - step % self.route.period).saturating_add(self.route.period)
     }
 
     /// Notes that a source has moved on, and says whether that made a batch ready.
@@ -76,9 +73,14 @@ impl Outlet {
         Item::Complete.write(&header, &mut frames.open);
         self.sequence = header.sequence.wrapping_add(1);
         self.sent = Some(through);
-        self.due = self.boundary_after(through);
+        self.due = multiple_after(through, self.route.period);
         self.lagging = merged.filter(|source| source.through < Some(self.due)).count();
     }
+}
+
+/// The first multiple of `period` after `step`.
+pub fn multiple_after(step: Step, period: Step) -> Step {
+    (step - step % period).saturating_add(period)
 }
 
 /// Closed frames are cut from one arena, whose memory comes back once they are dropped.
@@ -92,6 +94,9 @@ pub struct Frames {
 impl Frames {
     pub fn close(&mut self, to: Rank) {
         if !self.open.is_empty() {
+            if self.arena.capacity() < self.open.len() {
+                self.arena.reserve(self.open.len().max(ARENA_BYTES));
+            }
             self.arena.extend_from_slice(&self.open);
             self.open.clear();
             self.closed.push_back((to, self.arena.split().freeze()));

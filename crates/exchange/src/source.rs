@@ -15,6 +15,8 @@ pub struct Source {
     pub through: Option<Step>,
     /// The outlets that merge this source.
     pub outlets: Vec<usize>,
+    /// The places in the exchange's list of each `Slowest` that this source is a member of.
+    pub member_of: Vec<usize>,
     /// The spikes of a batch that is not yet complete.
     gathered: Vec<Spike>,
     /// Ascending by step, each with the place of its gaps.
@@ -33,6 +35,9 @@ impl Source {
     /// Encodes what was gathered. Sorting first joins the small volleys of many ranks into few.
     pub fn complete(&mut self, through: Step, populations: &[Range<NeuronId>]) {
         self.through = Some(through);
+        if self.gathered.is_empty() {
+            return;
+        }
         self.gathered.sort_unstable_by_key(|spike| u64::from(spike.step) << 32 | u64::from(spike.neuron));
         self.gathered.dedup();
         let mut rest = self.gathered.as_slice();

@@ -14,6 +14,11 @@ pub trait Transport {
     /// Sends a frame, or queues it. Never blocks, so ranks that flood each other cannot deadlock.
     fn send(&mut self, to: Rank, frame: Bytes) -> Result<(), LinkError>;
 
+    /// The same as sending each in turn, but a transport may do it for less.
+    fn send_all(&mut self, frames: &[(Rank, Bytes)]) -> Result<(), LinkError> {
+        frames.iter().try_for_each(|(to, frame)| self.send(*to, frame.clone()))
+    }
+
     /// Works off the queues and hands `each` the frames that have arrived.
     ///
     /// Returns once there was a frame, or `wait` has passed, or another thread has woken it.

@@ -66,6 +66,7 @@ pub enum Item {
 }
 
 impl Header {
+    #[inline]
     pub fn write(&self, out: &mut Vec<u8>) {
         write_number(out, self.channel);
         out.push(self.sequence);
@@ -74,6 +75,7 @@ impl Header {
 }
 
 impl Item {
+    #[inline]
     pub fn write(&self, header: &Header, out: &mut Vec<u8>) {
         match self {
             Self::Complete => write_number(out, 0),
@@ -110,10 +112,12 @@ fn write_number(out: &mut Vec<u8>, mut number: u32) {
 pub struct Reader<'a>(pub &'a [u8]);
 
 impl Reader<'_> {
+    #[inline]
     pub fn header(&mut self) -> Result<Header, Violation> {
         Ok(Header { channel: self.number()?, sequence: self.byte()?, through: self.number()? })
     }
 
+    #[inline]
     pub fn item(&mut self, header: &Header) -> Result<Item, Violation> {
         Ok(match self.number()? {
             0 => Item::Complete,
@@ -127,6 +131,7 @@ impl Reader<'_> {
     }
 
     /// Appends a volley's spikes, which must lie among its population's `neurons`.
+    #[inline]
     pub fn gaps(
         &mut self,
         volley: &Volley,

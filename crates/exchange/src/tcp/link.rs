@@ -16,7 +16,7 @@ use super::call::{Call, tune};
 use super::framing::{Inbox, Kind, Outbox};
 use super::handshake::{Credentials, Proof};
 use super::round_trips::RoundTrips;
-use super::shared_memory::{Delivery, LARGEST_RING_BYTES, Rings};
+use super::shared_memory::{Flushed, LARGEST_RING_BYTES, Rings};
 use super::{Peer, Slot};
 
 /// A peer in another epoch hangs up. It is called again after this long, doubled each time up to the longest.
@@ -132,16 +132,22 @@ impl Link {
         self.open(stream, context)
     }
 
+    /// [`wake_if_asleep`](Self::wake_if_asleep) must follow.
     pub fn send(&mut self, frame: &[u8]) -> io::Result<()> {
-        if matches!(self.state, State::Lost) {
+        if matches!(self.state, State::Lost) || self.rings.as_mut().is_some_and(|rings| rings.try_send(frame))
+        {
             return Ok(());
         }
-        match self.rings.as_mut().map_or(Delivery::LeftToSocket, |rings| rings.send(frame)) {
-            Delivery::Written => return Ok(()),
-            Delivery::WrittenToSleeper => self.outbox.push(Kind::WakeUp, &[]),
-            Delivery::LeftToSocket => self.outbox.push(Kind::Frame, frame),
-        }
+        self.outbox.push(Kind::Frame, frame);
         self.ping_if_due();
+        self.flush()
+    }
+
+    pub fn wake_if_asleep(&mut self, flushed: &Flushed) -> io::Result<()> {
+        if !self.rings.as_ref().is_some_and(|rings| rings.must_wake_peer(flushed)) {
+            return Ok(());
+        }
+        self.outbox.push(Kind::WakeUp, &[]);
         self.flush()
     }
 

@@ -29,7 +29,7 @@ use self::handshake::Credentials;
 use self::link::{Context, Link, Scratch};
 pub use self::listener::{Listener, Waker};
 use self::lobby::Lobby;
-use self::shared_memory::{Rings, Segment};
+use self::shared_memory::{Flushed, Rings, Segment};
 use self::slot::Slot;
 use crate::{LinkError, Transport};
 
@@ -64,6 +64,8 @@ pub struct Tcp<'a> {
     /// The indices of those that have rings in `segment`.
     shared_links: Vec<usize>,
     segment: Option<Segment>,
+    /// The indices of the links that are being sent to.
+    written: Vec<usize>,
     lobby: Lobby,
     /// Whether connections may be waiting to be accepted.
     backlog: bool,
@@ -109,6 +111,7 @@ impl<'a> Tcp<'a> {
             links,
             shared_links,
             segment,
+            written: Vec::new(),
             listener,
             credentials,
             timeout,
@@ -229,10 +232,26 @@ impl<'a> Tcp<'a> {
 
 impl Transport for Tcp<'_> {
     fn send(&mut self, to: Rank, frame: Bytes) -> Result<(), LinkError> {
-        let unknown = || LinkError { peer: to, cause: io::Error::new(ErrorKind::NotFound, "it is no peer") };
-        let index = self.index_of(to).ok_or_else(unknown)?;
-        let outcome = self.links[index].send(&frame);
-        settle(&mut self.links[index], outcome)
+        self.send_all(&[(to, frame)])
+    }
+
+    /// Fills all rings before it looks who sleeps. Looking has to wait until the writes have reached the other
+    /// cores, and this way they all travel at once.
+    fn send_all(&mut self, frames: &[(Rank, Bytes)]) -> Result<(), LinkError> {
+        let outcome = frames.iter().try_for_each(|(to, frame)| {
+            let unknown =
+                || LinkError { peer: *to, cause: io::Error::new(ErrorKind::NotFound, "it is no peer") };
+            let index = self.index_of(*to).ok_or_else(unknown)?;
+            self.written.push(index);
+            let outcome = self.links[index].send(frame);
+            settle(&mut self.links[index], outcome)
+        });
+        let flushed = Flushed::wait();
+        for index in self.written.drain(..) {
+            let outcome = self.links[index].wake_if_asleep(&flushed);
+            self.unreported.extend(settle(&mut self.links[index], outcome).err());
+        }
+        outcome
     }
 
     fn receive(&mut self, wait: Duration, each: &mut dyn FnMut(Rank, &[u8])) -> Result<(), LinkError> {

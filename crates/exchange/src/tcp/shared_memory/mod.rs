@@ -10,7 +10,7 @@ use std::io;
 
 pub use self::ring::RingReader;
 use self::ring::RingWriter;
-pub use self::segment::{LARGEST_RING_BYTES, Segment};
+pub use self::segment::{Flushed, LARGEST_RING_BYTES, Segment};
 use self::segment::{Offer, SleepFlag};
 
 /// The rings of one link, one for each direction.
@@ -22,15 +22,6 @@ pub struct Rings {
     writer: Option<(RingWriter, SleepFlag)>,
     /// How many frames were left to the socket. It wraps.
     socket_frames: u32,
-}
-
-/// What became of a frame.
-pub enum Delivery {
-    Written,
-    /// The caller has to wake the peer.
-    WrittenToSleeper,
-    /// The caller has to send it over the socket.
-    LeftToSocket,
 }
 
 impl Rings {
@@ -50,16 +41,20 @@ impl Rings {
         }
     }
 
-    pub fn send(&mut self, frame: &[u8]) -> Delivery {
-        if let Some((writer, sleep_flag)) = &mut self.writer
-            && writer.write(frame)
-        {
-            return if sleep_flag.take() { Delivery::WrittenToSleeper } else { Delivery::Written };
+    /// Says whether the frame went into the ring. If not, it is counted, and must be sent over the socket.
+    pub fn try_send(&mut self, frame: &[u8]) -> bool {
+        if self.writer.as_mut().is_some_and(|(writer, _)| writer.write(frame)) {
+            return true;
         }
         self.socket_frames = self.socket_frames.wrapping_add(1);
         if let Some((writer, _)) = &mut self.writer {
             writer.set_socket_frames(self.socket_frames);
         }
-        Delivery::LeftToSocket
+        false
+    }
+
+    /// Whether the peer sleeps, and no other writer is about to wake it.
+    pub fn must_wake_peer(&self, flushed: &Flushed) -> bool {
+        self.writer.as_ref().is_some_and(|(_, sleep_flag)| sleep_flag.take(flushed))
     }
 }

@@ -141,13 +141,23 @@ impl SleepFlag {
     }
 
     /// Lowers the flag, and says whether it was raised. So only the first of many writers wakes the owner.
-    pub fn take(&self) -> bool {
-        fence(Ordering::SeqCst);
+    pub fn take(&self, _: &Flushed) -> bool {
         self.word().load(Ordering::Relaxed) != 0 && self.word().swap(0, Ordering::Relaxed) != 0
     }
 
     fn word(&self) -> &AtomicU32 {
         self.0.get_atomic_ref(0).expect("a page holds a word")
+    }
+}
+
+/// Shows that a writer has passed its fence, which it needs only once for any number of rings.
+pub struct Flushed(());
+
+impl Flushed {
+    /// Waits until all that this thread has written can be seen from other cores.
+    pub fn wait() -> Self {
+        fence(Ordering::SeqCst);
+        Self(())
     }
 }
 
@@ -192,8 +202,9 @@ mod tests {
     fn one_writer_wakes_a_sleeper() {
         let segment = Segment::create(2).unwrap();
         let [first, second] = [0, 1].map(|index| segment.ring(index).unwrap().1.accept().unwrap().1);
-        assert!(!first.take());
+        let wakes = |flag: &SleepFlag| flag.take(&Flushed::wait());
+        assert!(!wakes(&first));
         segment.sleep_flag.raise();
-        assert!(second.take() && !first.take() && !second.take());
+        assert!(wakes(&second) && !wakes(&first) && !wakes(&second));
     }
 }
