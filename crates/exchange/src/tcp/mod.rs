@@ -13,10 +13,10 @@ mod lobby;
 mod round_trips;
 mod shared_memory;
 mod slot;
+mod spinner;
 
 use std::cell::Cell;
 use std::collections::VecDeque;
-use std::hint;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -31,6 +31,7 @@ pub use self::listener::{Listener, Waker};
 use self::lobby::Lobby;
 use self::shared_memory::{Flushed, Rings, Segment};
 use self::slot::Slot;
+use self::spinner::Spinner;
 use crate::{LinkError, Transport};
 
 /// Peers are read between handfuls of new connections, so that a flood of those starves nobody.
@@ -58,7 +59,7 @@ pub struct Tcp<'a> {
     listener: &'a mut Listener,
     credentials: Credentials,
     timeout: Duration,
-    spin: Duration,
+    spinner: Spinner,
     /// Ascending by peer.
     links: Vec<Link>,
     /// The indices of those that have rings in `segment`.
@@ -115,7 +116,7 @@ impl<'a> Tcp<'a> {
             listener,
             credentials,
             timeout,
-            spin,
+            spinner: Spinner::new(spin),
             lobby: Lobby::default(),
             backlog: true,
             next_tick: now,
@@ -272,13 +273,16 @@ impl Transport for Tcp<'_> {
                 self.accept();
             }
             let waited = now - began;
-            let is_drowsy = (self.spin..wait).contains(&waited) && !self.backlog && !is_woken;
+            let is_drowsy = (self.spinner.limit..wait).contains(&waited) && !self.backlog && !is_woken;
             if is_drowsy {
                 self.segment.iter().for_each(|segment| segment.sleep_flag.raise());
             }
             let needs_sockets = self.read_rings(now, each);
             let sleeps = is_drowsy && !has_frames.get() && self.unreported.is_empty();
             let polls = sleeps || needs_sockets || now >= self.next_poll;
+            if sleeps {
+                self.spinner.run_out(now);
+            }
             if polls {
                 self.poll(if sleeps { (wait - waited).min(self.next_tick - now) } else { Duration::ZERO });
                 now = Instant::now();
@@ -297,7 +301,7 @@ impl Transport for Tcp<'_> {
             if has_frames.get() || is_woken || now - began >= wait {
                 return Ok(());
             }
-            hint::spin_loop();
+            self.spinner.pause(now);
             now = Instant::now();
         }
     }
