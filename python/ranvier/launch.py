@@ -70,7 +70,7 @@ class Options(Layout, total=False):
             A store that began from another run is refused.
         launcher: What starts the command on each machine, such as `["srun", "--ntasks-per-node=1"]`.
         transport: What carries the spikes.
-        no_shared_memory: With TCP, use sockets even between the ranks of one machine.
+        no_shared_memory: Use the transport even between the ranks of one machine.
         min_machines: Wait rather than go on with fewer.
         spare: Stand by, and take the place of a machine that fails.
         timeout: Go on without a machine that has been silent for this many seconds.

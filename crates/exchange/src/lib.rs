@@ -8,8 +8,10 @@ mod inlet;
 #[cfg(feature = "mpi")]
 pub mod mpi;
 mod outlet;
+mod shared_memory;
 mod slowest;
 mod source;
+mod spinner;
 pub mod tcp;
 mod transport;
 mod wire;

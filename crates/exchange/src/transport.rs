@@ -42,3 +42,9 @@ pub struct LinkError {
     /// What the operating system or the transport found.
     pub cause: io::Error,
 }
+
+impl LinkError {
+    pub(crate) fn no_peer(peer: Rank) -> Self {
+        Self { peer, cause: io::Error::new(io::ErrorKind::NotFound, "it is no peer") }
+    }
+}

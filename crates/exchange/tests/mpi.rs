@@ -1,5 +1,6 @@
 //! The MPI transport between real processes. The test starts copies of itself under Open MPI's `mpirun`.
 
+use std::collections::HashSet;
 use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
@@ -90,4 +91,35 @@ fn flood(process: u32, endpoint: &mut Endpoint) {
             links.receive(Duration::from_secs(1), &mut check).unwrap();
         }
     }
+}
+
+/// Frames of all lengths take turns, so that some go through shared memory and those between them through MPI.
+#[test]
+fn frames_keep_their_order_whoever_shares_memory() {
+    in_a_job(|process, endpoint, _| {
+        let peers: Vec<_> =
+            (0..RANKS).filter(|&peer| peer != process).map(|peer| (peer, peer as i32)).collect();
+        for (epoch, sharing) in [(1, RANKS), (2, 2), (3, 0)] {
+            endpoint.set_shared_memory(process < sharing);
+            let mut links = endpoint.connect(epoch, &peers, process == 0);
+            let mut heard = [0; RANKS as usize];
+            for number in 0..FRAMES {
+                peers.iter().for_each(|&(peer, _)| links.send(peer, frame(epoch, process, number)).unwrap());
+                let catches_up = number % 5 == 4;
+                while catches_up && peers.iter().any(|&(peer, _)| heard[peer as usize] <= number) {
+                    let mut check = |from: u32, bytes: &[u8]| {
+                        assert!(bytes == frame(epoch, from, heard[from as usize]));
+                        heard[from as usize] += 1;
+                    };
+                    links.receive(Duration::from_secs(1), &mut check).unwrap();
+                }
+                if number == 4 {
+                    let maps = fs::read_to_string("/proc/self/maps").unwrap();
+                    let mapped = maps.lines().filter_map(|line| line.split_once("/memfd:ranvier-"));
+                    let segments: HashSet<_> = mapped.map(|(_, id)| id).collect();
+                    assert_eq!(segments.len() as u32, if process < sharing { sharing } else { 0 });
+                }
+            }
+        }
+    });
 }

@@ -42,7 +42,7 @@ pub struct Launch {
     pub layout: Layout,
     /// Whether measured costs may change the plan.
     pub replan: bool,
-    /// Whether the ranks of this machine may exchange spikes through shared memory, and not only through sockets.
+    /// Whether the ranks of this machine may exchange spikes through shared memory, and not only by the transport.
     pub shared_memory: bool,
     /// How this machine gets on with others.
     pub cluster: Cluster,

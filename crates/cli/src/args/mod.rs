@@ -121,7 +121,7 @@ pub struct Run {
     /// What carries the spikes [default: mpi under mpirun, otherwise tcp]
     #[arg(long, value_enum)]
     pub transport: Option<Transport>,
-    /// With tcp, use sockets even between the ranks of one machine
+    /// Use the transport even between the ranks of one machine
     #[arg(long)]
     pub no_shared_memory: bool,
     #[command(flatten)]

@@ -1,24 +1,24 @@
-//! Frames over MPI, which brings a cluster's own fabric and shared memory.
+//! Frames over MPI, which brings a cluster's own fabric.
 //!
 //! MPI reports no lost links: it ends the job. All calls are made by the thread that initialised it.
 
+mod links;
 mod outbox;
 mod patience;
 
 use std::collections::HashMap;
-use std::time::Duration;
+use std::time::Instant;
 
-use bytes::Bytes;
 use mpi::collective::SystemOperation;
 use mpi::environment::Universe;
 use mpi::topology::SimpleCommunicator;
 use mpi::traits::{Communicator, CommunicatorCollectives, Equivalence, Source};
 use ranvier_plan::Rank;
 
+pub use self::links::Mpi;
 use self::outbox::Outbox;
 use self::patience::Patience;
 pub use self::patience::Waker;
-use crate::{LinkError, Transport};
 
 /// A process's number in `MPI_COMM_WORLD`. Unlike its [`Rank`], no plan changes it.
 pub type WorldRank = mpi::Rank;
@@ -42,6 +42,7 @@ pub struct Endpoint {
     early: Vec<(u64, WorldRank, Vec<u8>)>,
     piece: Box<[u8]>,
     frames_received: i64,
+    shares_memory: bool,
     waker: Waker,
     /// Last, because dropping it finalises MPI.
     _universe: Universe,
@@ -57,6 +58,7 @@ impl Endpoint {
             early: Vec::new(),
             piece: vec![0; PIECE_BYTES].into(),
             frames_received: 0,
+            shares_memory: true,
             waker: Waker::of_this_thread(),
             _universe: universe,
         }
@@ -67,11 +69,14 @@ impl Endpoint {
         self.waker.clone()
     }
 
+    /// Whether later epochs may bypass MPI within a node, through shared memory of their own. By default they do.
+    pub fn set_shared_memory(&mut self, shares_memory: bool) {
+        self.shares_memory = shares_memory;
+    }
+
     /// The links of one epoch. Set `spin` if no other process wants this core.
     pub fn connect(&mut self, epoch: u64, peers: &[(Rank, WorldRank)], spin: bool) -> Mpi<'_> {
-        let processes = peers.iter().copied().collect();
-        let ranks = peers.iter().map(|&(rank, process)| (process, rank)).collect();
-        Mpi { endpoint: self, epoch, processes, ranks, spin }
+        Mpi::new(self, epoch, peers, spin)
     }
 
     /// Waits until every process has called this and no frame is under way, and finalises MPI.
@@ -82,11 +87,11 @@ impl Endpoint {
             mpi::request::scope(|scope| {
                 let sum = SystemOperation::sum();
                 let mut sum = self.world.immediate_all_reduce_into(scope, &mine, &mut under_way, sum);
-                let patience = Patience::new(Duration::MAX, false);
+                let (mut patience, began) = (Patience::new(false), Instant::now());
                 while let Err(unfinished) = sum.test() {
                     sum = unfinished;
                     self.poll(&mut |_, _, _| ());
-                    patience.pause();
+                    patience.pause(began, Instant::now());
                 }
             });
         }
@@ -121,53 +126,5 @@ impl Endpoint {
                 _ => {}
             }
         }
-    }
-}
-
-/// One rank's links for one epoch.
-pub struct Mpi<'a> {
-    endpoint: &'a mut Endpoint,
-    epoch: u64,
-    processes: HashMap<Rank, WorldRank>,
-    ranks: HashMap<WorldRank, Rank>,
-    spin: bool,
-}
-
-impl Mpi<'_> {
-    /// Hands over this epoch's frames, keeps those of later ones and drops the rest. Says if there were any.
-    fn poll(&mut self, each: &mut dyn FnMut(Rank, &[u8])) -> bool {
-        let (mut heard, mut later) = (false, Vec::new());
-        let mut sort = |epoch: u64, from, frame: &[u8]| {
-            if epoch == self.epoch {
-                heard = true;
-                each(self.ranks[&from], frame);
-            } else if epoch > self.epoch {
-                later.push((epoch, from, frame.to_vec()));
-            }
-        };
-        for (epoch, from, frame) in self.endpoint.early.extract_if(.., |(epoch, ..)| *epoch <= self.epoch) {
-            sort(epoch, from, &frame);
-        }
-        self.endpoint.poll(&mut sort);
-        self.endpoint.early.append(&mut later);
-        heard
-    }
-}
-
-impl Transport for Mpi<'_> {
-    fn send(&mut self, to: Rank, frame: Bytes) -> Result<(), LinkError> {
-        let Endpoint { outbox, world, .. } = self.endpoint;
-        outbox.send(world, self.processes[&to], self.epoch, frame);
-        Ok(())
-    }
-
-    fn receive(&mut self, wait: Duration, each: &mut dyn FnMut(Rank, &[u8])) -> Result<(), LinkError> {
-        // A probe that finds nothing is what makes Open MPI look at its queues, and only the next one tells.
-        if self.poll(each) || self.poll(each) || wait.is_zero() {
-            return Ok(());
-        }
-        let patience = Patience::new(wait, self.spin);
-        while !self.endpoint.waker.was_woken() && patience.pause() && !self.poll(each) && !self.poll(each) {}
-        Ok(())
     }
 }

@@ -147,6 +147,10 @@ impl Outbox {
         }
     }
 
+    pub fn is_on_this_node(&self, process: WorldRank) -> bool {
+        self.peers.get(&process).is_some_and(|peer| peer.is_on_this_node)
+    }
+
     /// Counts those that are held back too.
     pub fn frames_sent(&self) -> i64 {
         self.frames_sent

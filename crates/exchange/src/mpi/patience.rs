@@ -5,6 +5,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
+use crate::spinner::Spinner;
+
 /// How long a rank with a core of its own polls before its first nap.
 const SPIN: Duration = Duration::from_millis(2);
 /// The same where cores are shared.
@@ -13,30 +15,33 @@ const SHARED_SPIN: Duration = Duration::from_micros(50);
 const WAIT_OVER_NAP: u32 = 8;
 const LONGEST_NAP: Duration = Duration::from_millis(2);
 
-/// One wait.
+/// How one rank waits.
 pub struct Patience {
-    began: Instant,
-    limit: Duration,
-    spin: Duration,
+    /// Only a rank with a core of its own has one. The others yield at every turn.
+    spinner: Option<Spinner>,
+    is_napping: bool,
 }
 
 impl Patience {
-    pub fn new(limit: Duration, own_core: bool) -> Self {
-        Self { began: Instant::now(), limit, spin: if own_core { SPIN } else { SHARED_SPIN } }
+    pub fn new(own_core: bool) -> Self {
+        Self { spinner: own_core.then(|| Spinner::new(SPIN)), is_napping: false }
     }
 
-    /// Lets others run, unless the limit has passed.
-    pub fn pause(&self) -> bool {
-        let waited = self.began.elapsed();
-        if waited >= self.limit {
-            return false;
-        }
-        if waited < self.spin {
-            thread::yield_now();
-        } else {
+    /// Passes a little of a wait.
+    pub fn pause(&mut self, began: Instant, now: Instant) {
+        let waited = now - began;
+        let was_napping = self.is_napping;
+        self.is_napping = waited >= self.spinner.as_ref().map_or(SHARED_SPIN, |spinner| spinner.limit);
+        if self.is_napping {
+            if let Some(spinner) = self.spinner.as_mut().filter(|_| !was_napping) {
+                spinner.run_out(now);
+            }
             thread::park_timeout((waited / WAIT_OVER_NAP).min(LONGEST_NAP));
+        } else if let Some(spinner) = &self.spinner {
+            spinner.pause(now);
+        } else {
+            thread::yield_now();
         }
-        true
     }
 }
 
@@ -59,6 +64,6 @@ impl Waker {
     }
 
     pub(super) fn was_woken(&self) -> bool {
-        self.woken.swap(false, Ordering::Acquire)
+        self.woken.load(Ordering::Relaxed) && self.woken.swap(false, Ordering::Acquire)
     }
 }

@@ -16,8 +16,8 @@ use super::call::{Call, tune};
 use super::framing::{Inbox, Kind, Outbox};
 use super::handshake::{Credentials, Proof};
 use super::round_trips::RoundTrips;
-use super::shared_memory::{Flushed, LARGEST_RING_BYTES, Rings};
 use super::{Peer, Slot};
+use crate::shared_memory::{Flushed, LARGEST_RING_BYTES, Rings};
 
 /// A peer in another epoch hangs up. It is called again after this long, doubled each time up to the longest.
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
@@ -221,15 +221,14 @@ impl Link {
         let State::Open(stream, inbox) = &mut self.state else { return Ok(()) };
         let mut has_frames = false;
         inbox.drain(stream, closing, &mut scratch.socket, &mut |kind, body| {
+            has_frames |= kind == Kind::Frame;
             match (kind, &mut self.rings, &mut self.round_trips) {
-                (Kind::Frame, rings, _) => {
-                    if let Some(Rings { reader, .. }) = rings {
-                        reader.drain(&mut scratch.ring, &mut |earlier| each(self.peer, earlier))?;
-                        reader.count_socket_frame();
-                    }
-                    has_frames = true;
-                    each(self.peer, body);
+                (Kind::Frame, Some(rings), _) => {
+                    rings
+                        .reader
+                        .merge_fallback(body, &mut scratch.ring, &mut |frame| each(self.peer, frame))?;
                 }
+                (Kind::Frame, None, _) => each(self.peer, body),
                 (Kind::Ping, ..) => self.outbox.push_pong(),
                 (Kind::Pong, _, Some(round_trips)) => round_trips.receive_pong(Instant::now()),
                 (Kind::Offer, Some(rings), _) => rings.accept(body),

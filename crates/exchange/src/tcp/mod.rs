@@ -11,9 +11,7 @@ mod link;
 mod listener;
 mod lobby;
 mod round_trips;
-mod shared_memory;
 mod slot;
-mod spinner;
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -29,9 +27,9 @@ use self::handshake::Credentials;
 use self::link::{Context, Link, Scratch};
 pub use self::listener::{Listener, Waker};
 use self::lobby::Lobby;
-use self::shared_memory::{Flushed, Rings, Segment};
 use self::slot::Slot;
-use self::spinner::Spinner;
+use crate::shared_memory::{Flushed, Rings, Segment};
+use crate::spinner::Spinner;
 use crate::{LinkError, Transport};
 
 /// Peers are read between handfuls of new connections, so that a flood of those starves nobody.
@@ -98,13 +96,11 @@ impl<'a> Tcp<'a> {
         let mut peers = peers.to_vec();
         peers.sort_unstable_by_key(|peer| peer.rank);
         let local = peers.iter().filter(|peer| peer.is_local).count();
-        let shares = listener.shares_memory && local > 0 && Segment::fits_file_limit(peers.len(), local);
-        // Whatever fails here, the sockets can carry everything.
-        let segment = shares.then(|| Segment::create(local).ok()).flatten();
+        let segment = listener.shares_memory.then(|| Segment::if_possible(local, peers.len())).flatten();
         let (mut links, mut shared_links) = (Vec::new(), Vec::new());
         for (index, peer) in peers.iter().enumerate() {
             let segment = segment.as_ref().filter(|_| peer.is_local);
-            let rings = segment.and_then(|segment| Rings::new(segment, shared_links.len()).ok());
+            let rings = segment.and_then(|segment| Rings::new(segment, shared_links.len()));
             shared_links.extend(rings.is_some().then_some(index));
             links.push(Link::new(peer, index, rings, &context));
         }
@@ -240,9 +236,7 @@ impl Transport for Tcp<'_> {
     /// cores, and this way they all travel at once.
     fn send_all(&mut self, frames: &[(Rank, Bytes)]) -> Result<(), LinkError> {
         let outcome = frames.iter().try_for_each(|(to, frame)| {
-            let unknown =
-                || LinkError { peer: *to, cause: io::Error::new(ErrorKind::NotFound, "it is no peer") };
-            let index = self.index_of(*to).ok_or_else(unknown)?;
+            let index = self.index_of(*to).ok_or_else(|| LinkError::no_peer(*to))?;
             self.written.push(index);
             let outcome = self.links[index].send(frame);
             settle(&mut self.links[index], outcome)

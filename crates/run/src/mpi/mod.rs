@@ -101,6 +101,7 @@ impl Fabric for Links {
         assignment: &Assignment,
         peers: &[Rank],
     ) -> Result<impl Transport, String> {
+        self.endpoint.set_shared_memory(setup.shared_memory);
         let find = |&peer: &Rank| Some((peer, self.directory.find(assignment.addresses[peer as usize])?));
         let peers: Vec<_> = peers.iter().map(find).collect::<Option<_>>().ok_or(
             "machines from outside this MPI job take part in the same run; stop them, or use another store",

@@ -7,7 +7,7 @@
 //!
 //! The reader watches the next header and not a counter, so that a short frame comes to it in a single cache line.
 //!
-//! A frame that does not fit goes over the link's socket, so a writer never waits for room. To keep all frames in
+//! A frame that does not fit takes the link's fallback, so a writer never waits for room. To keep all frames in
 //! order, each header says how many have gone that way before it.
 
 use std::io::{self, ErrorKind};
@@ -22,8 +22,8 @@ const HEADER_BYTES: usize = size_of::<u64>();
 
 #[derive(Clone, Copy)]
 struct Header {
-    /// How many frames the writer had sent over the socket. It wraps.
-    socket_frames: u32,
+    /// How many frames the writer had sent by the fallback. It wraps.
+    fallback_frames: u32,
     content: Content,
 }
 
@@ -59,7 +59,7 @@ impl Ring {
             1 => Content::NoFrame,
             code => Content::Frame { bytes: code as usize - 2 },
         };
-        Header { socket_frames: (word >> 32) as u32, content }
+        Header { fallback_frames: (word >> 32) as u32, content }
     }
 
     fn set_header(&self, place: usize, header: Header) {
@@ -69,7 +69,7 @@ impl Ring {
             Content::Frame { bytes } => bytes as u64 + 2,
         };
         self.word(COUNTER_BYTES + place)
-            .store(u64::from(header.socket_frames) << 32 | code, Ordering::Release);
+            .store(u64::from(header.fallback_frames) << 32 | code, Ordering::Release);
     }
 
     /// The memory of the frame whose header is at `place`. The second part is empty unless the frame wraps round.
@@ -100,18 +100,18 @@ pub struct RingWriter {
     bytes_written: u64,
     /// How much is known to be free. The reader's counter is only fetched when this runs out.
     free_bytes: usize,
-    socket_frames: u32,
+    fallback_frames: u32,
 }
 
 impl RingWriter {
     pub fn new(memory: MmapRegion) -> Self {
-        Self { ring: Ring::new(memory), place: 0, bytes_written: 0, free_bytes: 0, socket_frames: 0 }
+        Self { ring: Ring::new(memory), place: 0, bytes_written: 0, free_bytes: 0, fallback_frames: 0 }
     }
 
-    /// Tells the reader how many frames have been sent over the socket in all, and that the ring has a writer.
-    pub fn set_socket_frames(&mut self, socket_frames: u32) {
-        self.socket_frames = socket_frames;
-        self.ring.set_header(self.place, Header { socket_frames, content: Content::NoFrame });
+    /// Tells the reader how many frames have been sent by the fallback in all, and that the ring has a writer.
+    pub fn set_fallback_frames(&mut self, fallback_frames: u32) {
+        self.fallback_frames = fallback_frames;
+        self.ring.set_header(self.place, Header { fallback_frames, content: Content::NoFrame });
     }
 
     /// Says whether there was room.
@@ -126,10 +126,12 @@ impl RingWriter {
             second.copy_from(&frame[first.len()..]);
         }
         // The next header is cleared first, or the reader could take the bytes of an old frame for it.
-        let (next, socket_frames) = (self.ring.after(self.place, bytes), self.socket_frames);
-        self.ring.set_header(next, Header { socket_frames, content: Content::NoFrame });
-        self.ring
-            .set_header(self.place, Header { socket_frames, content: Content::Frame { bytes: frame.len() } });
+        let (next, fallback_frames) = (self.ring.after(self.place, bytes), self.fallback_frames);
+        self.ring.set_header(next, Header { fallback_frames, content: Content::NoFrame });
+        self.ring.set_header(
+            self.place,
+            Header { fallback_frames, content: Content::Frame { bytes: frame.len() } },
+        );
         self.place = next;
         self.bytes_written += bytes as u64;
         self.free_bytes -= bytes;
@@ -149,29 +151,37 @@ pub struct RingReader {
     ring: Ring,
     place: usize,
     bytes_read: u64,
-    socket_frames: u32,
+    fallback_frames: u32,
 }
 
 impl RingReader {
     pub fn new(memory: MmapRegion) -> Self {
-        Self { ring: Ring::new(memory), place: 0, bytes_read: 0, socket_frames: 0 }
+        Self { ring: Ring::new(memory), place: 0, bytes_read: 0, fallback_frames: 0 }
     }
 
-    /// Counts a frame that came over the socket. Those in the ring that precede it must have been drained.
-    pub fn count_socket_frame(&mut self) {
-        self.socket_frames = self.socket_frames.wrapping_add(1);
+    /// Hands over a `frame` that came by the fallback, after those in the ring that were sent before it.
+    pub fn merge_fallback(
+        &mut self,
+        frame: &[u8],
+        scratch: &mut [u8],
+        each: &mut impl FnMut(&[u8]),
+    ) -> io::Result<()> {
+        self.drain(scratch, each)?;
+        self.fallback_frames = self.fallback_frames.wrapping_add(1);
+        each(frame);
+        Ok(())
     }
 
-    /// Hands over the frames that come before the socket's next, and says whether the socket has to be watched.
+    /// Hands over the frames that come before the fallback's next, and says whether the fallback has to be watched.
     ///
     /// Each is copied to `scratch` first, so that the writer cannot change it after it was checked.
     pub fn drain(&mut self, scratch: &mut [u8], each: &mut impl FnMut(&[u8])) -> io::Result<bool> {
         let before = self.bytes_read;
-        let expects_socket = loop {
-            let Header { socket_frames, content } = self.ring.header(self.place);
+        let expects_fallback = loop {
+            let Header { fallback_frames, content } = self.ring.header(self.place);
             let bytes = match content {
                 Content::NoWriter => break true,
-                _ if socket_frames != self.socket_frames => break true,
+                _ if fallback_frames != self.fallback_frames => break true,
                 Content::NoFrame => break false,
                 Content::Frame { bytes } => bytes,
             };
@@ -192,7 +202,7 @@ impl RingReader {
         if self.bytes_read != before {
             self.ring.bytes_read().store(self.bytes_read, Ordering::Release);
         }
-        Ok(expects_socket)
+        Ok(expects_fallback)
     }
 }
 
@@ -217,13 +227,13 @@ mod tests {
     enum Act {
         Send(Vec<u8>),
         ReadRing,
-        ReadSocket,
+        ReadFallback,
     }
 
     fn acts() -> impl Strategy<Value = Vec<Act>> {
         let frame = prop_oneof![4 => vec(any::<u8>(), 0..40), 2 => vec(any::<u8>(), 0..1500), 1 => vec(any::<u8>(), 3940..3980)];
         vec(
-            prop_oneof![3 => frame.prop_map(Act::Send), 1 => Just(Act::ReadRing), 1 => Just(Act::ReadSocket)],
+            prop_oneof![3 => frame.prop_map(Act::Send), 1 => Just(Act::ReadRing), 1 => Just(Act::ReadFallback)],
             0..100,
         )
     }
@@ -242,25 +252,25 @@ mod tests {
 
     proptest! {
         #[test]
-        fn frames_keep_their_order_across_ring_and_socket(acts in acts()) {
+        fn frames_keep_their_order_across_ring_and_fallback(acts in acts()) {
             let (mut writer, mut reader) = small_ring();
-            writer.set_socket_frames(0);
-            let (mut sent, mut received, mut socket) = (Vec::new(), Vec::new(), VecDeque::new());
-            let ending = vec![Act::ReadSocket; acts.len() + 1];
+            writer.set_fallback_frames(0);
+            let (mut sent, mut received, mut fallback) = (Vec::new(), Vec::new(), VecDeque::new());
+            let ending = vec![Act::ReadFallback; acts.len() + 1];
             for act in acts.into_iter().chain(ending) {
                 if let Act::Send(frame) = act {
                     sent.push(frame.clone());
                     if !writer.write(&frame) {
-                        writer.set_socket_frames(writer.socket_frames + 1);
-                        socket.push_back(frame);
+                        writer.set_fallback_frames(writer.fallback_frames + 1);
+                        fallback.push_back(frame);
                     }
                     continue;
                 }
-                let expects_socket = reader.drain(&mut [0; 1 << 16], &mut |frame| received.push(frame.to_vec()))?;
-                prop_assert_eq!(expects_socket, !socket.is_empty());
-                if matches!(act, Act::ReadSocket) && let Some(frame) = socket.pop_front() {
-                    reader.count_socket_frame();
-                    received.push(frame);
+                let (scratch, each) = (&mut [0; 1 << 16], &mut |frame: &[u8]| received.push(frame.to_vec()));
+                if matches!(act, Act::ReadFallback) && let Some(frame) = fallback.pop_front() {
+                    reader.merge_fallback(&frame, scratch, each)?;
+                } else {
+                    prop_assert_eq!(reader.drain(scratch, each)?, !fallback.is_empty());
                 }
             }
             prop_assert!(received == sent);

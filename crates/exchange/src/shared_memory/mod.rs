@@ -1,15 +1,12 @@
 //! Carries frames between the ranks of one machine without system calls.
 //!
-//! It only adds to a link's socket, which still proves who the peer is, shows when it dies, wakes it when it
-//! sleeps, and takes the frames that shared memory cannot.
+//! It only adds to a transport. The link's socket, or MPI, is the *fallback*: it carries the offer of a ring, and the
+//! frames that shared memory cannot. Finding dead peers and waking sleeping ones stay with the transport too.
 
 mod ring;
 mod segment;
 
-use std::io;
-
-pub use self::ring::RingReader;
-use self::ring::RingWriter;
+use self::ring::{RingReader, RingWriter};
 pub use self::segment::{Flushed, LARGEST_RING_BYTES, Segment};
 use self::segment::{Offer, SleepFlag};
 
@@ -20,15 +17,15 @@ pub struct Rings {
     pub offer: Vec<u8>,
     /// Once the peer's offer has come, if it could be taken up.
     writer: Option<(RingWriter, SleepFlag)>,
-    /// How many frames were left to the socket. It wraps.
-    socket_frames: u32,
+    /// How many frames were left to the fallback. It wraps.
+    fallback_frames: u32,
 }
 
 impl Rings {
     /// Receives in the ring of `segment` that has this `index`.
-    pub fn new(segment: &Segment, index: usize) -> io::Result<Self> {
-        let (reader, offer) = segment.ring(index)?;
-        Ok(Self { reader, offer: offer.encode(), writer: None, socket_frames: 0 })
+    pub fn new(segment: &Segment, index: usize) -> Option<Self> {
+        let (reader, offer) = segment.ring(index).ok()?;
+        Some(Self { reader, offer: offer.encode(), writer: None, fallback_frames: 0 })
     }
 
     /// Sends through the peer's ring from now on, if that can be mapped.
@@ -36,19 +33,19 @@ impl Rings {
         if self.writer.is_none()
             && let Ok((mut writer, sleep_flag)) = Offer::decode(offer).and_then(|offer| offer.accept())
         {
-            writer.set_socket_frames(self.socket_frames);
+            writer.set_fallback_frames(self.fallback_frames);
             self.writer = Some((writer, sleep_flag));
         }
     }
 
-    /// Says whether the frame went into the ring. If not, it is counted, and must be sent over the socket.
+    /// Says whether the frame went into the ring. If not, it is counted, and must be sent by the fallback.
     pub fn try_send(&mut self, frame: &[u8]) -> bool {
         if self.writer.as_mut().is_some_and(|(writer, _)| writer.write(frame)) {
             return true;
         }
-        self.socket_frames = self.socket_frames.wrapping_add(1);
+        self.fallback_frames = self.fallback_frames.wrapping_add(1);
         if let Some((writer, _)) = &mut self.writer {
-            writer.set_socket_frames(self.socket_frames);
+            writer.set_fallback_frames(self.fallback_frames);
         }
         false
     }

@@ -7,8 +7,8 @@
 //! | first page: is the owner asleep? | ring of one peer | ring of the next | ...
 //! ```
 //!
-//! The rank *offers* each peer its ring over their connection. The peer maps only that ring and the first page. If it
-//! cannot, it says nothing and goes on using the socket.
+//! The rank *offers* each peer its ring by the fallback. The peer maps only that ring and the first page. If it
+//! cannot, it says nothing and goes on using the fallback.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -23,11 +23,10 @@ use rustix::process::{Resource, getrlimit};
 use vm_memory::{FileOffset, MmapRegion, VolatileMemory};
 
 use super::ring::{RingReader, RingWriter};
-use crate::tcp::handshake;
 
 /// A rank's rings share this much, but each has at least a page.
 const ALL_RINGS_BYTES: usize = 512 << 10;
-/// A longer frame goes over the socket, and takes long enough to decode that the system calls do not matter.
+/// A longer frame takes the fallback, whose cost is small beside that of decoding it.
 pub const LARGEST_RING_BYTES: usize = 64 << 10;
 /// Each mapped peer takes a descriptor. These are left for probes, unproved callers and the rest of the process.
 const SPARE_FILES: usize = 256;
@@ -41,17 +40,19 @@ pub struct Segment {
 }
 
 impl Segment {
-    /// Whether a rank with this many sockets may also open the segments of `rings` peers.
-    pub fn fits_file_limit(sockets: usize, rings: usize) -> bool {
-        getrlimit(Resource::Nofile)
-            .current
-            .is_none_or(|limit| (sockets + rings + SPARE_FILES) as u64 <= limit)
+    /// For a rank with so many peers on its machine, and so many in all. Without one, the fallback carries everything.
+    pub fn if_possible(local_peers: usize, all_peers: usize) -> Option<Self> {
+        let files = (all_peers + local_peers + SPARE_FILES) as u64;
+        let has_files = getrlimit(Resource::Nofile).current.is_none_or(|limit| files <= limit);
+        (local_peers > 0 && has_files).then(|| Self::create(local_peers).ok())?
     }
 
-    pub fn create(rings: usize) -> io::Result<Self> {
+    pub(super) fn create(rings: usize) -> io::Result<Self> {
         let ring_pages = (ALL_RINGS_BYTES / rings).min(LARGEST_RING_BYTES) / page_size();
         let ring_bytes = ring_pages.max(1) * page_size();
-        let id = u128::from_le_bytes(handshake::nonce()?);
+        let mut id = [0; 16];
+        getrandom::fill(&mut id).map_err(|error| io::Error::other(error.to_string()))?;
+        let id = u128::from_le_bytes(id);
         let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
         let file = Arc::new(File::from(rustix::fs::memfd_create(name(id), flags)?));
         file.set_len((page_size() + rings * ring_bytes) as u64)?;

@@ -1,0 +1,197 @@
+//! One rank's links for one epoch.
+//!
+//! Within a node most frames go through our own shared memory, at a fraction of what MPI takes to buffer and match a
+//! message. The first frame to each peer on the node is the offer of a ring, or is empty if there is none.
+
+use std::collections::{HashMap, VecDeque};
+use std::io;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use ranvier_plan::Rank;
+
+use super::patience::Patience;
+use super::{Endpoint, WorldRank};
+use crate::shared_memory::{LARGEST_RING_BYTES, Rings, Segment};
+use crate::{LinkError, Transport};
+
+/// While all frames come through shared memory, MPI is only called this often, to answer the peers' marks.
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+/// One rank's links for one epoch.
+pub struct Mpi<'a> {
+    endpoint: &'a mut Endpoint,
+    epoch: u64,
+    /// Ascending by peer.
+    links: Vec<Link>,
+    link_of: HashMap<WorldRank, usize>,
+    /// The indices of the links that have rings.
+    shared_links: Vec<usize>,
+    /// Peers can only map it while it is open.
+    _segment: Option<Segment>,
+    scratch: Box<[u8]>,
+    patience: Patience,
+    next_poll: Instant,
+    unreported: VecDeque<LinkError>,
+}
+
+struct Link {
+    peer: Rank,
+    process: WorldRank,
+    state: State,
+    rings: Option<Rings>,
+}
+
+#[derive(PartialEq)]
+enum State {
+    AwaitingOffer,
+    Open,
+    /// It wrote garbage to its ring.
+    Lost,
+}
+
+impl<'a> Mpi<'a> {
+    pub(super) fn new(
+        endpoint: &'a mut Endpoint,
+        epoch: u64,
+        peers: &[(Rank, WorldRank)],
+        spin: bool,
+    ) -> Self {
+        let Endpoint { outbox, world, shares_memory, .. } = endpoint;
+        let mut peers = peers.to_vec();
+        peers.sort_unstable();
+        let local = peers.iter().filter(|&&(_, process)| outbox.is_on_this_node(process)).count();
+        let segment = shares_memory.then(|| Segment::if_possible(local, peers.len())).flatten();
+        let (mut links, mut shared_links) = (Vec::new(), Vec::new());
+        for (index, &(peer, process)) in peers.iter().enumerate() {
+            let mut link = Link { peer, process, state: State::Open, rings: None };
+            if outbox.is_on_this_node(process) {
+                link.state = State::AwaitingOffer;
+                link.rings = segment.as_ref().and_then(|segment| Rings::new(segment, shared_links.len()));
+                shared_links.extend(link.rings.is_some().then_some(index));
+                let offer = link.rings.as_ref().map(|rings| rings.offer.clone());
+                outbox.send(world, process, epoch, offer.unwrap_or_default().into());
+            }
+            links.push(link);
+        }
+        Self {
+            endpoint,
+            epoch,
+            links,
+            link_of: peers.iter().map(|&(_, process)| process).zip(0..).collect(),
+            shared_links,
+            _segment: segment,
+            scratch: vec![0; LARGEST_RING_BYTES].into(),
+            patience: Patience::new(spin),
+            next_poll: Instant::now(),
+            unreported: VecDeque::new(),
+        }
+    }
+
+    /// Hands over the frames that have arrived by either way, and says if there were any.
+    fn poll(&mut self, now: Instant, each: &mut dyn FnMut(Rank, &[u8])) -> Result<bool, LinkError> {
+        let mut has_frames = false;
+        let each = &mut |peer, frame: &[u8]| {
+            has_frames = true;
+            each(peer, frame);
+        };
+        let mut needs_mpi = self.shared_links.len() < self.links.len() || !self.endpoint.outbox.is_settled();
+        for &index in &self.shared_links {
+            needs_mpi |= self.links[index].read_ring(&mut self.scratch, each)?;
+        }
+        if needs_mpi || now >= self.next_poll {
+            self.next_poll = now + POLL_INTERVAL;
+            // A probe that finds nothing is what makes Open MPI look at its queues, and only the next one tells.
+            _ = self.poll_mpi(each) || self.poll_mpi(each);
+        }
+        self.unreported.pop_front().map_or(Ok(has_frames), Err)
+    }
+
+    /// Hands over this epoch's frames, keeps those of later ones and drops the rest. Says if there were any.
+    fn poll_mpi(&mut self, each: &mut dyn FnMut(Rank, &[u8])) -> bool {
+        let (mut heard, mut later) = (false, Vec::new());
+        let mut sort = |epoch: u64, from, frame: &[u8]| {
+            if epoch == self.epoch {
+                heard = true;
+                let link = &mut self.links[self.link_of[&from]];
+                self.unreported.extend(link.receive(frame, &mut self.scratch, each).err());
+            } else if epoch > self.epoch {
+                later.push((epoch, from, frame.to_vec()));
+            }
+        };
+        for (epoch, from, frame) in self.endpoint.early.extract_if(.., |(epoch, ..)| *epoch <= self.epoch) {
+            sort(epoch, from, &frame);
+        }
+        self.endpoint.poll(&mut sort);
+        self.endpoint.early.append(&mut later);
+        heard
+    }
+}
+
+impl Link {
+    /// Hands over the frames in shared memory, and says whether others are on their way through MPI, or may be.
+    fn read_ring(
+        &mut self,
+        scratch: &mut [u8],
+        each: &mut dyn FnMut(Rank, &[u8]),
+    ) -> Result<bool, LinkError> {
+        let (State::Open, Some(rings)) = (&self.state, &mut self.rings) else { return Ok(true) };
+        let outcome = rings.reader.drain(scratch, &mut |frame| each(self.peer, frame));
+        outcome.map_err(|cause| self.lose(cause))
+    }
+
+    /// Takes a frame that came through MPI.
+    fn receive(
+        &mut self,
+        frame: &[u8],
+        scratch: &mut [u8],
+        each: &mut dyn FnMut(Rank, &[u8]),
+    ) -> Result<(), LinkError> {
+        let each = &mut |frame: &[u8]| each(self.peer, frame);
+        match (&self.state, &mut self.rings) {
+            (State::AwaitingOffer, rings) => {
+                rings.iter_mut().for_each(|rings| rings.accept(frame));
+                self.state = State::Open;
+            }
+            (State::Open, None) => each(frame),
+            (State::Open, Some(rings)) => {
+                rings.reader.merge_fallback(frame, scratch, each).map_err(|cause| self.lose(cause))?;
+            }
+            (State::Lost, _) => {}
+        }
+        Ok(())
+    }
+
+    fn lose(&mut self, cause: io::Error) -> LinkError {
+        self.state = State::Lost;
+        LinkError { peer: self.peer, cause }
+    }
+}
+
+impl Transport for Mpi<'_> {
+    fn send(&mut self, to: Rank, frame: Bytes) -> Result<(), LinkError> {
+        self.send_all(&[(to, frame)])
+    }
+
+    fn send_all(&mut self, frames: &[(Rank, Bytes)]) -> Result<(), LinkError> {
+        for &(to, ref frame) in frames {
+            let index =
+                self.links.binary_search_by_key(&to, |link| link.peer).map_err(|_| LinkError::no_peer(to))?;
+            let Link { process, rings, state, .. } = &mut self.links[index];
+            if *state != State::Lost && !rings.as_mut().is_some_and(|rings| rings.try_send(frame)) {
+                self.endpoint.outbox.send(&self.endpoint.world, *process, self.epoch, frame.clone());
+            }
+        }
+        Ok(())
+    }
+
+    fn receive(&mut self, wait: Duration, each: &mut dyn FnMut(Rank, &[u8])) -> Result<(), LinkError> {
+        let began = Instant::now();
+        let mut now = began;
+        while !self.poll(now, each)? && now - began < wait && !self.endpoint.waker.was_woken() {
+            self.patience.pause(began, now);
+            now = Instant::now();
+        }
+        Ok(())
+    }
+}
