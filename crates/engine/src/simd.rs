@@ -149,23 +149,31 @@ impl Table {
         std::array::from_fn(|column| self.rows[index as usize * 4 + column])
     }
 
-    /// The four numbers of row `index % 32`, in each lane.
+    /// Where the rows with these indices, which are below 32, are found. They go through memory, since taking
+    /// lanes out of a register one by one is slower.
     #[inline(always)]
-    pub fn rows<S: Simd>(&self, index: u32x16<S>) -> [f32x16<S>; 4] {
-        let simd = index.simd;
+    pub fn places<S: Simd>(index: u32x16<S>) -> [u32; LANES] {
+        #[cfg(target_arch = "x86_64")]
+        if index.simd.level().as_avx512().is_some() {
+            return index.to_array();
+        }
+        (index << 2).to_array()
+    }
+
+    /// The four numbers of the row at each of some [places](Self::places).
+    #[inline(always)]
+    pub fn rows<S: Simd>(&self, simd: S, places: &[u32; LANES]) -> [f32x16<S>; 4] {
         #[cfg(target_arch = "x86_64")]
         if simd.level().as_avx512().is_some() {
+            let index = load(simd, places, 0);
             return unrolled!(for column in [0, 1, 2, 3] f32x16::from_bits(lookup(&self.columns[column], index)));
         } else if let Some(avx2) = simd.level().as_avx2() {
-            // Through memory: taking lanes out of a register one by one is slower.
-            let index = std::hint::black_box(((index & 31) << 2).to_array());
             let (low, high) =
-                (x86::rows(avx2, &self.rows, &index[..8]), x86::rows(avx2, &self.rows, &index[8..]));
+                (x86::rows(avx2, &self.rows, &places[..8]), x86::rows(avx2, &self.rows, &places[8..]));
             return unrolled!(for column in [0, 1, 2, 3] simd.combine_f32x8(low[column].simd_into(simd), high[column].simd_into(simd))
             );
         }
-        let index = index.to_array();
-        unrolled!(for column in [0, 1, 2, 3] f32x16::from_fn(simd, |lane| self.rows[index[lane] as usize % 32 * 4 + column]))
+        unrolled!(for column in [0, 1, 2, 3] f32x16::from_fn(simd, |lane| self.rows[usize::from(places[lane] as u8) + column]))
     }
 }
 

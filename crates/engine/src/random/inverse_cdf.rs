@@ -16,7 +16,7 @@ use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, i32x16, u32x16};
 use ranvier_model::Value;
 
-use crate::simd::{Table, Wide, wide};
+use crate::simd::{Aligned, LANES, Table};
 
 /// The float at which the outermost segment starts; the innermost ends at 2.
 const FLOOR: f32 = 1.0 / 32768.0;
@@ -92,21 +92,62 @@ impl InverseCdf {
         height.max(self.least).min(self.most)
     }
 
-    /// [`Self::draw`] in each lane.
+    /// [`Self::draw`] for the first `len` words of `draws`. Hands `take` each vector of results, and where it starts.
     #[inline(always)]
-    pub fn draws<S: Simd>(&self, words: Wide<u32x16<S>>) -> Wide<f32x16<S>> {
-        let mut heights = wide!(|i| {
-            let depth: f32x16<S> = (words[i] & 0x7fff_ffff).cast_signed().to_float();
-            let depth = depth.mul_add_precise(STRETCH, FLOOR).to_bits();
-            let [constant, linear, square, cube] =
-                self.cubics.rows(((words[i] >> 27) & !15) | ((depth >> 23) & 15));
-            let t = f32x16::from_bits((depth & 0x007f_ffff) | 1f32.to_bits()) - 1.5;
-            cube.mul_add_precise(t, square).mul_add_precise(t, linear).mul_add_precise(t, constant)
-        });
-        if let Some(sign) = self.exponential {
-            heights = wide!(|i| exp2(heights[i].max(LEAST_EXPONENT)) * sign);
+    pub fn draw_each<S: Simd>(
+        &self,
+        simd: S,
+        draws: &mut Draws,
+        len: usize,
+        mut take: impl FnMut(usize, f32x16<S>),
+    ) {
+        let vectors = len.div_ceil(LANES).min(Draws::VECTORS);
+        for (numbers, segments) in draws.numbers[..vectors].iter_mut().zip(&*draws.segments) {
+            let [constant, linear, square, cube] = self.cubics.rows(simd, segments);
+            let t = f32x16::load_array(simd, *numbers);
+            *numbers = cube.mul_add_precise(t, square).mul_add_precise(t, linear).mul_add_precise(t, constant).to_array();
         }
-        wide!(|i| heights[i].max(self.least).min(self.most))
+        if let Some(sign) = self.exponential {
+            for numbers in &mut draws.numbers[..vectors] {
+                *numbers = (exp2(f32x16::load_array(simd, *numbers).max(LEAST_EXPONENT)) * sign).to_array();
+            }
+        }
+        let (least, most) = (self.least, self.most);
+        for (vector, numbers) in draws.numbers[..vectors].iter().enumerate() {
+            take(vector * LANES, f32x16::load_array(simd, *numbers).max(least).min(most));
+        }
+    }
+}
+
+/// Random words on their way through an [`InverseCdf`].
+///
+/// A draw is a long chain of operations, each of which waits for the last, and a core can look only so far ahead
+/// for other work. So a batch goes through the chain in short stages.
+pub struct Draws {
+    segments: Aligned<[[u32; LANES]; Self::VECTORS]>,
+    /// First each word's place within its segment, and then the height there.
+    numbers: Aligned<[[f32; LANES]; Self::VECTORS]>,
+}
+
+impl Default for Draws {
+    fn default() -> Self {
+        Self { segments: Aligned([[0; _]; _]), numbers: Aligned([[0.0; _]; _]) }
+    }
+}
+
+impl Draws {
+    /// The most words that it holds.
+    pub const ROOM: usize = 512;
+    const VECTORS: usize = Self::ROOM / LANES;
+
+    /// Sets the words from `at` on, which is a multiple of [`LANES`].
+    #[inline(always)]
+    pub fn set<S: Simd>(&mut self, at: usize, words: u32x16<S>) {
+        let depth: f32x16<S> = (words & 0x7fff_ffff).cast_signed().to_float();
+        let depth = depth.mul_add_precise(STRETCH, FLOOR).to_bits();
+        let vector = at / LANES % Self::VECTORS;
+        self.segments[vector] = Table::places(((words >> 27) & 16) | ((depth >> 23) & 15));
+        self.numbers[vector] = (f32x16::from_bits((depth & 0x007f_ffff) | 1f32.to_bits()) - 1.5).to_array();
     }
 }
 

@@ -9,7 +9,7 @@ mod threefry;
 
 pub use alias::Alias;
 pub use counts::Pmf;
-pub use inverse_cdf::InverseCdf;
+pub use inverse_cdf::{Draws, InverseCdf};
 pub use permutation::FeistelPermutation;
 pub use splitter::MultinomialSplitter;
 pub use threefry::{Key, Purpose, Words, below};

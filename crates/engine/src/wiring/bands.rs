@@ -14,11 +14,11 @@
 use std::ops::RangeInclusive;
 
 use fearless_simd::prelude::*;
-use fearless_simd::{i32x16, u32x16};
+use fearless_simd::i32x16;
 use ranvier_model::{Network, Projection, Step, Value};
 
-use crate::random::InverseCdf;
-use crate::simd::{Wide, wide};
+use crate::random::{Draws, InverseCdf};
+use crate::simd;
 
 /// A row costs about as much as the buffering of this many events.
 const BREAK_EVEN_ROW: f64 = 1.0;
@@ -104,14 +104,14 @@ impl DelaySampler {
         steps.clamp(*self.steps.start(), *self.steps.end()) as Step
     }
 
-    /// [`Self::draw`] in each lane.
+    /// Adds [`Self::draw`] of each of the first `len` words of `draws` to one of `steps`.
     #[inline(always)]
-    pub fn draws<S: Simd>(&self, words: Wide<u32x16<S>>) -> Wide<u32x16<S>> {
-        let draws = self.inverse_cdf.draws(words);
-        wide!(|i| {
-            let steps: i32x16<S> = (draws[i] + self.half_up()).to_int();
-            steps.max(*self.steps.start()).min(*self.steps.end()).cast_unsigned()
-        })
+    pub fn add_each<S: Simd>(&self, simd: S, draws: &mut Draws, len: usize, steps: &mut [Step]) {
+        let (half_up, shortest, longest) = (self.half_up(), *self.steps.start(), *self.steps.end());
+        self.inverse_cdf.draw_each(simd, draws, len, #[inline(always)] |at, draws| {
+            let delays = (draws + half_up).to_int::<i32x16<S>>().max(shortest).min(longest);
+            simd::store(simd::load(simd, steps, at) + delays.cast_unsigned(), steps, at);
+        });
     }
 
     /// Added before the fraction is cut off, this rounds to the nearest step.

@@ -3,9 +3,10 @@
 use fearless_simd::prelude::*;
 use fearless_simd::{mask32x16, u32x16};
 
+use crate::random::Draws;
 use crate::simd::{self, Aligned, LANES};
 
-pub const BATCH: usize = 512;
+pub const BATCH: usize = Draws::ROOM;
 
 /// Kernels write whole vectors, so a column has some to spare.
 pub type Column = Aligned<[u32; BATCH + 2 * LANES]>;

@@ -10,6 +10,7 @@ use super::pairs::PairBatch;
 use super::targets::TargetSampler;
 use super::tile::{Tile, TileSynapse};
 use super::weights::TARGET_MASK;
+use crate::random::Draws;
 use crate::simd::{self, LANES, WIDE, Wide, wide};
 
 /// A thread's working space.
@@ -18,6 +19,7 @@ pub struct Scratch {
     pub rows: RowBatch,
     pairs: PairBatch,
     pub batch: SynapseBatch,
+    delays: Draws,
 }
 
 /// Which synapses of some rows are wanted.
@@ -39,12 +41,12 @@ impl Tile {
         scratch: &mut Scratch,
         consume: &mut dyn FnMut(&mut SynapseBatch),
     ) {
-        let (Scratch { rows, batch, .. }, mut cursor) = (scratch, RowCursor::default());
+        let (Scratch { rows, batch, delays, .. }, mut cursor) = (scratch, RowCursor::default());
         self.lengths.find(self.level, rows);
         while cursor.row < rows.len {
             dispatch!(self.level, simd => {
                 batch.expand(simd, rows, &mut cursor);
-                self.draw_batch(simd, request, batch);
+                self.draw_batch(simd, request, batch, delays);
             });
             consume(batch);
         }
@@ -60,7 +62,7 @@ impl Tile {
         if !matches!(self.sampler, TargetSampler::Uniform) {
             return self.generate(Request { block, is_rest: false, whole_groups: false }, scratch, consume);
         }
-        let Scratch { rows, pairs, batch } = scratch;
+        let Scratch { rows, pairs, batch, .. } = scratch;
         self.lengths.find(self.level, rows);
         dispatch!(self.level, simd => {
             pairs.take_rows(simd, rows, self.bands().shares.len());
@@ -140,7 +142,7 @@ impl Tile {
     }
 
     #[inline(always)]
-    fn draw_batch<S: Simd>(&self, simd: S, request: Request, batch: &mut SynapseBatch) {
+    fn draw_batch<S: Simd>(&self, simd: S, request: Request, batch: &mut SynapseBatch, delays: &mut Draws) {
         if self.lengths.group_bits() > 0 {
             self.assign_members(simd, request.whole_groups, batch);
         }
@@ -164,12 +166,10 @@ impl Tile {
             let numbers = simd::load_wide(simd, &batch.numbers[..], at);
             let counters = if request.is_rest { numbers } else { wide!(|i| numbers[i] | 1) };
             let [mut words, second] = self.key.words([sources, counters]);
-            match &self.shared.rest_delays {
-                Some(delays) if request.is_rest => {
-                    let (steps, delays) = (simd::load_wide(simd, &batch.steps[..], at), delays.draws(second));
-                    simd::store_wide(wide!(|i| steps[i] + delays[i]), &mut batch.steps[..], at);
-                }
-                _ => words = wide!(|i| numbers[i].simd_eq(counters[i]).select(second[i], words[i])),
+            if request.is_rest {
+                wide!(|i| delays.set(at + i * LANES, second[i]));
+            } else {
+                words = wide!(|i| numbers[i].simd_eq(counters[i]).select(second[i], words[i]));
             }
             let (targets, weight_bits) = match self.sampler {
                 TargetSampler::Uniform => self.split_words(words),
@@ -184,6 +184,9 @@ impl Tile {
                 &mut batch.entries[..],
                 at,
             );
+        }
+        if let Some(sampler) = self.shared.rest_delays.as_ref().filter(|_| request.is_rest) {
+            sampler.add_each(simd, delays, batch.len, &mut batch.steps[..]);
         }
         if is_sifted {
             batch.retain(

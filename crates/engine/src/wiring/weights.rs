@@ -15,8 +15,8 @@ use ranvier_model::{Receptor, Value};
 
 use super::batch::BATCH;
 use crate::hints;
-use crate::random::InverseCdf;
-use crate::simd::{self, Aligned, LANES, WIDE, wide};
+use crate::random::{Draws, InverseCdf};
+use crate::simd::{self, Aligned, LANES};
 use crate::sums::{FixedPointScale, MOST_NEURONS, Sums};
 
 /// The bits of an entry that are its target.
@@ -50,11 +50,14 @@ impl Entries<'_> {
 }
 
 /// A thread's working space: the counts of a batch of entries.
-pub struct Counts(Aligned<[i64; BATCH]>);
+pub struct Counts {
+    draws: Draws,
+    counts: Aligned<[i64; BATCH]>,
+}
 
 impl Default for Counts {
     fn default() -> Self {
-        Self(Aligned([0; BATCH]))
+        Self { draws: Draws::default(), counts: Aligned([0; BATCH]) }
     }
 }
 
@@ -104,11 +107,11 @@ impl Weights {
             (Self::Constant(count), _) => add_constant(sums.of(receptor.index(*count < 0)), entries, *count),
             (Self::Drawn(inverse_cdf), Receptor::Index(receptor)) => {
                 draw_counts(level, inverse_cdf, batch, counts);
-                add_each(sums.of(receptor), entries, &counts.0[..len]);
+                add_each(sums.of(receptor), entries, &counts.counts[..len]);
             }
             (Self::Drawn(inverse_cdf), Receptor::BySign) => {
                 draw_counts(level, inverse_cdf, batch, counts);
-                for (entry, &count) in entries.iter().zip(&*counts.0) {
+                for (entry, &count) in entries.iter().zip(&*counts.counts) {
                     sums.of(receptor.index(count < 0))[(entry & TARGET_MASK) as usize] += count;
                 }
             }
@@ -122,13 +125,18 @@ impl Weights {
 }
 
 fn draw_counts(level: Level, inverse_cdf: &InverseCdf, batch: Entries, counts: &mut Counts) {
-    let offset = inverse_cdf.origin;
-    dispatch!(level, simd => for (at, counts) in (0..batch.len).step_by(WIDE).zip(counts.0.as_chunks_mut::<WIDE>().0) {
-        let entries = simd::load_wide(simd, batch.room, at);
-        batch.prefetch_next(at..at + WIDE);
-        // The target's bits are replaced by a half, so that each weight stands for the middle of its share.
-        let draws = inverse_cdf.draws(wide!(|i| (entries[i] & !TARGET_MASK) | (MOST_NEURONS / 2)));
-        wide!(|i| simd::store_rounded(draws[i], offset, &mut counts.as_chunks_mut().0[i]));
+    let (Counts { draws, counts }, offset) = (counts, inverse_cdf.origin);
+    dispatch!(level, simd => {
+        for at in (0..batch.len).step_by(LANES) {
+            if at < batch.next.len() {
+                hints::prefetch(batch.next, at);
+            }
+            // The target's bits are replaced by a half, so that each weight stands for the middle of its share.
+            draws.set(at, (simd::load(simd, batch.room, at) & !TARGET_MASK) | (MOST_NEURONS / 2));
+        }
+        inverse_cdf.draw_each(simd, draws, batch.len, #[inline(always)] |at, weights| {
+            simd::store_rounded(weights, offset, &mut counts.as_chunks_mut().0[at / LANES]);
+        });
     });
 }
 
