@@ -99,21 +99,41 @@ pub fn lookup<S: Simd>(table: &[u32; 32], index: u32x16<S>) -> u32x16<S> {
     #[cfg(target_arch = "x86_64")]
     if let Some(avx512) = simd.level().as_avx512() {
         return u32x16::load_array(simd, x86::lookup(avx512, table, index.to_array()));
+    } else if let Some(avx2) = simd.level().as_avx2() {
+        return u32x16::load_array(simd, x86::lookup_in_quarters(avx2, table, index.to_array()));
     }
     let index = (index & 31).to_array();
     u32x16::from_fn(simd, |lane| table[index[lane] as usize % 32])
 }
 
-/// `table[index]` in each lane, or the table's last item for an index beyond it.
+/// Replaces each index by that item of `table`, or by the table's last item if it is beyond it.
 #[inline(always)]
-pub fn gather<S: Simd>(table: &[u32], index: u32x16<S>) -> u32x16<S> {
-    let simd = index.simd;
+pub fn gather<S: Simd>(_simd: S, table: &[u32], indices: &mut [[u32; LANES]]) {
     #[cfg(target_arch = "x86_64")]
-    if let Some(avx512) = simd.level().as_avx512() {
-        return u32x16::load_array(simd, x86::gather(avx512, table, index.to_array()));
+    if let Some(avx512) = _simd.level().as_avx512() {
+        for indices in indices {
+            *indices = x86::gather(avx512, table, *indices);
+        }
+        return;
     }
-    let (index, last) = (index.to_array(), table.len() - 1);
-    u32x16::from_fn(simd, |lane| table[last.min(index[lane] as usize)])
+    gather_each(table, indices);
+}
+
+/// Kept out of line: inside a kernel the compiler would move the items into vectors, lane by lane.
+#[inline(never)]
+fn gather_each(table: &[u32], indices: &mut [[u32; LANES]]) {
+    let last = table.last().expect("a table has some items");
+    for indices in indices {
+        for index in indices {
+            *index = match table.get(*index as usize) {
+                Some(&item) => item,
+                None => {
+                    std::hint::cold_path();
+                    *last
+                }
+            };
+        }
+    }
 }
 
 /// `count as f64`. Before AVX-512 vectors have no such instruction, so each half of the count is written into
@@ -198,6 +218,15 @@ pub fn store<S: Simd>(vector: u32x16<S>, items: &mut [u32], at: usize) {
 /// Writes the lanes that `keep` picks from `items[at]` on, and says how many. It may overwrite a vector's worth.
 #[inline(always)]
 pub fn store_kept<S: Simd>(vector: u32x16<S>, keep: mask32x16<S>, items: &mut [u32], at: usize) -> usize {
+    #[cfg(target_arch = "x86_64")]
+    if vector.simd.level().as_avx512().is_none() {
+        // A vector is two registers here, which are quicker to join in memory.
+        let ((low, high), (keep_low, keep_high)) = (vector.split(), vector.simd.split_mask32x16(keep));
+        let (room, low_len) = (&mut items[at..at + LANES], (keep_low.to_bitmask() as u8).count_ones() as usize);
+        low.compress(keep_low).store_slice(&mut room[..LANES / 2]);
+        high.compress(keep_high).store_slice(&mut room[low_len..][..LANES / 2]);
+        return low_len + keep_high.to_bitmask().count_ones() as usize;
+    }
     store(vector.compress(keep), items, at);
     keep.to_bitmask().count_ones() as usize
 }
@@ -263,7 +292,7 @@ mod x86 {
     use std::arch::x86_64::*;
 
     use fearless_simd::prelude::*;
-    use fearless_simd::{Avx512, f32x4, f32x8, i64x8, kernel, u32x16};
+    use fearless_simd::{Avx512, f32x4, f32x8, i64x8, kernel, u32x8, u32x16};
 
     /// The library's own detection also asks for `xsaves`, which many virtual machines hide.
     pub fn avx512() -> Option<Avx512> {
@@ -289,6 +318,24 @@ mod x86 {
             let high = u32x16::from_slice(simd, &table[16..]).into();
             let index = u32x16::load_array(simd, index).into();
             u32x16::simd_from(simd, _mm512_permutex2var_epi32(low, index, high)).to_array()
+        }
+    );
+
+    kernel!(
+        #[inline(always)]
+        pub fn lookup_in_quarters(simd: Avx2, table: &[u32; 32], index: [u32; 16]) -> [u32; 16] {
+            let quarters = unrolled!(for at in [0, 8, 16, 24] u32x8::from_slice(simd, &table[at..at + 8]).into());
+            let mut items = [0; 16];
+            for at in [0, 8] {
+                let index = u32x8::from_slice(simd, &index[at..at + 8]).into();
+                let [a, b, c, d] = unrolled!(for quarter in [0, 1, 2, 3] _mm256_castsi256_ps(_mm256_permutevar8x32_epi32(quarters[quarter], index)));
+                // A blend looks at the top bit of each lane.
+                let is_odd = _mm256_castsi256_ps(_mm256_slli_epi32::<28>(index));
+                let is_upper = _mm256_castsi256_ps(_mm256_slli_epi32::<27>(index));
+                let picked = _mm256_blendv_ps(_mm256_blendv_ps(a, b, is_odd), _mm256_blendv_ps(c, d, is_odd), is_upper);
+                u32x8::simd_from(simd, _mm256_castps_si256(picked)).store_slice(&mut items[at..at + 8]);
+            }
+            items
         }
     );
 

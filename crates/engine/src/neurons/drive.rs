@@ -108,7 +108,7 @@ impl DriveSampler {
         }
         for (nth, drive) in self.active.iter().enumerate() {
             let counts = words.draw(simd, drive.key, self.neurons.start + strip.start as u32, len, step);
-            drive.counts.draw(simd, counts);
+            drive.counts.draw(simd, 0, counts);
             match &drive.weights {
                 &DriveWeights::Shared(weight) => {
                     for (input, &count) in inputs[drive.receptor.index(weight < 0.0)].iter_mut().zip(&*counts)

@@ -4,7 +4,11 @@ use fearless_simd::prelude::*;
 use fearless_simd::u32x16;
 
 use super::counts::Pmf;
+use crate::hints;
 use crate::simd::{self, LANES};
+
+/// How many entries of a large table are fetched at a time.
+const GATHERED: usize = 4 * LANES;
 
 /// Tables of one size for several distributions of counts.
 ///
@@ -43,38 +47,49 @@ impl Alias {
         self.least + if word << self.column_bits | mask < entry { column } else { entry & mask }
     }
 
-    /// [`Self::count`] in each lane.
+    /// Replaces each word by its count in one `table`. There is a whole number of vectors of them.
     #[inline(always)]
-    pub fn counts<S: Simd>(&self, tables: u32x16<S>, words: u32x16<S>) -> u32x16<S> {
-        let (columns, mask) = (words >> (32 - self.column_bits), (1 << self.column_bits) - 1);
-        let entries = match self.entries.as_slice().try_into() {
-            Ok(small) => simd::lookup(small, columns),
-            Err(_) => simd::gather(&self.entries, (tables << self.column_bits) | columns),
-        };
-        ((words << self.column_bits) | mask).simd_lt(entries).select(columns, entries & mask) + self.least
-    }
-
-    /// Replaces each word by its count in the first table. There is a whole number of vectors of them.
-    #[inline(always)]
-    pub fn draw<S: Simd>(&self, simd: S, words: &mut [u32]) {
-        // Most drives need only the smallest table, which then stays in registers.
-        if let Ok(table) = <[u32; 32]>::try_from(&self.entries[..]) {
+    pub fn draw<S: Simd>(&self, simd: S, table: u32, words: &mut [u32]) {
+        let entries = &self.entries[(table as usize) << self.column_bits..][..1 << self.column_bits];
+        // Mostly the smallest table will do, which then stays in registers.
+        if let Ok(entries) = <[u32; 32]>::try_from(entries) {
             let least = self.least;
             for words in words.as_chunks_mut::<LANES>().0 {
                 let word = simd::load(simd, words, 0);
-                let entry = simd::lookup(&table, word >> 27);
-                simd::store(
-                    ((word << 5) | 31).simd_lt(entry).select(word >> 27, entry & 31) + least,
-                    words,
-                    0,
-                );
+                simd::store(choose(word, simd::lookup(&entries, word >> 27), 5) + least, words, 0);
             }
         } else {
-            for words in words.as_chunks_mut::<LANES>().0 {
-                simd::store(self.counts(u32x16::splat(simd, 0), simd::load(simd, words, 0)), words, 0);
+            for words in words.chunks_mut(GATHERED) {
+                self.draw_in(simd, &mut [table; GATHERED][..words.len()], words);
             }
         }
     }
+
+    /// The same with a table for each word. It overwrites `tables`.
+    #[inline(always)]
+    pub fn draw_in<S: Simd>(&self, simd: S, tables: &mut [u32], words: &mut [u32]) {
+        let (places, words) = (tables.as_chunks_mut::<LANES>().0, words.as_chunks_mut::<LANES>().0);
+        let (bits, least) = (self.column_bits, self.least);
+        for (places, words) in places.iter_mut().zip(&*words) {
+            simd::store(simd::load(simd, places, 0) << bits | simd::load(simd, words, 0) >> (32 - bits), places, 0);
+        }
+        simd::gather(simd, &self.entries, places);
+        for (entries, words) in places.iter().zip(words) {
+            simd::store(choose(simd::load(simd, words, 0), simd::load(simd, entries, 0), bits) + least, words, 0);
+        }
+    }
+
+    /// Asks for the memory of all tables.
+    pub fn prefetch(&self) {
+        (0..self.entries.len()).step_by(LANES).for_each(|at| hints::prefetch(&self.entries, at));
+    }
+}
+
+/// Each word's column, or the alias in that column's entry.
+#[inline(always)]
+fn choose<S: Simd>(words: u32x16<S>, entries: u32x16<S>, column_bits: u32) -> u32x16<S> {
+    let mask = (1 << column_bits) - 1;
+    ((words << column_bits) | mask).simd_lt(entries).select(words >> (32 - column_bits), entries & mask)
 }
 
 /// Fills each column that is lower than 1 from one that is higher, and gives the table's entries.

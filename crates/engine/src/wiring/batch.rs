@@ -25,6 +25,9 @@ pub struct RowBatch {
     /// The number of each row's first synapse, and how many it has.
     pub firsts: Column,
     pub lengths: Column,
+    /// Working space for hashed lengths: the places of the rows that may be topped up, and their marks.
+    pub(super) early: Column,
+    pub(super) marks: Column,
     pub len: usize,
 }
 
@@ -48,6 +51,8 @@ impl Default for RowBatch {
             steps: column(),
             firsts: column(),
             lengths: column(),
+            early: column(),
+            marks: column(),
             len: 0,
         }
     }
@@ -100,7 +105,7 @@ impl SynapseBatch {
         for at in (0..self.len).step_by(LANES) {
             let keep = wanted(self, at) & simd::lane_numbers(simd).simd_lt((self.len - at) as u32);
             for column in [&mut self.sources, &mut self.numbers, &mut self.steps, &mut self.entries] {
-                simd::store(simd::load(simd, &column[..], at).compress(keep), &mut column[..], kept);
+                simd::store_kept(simd::load(simd, &column[..], at), keep, &mut column[..], kept);
             }
             kept += keep.to_bitmask().count_ones() as usize;
         }

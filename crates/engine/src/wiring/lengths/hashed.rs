@@ -12,14 +12,16 @@ use fearless_simd::prelude::*;
 use fearless_simd::{Level, dispatch, u32x16};
 
 use crate::random::{Alias, Key, Pmf, Purpose};
-use crate::simd::{self, LANES, WIDE, Wide, wide};
-use crate::wiring::batch::RowBatch;
+use crate::simd::{self, LANES, WIDE, wide};
+use crate::wiring::batch::{BATCH, RowBatch, column};
 
 /// The synapses of a row are numbered from its band times 2 to this power.
 pub const BAND_SHIFT: u32 = 22;
 /// How far the first lengths fall short, in standard deviations of the total. With less, more tiles overshoot
 /// and have to be drawn again. With more, more rows take the slow path of a top-up.
 const SHORTFALL: f64 = 2.5;
+/// Far more than rounding can change a probability by.
+const ROUNDING: f64 = 1e-9;
 
 /// The distribution of the lengths in each band, which all tiles of one width share.
 pub struct LengthTables {
@@ -94,47 +96,74 @@ impl HashedLengths {
     /// The length of one row.
     pub fn of(&self, source: u32, band: u32) -> u32 {
         let [word, mark] = self.key.words([source, band]);
-        self.tables.alias.count(band, word) + self.arrivals([source, band, mark], self.stop).count() as u32
+        self.tables.alias.count(band, word) + self.count_arrivals([source, band, mark])
     }
 
     /// [`Self::of`] for each of `rows`.
     #[inline(always)]
     pub fn find<S: Simd>(&self, simd: S, rows: &mut RowBatch) {
-        for at in (0..rows.len).step_by(WIDE) {
+        let (len, alias) = (rows.len.next_multiple_of(WIDE), &self.tables.alias);
+        alias.prefetch();
+        let mut early = 0;
+        for at in (0..len).step_by(WIDE) {
             let bands = simd::load_wide(simd, &rows.bands[..], at);
-            let (lengths, marks) = self.before_top_up(simd::load_wide(simd, &rows.sources[..], at), bands);
-            simd::store_wide(lengths, &mut rows.lengths[..], at);
-            simd::store_wide(wide!(|i| bands[i] << BAND_SHIFT), &mut rows.firsts[..], at);
-            for lane in simd::lanes_at_most(marks, self.last_mark).take_while(|lane| at + lane < rows.len) {
-                let mark = marks[lane / LANES][lane % LANES];
-                rows.lengths[at + lane] +=
-                    self.top_up([rows.sources[at + lane], rows.bands[at + lane], mark]);
-            }
+            let [words, marks] = self.key.words([simd::load_wide(simd, &rows.sources[..], at), bands]);
+            simd::store_wide(words, &mut rows.lengths[..], at);
+            simd::store_wide(bands, &mut rows.firsts[..], at);
+            wide!(|i| {
+                let places = simd::lane_numbers(simd) + (at + i * LANES) as u32;
+                let is_early = marks[i].simd_le(self.last_mark) & places.simd_lt(rows.len as u32);
+                simd::store_kept(places, is_early, &mut rows.early[..], early);
+                early += simd::store_kept(marks[i], is_early, &mut rows.marks[..], early);
+            });
+        }
+        match self.tables.shares.len() {
+            1 => alias.draw(simd, 0, &mut rows.lengths[..len]),
+            _ => alias.draw_in(simd, &mut rows.firsts[..len], &mut rows.lengths[..len]),
+        }
+        for at in (0..len).step_by(LANES) {
+            simd::store(simd::load(simd, &rows.bands[..], at) << BAND_SHIFT, &mut rows.firsts[..], at);
+        }
+        for (&at, &mark) in rows.early[..early].iter().zip(&*rows.marks) {
+            let at = at as usize;
+            rows.lengths[at] += self.top_up([rows.sources[at], rows.bands[at], mark]);
         }
     }
 
+    /// How many [arrivals](Self::arrivals) a row has before the stop, nearly always found without a logarithm.
+    ///
+    /// A wait is the logarithm of a uniform number. So waits add up to less than a time just if the product of
+    /// their numbers exceeds the chance of no arrival in it, which lies between two partial sums of its series.
     #[inline(always)]
-    fn before_top_up<S: Simd>(
-        &self,
-        sources: Wide<u32x16<S>>,
-        bands: Wide<u32x16<S>>,
-    ) -> (Wide<u32x16<S>>, Wide<u32x16<S>>) {
-        let [words, marks] = self.key.words([sources, bands]);
-        (wide!(|i| self.tables.alias.counts(bands[i], words[i])), marks)
+    fn top_up(&self, row @ [source, band, mark]: [u32; 3]) -> u32 {
+        let mean = self.tables.shares[band as usize] * self.stop;
+        let below = 1.0 - mean * (1.0 - mean * (0.5 - mean * (1.0 / 6.0))) - ROUNDING;
+        let above = below + mean.powi(4) * (1.0 / 24.0) + 2.0 * ROUNDING;
+        let (mut product, mut count) = (uniform(mark), 0);
+        while product > above {
+            product *= uniform(self.later_word(source, band, count));
+            count += 1;
+        }
+        if product < below { count } else { self.count_arrivals(row) }
     }
 
     #[cold]
-    fn top_up(&self, row: [u32; 3]) -> u32 {
+    fn count_arrivals(&self, row: [u32; 3]) -> u32 {
         self.arrivals(row, self.stop).count() as u32
+    }
+
+    /// The word of a row's wait after so many arrivals, less one.
+    #[inline(always)]
+    fn later_word(&self, source: u32, band: u32, index: u32) -> u32 {
+        // The counter of a row's first two words has no bit set beyond those of a band.
+        self.key.words([source, 1 << 31 | band << BAND_SHIFT | index])[0]
     }
 
     /// The moments, through `until`, at which the top-up adds to the row with this source, band and mark.
     fn arrivals(&self, [source, band, mark]: [u32; 3], until: f64) -> impl Iterator<Item = f64> {
         let rate = self.tables.shares[band as usize];
-        let wait = move |word: u32| -libm::log((f64::from(!word) + 0.5) / 2f64.powi(32)) / rate;
-        // The counters of `before_top_up` have no bit set beyond those of a band.
-        let later =
-            (0..).map(move |index: u32| self.key.words([source, 1 << 31 | band << BAND_SHIFT | index])[0]);
+        let wait = move |word: u32| -libm::log(uniform(word)) / rate;
+        let later = (0..).map(move |index: u32| self.later_word(source, band, index));
         let times = std::iter::once(mark).chain(later).scan(0.0, move |time, word| {
             *time += wait(word);
             Some(*time)
@@ -145,21 +174,31 @@ impl HashedLengths {
     /// Goes through all rows. Gives the sum of their lengths before the top-up, and the source, band and mark
     /// of each row that may have an arrival by `until`.
     fn survey(&self, level: Level, sources: u32, until: f64) -> (u64, Vec<[u32; 3]>) {
-        let (mut total, mut early_rows) = (0, Vec::new());
+        let (mut total, mut early_rows, mut lengths) = (0, Vec::new(), column());
         dispatch!(level, simd => for (band, share) in (0..).zip(&self.tables.shares) {
-            let (last_mark, mut sums) = (last_mark(share * until), u32x16::splat(simd, 0));
-            for first in (0..sources).step_by(WIDE) {
-                let lanes = wide!(|i| simd::lane_numbers(simd) + (i * LANES) as u32);
-                let (lengths, marks) = self.before_top_up(wide!(|i| lanes[i] + first), [u32x16::splat(simd, band); simd::VECTORS]);
-                wide!(|i| sums += lanes[i].simd_lt(sources - first).select(lengths[i], u32x16::splat(simd, 0)));
-                for lane in simd::lanes_at_most(marks, last_mark).take_while(|&lane| (lane as u32) < sources - first) {
-                    early_rows.push([first + lane as u32, band, marks[lane / LANES][lane % LANES]]);
+            let (last_mark, bands) = (last_mark(share * until), [u32x16::splat(simd, band); simd::VECTORS]);
+            for first in (0..sources).step_by(BATCH) {
+                let len = BATCH.min((sources - first) as usize);
+                for at in (0..len).step_by(WIDE) {
+                    let first = first + at as u32;
+                    let [words, marks] = self.key.words([wide!(|i| simd::lane_numbers(simd) + (i * LANES) as u32 + first), bands]);
+                    simd::store_wide(words, &mut lengths[..], at);
+                    for lane in simd::lanes_at_most(marks, last_mark).take_while(|lane| at + lane < len) {
+                        early_rows.push([first + lane as u32, band, marks[lane / LANES][lane % LANES]]);
+                    }
                 }
+                self.tables.alias.draw(simd, band, &mut lengths[..len.next_multiple_of(LANES)]);
+                total += u64::from(lengths[..len].iter().sum::<u32>());
             }
-            total += sums.to_array().into_iter().map(u64::from).sum::<u64>();
         });
         (total, early_rows)
     }
+}
+
+/// A number between 0 and 1 that falls as the word rises.
+#[inline(always)]
+fn uniform(word: u32) -> f64 {
+    (f64::from(!word) + 0.5) / 2f64.powi(32)
 }
 
 /// An upper bound on the marks of rows that have an arrival within the time in which `mean` are expected.

@@ -37,7 +37,7 @@ fn strip_counts(level: Level, key: Key, total: u32, sources: u32) -> Vec<u32> {
         let mut counts = vec![0; (sources as usize).next_multiple_of(Key::FILL)];
         dispatch!(level, simd => {
             key.child(Purpose::Attempt, attempt).fill(simd, 0, 0, &mut counts);
-            alias.draw(simd, &mut counts);
+            alias.draw(simd, 0, &mut counts);
         });
         counts.truncate(sources as usize);
         Some((total.checked_sub(counts.iter().sum())?, counts))
