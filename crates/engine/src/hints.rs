@@ -2,6 +2,7 @@
 
 use std::ops::{Deref, DerefMut, Range};
 
+const CACHE_LINE: usize = 64;
 pub const HUGE_PAGE: usize = 2 << 20;
 
 /// Asks for the cache line of `items[index]`, which need not exist.
@@ -14,6 +15,49 @@ pub fn prefetch<T>(items: &[T], index: usize) {
     unsafe {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
         _mm_prefetch::<_MM_HINT_T0>(_line.cast());
+    }
+}
+
+/// Memory that will be needed soon, to be fetched a little at a time while the core computes something else.
+/// Asked for all at once, it would stall the core just as reading it does.
+#[derive(Clone, Default)]
+pub struct Prefetcher {
+    /// Addresses, which are never read.
+    current: Range<usize>,
+    later: Range<usize>,
+}
+
+impl Prefetcher {
+    pub fn new<A, B>(first: &[A], second: &[B]) -> Self {
+        fn addresses<T>(items: &[T]) -> Range<usize> {
+            items.as_ptr().addr()..items.as_ptr().addr() + size_of_val(items)
+        }
+        Self { current: addresses(first), later: addresses(second) }
+    }
+
+    pub fn lines_left(&self) -> usize {
+        (self.current.len() + self.later.len()) / CACHE_LINE
+    }
+
+    /// Asks for the next so many cache lines to be brought to the second-level cache.
+    #[inline(always)]
+    pub fn fetch(&mut self, lines: usize) {
+        for _ in 0..lines {
+            if self.current.is_empty() {
+                if self.later.is_empty() {
+                    return;
+                }
+                self.current = std::mem::take(&mut self.later);
+            }
+            #[cfg(target_arch = "x86_64")]
+            #[expect(unsafe_code, reason = "the standard library has no safe prefetch yet")]
+            // SAFETY: as for `prefetch`.
+            unsafe {
+                use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+                _mm_prefetch::<_MM_HINT_T1>(std::ptr::without_provenance(self.current.start));
+            }
+            self.current.start += CACHE_LINE;
+        }
     }
 }
 

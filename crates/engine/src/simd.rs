@@ -222,7 +222,8 @@ pub fn store_kept<S: Simd>(vector: u32x16<S>, keep: mask32x16<S>, items: &mut [u
     if vector.simd.level().as_avx512().is_none() {
         // A vector is two registers here, which are quicker to join in memory.
         let ((low, high), (keep_low, keep_high)) = (vector.split(), vector.simd.split_mask32x16(keep));
-        let (room, low_len) = (&mut items[at..at + LANES], (keep_low.to_bitmask() as u8).count_ones() as usize);
+        let (room, low_len) =
+            (&mut items[at..at + LANES], (keep_low.to_bitmask() as u8).count_ones() as usize);
         low.compress(keep_low).store_slice(&mut room[..LANES / 2]);
         high.compress(keep_high).store_slice(&mut room[low_len..][..LANES / 2]);
         return low_len + keep_high.to_bitmask().count_ones() as usize;
@@ -324,7 +325,8 @@ mod x86 {
     kernel!(
         #[inline(always)]
         pub fn lookup_in_quarters(simd: Avx2, table: &[u32; 32], index: [u32; 16]) -> [u32; 16] {
-            let quarters = unrolled!(for at in [0, 8, 16, 24] u32x8::from_slice(simd, &table[at..at + 8]).into());
+            let quarters =
+                unrolled!(for at in [0, 8, 16, 24] u32x8::from_slice(simd, &table[at..at + 8]).into());
             let mut items = [0; 16];
             for at in [0, 8] {
                 let index = u32x8::from_slice(simd, &index[at..at + 8]).into();
@@ -332,7 +334,11 @@ mod x86 {
                 // A blend looks at the top bit of each lane.
                 let is_odd = _mm256_castsi256_ps(_mm256_slli_epi32::<28>(index));
                 let is_upper = _mm256_castsi256_ps(_mm256_slli_epi32::<27>(index));
-                let picked = _mm256_blendv_ps(_mm256_blendv_ps(a, b, is_odd), _mm256_blendv_ps(c, d, is_odd), is_upper);
+                let picked = _mm256_blendv_ps(
+                    _mm256_blendv_ps(a, b, is_odd),
+                    _mm256_blendv_ps(c, d, is_odd),
+                    is_upper,
+                );
                 u32x8::simd_from(simd, _mm256_castps_si256(picked)).store_slice(&mut items[at..at + 8]);
             }
             items

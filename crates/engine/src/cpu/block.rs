@@ -9,6 +9,7 @@ use crossbeam_utils::CachePadded;
 use ranvier_model::{NeuronStates, Step};
 
 use crate::delivery::{self, Inputs, PartialInput, Role, STEPS_AHEAD, SpikeHistory};
+use crate::hints::Prefetcher;
 use crate::lock::lock;
 use crate::neurons::{self, Neurons};
 use crate::sums::FixedPointScale;
@@ -60,6 +61,15 @@ pub struct Counters {
 pub struct Scratch {
     delivery: delivery::Scratch,
     neurons: neurons::Scratch,
+    /// Whether a block's state has left the cache by the time that the thread comes back to it. If so, it is
+    /// fetched while the block's input is added up.
+    state_exceeds_cache: bool,
+}
+
+impl Scratch {
+    pub fn new(state_exceeds_cache: bool) -> Self {
+        Self { state_exceeds_cache, ..Self::default() }
+    }
 }
 
 /// What came of advancing a block.
@@ -134,6 +144,8 @@ impl Block {
         let advanced = (!steps.is_empty()).then(|| {
             let (mut neurons, last) = (self.neurons(), *steps.end());
             let before = neurons.spikes.len();
+            scratch.delivery.weights.prefetcher =
+                if scratch.state_exceeds_cache { neurons.prefetcher() } else { Prefetcher::default() };
             let events: u64 = steps.clone().map(|step| self.take_step(step, &mut neurons, scratch)).sum();
             let write = |(history, writer): &(Arc<SpikeHistory>, usize)| {
                 history.write_block(*writer, &neurons.spikes[before..], last)
@@ -159,7 +171,13 @@ impl Block {
         coming.prepared_at.store(0, Relaxed);
         drop(partial);
         self.timed(step, &self.counters.update_ns, || {
-            neurons.step(step, &mut sums, self.scale, &mut scratch.neurons)
+            neurons.step(
+                step,
+                &mut sums,
+                self.scale,
+                &mut scratch.neurons,
+                &mut scratch.delivery.weights.prefetcher,
+            )
         });
         self.progress.step.store(step, Release);
         let events = sums.events;

@@ -14,11 +14,11 @@ use std::time::Duration;
 
 use ranvier_model::{Network, NeuronId, NeuronStates, Sample, Spike, Step};
 
-use self::block::{Block, Counters};
+use self::block::{Block, Counters, Scratch};
 use self::scheduler::{Scheduler, Worker};
 use self::sources::{LONGEST_ADVANCE, Sources};
 use crate::delivery::{BufferSize, InputsBuilder};
-use crate::layout::{Layout, Piece};
+use crate::layout::{self, Layout, Piece};
 use crate::neurons::Neurons;
 use crate::{BuildError, Checkpoint, Config, Engine, Tally};
 
@@ -82,10 +82,13 @@ impl CpuEngine {
         })?;
 
         let (mut blocks, mut workers) = (Vec::new(), Vec::new());
-        for share in shares {
+        for (share, pieces) in shares.into_iter().zip(&layout.shares) {
             let first = blocks.len();
             blocks.extend(share.into_iter().flatten());
-            workers.push(Worker::new(first..blocks.len()));
+            workers.push(Worker::new(
+                first..blocks.len(),
+                Scratch::new(layout::state_exceeds_cache(&network, pieces)),
+            ));
         }
         let scheduler = Arc::new(Scheduler::new(blocks, step, config.spin));
         let own_worker = workers.remove(0);

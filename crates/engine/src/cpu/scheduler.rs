@@ -52,8 +52,8 @@ pub struct Worker {
 }
 
 impl Worker {
-    pub fn new(share: Range<usize>) -> Self {
-        Self { share, scratch: Box::default() }
+    pub fn new(share: Range<usize>, scratch: Scratch) -> Self {
+        Self { share, scratch: Box::new(scratch) }
     }
 }
 

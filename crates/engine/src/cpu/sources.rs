@@ -6,7 +6,7 @@ use std::sync::Arc;
 use ranvier_model::{Network, Spike, Step};
 
 use crate::delivery::{STEPS_AHEAD, SpikeHistory};
-use crate::layout::Layout;
+use crate::layout::{Layout, SourceSteps};
 
 /// The threads meet after at most this many steps, which bounds what the histories have to hold.
 pub const LONGEST_ADVANCE: Step = 128;
@@ -20,18 +20,14 @@ pub struct Sources {
 
 struct Source {
     history: Arc<SpikeHistory>,
-    /// The fewest steps from one of its spikes to the sums of any of the engine's neurons, and the most.
-    lookahead: Step,
-    reach: Step,
-    /// The most steps for which a spike must stay in the history.
-    memory: Step,
+    steps: SourceSteps,
     /// Whether other ranks have some of its neurons.
     is_shared: bool,
 }
 
 impl Sources {
     pub fn new(network: &Network, layout: &Layout, start: Step) -> Self {
-        let source = |(population, steps): (usize, crate::layout::SourceSteps)| {
+        let source = |(population, steps): (usize, SourceSteps)| {
             let own: Vec<_> =
                 layout.blocks().filter(|(of, _)| *of == population).map(|(_, block)| block.len()).collect();
             let neurons = &network.populations[population].neurons;
@@ -43,16 +39,7 @@ impl Sources {
                 LONGEST_ADVANCE + STEPS_AHEAD,
             ));
             let is_shared = own.iter().sum::<usize>() < neurons.len();
-            (
-                population,
-                Source {
-                    history,
-                    lookahead: steps.lookahead,
-                    reach: steps.reach,
-                    memory: steps.memory,
-                    is_shared,
-                },
-            )
+            (population, Source { history, steps, is_shared })
         };
         Self { sources: layout.sources(network).into_iter().map(source).collect(), start }
     }
@@ -70,7 +57,7 @@ impl Sources {
             let (these, rest) = spikes.split_at(alike.count());
             // All events of a spike from long before a checkpoint are part of its state.
             if let Some(source) =
-                self.sources.get(&population).filter(|source| first.step + source.reach > self.start)
+                self.sources.get(&population).filter(|source| first.step + source.steps.reach > self.start)
             {
                 source.history.write_remote(first.step, these);
             }
@@ -90,9 +77,10 @@ impl Sources {
     pub fn permit(&self, now: Step, until: Step) {
         for source in self.sources.values() {
             // At first, the buffers have to be filled again with all that was in flight.
-            let memory = if now == self.start { source.reach } else { source.memory };
+            let memory = if now == self.start { source.steps.reach } else { source.steps.memory };
             let window = now.saturating_sub(memory)..now + LONGEST_ADVANCE + STEPS_AHEAD;
-            let through = if source.is_shared { until.saturating_sub(source.lookahead) } else { Step::MAX };
+            let through =
+                if source.is_shared { until.saturating_sub(source.steps.lookahead) } else { Step::MAX };
             source.history.declare(through, Some(window));
         }
     }

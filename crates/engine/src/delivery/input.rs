@@ -9,7 +9,7 @@ use super::history::SpikeHistory;
 use super::spike_ring::Spikes;
 use super::stored::StoredRows;
 use crate::sums::Sums;
-use crate::wiring::{self, BATCH, Counts, Entries, Request, RowBatch, SynapseBatch, Tile, Weights};
+use crate::wiring::{self, BATCH, Entries, Request, RowBatch, SynapseBatch, Tile, WeightScratch, Weights};
 
 pub enum Rows {
     /// Drawn again for each spike. The block's targets are counted from the start of their population.
@@ -51,7 +51,7 @@ impl DirectInput {
         added_through: &mut Step,
         sums: &mut Sums,
         scratch: &mut wiring::Scratch,
-        counts: &mut Counts,
+        weight_scratch: &mut WeightScratch,
     ) {
         let newest = step.saturating_sub(self.lookahead);
         let (after, through) =
@@ -67,7 +67,7 @@ impl DirectInput {
                 Entries { room: &batch.entries[..], len: batch.len, next: &[] },
                 self.receptor,
                 sums,
-                counts,
+                weight_scratch,
             )
         };
         while spikes.len() > 0 {

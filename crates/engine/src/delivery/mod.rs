@@ -30,7 +30,7 @@ use self::input::DirectInput;
 use self::queue::InputQueue;
 pub use self::stored::{DelayFormat, Format};
 use crate::sums::{Sums, SumsPool};
-use crate::wiring::{self, Counts};
+use crate::wiring::{self, WeightScratch};
 
 /// Input is gathered for at most this many steps after a block's last.
 pub const STEPS_AHEAD: Step = 8;
@@ -43,7 +43,7 @@ pub struct Inputs {
     /// Each population that feeds the block, and the fewest steps from one of its spikes to the block's sums.
     sources: Vec<(Arc<SpikeHistory>, Step)>,
     /// The block's part in the network's count of synapses. Where a tile lies on several blocks, all of it
-    /// counts for the block with its first target.
+    /// weights for the block with its first target.
     pub synapses: u64,
     /// How many synapses it holds in memory.
     pub stored_synapses: u64,
@@ -85,7 +85,7 @@ pub struct PartialInput {
 #[derive(Default)]
 pub struct Scratch {
     wiring: wiring::Scratch,
-    counts: Counts,
+    pub weights: WeightScratch,
     sorter: Option<Sorter>,
     pub sums: SumsPool,
 }
@@ -146,7 +146,7 @@ impl Inputs {
                 added_through,
                 &mut sums,
                 &mut scratch.wiring,
-                &mut scratch.counts,
+                &mut scratch.weights,
             );
         }
         sums

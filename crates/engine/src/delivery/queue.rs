@@ -15,7 +15,7 @@ use super::{BlockShape, Scratch};
 use crate::lock::lock;
 use crate::simd;
 use crate::sums::Sums;
-use crate::wiring::{Counts, SynapseBatch, Weights};
+use crate::wiring::{SynapseBatch, WeightScratch, Weights};
 
 pub struct InputQueue {
     inputs: Vec<BufferedInput>,
@@ -70,7 +70,7 @@ impl InputQueue {
             self.fill(block, step, state, scratch);
         }
         let place = state.buffer.place_of(step);
-        self.add_up(block, &mut state.buffer, place, sums, &mut scratch.counts);
+        self.add_up(block, &mut state.buffer, place, sums, &mut scratch.weights);
         if let Some(mut overflow) = state.overflow.remove(&place) {
             sums.take_from(&mut overflow);
             scratch.sums.give_back(overflow);
@@ -83,16 +83,16 @@ impl InputQueue {
         buffer: &mut DelayBuffer,
         place: usize,
         sums: &mut Sums,
-        counts: &mut Counts,
+        weights: &mut WeightScratch,
     ) {
-        buffer.drain(place, |entries| self.weights.add(block.level, entries, self.receptor, sums, counts));
+        buffer.drain(place, |entries| self.weights.add(block.level, entries, self.receptor, sums, weights));
     }
 
     /// Buffers the spikes of the inputs that `step` cannot do without. The others wait until it is their turn,
     /// so that each input is handled as seldom as its delays allow, with as many spikes as possible.
     fn fill(&self, block: &BlockShape, step: Step, state: &mut State, scratch: &mut Scratch) {
         let State { buffer, overflow, buffered_through, horizon } = state;
-        let Scratch { wiring, counts, sorter, sums } = scratch;
+        let Scratch { wiring, weights, sorter, sums } = scratch;
         let mut add_up_overfull = |buffer: &mut DelayBuffer| {
             while let Some(place) = buffer.take_overfull() {
                 self.add_up(
@@ -100,7 +100,7 @@ impl InputQueue {
                     buffer,
                     place,
                     overflow.entry(place).or_insert_with(|| block.sums(sums)),
-                    counts,
+                    weights,
                 );
             }
         };

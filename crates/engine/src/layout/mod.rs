@@ -11,6 +11,7 @@ use ranvier_model::{Network, NeuronId, Step};
 
 pub use self::memory::{Footprint, footprint};
 use crate::delivery::{BufferSize, InputSpec};
+use crate::neurons::Neurons;
 use crate::sums::{FixedPointScale, MOST_NEURONS};
 use crate::wiring::{self, Tiling};
 use crate::{Config, SynapseMode};
@@ -19,6 +20,8 @@ use crate::{Config, SynapseMode};
 const SHARE_OF_MEMORY: f64 = 0.7;
 /// About what a core's own cache and its share of the common one hold.
 const CACHE_BYTES: f64 = 3e6;
+/// About what its own cache has room for, beside the input of a step.
+const OWN_CACHE_BYTES: usize = 1 << 20;
 /// A block numbers the words of a projection's stored synapses in 32 bits.
 const MOST_STORED_SYNAPSES: f64 = (1u64 << 30) as f64;
 
@@ -41,6 +44,12 @@ impl Piece {
     fn neurons(&self) -> usize {
         self.blocks.iter().map(Range::len).sum()
     }
+}
+
+/// Whether the state of the neurons of a thread's `share` is too large to stay in its core's own cache.
+pub fn state_exceeds_cache(network: &Network, share: &[Piece]) -> bool {
+    let bytes = |piece: &Piece| Neurons::bytes(&network.populations[piece.population], piece.neurons());
+    share.iter().map(bytes).sum::<usize>() > OWN_CACHE_BYTES
 }
 
 /// How the spikes of a population matter to an engine, in steps from a spike to the sums that it is added to.

@@ -21,6 +21,7 @@ use self::sources::{PoissonSource, SpikeSource};
 use self::state::{Column, STRIP, State};
 use self::stimulus::Stimulus;
 use crate::BuildError;
+use crate::hints::Prefetcher;
 use crate::random::{Key, Purpose, Words};
 use crate::simd::{self, Aligned, LANES};
 use crate::sums::{FixedPointScale, Sums};
@@ -124,15 +125,33 @@ impl Neurons {
         self.ids.len()
     }
 
-    /// Takes `step` with the synaptic input in `sums`, and leaves zeros there.
-    pub fn step(&mut self, step: Step, sums: &mut Sums, scale: FixedPointScale, scratch: &mut Scratch) {
+    /// For the memory that a step goes through.
+    pub fn prefetcher(&self) -> Prefetcher {
+        self.state.prefetcher()
+    }
+
+    /// Takes `step` with the synaptic input in `sums`, and leaves zeros there. Meanwhile it fetches what is left
+    /// in `prefetcher`, a little faster than it goes through the neurons.
+    pub fn step(
+        &mut self,
+        step: Step,
+        sums: &mut Sums,
+        scale: FixedPointScale,
+        scratch: &mut Scratch,
+        prefetcher: &mut Prefetcher,
+    ) {
         let Scratch { synaptic, drive, words, fired } = scratch;
         let [synaptic, drive] = [synaptic, drive].map(|columns| {
             columns.resize_with(columns.len().max(self.receptors), || Aligned([0.0; STRIP]));
             &mut columns[..self.receptors]
         });
         let current_pa = self.drive.as_mut().map_or(0.0, |sampler| sampler.enter(step));
+        let lines = match prefetcher.lines_left() {
+            0 => 0,
+            left => left.div_ceil(2 * self.ids.len().div_ceil(STRIP)) + 4,
+        };
         for strip in strips(self.ids.len()) {
+            prefetcher.fetch(lines);
             dispatch!(self.level, simd => {
                 for (receptor, inputs) in synaptic.iter_mut().enumerate() {
                     let counts = &mut sums.of(receptor)[strip.start..strip.end.next_multiple_of(LANES)];
@@ -144,6 +163,7 @@ impl Neurons {
                     sampler.sample(simd, &strip, step, words, drive);
                 }
             });
+            prefetcher.fetch(lines);
             let input = Input { step, current_pa, synaptic, drive };
             self.model.step(strip.clone(), self.state.strip(strip.start), &input, fired);
         }

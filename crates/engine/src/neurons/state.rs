@@ -2,6 +2,7 @@
 
 use ranvier_model::Step;
 
+use crate::hints::Prefetcher;
 use crate::simd::Aligned;
 
 /// Neurons pass through their kernels this many at a time, so that they stay in the first-level cache.
@@ -48,6 +49,12 @@ impl State {
             variables: &mut self.columns[first / STRIP * self.variables..][..self.variables],
             refractory_through: &mut self.refractory_through[first / STRIP],
         }
+    }
+
+    /// For the memory of all full strips.
+    pub fn prefetcher(&self) -> Prefetcher {
+        let strips = self.neurons / STRIP;
+        Prefetcher::new(&self.refractory_through[..strips], &self.columns[..strips * self.variables])
     }
 
     pub fn variable(&self, neuron: usize, variable: usize) -> f64 {

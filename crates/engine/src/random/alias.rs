@@ -71,11 +71,19 @@ impl Alias {
         let (places, words) = (tables.as_chunks_mut::<LANES>().0, words.as_chunks_mut::<LANES>().0);
         let (bits, least) = (self.column_bits, self.least);
         for (places, words) in places.iter_mut().zip(&*words) {
-            simd::store(simd::load(simd, places, 0) << bits | simd::load(simd, words, 0) >> (32 - bits), places, 0);
+            simd::store(
+                simd::load(simd, places, 0) << bits | simd::load(simd, words, 0) >> (32 - bits),
+                places,
+                0,
+            );
         }
         simd::gather(simd, &self.entries, places);
         for (entries, words) in places.iter().zip(words) {
-            simd::store(choose(simd::load(simd, words, 0), simd::load(simd, entries, 0), bits) + least, words, 0);
+            simd::store(
+                choose(simd::load(simd, words, 0), simd::load(simd, entries, 0), bits) + least,
+                words,
+                0,
+            );
         }
     }
 

@@ -105,7 +105,11 @@ impl InverseCdf {
         for (numbers, segments) in draws.numbers[..vectors].iter_mut().zip(&*draws.segments) {
             let [constant, linear, square, cube] = self.cubics.rows(simd, segments);
             let t = f32x16::load_array(simd, *numbers);
-            *numbers = cube.mul_add_precise(t, square).mul_add_precise(t, linear).mul_add_precise(t, constant).to_array();
+            *numbers = cube
+                .mul_add_precise(t, square)
+                .mul_add_precise(t, linear)
+                .mul_add_precise(t, constant)
+                .to_array();
         }
         if let Some(sign) = self.exponential {
             for numbers in &mut draws.numbers[..vectors] {

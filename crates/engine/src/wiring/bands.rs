@@ -13,8 +13,8 @@
 
 use std::ops::RangeInclusive;
 
-use fearless_simd::prelude::*;
 use fearless_simd::i32x16;
+use fearless_simd::prelude::*;
 use ranvier_model::{Network, Projection, Step, Value};
 
 use crate::random::{Draws, InverseCdf};
@@ -108,10 +108,16 @@ impl DelaySampler {
     #[inline(always)]
     pub fn add_each<S: Simd>(&self, simd: S, draws: &mut Draws, len: usize, steps: &mut [Step]) {
         let (half_up, shortest, longest) = (self.half_up(), *self.steps.start(), *self.steps.end());
-        self.inverse_cdf.draw_each(simd, draws, len, #[inline(always)] |at, draws| {
-            let delays = (draws + half_up).to_int::<i32x16<S>>().max(shortest).min(longest);
-            simd::store(simd::load(simd, steps, at) + delays.cast_unsigned(), steps, at);
-        });
+        self.inverse_cdf.draw_each(
+            simd,
+            draws,
+            len,
+            #[inline(always)]
+            |at, draws| {
+                let delays = (draws + half_up).to_int::<i32x16<S>>().max(shortest).min(longest);
+                simd::store(simd::load(simd, steps, at) + delays.cast_unsigned(), steps, at);
+            },
+        );
     }
 
     /// Added before the fraction is cut off, this rounds to the nearest step.

@@ -33,7 +33,7 @@ pub use rule::TargetRule;
 pub use scale::{coarsest_quantum, fixed_point_scale, incoming};
 pub use tile::{Tile, TileSynapse};
 pub use tiling::{MOST_SYNAPSES, Tiling};
-pub use weights::{Counts, Entries, Weights};
+pub use weights::{Entries, WeightScratch, Weights};
 
 /// The tiles of the projection with this `index` that hold any of `targets`, which are counted from the start
 /// of their population.

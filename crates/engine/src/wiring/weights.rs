@@ -14,7 +14,7 @@ use fearless_simd::{Level, dispatch};
 use ranvier_model::{Receptor, Value};
 
 use super::batch::BATCH;
-use crate::hints;
+use crate::hints::{self, Prefetcher};
 use crate::random::{Draws, InverseCdf};
 use crate::simd::{self, Aligned, LANES};
 use crate::sums::{FixedPointScale, MOST_NEURONS, Sums};
@@ -49,15 +49,18 @@ impl Entries<'_> {
     }
 }
 
-/// A thread's working space: the counts of a batch of entries.
-pub struct Counts {
+/// A thread's working space.
+pub struct WeightScratch {
     draws: Draws,
+    /// Those of a batch of entries.
     counts: Aligned<[i64; BATCH]>,
+    /// What to fetch on the side. Adding weights takes long, and hardly uses the memory beyond the caches.
+    pub prefetcher: Prefetcher,
 }
 
-impl Default for Counts {
+impl Default for WeightScratch {
     fn default() -> Self {
-        Self { draws: Draws::default(), counts: Aligned([0; BATCH]) }
+        Self { draws: Draws::default(), counts: Aligned([0; BATCH]), prefetcher: Prefetcher::default() }
     }
 }
 
@@ -96,7 +99,7 @@ impl Weights {
         batch: Entries,
         receptor: Receptor,
         sums: &mut Sums,
-        counts: &mut Counts,
+        scratch: &mut WeightScratch,
     ) {
         let (entries, len) = (&batch.room[..batch.len], batch.len);
         sums.events += len as u64;
@@ -104,14 +107,16 @@ impl Weights {
             batch.prefetch_next(if matches!(self, Self::Drawn(_)) { len..BATCH } else { 0..BATCH });
         }
         match (self, receptor) {
-            (Self::Constant(count), _) => add_constant(sums.of(receptor.index(*count < 0)), entries, *count),
+            (Self::Constant(count), _) => {
+                add_constant(sums.of(receptor.index(*count < 0)), entries, *count, &mut scratch.prefetcher)
+            }
             (Self::Drawn(inverse_cdf), Receptor::Index(receptor)) => {
-                draw_counts(level, inverse_cdf, batch, counts);
-                add_each(sums.of(receptor), entries, &counts.counts[..len]);
+                draw_counts(level, inverse_cdf, batch, scratch);
+                add_each(sums.of(receptor), entries, &scratch.counts[..len], &mut scratch.prefetcher);
             }
             (Self::Drawn(inverse_cdf), Receptor::BySign) => {
-                draw_counts(level, inverse_cdf, batch, counts);
-                for (entry, &count) in entries.iter().zip(&*counts.counts) {
+                draw_counts(level, inverse_cdf, batch, scratch);
+                for (entry, &count) in entries.iter().zip(&*scratch.counts) {
                     sums.of(receptor.index(count < 0))[(entry & TARGET_MASK) as usize] += count;
                 }
             }
@@ -124,13 +129,14 @@ impl Weights {
     }
 }
 
-fn draw_counts(level: Level, inverse_cdf: &InverseCdf, batch: Entries, counts: &mut Counts) {
-    let (Counts { draws, counts }, offset) = (counts, inverse_cdf.origin);
+fn draw_counts(level: Level, inverse_cdf: &InverseCdf, batch: Entries, scratch: &mut WeightScratch) {
+    let (WeightScratch { draws, counts, prefetcher }, offset) = (scratch, inverse_cdf.origin);
     dispatch!(level, simd => {
         for at in (0..batch.len).step_by(LANES) {
             if at < batch.next.len() {
                 hints::prefetch(batch.next, at);
             }
+            prefetcher.fetch(1);
             // The target's bits are replaced by a half, so that each weight stands for the middle of its share.
             draws.set(at, (simd::load(simd, batch.room, at) & !TARGET_MASK) | (MOST_NEURONS / 2));
         }
@@ -142,21 +148,25 @@ fn draw_counts(level: Level, inverse_cdf: &InverseCdf, batch: Entries, counts: &
 
 /// Kept out of line: scalar code is quickest here, and inside a kernel it might be vectorised.
 #[inline(never)]
-fn add_each(sums: &mut [i64], entries: &[u32], counts: &[i64]) {
+fn add_each(sums: &mut [i64], entries: &[u32], counts: &[i64], prefetcher: &mut Prefetcher) {
     let Some(mask) = sums.len().checked_sub(1) else { return };
     let mut add = |(&entry, &count): (&u32, &i64)| sums[entry as usize & mask] += count;
     let (eights, rest) = entries.as_chunks::<8>();
     for (entries, counts) in eights.iter().zip(counts.as_chunks::<8>().0) {
+        prefetcher.fetch(1);
         entries.iter().zip(counts).for_each(&mut add);
     }
     rest.iter().zip(&counts[8 * eights.len()..]).for_each(add);
 }
 
 #[inline(never)]
-fn add_constant(sums: &mut [i64], entries: &[u32], count: i64) {
+fn add_constant(sums: &mut [i64], entries: &[u32], count: i64, prefetcher: &mut Prefetcher) {
     let Some(mask) = sums.len().checked_sub(1) else { return };
     let mut add = |&entry: &u32| sums[entry as usize & mask] += count;
     let (eights, rest) = entries.as_chunks::<8>();
-    eights.iter().for_each(|entries| entries.iter().for_each(&mut add));
+    for entries in eights {
+        prefetcher.fetch(1);
+        entries.iter().for_each(&mut add);
+    }
     rest.iter().for_each(add);
 }
