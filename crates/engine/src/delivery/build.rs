@@ -138,11 +138,19 @@ impl InputsBuilder<'_> {
             projection,
             tiling.mean_indegree * block.len() as f64,
         );
-        let (mut scratch, mut synapses) = (wiring::Scratch::default(), Vec::new());
+        let mut scratch = wiring::Scratch::default();
         for sources in tiling.source_chunks(0..tiling.sources, block.len()) {
-            synapses.clear();
-            tiles.iter().for_each(|tile| tile.list(sources.clone(), block, &mut scratch, &mut synapses));
-            builder.append(&synapses);
+            builder.begin(sources.clone());
+            for tile in tiles {
+                tile.generate_all(sources.clone(), block, &mut scratch, &mut |batch| {
+                    builder.add(
+                        &batch.sources[..batch.len],
+                        &batch.steps[..batch.len],
+                        &batch.entries[..batch.len],
+                    );
+                });
+                tile.replacements_of(sources.clone(), block).for_each(|synapse| builder.add_one(&synapse));
+            }
         }
         self.attach_stored(projection, builder.finish(), weights, parts);
     }
@@ -201,7 +209,10 @@ impl InputsBuilder<'_> {
         }
         let mut builder = StoredBuilder::new(self.level, self.network, projection, synapses.len() as f64);
         synapses.sort_unstable();
-        synapses.chunk_by(|a, b| a.source / 256 == b.source / 256).for_each(|near| builder.append(near));
+        for near in synapses.chunk_by(|a, b| a.source / 256 == b.source / 256) {
+            builder.begin(near[0].source..near[near.len() - 1].source + 1);
+            near.iter().for_each(|synapse| builder.add_one(synapse));
+        }
         self.attach_stored(projection, builder.finish(), weights, parts);
     }
 

@@ -58,6 +58,24 @@ impl Default for RowBatch {
     }
 }
 
+impl RowBatch {
+    /// Appends the rows of some `sources` in one `band`, whose delays count from `step`.
+    pub fn extend(&mut self, sources: &[u32], band: u32, step: u32) {
+        let places = self.len..self.len + sources.len();
+        self.sources[places.clone()].copy_from_slice(sources);
+        self.bands[places.clone()].fill(band);
+        self.steps[places.clone()].fill(step);
+        self.len = places.end;
+    }
+
+    /// About how many synapses a row has, to judge by the first.
+    #[inline(always)]
+    pub fn typical_length(&self) -> u32 {
+        let first = &self.lengths[..self.len.min(LANES)];
+        first.iter().map(|&length| length.min(BATCH as u32)).sum::<u32>() / first.len().max(1) as u32
+    }
+}
+
 impl Default for SynapseBatch {
     fn default() -> Self {
         Self { sources: column(), numbers: column(), steps: column(), entries: column(), len: 0 }
@@ -73,27 +91,33 @@ pub struct RowCursor {
 
 impl SynapseBatch {
     /// Fills the batch with the sources, numbers and steps of the synapses of `rows` from `cursor` on.
+    ///
+    /// Most rows should fit in so many `VECTORS`. Always writing those spares the branch predictor their lengths.
     #[inline(always)]
-    pub fn expand<S: Simd>(&mut self, simd: S, rows: &RowBatch, cursor: &mut RowCursor) {
+    pub fn expand<S: Simd, const VECTORS: usize>(
+        &mut self,
+        simd: S,
+        rows: &RowBatch,
+        cursor: &mut RowCursor,
+    ) {
         let (RowCursor { mut row, mut done }, mut len) = (std::mem::take(cursor), 0);
-        while row < rows.len.min(BATCH) && len < BATCH {
-            let left = (rows.lengths[row] - done) as usize;
-            let (count, mut written) = (left.min(BATCH - len), 0);
+        let end = rows.len.min(BATCH);
+        while row < end && len < BATCH {
+            let (sources, steps) =
+                (u32x16::splat(simd, rows.sources[row]), u32x16::splat(simd, rows.steps[row]));
             let numbers = simd::lane_numbers(simd) + (rows.firsts[row] + done);
-            // Most rows fit in two vectors. Always writing two spares the branch predictor their lengths.
-            loop {
-                for at in [written, written + LANES] {
-                    simd::store(u32x16::splat(simd, rows.sources[row]), &mut self.sources[..], len + at);
-                    simd::store(u32x16::splat(simd, rows.steps[row]), &mut self.steps[..], len + at);
-                    simd::store(numbers + at as u32, &mut self.numbers[..], len + at);
-                }
-                written += 2 * LANES;
-                if written >= count {
-                    break;
-                }
+            for vector in 0..VECTORS {
+                let at = vector * LANES;
+                simd::store(sources, &mut self.sources[..], len + at);
+                simd::store(steps, &mut self.steps[..], len + at);
+                simd::store(numbers + at as u32, &mut self.numbers[..], len + at);
             }
-            len += count;
-            (row, done) = if count == left { (row + 1, 0) } else { (row, done + count as u32) };
+            let (left, room) = ((rows.lengths[row] - done) as usize, (VECTORS * LANES).min(BATCH - len));
+            if left <= room {
+                (row, done, len) = (row + 1, 0, len + left);
+            } else {
+                (done, len) = (done + room as u32, len + room);
+            }
         }
         (self.len, *cursor) = (len, RowCursor { row, done });
     }

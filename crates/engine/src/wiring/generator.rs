@@ -13,6 +13,9 @@ use super::weights::TARGET_MASK;
 use crate::random::Draws;
 use crate::simd::{self, LANES, WIDE, Wide, wide};
 
+/// Where rows are typically shorter than this, nearly all fit in one vector.
+const SHORT_ROW: u32 = 12;
+
 /// A thread's working space.
 #[derive(Default)]
 pub struct Scratch {
@@ -43,9 +46,13 @@ impl Tile {
     ) {
         let (Scratch { rows, batch, delays, .. }, mut cursor) = (scratch, RowCursor::default());
         self.lengths.find(self.level, rows);
+        let are_short = rows.typical_length() < SHORT_ROW;
         while cursor.row < rows.len {
             dispatch!(self.level, simd => {
-                batch.expand(simd, rows, &mut cursor);
+                match are_short {
+                    true => batch.expand::<_, 1>(simd, rows, &mut cursor),
+                    false => batch.expand::<_, 2>(simd, rows, &mut cursor),
+                }
                 self.draw_batch(simd, request, batch, delays);
             });
             consume(batch);
@@ -102,26 +109,41 @@ impl Tile {
         scratch: &mut Scratch,
         synapses: &mut Vec<TileSynapse>,
     ) {
-        let bands = self.bands();
-        let mut append = |batch: &mut SynapseBatch| {
+        self.generate_all(sources.clone(), block, scratch, &mut |batch| {
             synapses.extend((0..batch.len.min(BATCH)).map(|at| TileSynapse {
                 source: batch.sources[at],
                 number: batch.numbers[at],
                 delay: batch.steps[at],
                 entry: batch.entries[at],
             }));
-        };
-        for sources in self.lengths.sources_among(sources.clone()).chunks(BATCH) {
-            scratch.rows.len = sources.len();
-            scratch.rows.sources[..sources.len()].copy_from_slice(sources);
-            for band in 0..bands.shares.len() as u32 {
-                let is_rest = band == bands.singles;
-                scratch.rows.bands.fill(band);
-                scratch.rows.steps.fill(if is_rest { 0 } else { bands.delays.start() + band });
-                self.generate(Request { block, is_rest, whole_groups: true }, scratch, &mut append);
-            }
-        }
+        });
         synapses.extend(self.replacements_of(sources, block));
+    }
+
+    /// Hands the same to `consume`, with their delays as their steps, and without the replacements.
+    pub fn generate_all(
+        &self,
+        sources: Range<u32>,
+        block: &Range<u32>,
+        scratch: &mut Scratch,
+        consume: &mut dyn FnMut(&mut SynapseBatch),
+    ) {
+        let (sources, all) = (self.lengths.sources_among(sources), self.bands());
+        for (bands, is_rest) in [(0..all.singles, false), (all.singles..all.shares.len() as u32, true)] {
+            let request = Request { block, is_rest, whole_groups: true };
+            scratch.rows.len = 0;
+            for band in bands {
+                let delay = if is_rest { 0 } else { all.delays.start() + band };
+                for sources in sources.chunks(BATCH) {
+                    if scratch.rows.len + sources.len() > BATCH {
+                        self.generate(request, scratch, consume);
+                        scratch.rows.len = 0;
+                    }
+                    scratch.rows.extend(sources, band, delay);
+                }
+            }
+            self.generate(request, scratch, consume);
+        }
     }
 
     /// The replacements of `sources` onto `block`.

@@ -1,22 +1,35 @@
 //! Sorting synapses into stored rows.
 
-use fearless_simd::Level;
-use ranvier_model::{Network, Projection};
+use std::ops::Range;
+
+use fearless_simd::{Level, dispatch};
+use ranvier_model::{Network, Projection, Step};
 
 use super::{DelayFormat, Format, RUN_LENGTH_BITS, StoredRows};
 use crate::hints;
 use crate::simd::LANES;
-use crate::wiring::{RowIndex, TileSynapse};
+use crate::wiring::{Bands, RowIndex, TileSynapse};
 
 /// About this many bytes of rows are on their way from memory at any time. A core cannot wait for many more.
 const PREFETCHED_BYTES: f64 = 2048.0;
 
+/// Takes the synapses of a few sources at a time, and puts them in their places with one counting sort.
 pub struct StoredBuilder {
     rows: StoredRows,
-    /// Room for the counting sorts.
-    sorted: Vec<(u32, u16)>,
-    ends: Vec<u32>,
-    places: Vec<usize>,
+    /// A row has a *cell* for each delay from the shortest on, if it is to be sorted into runs. Else it is one cell.
+    shortest: Step,
+    cells_in_row: u32,
+    /// The sources at hand, and of each of their synapses its cell, its entry and, if a row lists those, its delay.
+    sources: Range<u32>,
+    cells: Vec<u32>,
+    entries: Vec<u32>,
+    delays: Vec<u16>,
+    /// For each cell, how many synapses it has, and then at which word its next entry goes.
+    places: Vec<u32>,
+    /// The same for its next delay.
+    delay_places: Vec<u32>,
+    /// Of each row, in words.
+    lengths: Vec<u32>,
 }
 
 impl StoredBuilder {
@@ -34,89 +47,154 @@ impl StoredBuilder {
             synapses: 0,
             prefetch_distance: ((PREFETCHED_BYTES / (row_bytes + 64.0)) as usize).max(1),
         };
-        Self { rows, sorted: Vec::new(), ends: Vec::new(), places: Vec::new() }
+        let (shortest, longest) = Bands::whole(network, projection).delays.into_inner();
+        Self {
+            rows,
+            shortest,
+            cells_in_row: if format.delays == DelayFormat::Runs { longest - shortest + 1 } else { 1 },
+            sources: 0..0,
+            cells: Vec::new(),
+            entries: Vec::new(),
+            delays: Vec::new(),
+            places: Vec::new(),
+            delay_places: Vec::new(),
+            lengths: Vec::new(),
+        }
     }
 
-    /// Takes all synapses of some sources, in any order. These come after the sources that it has.
-    pub fn append(&mut self, synapses: &[TileSynapse]) {
-        let sources = || synapses.iter().map(|synapse| synapse.source);
-        let Some((first, last)) = sources().min().zip(sources().max()) else { return };
-        self.ends.clear();
-        self.ends.resize((last - first) as usize + 1, 0);
-        sources().for_each(|source| self.ends[(source - first) as usize] += 1);
-        let mut total = 0;
-        self.ends.iter_mut().for_each(|count| total += std::mem::replace(count, total));
-        self.sorted.resize(synapses.len(), (0, 0));
-        for synapse in synapses {
-            let end = &mut self.ends[(synapse.source - first) as usize];
-            self.sorted[*end as usize] = (synapse.entry, synapse.delay as u16);
-            *end += 1;
-        }
+    /// Moves on to some later `sources`.
+    pub fn begin(&mut self, sources: Range<u32>) {
+        self.write_rows();
+        self.sources = sources;
+    }
 
-        // Each source's end among the sorted synapses becomes the length of its row in words.
-        let (StoredRows { format, words, index, .. }, mut start) = (&mut self.rows, 0);
-        for end in &mut self.ends {
-            let (row, before) =
-                (&self.sorted[std::mem::replace(&mut start, *end as usize)..*end as usize], words.len());
-            match format.delays {
-                _ if row.is_empty() => {}
-                DelayFormat::Runs => push_runs(row, format.entry_words, &mut self.places, words),
-                DelayFormat::Shared => push_entries(row, format.entry_words, words),
-                DelayFormat::Each => {
-                    push_entries(row, format.entry_words, words);
-                    words.extend(row.iter().map(|(_, delay)| delay));
-                }
-            }
-            *end = (words.len() - before) as u32;
+    /// Takes synapses of the sources at hand, in any order.
+    pub fn add(&mut self, sources: &[u32], delays: &[Step], entries: &[u32]) {
+        let (first, shortest, cells_in_row) = (self.sources.start, self.shortest, self.cells_in_row);
+        let start = self.cells.len();
+        self.cells.extend_from_slice(sources);
+        let cells = &mut self.cells[start..];
+        dispatch!(self.rows.level, _simd => for (cell, delay) in cells.iter_mut().zip(delays) {
+            *cell = (*cell - first) * cells_in_row + (delay - shortest).min(cells_in_row - 1);
+        });
+        self.entries.extend_from_slice(entries);
+        if self.rows.format.delays == DelayFormat::Each {
+            self.delays.extend(delays.iter().map(|&delay| delay as u16));
         }
-        index.extend(first, &self.ends);
-        self.rows.synapses += synapses.len() as u64;
+    }
+
+    pub fn add_one(&mut self, synapse: &TileSynapse) {
+        self.add(&[synapse.source], &[synapse.delay], &[synapse.entry]);
     }
 
     pub fn finish(mut self) -> StoredRows {
+        self.write_rows();
         assert!(u32::try_from(self.rows.words.len()).is_ok(), "a block's stored rows outgrew their index");
         self.rows.words.extend([0; 2 * LANES]);
         self.rows
     }
-}
 
-fn push_entries(row: &[(u32, u16)], entry_words: usize, words: &mut Vec<u16>) {
-    let start = words.len();
-    words.resize(start + entry_words * row.len(), 0);
-    (0..)
-        .zip(row)
-        .for_each(|(place, (entry, _))| write_entry(*entry, entry_words, place, &mut words[start..]));
-}
+    fn write_rows(&mut self) {
+        if self.cells.is_empty() {
+            return;
+        }
+        self.places.clear();
+        self.places.resize(self.sources.len() * self.cells_in_row as usize, 0);
+        let counts = &mut self.places[..];
+        self.cells.iter().for_each(|&cell| counts[cell as usize] += 1);
 
-fn push_runs(row: &[(u32, u16)], entry_words: usize, places: &mut Vec<usize>, words: &mut Vec<u16>) {
-    let (shortest, longest) =
-        row.iter().fold((u16::MAX, 0), |(least, most), &(_, delay)| (least.min(delay), most.max(delay)));
-    places.clear();
-    places.resize(usize::from(longest - shortest) + 1, 0);
-    row.iter().for_each(|(_, delay)| places[usize::from(delay - shortest)] += 1);
+        let first_word = self.rows.words.len();
+        self.lengths.clear();
+        dispatch!(self.rows.level, _simd => match self.rows.format.delays {
+            DelayFormat::Runs => self.lay_out_runs(),
+            DelayFormat::Shared | DelayFormat::Each => self.lay_out_plain_rows(),
+        });
+        let (words, cells) = (&mut self.rows.words[first_word..], &self.cells[..]);
+        match self.rows.format.entry_words {
+            1 => scatter(cells, &self.entries, |entry| [entry as u16], &mut self.places, words),
+            _ => scatter(cells, &self.entries, bytemuck::cast::<_, [u16; 2]>, &mut self.places, words),
+        }
+        scatter(cells, &self.delays, |delay| [delay], &mut self.delay_places, words);
 
-    let runs = places.iter().map(|count| count.div_ceil(LANES)).sum::<usize>() as u32;
-    words.extend([runs as u16, (runs >> 16) as u16]);
-    let mut total = 0;
-    for (delay, place) in (shortest..).zip(places.iter_mut()) {
-        let count = std::mem::replace(place, total);
-        total += count;
-        let header = |before: usize| delay << RUN_LENGTH_BITS | (LANES.min(count - before) - 1) as u16;
-        words.extend((0..count).step_by(LANES).map(header));
+        self.rows.index.extend(self.sources.start, &self.lengths);
+        self.rows.synapses += cells.len() as u64;
+        self.cells.clear();
+        self.entries.clear();
+        self.delays.clear();
     }
-    let start = words.len();
-    words.resize(start + entry_words * row.len(), 0);
-    for &(entry, delay) in row {
-        let place = &mut places[usize::from(delay - shortest)];
-        write_entry(entry, entry_words, *place, &mut words[start..]);
-        *place += 1;
+
+    /// Makes room for the rows, finds their lengths, and turns the counts of their cells into places.
+    #[inline(always)]
+    fn lay_out_plain_rows(&mut self) {
+        let Self { rows: StoredRows { format, words, .. }, places, delay_places, lengths, .. } = self;
+        let entry_words = format.entry_words as u32;
+        let synapse_words = entry_words + u32::from(format.delays == DelayFormat::Each);
+        lengths.extend(places.iter().map(|count| count * synapse_words));
+        delay_places.clear();
+        delay_places.extend(places.iter().map(|count| count * entry_words));
+        let mut next = 0;
+        for ((place, delay_place), length) in places.iter_mut().zip(delay_places).zip(lengths) {
+            (*place, *delay_place) = (next, next + *delay_place);
+            next += *length;
+        }
+        words.resize(words.len() + next as usize, 0);
+    }
+
+    /// The same for rows in runs, whose headers it writes too.
+    #[inline(always)]
+    fn lay_out_runs(&mut self) {
+        let Self { rows: StoredRows { format, words, .. }, places, lengths, .. } = self;
+        let (entry_words, cells_in_row) = (format.entry_words as u32, self.cells_in_row as usize);
+        for counts in places.chunks(cells_in_row) {
+            let synapses: u32 = counts.iter().sum();
+            lengths.push(if synapses > 0 { 2 + count_runs(counts) + synapses * entry_words } else { 0 });
+        }
+        let (first_word, mut next) = (words.len(), 0);
+        words.resize(first_word + lengths.iter().sum::<u32>() as usize, 0);
+        for (cells, _) in places.chunks_mut(cells_in_row).zip(lengths).filter(|(_, length)| **length > 0) {
+            next += write_headers(cells, self.shortest, &mut words[first_word + next as usize..]);
+            cells.iter_mut().for_each(|cell| next += entry_words * std::mem::replace(cell, next));
+        }
     }
 }
 
 #[inline(always)]
-fn write_entry(entry: u32, entry_words: usize, place: usize, words: &mut [u16]) {
-    match entry_words {
-        1 => words[place] = entry as u16,
-        _ => words[2 * place..][..2].copy_from_slice(&bytemuck::cast::<u32, [u16; 2]>(entry)),
+fn count_runs(counts: &[u32]) -> u32 {
+    counts.iter().map(|count| count.div_ceil(LANES as u32)).sum()
+}
+
+/// Begins a `row` that has so many synapses of each delay from the `shortest` on. Says how many words that took.
+#[inline(always)]
+fn write_headers(counts: &[u32], shortest: Step, row: &mut [u16]) -> u32 {
+    const FULL: u32 = LANES as u32;
+    let mut len = 2;
+    for (delay, mut count) in (shortest..).zip(counts.iter().copied()) {
+        let header = |run: u32| (delay << RUN_LENGTH_BITS | run.wrapping_sub(1) % FULL) as u16;
+        while count > FULL {
+            row[len] = header(FULL);
+            (len, count) = (len + 1, count - FULL);
+        }
+        // For a delay without synapses this is overwritten later, which is quicker than a test.
+        row[len] = header(count);
+        len += usize::from(count > 0);
+    }
+    let runs = len as u32 - 2;
+    row[..2].copy_from_slice(&[runs as u16, (runs >> 16) as u16]);
+    len as u32
+}
+
+/// Writes each item at the next place of its cell.
+#[inline(never)]
+fn scatter<T: Copy, const WORDS: usize>(
+    cells: &[u32],
+    items: &[T],
+    words_of: impl Fn(T) -> [u16; WORDS],
+    places: &mut [u32],
+    words: &mut [u16],
+) {
+    for (&cell, &item) in cells.iter().zip(items) {
+        let place = places[cell as usize];
+        places[cell as usize] = place + WORDS as u32;
+        words[place as usize..place as usize + WORDS].copy_from_slice(&words_of(item));
     }
 }
