@@ -1,5 +1,8 @@
-//! Consecutive neurons of one population with all their input, and what a thread can do to them.
+//! Neurons that take their steps together, with all their input, and what a thread can do to them.
+//!
+//! Mostly they are consecutive neurons of one population. Small populations share a block, each as a [`Part`].
 
+use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -8,11 +11,10 @@ use std::time::Instant;
 use crossbeam_utils::CachePadded;
 use ranvier_model::{NeuronStates, Step};
 
-use crate::delivery::{self, Inputs, PartialInput, Role, STEPS_AHEAD, SpikeHistory};
-use crate::hints::Prefetcher;
+use crate::delivery::{self, Horizon, Inputs, JointProgress, PartialInput, Role, STEPS_AHEAD, SpikeHistory};
 use crate::lock::lock;
 use crate::neurons::{self, Neurons};
-use crate::sums::FixedPointScale;
+use crate::sums::{FixedPointScale, Sums};
 
 /// Reading the clock would cost a tiny network much of its time, so a small block times only one step in so many.
 /// A prime is out of step with the batches of any input.
@@ -21,18 +23,28 @@ const TIMED_EVERY: Step = 17;
 const LARGE_STEP_EVENTS: u64 = 8000;
 
 pub struct Block {
-    pub inputs: Inputs,
-    scale: FixedPointScale,
-    /// Where its spikes go if any block of this engine needs them, and its number among the blocks there.
-    output: Option<(Arc<SpikeHistory>, usize)>,
+    pub parts: Vec<Part>,
+    /// Where it tells the histories of several parts how far they are complete.
+    joint: Option<Arc<JointProgress>>,
+    horizon: Horizon,
     /// How many steps it usually takes at once.
     stride: Step,
     progress: CachePadded<Progress>,
-    neurons: CachePadded<Mutex<Neurons>>,
-    /// The input of step `s` is gathered at `s % STEPS_AHEAD`.
-    coming: [CachePadded<ComingStep>; STEPS_AHEAD as usize],
-    saved: Mutex<Option<NeuronStates>>,
+    /// Of each part.
+    neurons: CachePadded<Mutex<Vec<Neurons>>>,
+    /// The input of step `s` is gathered at `s % STEPS_AHEAD`. Several parts bring too little each to be prepared,
+    /// and then this is empty.
+    coming: Vec<CachePadded<ComingStep>>,
+    saved: Mutex<Vec<NeuronStates>>,
     pub counters: CachePadded<Counters>,
+}
+
+/// What joins a block's neurons of one population to the network.
+pub struct Part {
+    pub inputs: Inputs,
+    pub scale: FixedPointScale,
+    /// Where their spikes go if any block of this engine needs them, and the block's number among those there.
+    pub output: Option<(Arc<SpikeHistory>, usize)>,
 }
 
 /// What threads look at to choose their work.
@@ -61,6 +73,8 @@ pub struct Counters {
 pub struct Scratch {
     delivery: delivery::Scratch,
     neurons: neurons::Scratch,
+    /// Room for the sums of several steps.
+    all_sums: Vec<Sums>,
     /// Whether a block's state has left the cache by the time that the thread comes back to it. If so, it is
     /// fetched while the block's input is added up.
     state_exceeds_cache: bool,
@@ -80,22 +94,19 @@ pub struct Advanced {
 }
 
 impl Block {
-    pub fn new(
-        neurons: Neurons,
-        inputs: Inputs,
-        scale: FixedPointScale,
-        output: Option<(Arc<SpikeHistory>, usize)>,
-        start: Step,
-    ) -> Self {
-        let coming = std::array::from_fn(|place| {
-            let step = start + 1 + (place as Step).wrapping_sub(start + 1) % STEPS_AHEAD;
-            ComingStep { input: Mutex::new(inputs.nothing_yet(step)), prepared_at: 0.into() }.into()
-        });
+    pub fn new(parts: Vec<(Part, Neurons)>, joint: Option<Arc<JointProgress>>, start: Step) -> Self {
+        let (parts, neurons): (Vec<_>, Vec<_>) = parts.into_iter().unzip();
+        let coming = |place: Step| {
+            let step = start + 1 + place.wrapping_sub(start + 1) % STEPS_AHEAD;
+            ComingStep { input: Mutex::new(parts[0].inputs.nothing_yet(step)), prepared_at: 0.into() }.into()
+        };
+        let coming = if parts.len() == 1 { (0..STEPS_AHEAD).map(coming).collect() } else { Vec::new() };
+        let horizon = Horizon::of(parts.iter().map(|part| &part.inputs));
         Self {
-            stride: inputs.lookahead().map_or(0, |steps| steps.min(STEPS_AHEAD)),
-            inputs,
-            scale,
-            output,
+            stride: horizon.lookahead().map_or(0, |steps| steps.min(STEPS_AHEAD)),
+            parts,
+            joint,
+            horizon,
             progress: Progress { step: start.into(), ..Progress::default() }.into(),
             neurons: Mutex::new(neurons).into(),
             coming,
@@ -104,17 +115,17 @@ impl Block {
         }
     }
 
-    pub fn neurons(&self) -> MutexGuard<'_, Neurons> {
+    pub fn neurons(&self) -> MutexGuard<'_, Vec<Neurons>> {
         lock(&self.neurons)
     }
 
     /// Copies the state of its neurons, for [`Self::take_saved`].
     pub fn save(&self) {
-        *lock(&self.saved) = Some(self.neurons().save());
+        *lock(&self.saved) = self.neurons().iter().map(Neurons::save).collect();
     }
 
-    pub fn take_saved(&self) -> Option<NeuronStates> {
-        lock(&self.saved).take()
+    pub fn take_saved(&self) -> Vec<NeuronStates> {
+        std::mem::take(&mut lock(&self.saved))
     }
 
     /// The last step that it has taken.
@@ -129,9 +140,7 @@ impl Block {
 
     /// Whether it can take a step, at most `until`, and nobody is doing so.
     pub fn is_ready(&self, until: Step) -> bool {
-        self.step() < until
-            && !self.progress.is_advancing.load(Relaxed)
-            && self.step() < self.inputs.horizon()
+        self.step() < until && !self.progress.is_advancing.load(Relaxed) && self.step() < self.horizon.step()
     }
 
     /// Takes all steps through `until` that the known spikes allow. `None` if there are none, or if another
@@ -140,48 +149,91 @@ impl Block {
         if !self.is_ready(until) || self.progress.is_advancing.swap(true, Acquire) {
             return None;
         }
-        let steps = self.step() + 1..=until.min(self.inputs.horizon());
+        let steps = self.step() + 1..=until.min(self.horizon.step());
         let advanced = (!steps.is_empty()).then(|| {
-            let (mut neurons, last) = (self.neurons(), *steps.end());
-            let before = neurons.spikes.len();
-            scratch.delivery.weights.prefetcher =
-                if scratch.state_exceeds_cache { neurons.prefetcher() } else { Prefetcher::default() };
-            let events: u64 = steps.clone().map(|step| self.take_step(step, &mut neurons, scratch)).sum();
-            let write = |(history, writer): &(Arc<SpikeHistory>, usize)| {
-                history.write_block(*writer, &neurons.spikes[before..], last)
-            };
-            let completed_a_step = self.output.as_ref().is_some_and(write);
-
+            let (last, mut neurons) = (*steps.end(), self.neurons());
+            let (mut events, mut work, mut completed_a_step) = (0, 0, false);
+            if self.joint.is_some() {
+                Inputs::prefetch_spikes(self.parts.iter().map(|part| &part.inputs), *steps.start());
+            }
+            for (part, neurons) in self.parts.iter().zip(&mut *neurons) {
+                let before = neurons.spikes.len();
+                events += match self.joint {
+                    None => self.take_prepared_steps(steps.clone(), part, neurons, scratch),
+                    Some(_) => self.take_small_steps(steps.clone(), part, neurons, scratch),
+                };
+                if let Some((history, writer)) = &part.output {
+                    completed_a_step |=
+                        history.write_block(*writer, &neurons.spikes[before..], steps.clone());
+                }
+                work += neurons.len() as u64 / 2;
+            }
+            if let Some(joint) = &self.joint {
+                self.progress.step.store(last, Release);
+                joint.publish(last);
+            }
             self.counters.synaptic_events.fetch_add(events, Relaxed);
-            let work = events / steps.count() as u64 + neurons.len() as u64 / 2;
-            self.progress.is_large.store(work >= LARGE_STEP_EVENTS, Relaxed);
+            self.progress.is_large.store(work + events / steps.count() as u64 >= LARGE_STEP_EVENTS, Relaxed);
             Advanced { step: last, completed_a_step }
         });
         self.progress.is_advancing.store(false, Release);
         advanced
     }
 
-    /// Gives the number of synaptic events that arrived.
-    fn take_step(&self, step: Step, neurons: &mut Neurons, scratch: &mut Scratch) -> u64 {
-        let coming = &self.coming[(step % STEPS_AHEAD) as usize];
-        let mut partial = lock(&coming.input);
-        let mut sums = self.timed(step, &self.counters.deliver_ns, || {
-            self.inputs.finish(&mut partial, &mut scratch.delivery)
-        });
-        coming.prepared_at.store(0, Relaxed);
-        drop(partial);
-        self.timed(step, &self.counters.update_ns, || {
-            neurons.step(
-                step,
-                &mut sums,
-                self.scale,
-                &mut scratch.neurons,
-                &mut scratch.delivery.weights.prefetcher,
-            )
-        });
-        self.progress.step.store(step, Release);
-        let events = sums.events;
-        scratch.delivery.sums.give_back(sums);
+    /// Takes `steps` of the only part, with what has been prepared of them. Gives the number of events that arrived.
+    fn take_prepared_steps(
+        &self,
+        steps: RangeInclusive<Step>,
+        part: &Part,
+        neurons: &mut Neurons,
+        scratch: &mut Scratch,
+    ) -> u64 {
+        if scratch.state_exceeds_cache {
+            scratch.delivery.weights.prefetcher = neurons.prefetcher();
+        }
+        let mut events = 0;
+        for step in steps {
+            let coming = &self.coming[(step % STEPS_AHEAD) as usize];
+            let mut partial = lock(&coming.input);
+            let sums = self.timed(step, &self.counters.deliver_ns, || {
+                part.inputs.finish(&mut partial, &mut scratch.delivery)
+            });
+            coming.prepared_at.store(0, Relaxed);
+            drop(partial);
+            events +=
+                self.timed(step, &self.counters.update_ns, || part.update(step, sums, neurons, scratch));
+            self.progress.step.store(step, Release);
+        }
+        events
+    }
+
+    /// The same for one of several parts. Each is so small that the input of a few steps is best gathered at once.
+    fn take_small_steps(
+        &self,
+        steps: RangeInclusive<Step>,
+        part: &Part,
+        neurons: &mut Neurons,
+        scratch: &mut Scratch,
+    ) -> u64 {
+        let (mut events, mut all_sums) = (0, std::mem::take(&mut scratch.all_sums));
+        for first in steps.clone().step_by(STEPS_AHEAD as usize) {
+            let few = first..=(first + STEPS_AHEAD - 1).min(*steps.end());
+            // If one of these steps is a sample for the clock, it is timed with the others, and counts for less.
+            let weight = if few.clone().any(is_sample) {
+                TIMED_EVERY as f32 / few.clone().count() as f32
+            } else {
+                0.0
+            };
+            timed(weight, &self.counters.deliver_ns, || {
+                part.inputs.gather(few.clone(), &mut all_sums, &mut scratch.delivery)
+            });
+            timed(weight, &self.counters.update_ns, || {
+                for (step, sums) in few.zip(all_sums.drain(..)) {
+                    events += part.update(step, sums, neurons, scratch);
+                }
+            });
+        }
+        scratch.all_sums = all_sums;
         events
     }
 
@@ -190,10 +242,11 @@ impl Block {
     /// While the block waits, that is one of the steps that it will take next, whenever more spikes are known.
     /// While another thread advances it, any later step will do, once: that is how threads share a busy block.
     pub fn prepare(&self, role: Role, scratch: &mut Scratch) -> bool {
-        if role == Role::Guest && !self.inputs.can_be_shared() {
+        let [Part { inputs, .. }] = &self.parts[..] else { return false };
+        if role == Role::Guest && !inputs.can_be_shared() {
             return false;
         }
-        let (now, horizon) = (self.step(), self.inputs.horizon());
+        let (now, horizon) = (self.step(), self.horizon.step());
         let is_advancing = self.progress.is_advancing.load(Relaxed);
         let steps = if is_advancing && self.stride > 0 {
             now + 2..=now + STEPS_AHEAD
@@ -209,7 +262,7 @@ impl Block {
             {
                 coming.prepared_at.store(horizon, Relaxed);
                 self.timed(partial.step, &self.counters.deliver_ns, || {
-                    self.inputs.prepare(role, &mut partial, &mut scratch.delivery)
+                    inputs.prepare(role, &mut partial, &mut scratch.delivery)
                 });
                 return true;
             }
@@ -220,12 +273,34 @@ impl Block {
     /// Does some `work` of `step`, and adds its time to `total_ns`, or else its share of a sample's.
     #[inline]
     fn timed<T>(&self, step: Step, total_ns: &AtomicU64, work: impl FnOnce() -> T) -> T {
-        let weight = if self.is_large() { 1 } else { TIMED_EVERY * Step::from(step % TIMED_EVERY == 1) };
-        let began = (weight > 0).then(Instant::now);
-        let result = work();
-        if let Some(began) = began {
-            total_ns.fetch_add((began.elapsed() * weight).as_nanos() as u64, Relaxed);
-        }
-        result
+        let weight = if self.is_large() { 1 } else { TIMED_EVERY * Step::from(is_sample(step)) };
+        timed(weight as f32, total_ns, work)
     }
+}
+
+impl Part {
+    /// Has its `neurons` take a step. Gives the number of synaptic events in its `sums`.
+    #[inline]
+    fn update(&self, step: Step, mut sums: Sums, neurons: &mut Neurons, scratch: &mut Scratch) -> u64 {
+        let Scratch { delivery, neurons: own_scratch, .. } = scratch;
+        neurons.step(step, &mut sums, self.scale, own_scratch, &mut delivery.weights.prefetcher);
+        let events = sums.events;
+        delivery.sums.give_back(sums);
+        events
+    }
+}
+
+fn is_sample(step: Step) -> bool {
+    step % TIMED_EVERY == 1
+}
+
+/// Does some `work`, and adds its time to `total_ns` with a `weight`, unless that is 0.
+#[inline]
+fn timed<T>(weight: f32, total_ns: &AtomicU64, work: impl FnOnce() -> T) -> T {
+    let began = (weight > 0.0).then(Instant::now);
+    let result = work();
+    if let Some(began) = began {
+        total_ns.fetch_add((began.elapsed().as_nanos() as f32 * weight) as u64, Relaxed);
+    }
+    result
 }

@@ -14,10 +14,10 @@ use std::time::Duration;
 
 use ranvier_model::{Network, NeuronId, NeuronStates, Sample, Spike, Step};
 
-use self::block::{Block, Counters, Scratch};
+use self::block::{Block, Counters, Part, Scratch};
 use self::scheduler::{Scheduler, Worker};
 use self::sources::{LONGEST_ADVANCE, Sources};
-use crate::delivery::{BufferSize, InputsBuilder};
+use crate::delivery::{BufferSize, InputsBuilder, KnownWeights};
 use crate::layout::{self, Layout, Piece};
 use crate::neurons::Neurons;
 use crate::{BuildError, Checkpoint, Config, Engine, Tally};
@@ -45,7 +45,7 @@ impl CpuEngine {
             (Layout::new(&network, owned, config), checkpoint.map_or(0, |checkpoint| checkpoint.step));
         let (sources, level) = (Sources::new(&network, &layout, step), config.instructions.level());
         let histories = sources.histories();
-        let build_piece = |(piece, buffers): (&Piece, BufferSize)| {
+        let build_piece = |piece: &Piece, buffers: BufferSize, weights: &mut KnownWeights| {
             let Piece { population, ref blocks, blocks_before } = *piece;
             let (specs, scale) = (&layout.inputs[&population], layout.scale(&network, population));
             let builder = InputsBuilder {
@@ -60,31 +60,35 @@ impl CpuEngine {
             };
             let parts = Neurons::build(level, &network, seed, population, blocks)
                 .into_iter()
-                .zip(builder.build(specs, blocks)?);
-            let block = |(nth, (mut neurons, inputs)): (usize, (Neurons, _))| {
+                .zip(builder.build(specs, blocks, weights)?);
+            let part = |(nth, (mut neurons, inputs)): (usize, (Neurons, _))| {
                 checkpoint.map_or(Ok(()), |checkpoint| neurons.load(checkpoint.states))?;
-                Ok(Block::new(
-                    neurons,
-                    inputs,
-                    scale,
-                    histories.get(&population).map(|history| (Arc::clone(history), blocks_before + nth)),
-                    step,
-                ))
+                let output =
+                    histories.get(&population).map(|history| (Arc::clone(history), blocks_before + nth));
+                Ok((Part { inputs, scale, output }, neurons))
             };
-            parts.enumerate().map(block).collect::<Result<Vec<_>, BuildError>>()
+            parts.enumerate().map(part).collect::<Result<Vec<_>, BuildError>>()
         };
-        let shares = in_parallel(&layout.shares, |pieces| {
-            pieces
-                .iter()
-                .zip(layout.buffer_sizes(&network, pieces, config))
-                .map(build_piece)
-                .collect::<Result<Vec<_>, _>>()
+        let shares = in_parallel(&layout.shares, |share| {
+            let mut buffers = layout.buffer_sizes(&network, share, config).into_iter();
+            let (mut blocks, mut weights) = (Vec::new(), KnownWeights::default());
+            for group in layout::groups(&network, share) {
+                let mut parts = Vec::new();
+                for (piece, buffers) in group.iter().zip(&mut buffers) {
+                    parts.extend(build_piece(piece, buffers, &mut weights)?);
+                }
+                match sources.joint_progress(group[0].population) {
+                    Some(joint) => blocks.push(Block::new(parts, Some(joint), step)),
+                    None => blocks.extend(parts.into_iter().map(|part| Block::new(vec![part], None, step))),
+                }
+            }
+            Ok(blocks)
         })?;
 
         let (mut blocks, mut workers) = (Vec::new(), Vec::new());
         for (share, pieces) in shares.into_iter().zip(&layout.shares) {
             let first = blocks.len();
-            blocks.extend(share.into_iter().flatten());
+            blocks.extend(share);
             workers.push(Worker::new(
                 first..blocks.len(),
                 Scratch::new(layout::state_exceeds_cache(&network, pieces)),
@@ -109,14 +113,16 @@ impl CpuEngine {
         let mut places = vec![0; steps as usize];
         blocks
             .iter()
-            .flat_map(|block| &block.spikes)
+            .flat_map(|parts| parts.iter().flat_map(|neurons| &neurons.spikes))
             .for_each(|spike| places[(spike.step - now - 1) as usize] += 1);
         let mut end = fired.len();
         for place in &mut places {
             end += std::mem::replace(place, end);
         }
         fired.resize(end, Spike { step: 0, neuron: 0 });
-        for spike in blocks.iter_mut().flat_map(|block| block.spikes.drain(..)) {
+        for spike in
+            blocks.iter_mut().flat_map(|parts| parts.iter_mut().flat_map(|neurons| neurons.spikes.drain(..)))
+        {
             let place = &mut places[(spike.step - now - 1) as usize];
             fired[*place] = spike;
             *place += 1;
@@ -153,25 +159,28 @@ impl Engine for CpuEngine {
 
     fn states(&mut self) -> Vec<NeuronStates> {
         self.scheduler.save(&mut self.own_worker);
-        self.scheduler.blocks.iter().filter_map(Block::take_saved).collect()
+        self.scheduler.blocks.iter().flat_map(Block::take_saved).collect()
     }
 
     fn take_samples(&mut self) -> Vec<Sample> {
         let mut samples = Vec::new();
-        self.scheduler.blocks.iter().for_each(|block| samples.append(&mut block.neurons().samples));
+        for block in &self.scheduler.blocks {
+            block.neurons().iter_mut().for_each(|neurons| samples.append(&mut neurons.samples));
+        }
         samples.sort_by_key(|sample| sample.step);
         samples
     }
 
     fn tally(&self) -> Tally {
         let blocks = || self.scheduler.blocks.iter();
+        let inputs = || blocks().flat_map(|block| &block.parts).map(|part| &part.inputs);
         let total = |counter: fn(&Counters) -> &AtomicU64| {
             blocks().map(|block| counter(&block.counters).load(Relaxed)).sum()
         };
         let mean_time = |total_ns| Duration::from_nanos(total_ns) / (self.threads.len() as u32 + 1);
         Tally {
-            synapses: blocks().map(|block| block.inputs.synapses).sum(),
-            stored_synapses: blocks().map(|block| block.inputs.stored_synapses).sum(),
+            synapses: inputs().map(|inputs| inputs.synapses).sum(),
+            stored_synapses: inputs().map(|inputs| inputs.stored_synapses).sum(),
             synaptic_events: total(|counters| &counters.synaptic_events),
             update: mean_time(total(|counters| &counters.update_ns)),
             deliver: mean_time(total(|counters| &counters.deliver_ns)),

@@ -50,6 +50,19 @@ pub struct InputsBuilder<'a> {
     pub histories: &'a BTreeMap<usize, Arc<SpikeHistory>>,
 }
 
+/// The weights that a thread has made so far. Projections with equal weights share them, which saves cache, and
+/// those onto one block then also share a delay buffer.
+#[derive(Default)]
+pub struct KnownWeights(BTreeMap<String, Arc<Weights>>);
+
+impl KnownWeights {
+    fn get(&mut self, weight: &Value, scale: FixedPointScale) -> Arc<Weights> {
+        // Floats cannot be keys, but they are printed exactly.
+        let known = self.0.entry(format!("{weight:?} {:?}", scale.quantum()));
+        Arc::clone(known.or_insert_with(|| Arc::new(Weights::new(weight, scale))))
+    }
+}
+
 /// The inputs of one block, while they are being made.
 #[derive(Default)]
 struct Parts {
@@ -69,21 +82,19 @@ struct QueueParts {
 
 impl InputsBuilder<'_> {
     /// The inputs of `blocks`, which follow each other and have their edges between tiles.
-    pub fn build(&self, specs: &[InputSpec], blocks: &[Range<NeuronId>]) -> Result<Vec<Inputs>, BuildError> {
+    pub fn build(
+        &self,
+        specs: &[InputSpec],
+        blocks: &[Range<NeuronId>],
+        known_weights: &mut KnownWeights,
+    ) -> Result<Vec<Inputs>, BuildError> {
         let population = &self.network.populations[self.population];
         let local =
             |ids: &Range<NeuronId>| ids.start - population.neurons.start..ids.end - population.neurons.start;
         let mut parts: Vec<Parts> = blocks.iter().map(|_| Parts::default()).collect();
-        // Projections with equal weights share them, and so share a delay buffer.
-        let mut known_weights: Vec<(Value, Arc<Weights>)> = Vec::new();
         for spec in specs {
             let projection = &self.network.projections[spec.projection];
-            let weights = known_weights.iter().find(|(weight, _)| *weight == projection.weight).cloned();
-            let (_, weights) = weights.unwrap_or_else(|| {
-                known_weights
-                    .push((projection.weight, Arc::new(Weights::new(&projection.weight, self.scale))));
-                known_weights[known_weights.len() - 1].clone()
-            });
+            let weights = known_weights.get(&projection.weight, self.scale);
             if let Some(list) = projection.rule.list() {
                 for (block, parts) in blocks.iter().zip(&mut parts) {
                     self.read_list(spec, list, block, &weights, parts)?;

@@ -5,27 +5,36 @@
 //! and the last to finish a step merges them.
 
 use std::collections::VecDeque;
-use std::ops::Range;
-use std::sync::Mutex;
+use std::ops::{Range, RangeInclusive};
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+use std::sync::{Arc, Mutex};
 
 use crossbeam_utils::CachePadded;
 use ranvier_model::{NeuronId, Spike, Step};
 
-use super::spike_ring::{SpikeRing, Spikes};
+use super::spike_ring::{RingWriter, SpikeRing, Spikes};
+use crate::hints;
 use crate::lock::lock;
 
+/// Its fields are in this order so that a reader needs few cache lines.
+#[repr(C)]
 pub struct SpikeHistory {
-    first_neuron: NeuronId,
+    head: CachePadded<Head>,
+    /// If set, this says how far the history is complete, in place of its head.
+    joint: Option<Arc<JointProgress>>,
     /// Sources are counted from the start of the population.
     merged: SpikeRing,
-    head: CachePadded<Head>,
+    first_neuron: NeuronId,
     /// Each block's spikes, and the last step that it has written.
     of_blocks: Vec<SpikeRing>,
     progress: Box<[AtomicU32]>,
     /// The step at which the blocks began.
     start: Step,
+    /// The step after which it has spikes.
+    pub origin: Step,
+    /// The most steps that it holds.
+    depth: Step,
     remote: CachePadded<Mutex<Remote>>,
 }
 
@@ -37,8 +46,24 @@ struct Head {
     last_active: AtomicU32,
 }
 
+/// The step through which the histories of all populations of one block are complete.
+///
+/// A word that one core writes and others read has to travel between them. For many small populations that takes
+/// longer than their steps do, unless they share the word.
+#[derive(Default)]
+pub struct JointProgress(CachePadded<AtomicU32>);
+
+impl JointProgress {
+    /// Call once each of the histories has all spikes through `step`.
+    pub fn publish(&self, step: Step) {
+        self.0.store(step, Release);
+    }
+}
+
 /// What the engine's caller has said. Its lock is also held for merging.
 struct Remote {
+    /// The last step that has been merged.
+    merged_through: Step,
     /// The spikes of other ranks in each step after the last complete one.
     pending: VecDeque<Vec<u32>>,
     /// The last step for which they are all there.
@@ -50,24 +75,49 @@ struct Remote {
 impl SpikeHistory {
     /// A history whose so many `blocks` begin after the step `start`. The spikes of the `reach` steps before that
     /// come as those of other ranks do. No window will end more than `lead` steps after the blocks' last step.
-    pub fn new(first_neuron: NeuronId, blocks: usize, start: Step, reach: Step, lead: Step) -> Self {
+    pub fn new(
+        first_neuron: NeuronId,
+        blocks: usize,
+        start: Step,
+        reach: Step,
+        lead: Step,
+        joint: Option<Arc<JointProgress>>,
+    ) -> Self {
         let origin = start.saturating_sub(reach);
         Self {
             first_neuron,
             merged: SpikeRing::new(reach + lead),
             head: Head { complete: origin.into(), last_active: origin.into() }.into(),
+            joint,
             of_blocks: (0..blocks).map(|_| SpikeRing::new(reach + lead)).collect(),
             progress: (0..blocks).map(|_| AtomicU32::new(start)).collect(),
             start,
-            remote: Mutex::new(Remote { pending: VecDeque::new(), through: origin, window: origin..origin })
-                .into(),
+            origin,
+            depth: reach + lead,
+            remote: Mutex::new(Remote {
+                merged_through: origin,
+                pending: VecDeque::new(),
+                through: origin,
+                window: origin..origin,
+            })
+            .into(),
         }
     }
 
     /// The last step whose spikes are all here.
     #[inline]
     pub fn complete(&self) -> Step {
-        self.head.complete.load(Acquire)
+        self.complete_word().load(Acquire)
+    }
+
+    /// Equal for histories that are always complete through the same step.
+    pub fn progress_id(&self) -> usize {
+        std::ptr::from_ref(self.complete_word()).addr()
+    }
+
+    #[inline]
+    fn complete_word(&self) -> &AtomicU32 {
+        self.joint.as_ref().map_or(&self.head.complete, |joint| &joint.0)
     }
 
     /// The spikes stamped later than `after` and at most `through`, which must be complete.
@@ -80,19 +130,41 @@ impl SpikeHistory {
         }
     }
 
-    /// Adds the spikes of a block's next steps, in order and `through` a step. Says whether that completes any.
-    pub fn write_block(&self, block: usize, mut spikes: &[Spike], through: Step) -> bool {
-        let last = self.progress[block].load(Acquire);
-        let mut writer = self.of_blocks[block].writer(self.complete().max(self.start), last);
-        for step in last + 1..=through {
+    pub fn prefetch_head(&self) {
+        hints::prefetch(std::slice::from_ref(&self.head), 0);
+    }
+
+    /// Asks for the memory of the spikes after a step, if there are any.
+    #[inline]
+    pub fn prefetch_after(&self, step: Step) {
+        if self.head.last_active.load(Relaxed) > step {
+            self.merged.prefetch(step);
+        }
+    }
+
+    /// Adds the spikes of a block's next `steps`, in order. Says whether that completes any.
+    pub fn write_block(&self, block: usize, spikes: &[Spike], steps: RangeInclusive<Step>) -> bool {
+        let (last, through) = (steps.start() - 1, *steps.end());
+        if self.joint.is_some() {
+            // The block has the whole population, so there is nothing to merge.
+            let expired = last.saturating_sub(self.depth).max(self.origin);
+            self.write(self.merged.writer(expired, last), spikes, steps);
+            spikes.last().inspect(|spike| self.head.last_active.store(spike.step, Relaxed));
+            return true;
+        }
+        self.write(self.of_blocks[block].writer(self.complete().max(self.start), last), spikes, steps);
+        // Of blocks that finish at the same moment, at least one sees that all have.
+        self.progress[block].store(through, SeqCst);
+        self.least_progress() > last && self.merge(&mut lock(&self.remote))
+    }
+
+    fn write(&self, mut writer: RingWriter, mut spikes: &[Spike], steps: RangeInclusive<Step>) {
+        for step in steps {
             let these;
             (these, spikes) = spikes.split_at(spikes.partition_point(|spike| spike.step <= step));
             writer.extend(these.iter().map(|spike| spike.neuron - self.first_neuron));
             writer.end_step();
         }
-        // Of blocks that finish at the same moment, at least one sees that all have.
-        self.progress[block].store(through, SeqCst);
-        self.least_progress() > last && self.merge(&mut lock(&self.remote))
     }
 
     /// Adds other ranks' spikes of one step.
@@ -100,9 +172,9 @@ impl SpikeHistory {
     /// # Panics
     /// If that step was complete already.
     pub fn write_remote(&self, step: Step, spikes: &[Spike]) {
-        let (mut remote, complete) = (lock(&self.remote), self.complete());
+        let mut remote = lock(&self.remote);
         assert!(step > remote.through, "a spike of step {step} came late: a step was taken on partial input");
-        let place = (step - complete - 1) as usize;
+        let place = (step - remote.merged_through - 1) as usize;
         if remote.pending.len() <= place {
             remote.pending.resize(place + 1, Vec::new());
         }
@@ -124,7 +196,7 @@ impl SpikeHistory {
     /// Makes the steps readable whose spikes are all there, and says whether there were any.
     fn merge(&self, remote: &mut Remote) -> bool {
         let (last, through) =
-            (self.complete(), self.least_progress().min(remote.through).min(remote.window.end));
+            (remote.merged_through, self.least_progress().min(remote.through).min(remote.window.end));
         if through <= last {
             return false;
         }
@@ -143,7 +215,10 @@ impl SpikeHistory {
                 self.head.last_active.store(step, Relaxed);
             }
         }
-        self.head.complete.store(through, Release);
+        remote.merged_through = through;
+        if self.joint.is_none() {
+            self.head.complete.store(through, Release);
+        }
         true
     }
 }

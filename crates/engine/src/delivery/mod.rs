@@ -13,19 +13,22 @@
 mod build;
 mod delay_buffer;
 mod history;
+mod horizon;
 mod input;
 mod queue;
 mod spike_ring;
 mod stored;
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use fearless_simd::Level;
 use ranvier_model::Step;
 
-pub use self::build::{InputSpec, InputsBuilder};
+pub use self::build::{InputSpec, InputsBuilder, KnownWeights};
 pub use self::delay_buffer::{BufferSize, DelayBuffer, Sorter};
-pub use self::history::SpikeHistory;
+pub use self::history::{JointProgress, SpikeHistory};
+pub use self::horizon::Horizon;
 use self::input::DirectInput;
 use self::queue::InputQueue;
 pub use self::stored::{DelayFormat, Format};
@@ -91,21 +94,6 @@ pub struct Scratch {
 }
 
 impl Inputs {
-    /// The last step for which all spikes that matter are known.
-    #[inline]
-    pub fn horizon(&self) -> Step {
-        self.sources
-            .iter()
-            .map(|(history, lookahead)| history.complete() + lookahead)
-            .min()
-            .unwrap_or(Step::MAX)
-    }
-
-    /// The fewest steps from any spike to the block's sums, if it has any input.
-    pub fn lookahead(&self) -> Option<Step> {
-        self.sources.iter().map(|(_, lookahead)| *lookahead).min()
-    }
-
     pub fn nothing_yet(&self, step: Step) -> PartialInput {
         PartialInput { step, sums: None, added_through: vec![0; self.direct.len()] }
     }
@@ -126,6 +114,34 @@ impl Inputs {
         self.queues.iter().for_each(|queue| queue.add(&self.shape, partial.step, &mut sums, scratch));
         partial.step += STEPS_AHEAD;
         sums
+    }
+
+    /// Appends to `all_sums` the whole input of each of `steps`, which are within the horizon and of which nothing
+    /// has been prepared.
+    pub fn gather(&self, steps: RangeInclusive<Step>, all_sums: &mut Vec<Sums>, scratch: &mut Scratch) {
+        for step in steps.clone() {
+            let mut sums = self.shape.sums(&mut scratch.sums);
+            for input in &self.direct {
+                input.add(
+                    self.shape.level,
+                    step,
+                    &mut 0,
+                    &mut sums,
+                    &mut scratch.wiring,
+                    &mut scratch.weights,
+                );
+            }
+            all_sums.push(sums);
+        }
+        self.queues.iter().for_each(|queue| queue.add_steps(&self.shape, *steps.start(), all_sums, scratch));
+    }
+
+    /// Asks for what other cores have written about the spikes that `step` is the first to need. Those of many small
+    /// populations come together then, and not one after the other.
+    pub fn prefetch_spikes<'a>(all: impl Iterator<Item = &'a Self> + Clone, step: Step) {
+        let sources = || all.clone().flat_map(|inputs| &inputs.sources);
+        sources().for_each(|(history, _)| history.prefetch_head());
+        sources().for_each(|(history, lookahead)| history.prefetch_after(step.saturating_sub(lookahead + 1)));
     }
 
     /// Whether a guest has anything to prepare.

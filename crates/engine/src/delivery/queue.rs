@@ -41,7 +41,7 @@ impl InputQueue {
         receptor: Receptor,
         buffer: DelayBuffer,
     ) -> Self {
-        let buffered_through = inputs.iter().map(|input| input.history.complete()).collect();
+        let buffered_through = inputs.iter().map(|input| input.history.origin).collect();
         let state = State { buffer, overflow: BTreeMap::new(), buffered_through, horizon: 0 };
         Self { inputs, weights, receptor, state: Mutex::new(state) }
     }
@@ -51,7 +51,18 @@ impl InputQueue {
         self.add_locked(&mut lock(&self.state), block, step, sums, scratch);
     }
 
-    /// The same, unless another thread is at the queue.
+    /// The same for the sums of each step from the `first` on.
+    pub fn add_steps(&self, block: &BlockShape, first: Step, all_sums: &mut [Sums], scratch: &mut Scratch) {
+        let mut state = lock(&self.state);
+        for (step, sums) in (first..).zip(all_sums) {
+            if state.horizon < step {
+                self.fill(block, step, &mut state, scratch);
+            }
+            self.drain(&mut state, block, step, sums, scratch);
+        }
+    }
+
+    /// As [`Self::add`], unless another thread is at the queue.
     pub fn add_unless_busy(&self, block: &BlockShape, step: Step, sums: &mut Sums, scratch: &mut Scratch) {
         if let Ok(mut state) = self.state.try_lock() {
             self.add_locked(&mut state, block, step, sums, scratch);
@@ -67,8 +78,21 @@ impl InputQueue {
         scratch: &mut Scratch,
     ) {
         if state.horizon < step {
+            BufferedInput::prefetch_all(self.inputs.iter().zip(state.buffered_through.iter().copied()), step);
             self.fill(block, step, state, scratch);
         }
+        self.drain(state, block, step, sums, scratch);
+    }
+
+    #[inline(always)]
+    fn drain(
+        &self,
+        state: &mut State,
+        block: &BlockShape,
+        step: Step,
+        sums: &mut Sums,
+        scratch: &mut Scratch,
+    ) {
         let place = state.buffer.place_of(step);
         self.add_up(block, &mut state.buffer, place, sums, &mut scratch.weights);
         if let Some(mut overflow) = state.overflow.remove(&place) {
@@ -90,6 +114,7 @@ impl InputQueue {
 
     /// Buffers the spikes of the inputs that `step` cannot do without. The others wait until it is their turn,
     /// so that each input is handled as seldom as its delays allow, with as many spikes as possible.
+    #[inline(never)]
     fn fill(&self, block: &BlockShape, step: Step, state: &mut State, scratch: &mut Scratch) {
         let State { buffer, overflow, buffered_through, horizon } = state;
         let Scratch { wiring, weights, sorter, sums } = scratch;
@@ -104,7 +129,6 @@ impl InputQueue {
                 );
             }
         };
-        BufferedInput::prefetch_all(self.inputs.iter().zip(buffered_through.iter().copied()), step);
         for (input, after) in self.inputs.iter().zip(&mut *buffered_through) {
             let Some((through, mut spikes)) = input.due(*after, step) else { continue };
             // After a restart, the events that had arrived by then are part of the restored state.

@@ -12,13 +12,15 @@ use crate::hints;
 const FIRST_LEN: usize = 64;
 
 /// Its owner has to tell readers which steps they may ask for, and to order that after the writing.
+#[repr(C)]
 pub struct SpikeRing {
     /// A ring by step: the number of spikes through that step.
     counts: Box<[AtomicU64]>,
-    /// Rings of spikes, each twice as long as the one before, and which is in use. An outgrown ring is kept and
-    /// never changed again, since a reader may still be in it.
-    rings: [OnceLock<Box<[AtomicU64]>>; 32],
+    /// Which of `rings` is in use.
     current: AtomicUsize,
+    /// Rings of spikes, each twice as long as the one before. An outgrown ring is kept and never changed again,
+    /// since a reader may still be in it.
+    rings: [OnceLock<Box<[AtomicU64]>>; 32],
 }
 
 /// Some consecutive spikes of a ring. Each is its step in the high half of a word and its source in the low one.

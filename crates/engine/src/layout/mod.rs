@@ -22,6 +22,10 @@ const SHARE_OF_MEMORY: f64 = 0.7;
 const CACHE_BYTES: f64 = 3e6;
 /// About what its own cache has room for, beside the input of a step.
 const OWN_CACHE_BYTES: usize = 1 << 20;
+/// For so few neurons, finding out whether they can take a step is a good part of taking it.
+const SMALL_POPULATION: usize = 256;
+/// With more small populations in a block, an idle thread would too seldom find one to take over.
+const MOST_JOINED: usize = 16;
 /// A block numbers the words of a projection's stored synapses in 32 bits.
 const MOST_STORED_SYNAPSES: f64 = (1u64 << 30) as f64;
 
@@ -44,6 +48,16 @@ impl Piece {
     fn neurons(&self) -> usize {
         self.blocks.iter().map(Range::len).sum()
     }
+}
+
+/// Cuts a thread's `share` into groups of pieces. The pieces of a group of several are whole small populations,
+/// which take their steps together, as one block.
+pub fn groups<'a>(network: &Network, share: &'a [Piece]) -> impl Iterator<Item = &'a [Piece]> {
+    let is_small = |piece: &Piece| {
+        let neurons = network.populations[piece.population].neurons.len();
+        piece.neurons() == neurons && neurons <= SMALL_POPULATION
+    };
+    share.chunk_by(move |a, b| is_small(a) && is_small(b)).flat_map(|pieces| pieces.chunks(MOST_JOINED))
 }
 
 /// Whether the state of the neurons of a thread's `share` is too large to stay in its core's own cache.
