@@ -65,7 +65,7 @@ pub struct SumsPool(Vec<Sums>);
 
 impl SumsPool {
     /// More come back than go out when other threads prepare steps for this one.
-    const MOST_SPARES: usize = 32;
+    const MOST_SPARES: usize = 10;
 
     pub fn bytes_each(neurons: usize, receptors: usize) -> usize {
         Self::stride(neurons) * receptors * size_of::<i64>()

@@ -21,6 +21,8 @@ use crate::sums::{FixedPointScale, Sums};
 const TIMED_EVERY: Step = 17;
 /// A step with the work of this many events takes far longer than it takes to move a block between cores.
 const LARGE_STEP_EVENTS: u64 = 8000;
+/// With one event for more neurons than this, most cache lines of a step's sums get none.
+const NEURONS_FOR_AN_EVENT: u64 = 8;
 
 pub struct Block {
     pub parts: Vec<Part>,
@@ -53,6 +55,8 @@ struct Progress {
     step: AtomicU32,
     is_advancing: AtomicBool,
     is_large: AtomicBool,
+    /// Whether its last steps had many events for its number of neurons.
+    has_many_events: AtomicBool,
 }
 
 struct ComingStep {
@@ -152,7 +156,7 @@ impl Block {
         let steps = self.step() + 1..=until.min(self.horizon.step());
         let advanced = (!steps.is_empty()).then(|| {
             let (last, mut neurons) = (*steps.end(), self.neurons());
-            let (mut events, mut work, mut completed_a_step) = (0, 0, false);
+            let (mut events, mut size, mut completed_a_step) = (0, 0, false);
             if self.joint.is_some() {
                 Inputs::prefetch_spikes(self.parts.iter().map(|part| &part.inputs), *steps.start());
             }
@@ -166,14 +170,16 @@ impl Block {
                     completed_a_step |=
                         history.write_block(*writer, &neurons.spikes[before..], steps.clone());
                 }
-                work += neurons.len() as u64 / 2;
+                size += neurons.len() as u64;
             }
             if let Some(joint) = &self.joint {
                 self.progress.step.store(last, Release);
                 joint.publish(last);
             }
             self.counters.synaptic_events.fetch_add(events, Relaxed);
-            self.progress.is_large.store(work + events / steps.count() as u64 >= LARGE_STEP_EVENTS, Relaxed);
+            let events_each = events / steps.count() as u64;
+            self.progress.is_large.store(events_each + size / 2 >= LARGE_STEP_EVENTS, Relaxed);
+            self.progress.has_many_events.store(events_each * NEURONS_FOR_AN_EVENT > size, Relaxed);
             Advanced { step: last, completed_a_step }
         });
         self.progress.is_advancing.store(false, Release);
@@ -248,6 +254,7 @@ impl Block {
         }
         let (now, horizon) = (self.step(), self.horizon.step());
         let is_advancing = self.progress.is_advancing.load(Relaxed);
+        let few_events = !self.progress.has_many_events.load(Relaxed);
         let steps = if is_advancing && self.stride > 0 {
             now + 2..=now + STEPS_AHEAD
         } else {
@@ -262,7 +269,7 @@ impl Block {
             {
                 coming.prepared_at.store(horizon, Relaxed);
                 self.timed(partial.step, &self.counters.deliver_ns, || {
-                    inputs.prepare(role, &mut partial, &mut scratch.delivery)
+                    inputs.prepare(role, few_events, &mut partial, &mut scratch.delivery)
                 });
                 return true;
             }

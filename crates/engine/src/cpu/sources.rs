@@ -45,15 +45,10 @@ impl Sources {
         let source = |(population, steps): (usize, SourceSteps)| {
             let own = blocks.get(&population).map_or(&[][..], Vec::as_slice);
             let neurons = &network.populations[population].neurons;
-            let history = Arc::new(SpikeHistory::new(
-                neurons.start,
-                own.len(),
-                start,
-                steps.reach,
-                LONGEST_ADVANCE + STEPS_AHEAD,
-                joints.get(&population).cloned(),
-            ));
             let is_shared = own.iter().map(ExactSizeIterator::len).sum::<usize>() < neurons.len();
+            let (lag, joint) = (if is_shared { steps.lookahead } else { 0 }, joints.get(&population).cloned());
+            let spans = [steps.reach, LONGEST_ADVANCE + STEPS_AHEAD, lag];
+            let history = Arc::new(SpikeHistory::new(neurons.start, own.len(), start, spans, joint));
             (population, Source { history, steps, is_shared, is_joined: joints.contains_key(&population) })
         };
         Self { sources: layout.sources(network).into_iter().map(source).collect(), joints, start }

@@ -74,13 +74,13 @@ struct Remote {
 
 impl SpikeHistory {
     /// A history whose so many `blocks` begin after the step `start`. The spikes of the `reach` steps before that
-    /// come as those of other ranks do. No window will end more than `lead` steps after the blocks' last step.
+    /// come as those of other ranks do. No window will end more than `lead` steps after the blocks' last step, and
+    /// when the window moves, the spikes of other ranks `lag` at most so many steps behind that.
     pub fn new(
         first_neuron: NeuronId,
         blocks: usize,
         start: Step,
-        reach: Step,
-        lead: Step,
+        [reach, lead, lag]: [Step; 3],
         joint: Option<Arc<JointProgress>>,
     ) -> Self {
         let origin = start.saturating_sub(reach);
@@ -89,7 +89,7 @@ impl SpikeHistory {
             merged: SpikeRing::new(reach + lead),
             head: Head { complete: origin.into(), last_active: origin.into() }.into(),
             joint,
-            of_blocks: (0..blocks).map(|_| SpikeRing::new(reach + lead)).collect(),
+            of_blocks: (0..blocks).map(|_| SpikeRing::new(lag + lead)).collect(),
             progress: (0..blocks).map(|_| AtomicU32::new(start)).collect(),
             start,
             origin,

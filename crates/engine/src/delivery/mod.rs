@@ -98,11 +98,16 @@ impl Inputs {
         PartialInput { step, sums: None, added_through: vec![0; self.direct.len()] }
     }
 
-    /// Adds what has become known to `partial`.
-    pub fn prepare(&self, role: Role, partial: &mut PartialInput, scratch: &mut Scratch) {
-        let mut sums = self.add_direct(partial, scratch);
+    /// Adds what has become known to `partial`. If a step has only `few_events`, they stay in their buffers: adding
+    /// them early would save less than another set of sums costs in cache and memory.
+    pub fn prepare(&self, role: Role, few_events: bool, partial: &mut PartialInput, scratch: &mut Scratch) {
         // Buffers in the owner's cache would take longer to move to another core than to work through.
-        for queue in self.queues.iter().filter(|_| role == Role::Owner || !self.shape.has_cached_buffers) {
+        let queues = self.queues.iter().filter(|_| role == Role::Owner || !self.shape.has_cached_buffers);
+        if few_events && self.direct.is_empty() {
+            return queues.for_each(|queue| queue.fill_unless_busy(&self.shape, partial.step, scratch));
+        }
+        let mut sums = self.add_direct(partial, scratch);
+        for queue in queues {
             queue.add_unless_busy(&self.shape, partial.step, &mut sums, scratch);
         }
         partial.sums = Some(sums);

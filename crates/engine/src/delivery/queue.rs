@@ -69,6 +69,13 @@ impl InputQueue {
         }
     }
 
+    /// Only buffers what `step` needs, unless another thread is at the queue.
+    pub fn fill_unless_busy(&self, block: &BlockShape, step: Step, scratch: &mut Scratch) {
+        if let Ok(mut state) = self.state.try_lock() {
+            self.fill_if_due(&mut state, block, step, scratch);
+        }
+    }
+
     fn add_locked(
         &self,
         state: &mut State,
@@ -77,11 +84,16 @@ impl InputQueue {
         sums: &mut Sums,
         scratch: &mut Scratch,
     ) {
+        self.fill_if_due(state, block, step, scratch);
+        self.drain(state, block, step, sums, scratch);
+    }
+
+    #[inline(always)]
+    fn fill_if_due(&self, state: &mut State, block: &BlockShape, step: Step, scratch: &mut Scratch) {
         if state.horizon < step {
             BufferedInput::prefetch_all(self.inputs.iter().zip(state.buffered_through.iter().copied()), step);
             self.fill(block, step, state, scratch);
         }
-        self.drain(state, block, step, sums, scratch);
     }
 
     #[inline(always)]
