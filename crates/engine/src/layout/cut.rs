@@ -15,6 +15,10 @@ const LEAST_SHARE_NS: f64 = 600.0;
 /// Cuts fall on multiples of this within a population, so that vectors are full.
 const FINEST_GRAIN: u32 = 32;
 const GRAIN_BITS: RangeInclusive<u32> = FINEST_GRAIN.ilog2()..=MOST_NEURONS.ilog2();
+/// A block that takes longer than this over a step is worth cutting, so that an idle thread can take a part...
+const LONG_STEP_NS: f64 = 100e3;
+/// ...as long as the parts' fixed costs stay below this share of their work.
+const MOST_OVERHEAD: f64 = 0.03;
 /// Halvings in the search for the shortest step.
 const BISECTIONS: u32 = 12;
 
@@ -30,6 +34,8 @@ struct Stretch {
     /// For each grain, from the finest on: the work on a tile that a thread wastes, on average, at an edge that
     /// falls on a multiple of that grain.
     edge_ns: Vec<f64>,
+    /// The most neurons in one of its blocks: a power of two, and no less than its widest tile has.
+    block_len: u32,
 }
 
 /// One share for each thread that is worth having, and at least one.
@@ -63,16 +69,17 @@ pub fn shares(
     shares.resize(threads, Vec::new());
 
     let mut block_counts = BTreeMap::<usize, usize>::new();
-    let mut piece = |(population, neurons)| {
+    let mut piece = |(stretch, neurons): (&Stretch, _)| {
+        let population = stretch.population;
         let (blocks, count) =
-            (blocks(network, population, neurons), block_counts.entry(population).or_default());
+            (stretch.blocks(neurons), block_counts.entry(population).or_default());
         Piece { population, blocks_before: std::mem::replace(count, *count + blocks.len()), blocks }
     };
     shares.into_iter().map(|share| share.into_iter().map(&mut piece).collect()).collect()
 }
 
 /// Gives one thread after the other as much as it can do in `step_ns`, and at least a grain.
-fn fill(stretches: &[Stretch], step_ns: f64) -> Vec<Vec<(usize, Range<NeuronId>)>> {
+fn fill(stretches: &[Stretch], step_ns: f64) -> Vec<Vec<(&Stretch, Range<NeuronId>)>> {
     let (mut shares, mut share, mut room_ns) = (Vec::new(), Vec::new(), step_ns);
     for stretch in stretches {
         let mut next = stretch.neurons.start;
@@ -83,7 +90,7 @@ fn fill(stretches: &[Stretch], step_ns: f64) -> Vec<Vec<(usize, Range<NeuronId>)
                 .or(share.is_empty().then(|| stretch.neurons.end.min(next.saturating_add(FINEST_GRAIN))));
             if let Some(end) = end {
                 room_ns -= stretch.cost_ns(next..end);
-                share.push((stretch.population, std::mem::replace(&mut next, end)..end));
+                share.push((stretch, std::mem::replace(&mut next, end)..end));
             }
             if next < stretch.neurons.end {
                 shares.push(std::mem::take(&mut share));
@@ -115,15 +122,18 @@ impl Stretch {
         let edge_ns = |grain_bits: u32| {
             inputs.iter().map(|spec| cost::edge_ns(network, spec, 1 << grain_bits, config)).sum::<f64>()
         };
+        let work_ns_each = cost::NEURON_NS + (large_ns - piece_ns) / f64::from(large);
+        let worthwhile = (LONG_STEP_NS.max(piece_ns / MOST_OVERHEAD) / work_ns_each) as u32;
+        let tile_widths = inputs.iter().filter_map(|spec| Some(spec.tiling.as_ref()?.width));
         Self {
             population,
             first,
-            ns_each: cost::NEURON_NS
-                + (large_ns - piece_ns) / f64::from(large)
+            ns_each: work_ns_each
                 + if neurons.len() as u32 > large { piece_ns / f64::from(large) } else { 0.0 },
             neurons,
             piece_ns,
             edge_ns: GRAIN_BITS.map(edge_ns).collect(),
+            block_len: tile_widths.fold(worthwhile, u32::max).clamp(FINEST_GRAIN, MOST_NEURONS).next_power_of_two(),
         }
     }
 
@@ -152,19 +162,18 @@ impl Stretch {
         let grain_bits = (cut - self.first).trailing_zeros().clamp(*GRAIN_BITS.start(), *GRAIN_BITS.end());
         self.edge_ns[(grain_bits - GRAIN_BITS.start()) as usize]
     }
-}
 
-/// One block if that can hold `neurons`. Else it cuts them where the widest tiles end.
-fn blocks(network: &Network, population: usize, mut neurons: Range<NeuronId>) -> Vec<Range<NeuronId>> {
-    let (first, mut blocks) = (network.populations[population].neurons.start, Vec::new());
-    if (1..=MOST_NEURONS as usize).contains(&neurons.len()) {
-        return vec![neurons];
+    /// One block if that can hold `neurons`. Else it cuts them where the widest tiles end.
+    fn blocks(&self, mut neurons: Range<NeuronId>) -> Vec<Range<NeuronId>> {
+        if (1..=self.block_len as usize).contains(&neurons.len()) {
+            return vec![neurons];
+        }
+        let mut blocks = Vec::new();
+        while !neurons.is_empty() {
+            let room = self.block_len - (neurons.start - self.first) % self.block_len;
+            let end = neurons.end.min(neurons.start.saturating_add(room));
+            blocks.push(std::mem::replace(&mut neurons.start, end)..end);
+        }
+        blocks
     }
-    while !neurons.is_empty() {
-        let end = neurons
-            .end
-            .min(neurons.start.saturating_add(MOST_NEURONS - (neurons.start - first) % MOST_NEURONS));
-        blocks.push(std::mem::replace(&mut neurons.start, end)..end);
-    }
-    blocks
 }

@@ -55,7 +55,7 @@ impl Piece {
 pub fn groups<'a>(network: &Network, share: &'a [Piece]) -> impl Iterator<Item = &'a [Piece]> {
     let is_small = |piece: &Piece| {
         let neurons = network.populations[piece.population].neurons.len();
-        piece.neurons() == neurons && neurons <= SMALL_POPULATION
+        piece.blocks.len() == 1 && piece.neurons() == neurons && neurons <= SMALL_POPULATION
     };
     share.chunk_by(move |a, b| is_small(a) && is_small(b)).flat_map(|pieces| pieces.chunks(MOST_JOINED))
 }
