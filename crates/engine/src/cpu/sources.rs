@@ -46,7 +46,8 @@ impl Sources {
             let own = blocks.get(&population).map_or(&[][..], Vec::as_slice);
             let neurons = &network.populations[population].neurons;
             let is_shared = own.iter().map(ExactSizeIterator::len).sum::<usize>() < neurons.len();
-            let (lag, joint) = (if is_shared { steps.lookahead } else { 0 }, joints.get(&population).cloned());
+            let (lag, joint) =
+                (if is_shared { steps.lookahead } else { 0 }, joints.get(&population).cloned());
             let spans = [steps.reach, LONGEST_ADVANCE + STEPS_AHEAD, lag];
             let history = Arc::new(SpikeHistory::new(neurons.start, own.len(), start, spans, joint));
             (population, Source { history, steps, is_shared, is_joined: joints.contains_key(&population) })

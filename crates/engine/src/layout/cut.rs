@@ -71,8 +71,7 @@ pub fn shares(
     let mut block_counts = BTreeMap::<usize, usize>::new();
     let mut piece = |(stretch, neurons): (&Stretch, _)| {
         let population = stretch.population;
-        let (blocks, count) =
-            (stretch.blocks(neurons), block_counts.entry(population).or_default());
+        let (blocks, count) = (stretch.blocks(neurons), block_counts.entry(population).or_default());
         Piece { population, blocks_before: std::mem::replace(count, *count + blocks.len()), blocks }
     };
     shares.into_iter().map(|share| share.into_iter().map(&mut piece).collect()).collect()
@@ -133,7 +132,10 @@ impl Stretch {
             neurons,
             piece_ns,
             edge_ns: GRAIN_BITS.map(edge_ns).collect(),
-            block_len: tile_widths.fold(worthwhile, u32::max).clamp(FINEST_GRAIN, MOST_NEURONS).next_power_of_two(),
+            block_len: tile_widths
+                .fold(worthwhile, u32::max)
+                .clamp(FINEST_GRAIN, MOST_NEURONS)
+                .next_power_of_two(),
         }
     }
 

@@ -89,7 +89,7 @@ impl Alias {
 
     /// Asks for the memory of all tables.
     pub fn prefetch(&self) {
-        (0..self.entries.len()).step_by(LANES).for_each(|at| hints::prefetch(&self.entries, at));
+        hints::prefetch_all(&self.entries[..]);
     }
 }
 

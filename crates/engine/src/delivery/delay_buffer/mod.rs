@@ -11,8 +11,8 @@ use ranvier_model::Step;
 
 use self::buckets::Buckets;
 use self::line_store::LineStore;
+use self::sorter::MOST_BUCKETS;
 pub use self::sorter::Sorter;
-use self::sorter::{LONG_RUN, MOST_BUCKETS};
 use self::streamed::StreamedBuckets;
 use crate::simd::WIDE;
 use crate::wiring::{BATCH, Entries};
@@ -81,8 +81,8 @@ impl DelayBuffer {
             Form::Cached(buckets) => buckets.push_each(entries, steps),
             Form::Streamed(buckets) => {
                 let sorter = sorter.get_or_insert_with(Sorter::default);
+                buckets.make_room(simd, sorter, entries.len());
                 sorter.add_each(self.places, entries, steps);
-                buckets.take_sorted(simd, sorter, LONG_RUN);
             }
         }
     }
@@ -99,8 +99,8 @@ impl DelayBuffer {
             Form::Cached(buckets) => buckets.push_runs(runs),
             Form::Streamed(buckets) => {
                 let sorter = sorter.get_or_insert_with(Sorter::default);
+                buckets.make_room(simd, sorter, BATCH);
                 sorter.add_runs(self.places, runs);
-                buckets.take_sorted(simd, sorter, LONG_RUN);
             }
         }
     }

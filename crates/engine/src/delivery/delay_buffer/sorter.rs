@@ -10,7 +10,7 @@ use crate::wiring::BATCH;
 
 /// The most buckets that it can sort for.
 pub const MOST_BUCKETS: usize = 1024;
-/// Runs this long have to be taken out after each batch.
+/// Runs this long have to be taken out before another batch is added.
 pub const LONG_RUN: u32 = 256;
 /// A whole batch may fall on one step. The odd cache line keeps the runs from sharing sets of the cache.
 const ROOM: u32 = LONG_RUN + (BATCH + LANES) as u32;
@@ -20,6 +20,8 @@ pub struct Sorter {
     /// The run for bucket `b` begins at `b * ROOM`.
     runs: hints::Zeroed<u32>,
     ends: Box<[u32; MOST_BUCKETS]>,
+    /// How many more entries any run has room for.
+    pub(super) sure_room: usize,
 }
 
 impl Default for Sorter {
@@ -27,6 +29,7 @@ impl Default for Sorter {
         Self {
             runs: hints::Zeroed::new(LEN),
             ends: Box::new(std::array::from_fn(|bucket| bucket as u32 * ROOM)),
+            sure_room: BATCH,
         }
     }
 }
@@ -39,6 +42,7 @@ impl Sorter {
     /// Out of line, it keeps everything in registers.
     #[inline(never)]
     pub(super) fn add_each(&mut self, buckets: usize, entries: &[u32], steps: &[Step]) {
+        self.sure_room -= entries.len();
         let runs: &mut [u32; LEN] = self.runs.first_chunk_mut().expect("the runs have their full length");
         let (ends, mask) = (&mut *self.ends, (buckets - 1) % MOST_BUCKETS);
         let mut append = |(&entry, &step): (&u32, &Step)| {
@@ -61,11 +65,14 @@ impl Sorter {
         vectors: impl Iterator<Item = (u32x16<S>, usize, Step)>,
     ) {
         let (runs, ends, mask) = (&mut self.runs[..], &mut *self.ends, (buckets - 1) % MOST_BUCKETS);
+        let mut added = 0;
         for (entries, len, step) in vectors {
+            added += len;
             let end = ends[step as usize & mask];
             ends[step as usize & mask] = end + len as u32;
             simd::store(entries, runs, end as usize);
         }
+        self.sure_room -= added;
     }
 
     /// A bit for each of 16 buckets from `first` on whose run is at least `shortest`.

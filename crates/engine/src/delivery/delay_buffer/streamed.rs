@@ -6,9 +6,9 @@
 use fearless_simd::prelude::*;
 
 use super::buckets::Buckets;
-use super::sorter::Sorter;
+use super::sorter::{LONG_RUN, Sorter};
 use crate::simd::{self, LANES};
-use crate::wiring::Entries;
+use crate::wiring::{BATCH, Entries};
 
 pub struct StreamedBuckets {
     pub buckets: Buckets,
@@ -27,9 +27,18 @@ impl StreamedBuckets {
         Self { open_lines: vec![OpenLine::default(); buckets.len()], buckets }
     }
 
+    /// Makes sure that the sorter can take so many `entries`, even if all fall on one step.
+    #[inline(always)]
+    pub fn make_room<S: Simd>(&mut self, simd: S, sorter: &mut Sorter, entries: usize) {
+        if sorter.sure_room < entries {
+            self.take_sorted(simd, sorter, LONG_RUN);
+        }
+    }
+
     /// Moves the sorter's runs to their buckets, if they are at least so long.
     #[inline(always)]
     pub fn take_sorted<S: Simd>(&mut self, simd: S, sorter: &mut Sorter, shortest: u32) {
+        sorter.sure_room = BATCH;
         for first in (0..self.open_lines.len()).step_by(LANES) {
             for place in simd::set_bits(sorter.long_runs(simd, first, shortest)).map(|lane| first + lane) {
                 let (entries, len) = sorter.take_run(place);

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use fearless_simd::prelude::*;
 use fearless_simd::{Level, dispatch, u32x16};
 
+use crate::hints;
 use crate::random::{Alias, Key, Pmf, Purpose};
 use crate::simd::{self, LANES, WIDE, wide};
 use crate::wiring::batch::{BATCH, RowBatch, column};
@@ -99,11 +100,20 @@ impl HashedLengths {
         self.tables.alias.count(band, word) + self.count_arrivals([source, band, mark])
     }
 
+    #[inline]
+    pub fn prefetch(&self, stage: usize) {
+        if stage == 1 {
+            hints::prefetch_all(&*self.tables);
+        } else {
+            hints::prefetch_all(&self.tables.shares[..]);
+            self.tables.alias.prefetch();
+        }
+    }
+
     /// [`Self::of`] for each of `rows`.
     #[inline(always)]
     pub fn find<S: Simd>(&self, simd: S, rows: &mut RowBatch) {
         let (len, alias) = (rows.len.next_multiple_of(WIDE), &self.tables.alias);
-        alias.prefetch();
         let mut early = 0;
         for at in (0..len).step_by(WIDE) {
             let bands = simd::load_wide(simd, &rows.bands[..], at);
