@@ -18,14 +18,6 @@ pub fn prefetch<T>(items: &[T], index: usize) {
     }
 }
 
-/// Asks for all cache lines of something.
-#[inline(always)]
-pub fn prefetch_all<T: ?Sized>(item: &T) {
-    let first = std::ptr::from_ref(item).addr();
-    Prefetcher { current: first / CACHE_LINE * CACHE_LINE..first + size_of_val(item), later: 0..0 }
-        .fetch(usize::MAX);
-}
-
 /// Memory that will be needed soon, to be fetched a little at a time while the core computes something else.
 /// Asked for all at once, it would stall the core just as reading it does.
 #[derive(Clone, Default)]

@@ -20,18 +20,6 @@ pub enum Rows {
     Stored(StoredRows),
 }
 
-impl Rows {
-    #[inline]
-    pub fn prefetch(&self, stage: usize, is_rest: bool) {
-        if let Self::Procedural { tiles, .. } = self {
-            tiles[0].prefetch(stage, is_rest);
-            if stage == 0 {
-                tiles[1..].iter().for_each(|tile| tile.prefetch(0, is_rest));
-            }
-        }
-    }
-}
-
 /// Rows of single delays. Each is added to the sums of the step in which it arrives, and never waits in a buffer.
 pub struct DirectInput {
     pub history: Arc<SpikeHistory>,
@@ -114,12 +102,6 @@ impl BufferedInput {
     /// Input after input, they would wait for it in turn. This asks for the first rows of all inputs together.
     pub fn prefetch_all<'a>(inputs: impl Iterator<Item = (&'a Self, Step)> + Clone, step: Step) {
         const FEW: usize = 8;
-        for stage in 0..3 {
-            inputs
-                .clone()
-                .filter(|(input, after)| after + input.lookahead < step)
-                .for_each(|(input, _)| input.rows.prefetch(stage, true));
-        }
         let due =
             || inputs.clone().filter_map(|(input, after)| Some((input.stored()?, input.due(after, step)?.1)));
         let mut spikes_seen = 0;

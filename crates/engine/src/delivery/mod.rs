@@ -155,9 +155,6 @@ impl Inputs {
     }
 
     fn add_direct(&self, partial: &mut PartialInput, scratch: &mut Scratch) -> Sums {
-        for stage in 0..3 {
-            self.direct.iter().for_each(|input| input.rows.prefetch(stage, false));
-        }
         let is_fresh = partial.sums.is_none();
         let mut sums = partial.sums.take().unwrap_or_else(|| self.shape.sums(&mut scratch.sums));
         for (input, added_through) in self.direct.iter().zip(&mut partial.added_through) {

@@ -4,7 +4,6 @@ use fearless_simd::prelude::*;
 use fearless_simd::u32x16;
 
 use super::counts::Pmf;
-use crate::hints;
 use crate::simd::{self, LANES};
 
 /// How many entries of a large table are fetched at a time.
@@ -85,11 +84,6 @@ impl Alias {
                 0,
             );
         }
-    }
-
-    /// Asks for the memory of all tables.
-    pub fn prefetch(&self) {
-        hints::prefetch_all(&self.entries[..]);
     }
 }
 

@@ -10,7 +10,6 @@ use super::pairs::PairBatch;
 use super::targets::TargetSampler;
 use super::tile::{Tile, TileSynapse};
 use super::weights::TARGET_MASK;
-use crate::hints;
 use crate::random::Draws;
 use crate::simd::{self, LANES, WIDE, Wide, wide};
 
@@ -38,18 +37,6 @@ pub struct Request<'a> {
 }
 
 impl Tile {
-    /// Asks for the memory that the generator reads. Each `stage` finds its way by what the one before has fetched.
-    #[inline]
-    pub fn prefetch(&self, stage: usize, is_rest: bool) {
-        match stage {
-            0 => hints::prefetch_all(self),
-            _ => self.lengths.prefetch(stage),
-        }
-        if stage == 1 && is_rest {
-            hints::prefetch_all(&*self.shared);
-        }
-    }
-
     /// Makes the synapses of `scratch.rows`, and hands them to `consume` a batch at a time.
     pub fn generate(
         &self,

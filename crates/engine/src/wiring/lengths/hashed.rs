@@ -11,7 +11,6 @@ use std::sync::Arc;
 use fearless_simd::prelude::*;
 use fearless_simd::{Level, dispatch, u32x16};
 
-use crate::hints;
 use crate::random::{Alias, Key, Pmf, Purpose};
 use crate::simd::{self, LANES, WIDE, wide};
 use crate::wiring::batch::{BATCH, RowBatch, column};
@@ -98,16 +97,6 @@ impl HashedLengths {
     pub fn of(&self, source: u32, band: u32) -> u32 {
         let [word, mark] = self.key.words([source, band]);
         self.tables.alias.count(band, word) + self.count_arrivals([source, band, mark])
-    }
-
-    #[inline]
-    pub fn prefetch(&self, stage: usize) {
-        if stage == 1 {
-            hints::prefetch_all(&*self.tables);
-        } else {
-            hints::prefetch_all(&self.tables.shares[..]);
-            self.tables.alias.prefetch();
-        }
     }
 
     /// [`Self::of`] for each of `rows`.

@@ -128,13 +128,6 @@ impl RowLengths {
         }
     }
 
-    #[inline]
-    pub fn prefetch(&self, stage: usize) {
-        if let Self::Hashed(lengths) = self {
-            lengths.prefetch(stage);
-        }
-    }
-
     /// Sets the first number and the length of each of `rows`.
     pub fn find(&self, level: Level, rows: &mut RowBatch) {
         if let Self::Hashed(lengths) = self {
