@@ -17,7 +17,7 @@ use ranvier_model::{Network, NeuronId, NeuronStates, Sample, Spike, Step};
 use self::block::{Block, Counters, Part, Scratch};
 use self::scheduler::{Scheduler, Worker};
 use self::sources::{LONGEST_ADVANCE, Sources};
-use crate::delivery::{BufferSize, InputsBuilder, KnownWeights};
+use crate::delivery::{BufferSizes, InputsBuilder, KnownWeights};
 use crate::layout::{self, Layout, Piece};
 use crate::neurons::Neurons;
 use crate::{BuildError, Checkpoint, Config, Engine, Tally};
@@ -45,7 +45,7 @@ impl CpuEngine {
             (Layout::new(&network, owned, config), checkpoint.map_or(0, |checkpoint| checkpoint.step));
         let (sources, level) = (Sources::new(&network, &layout, step), config.instructions.level());
         let histories = sources.histories();
-        let build_piece = |piece: &Piece, buffers: BufferSize, weights: &mut KnownWeights| {
+        let build_piece = |piece: &Piece, buffers: &BufferSizes, weights: &mut KnownWeights| {
             let Piece { population, ref blocks, blocks_before } = *piece;
             let (specs, scale) = (&layout.inputs[&population], layout.scale(&network, population));
             let builder = InputsBuilder {
@@ -75,7 +75,7 @@ impl CpuEngine {
             for group in layout::groups(&network, share) {
                 let mut parts = Vec::new();
                 for (piece, buffers) in group.iter().zip(&mut buffers) {
-                    parts.extend(build_piece(piece, buffers, &mut weights)?);
+                    parts.extend(build_piece(piece, &buffers, &mut weights)?);
                 }
                 match sources.joint_progress(group[0].population) {
                     Some(joint) => blocks.push(Block::new(parts, Some(joint), step)),

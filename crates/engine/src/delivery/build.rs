@@ -7,7 +7,7 @@ use std::sync::Arc;
 use fearless_simd::Level;
 use ranvier_model::{ConnectionList, Network, NeuronId, Projection, Receptor, Step, Value};
 
-use super::delay_buffer::{BufferSize, DelayBuffer};
+use super::delay_buffer::DelayBuffer;
 use super::history::SpikeHistory;
 use super::input::{BufferedInput, DirectInput, Rows};
 use super::queue::InputQueue;
@@ -35,6 +35,14 @@ impl InputSpec {
     }
 }
 
+/// What the delay buffers of some blocks of one population are expected to hold.
+pub struct BufferSizes {
+    /// By projection, for one neuron.
+    pub bytes_each: BTreeMap<usize, f64>,
+    /// Whether all buffers of their thread together are too large for the cache.
+    pub exceeds_cache: bool,
+}
+
 /// What is the same for all blocks of one population.
 pub struct InputsBuilder<'a> {
     pub level: Level,
@@ -44,8 +52,7 @@ pub struct InputsBuilder<'a> {
     pub start: Step,
     pub population: usize,
     pub scale: FixedPointScale,
-    /// The size of the delay buffers of one neuron.
-    pub buffers: BufferSize,
+    pub buffers: &'a BufferSizes,
     /// By source population.
     pub histories: &'a BTreeMap<usize, Arc<SpikeHistory>>,
 }
@@ -77,6 +84,8 @@ struct QueueParts {
     weights: Arc<Weights>,
     receptor: Receptor,
     reach: Step,
+    /// What its buffer is expected to hold for one neuron, by projection.
+    bytes_each: BTreeMap<usize, f64>,
     inputs: Vec<BufferedInput>,
 }
 
@@ -93,7 +102,7 @@ impl InputsBuilder<'_> {
             |ids: &Range<NeuronId>| ids.start - population.neurons.start..ids.end - population.neurons.start;
         let mut parts: Vec<Parts> = blocks.iter().map(|_| Parts::default()).collect();
         for spec in specs {
-            let projection = &self.network.projections[spec.projection];
+            let projection = self.projection(spec);
             let weights = known_weights.get(&projection.weight, self.scale);
             if let Some(list) = projection.rule.list() {
                 for (block, parts) in blocks.iter().zip(&mut parts) {
@@ -114,15 +123,15 @@ impl InputsBuilder<'_> {
                     .map(|tile| tile.synapses)
                     .sum::<u64>();
                 if spec.stored {
-                    self.store(projection, &tiles, &block, &weights, parts);
+                    self.store(spec, &tiles, &block, &weights, parts);
                 } else {
-                    self.store_replacements(projection, &tiles, &block, &weights, parts);
+                    self.store_replacements(spec, &tiles, &block, &weights, parts);
                     let bands = tiles[0].bands();
                     let rows = |wanted: bool| {
                         wanted.then(|| Rows::Procedural { tiles: Arc::clone(&tiles), block: block.clone() })
                     };
                     self.attach(
-                        projection,
+                        spec,
                         bands,
                         [rows(bands.singles > 0), rows(bands.rest().is_some())],
                         &weights,
@@ -134,9 +143,13 @@ impl InputsBuilder<'_> {
         Ok(blocks.iter().zip(parts).map(|(block, parts)| self.finish(block.len(), parts)).collect())
     }
 
+    fn projection(&self, spec: &InputSpec) -> &Projection {
+        &self.network.projections[spec.projection]
+    }
+
     fn store(
         &self,
-        projection: &Projection,
+        spec: &InputSpec,
         tiles: &[Tile],
         block: &Range<u32>,
         weights: &Arc<Weights>,
@@ -146,7 +159,7 @@ impl InputsBuilder<'_> {
         let mut builder = StoredBuilder::new(
             self.level,
             self.network,
-            projection,
+            self.projection(spec),
             tiling.mean_indegree * block.len() as f64,
         );
         let mut scratch = wiring::Scratch::default();
@@ -163,12 +176,12 @@ impl InputsBuilder<'_> {
                 tile.replacements_of(sources.clone(), block).for_each(|synapse| builder.add_one(&synapse));
             }
         }
-        self.attach_stored(projection, builder.finish(), weights, parts);
+        self.attach_stored(spec, builder.finish(), weights, parts);
     }
 
     fn store_replacements(
         &self,
-        projection: &Projection,
+        spec: &InputSpec,
         tiles: &[Tile],
         block: &Range<u32>,
         weights: &Arc<Weights>,
@@ -176,7 +189,7 @@ impl InputsBuilder<'_> {
     ) {
         let synapses: Vec<_> =
             tiles.iter().flat_map(|tile| tile.replacements_of(0..u32::MAX, block)).collect();
-        self.store_any(projection, synapses, weights, parts);
+        self.store_any(spec, synapses, weights, parts);
     }
 
     fn read_list(
@@ -187,7 +200,7 @@ impl InputsBuilder<'_> {
         weights: &Arc<Weights>,
         parts: &mut Parts,
     ) -> Result<(), BuildError> {
-        let projection = &self.network.projections[spec.projection];
+        let projection = self.projection(spec);
         let first_source = self.network.populations[projection.source].neurons.start;
         let mut listed = list.read(self.network, projection, block.clone())?;
         listed.sort_unstable_by_key(|synapse| (synapse.source, synapse.delay_steps));
@@ -203,14 +216,14 @@ impl InputsBuilder<'_> {
         });
         let synapses: Vec<_> = synapses.collect();
         parts.synapses += synapses.len() as u64;
-        self.store_any(projection, synapses, &weights, parts);
+        self.store_any(spec, synapses, &weights, parts);
         Ok(())
     }
 
     /// Stores synapses that follow no rule.
     fn store_any(
         &self,
-        projection: &Projection,
+        spec: &InputSpec,
         mut synapses: Vec<TileSynapse>,
         weights: &Arc<Weights>,
         parts: &mut Parts,
@@ -218,28 +231,25 @@ impl InputsBuilder<'_> {
         if synapses.is_empty() {
             return;
         }
-        let mut builder = StoredBuilder::new(self.level, self.network, projection, synapses.len() as f64);
+        let mut builder =
+            StoredBuilder::new(self.level, self.network, self.projection(spec), synapses.len() as f64);
         synapses.sort_unstable();
         for near in synapses.chunk_by(|a, b| a.source / 256 == b.source / 256) {
             builder.begin(near[0].source..near[near.len() - 1].source + 1);
             near.iter().for_each(|synapse| builder.add_one(synapse));
         }
-        self.attach_stored(projection, builder.finish(), weights, parts);
+        self.attach_stored(spec, builder.finish(), weights, parts);
     }
 
-    fn attach_stored(
-        &self,
-        projection: &Projection,
-        rows: StoredRows,
-        weights: &Arc<Weights>,
-        parts: &mut Parts,
-    ) {
+    fn attach_stored(&self, spec: &InputSpec, rows: StoredRows, weights: &Arc<Weights>, parts: &mut Parts) {
         parts.stored_synapses += rows.synapses;
 
-        let (bands, rows) =
-            (Bands::whole(self.network, projection), (rows.synapses > 0).then_some(Rows::Stored(rows)));
+        let (bands, rows) = (
+            Bands::whole(self.network, self.projection(spec)),
+            (rows.synapses > 0).then_some(Rows::Stored(rows)),
+        );
         self.attach(
-            projection,
+            spec,
             &bands,
             if bands.singles > 0 { [rows, None] } else { [None, rows] },
             weights,
@@ -250,12 +260,13 @@ impl InputsBuilder<'_> {
     /// Makes inputs of the rows of single delays and of those of the rest.
     fn attach(
         &self,
-        projection: &Projection,
+        spec: &InputSpec,
         bands: &Bands,
         [singles, rest]: [Option<Rows>; 2],
         weights: &Arc<Weights>,
         parts: &mut Parts,
     ) {
+        let projection = self.projection(spec);
         let (history, receptor) = (&self.histories[&projection.source], projection.receptor);
         let (lookahead, lag) = (
             self.network.lookahead_steps(projection),
@@ -284,12 +295,14 @@ impl InputsBuilder<'_> {
                 weights: Arc::clone(weights),
                 receptor,
                 reach: 0,
+                bytes_each: BTreeMap::new(),
                 inputs: Vec::new(),
             });
             parts.queues.len() - 1
         });
         let queue = &mut parts.queues[at];
         queue.reach = queue.reach.max(bands.delays.end() + lag + STEPS_AHEAD);
+        queue.bytes_each.insert(spec.projection, self.buffers.bytes_each[&spec.projection]);
         queue.inputs.push(BufferedInput {
             history: Arc::clone(history),
             lookahead: lookahead + bands.singles,
@@ -301,9 +314,8 @@ impl InputsBuilder<'_> {
     fn finish(&self, neurons: usize, parts: Parts) -> Inputs {
         let receptors = self.network.populations[self.population].receptors();
         let queue = |queue: QueueParts| {
-            let size =
-                BufferSize { expected_bytes: self.buffers.expected_bytes * neurons as f64, ..self.buffers };
-            let buffer = DelayBuffer::new(neurons, queue.reach, size);
+            let expected_bytes = queue.bytes_each.values().sum::<f64>() * neurons as f64;
+            let buffer = DelayBuffer::new(neurons, queue.reach, expected_bytes, self.buffers.exceeds_cache);
             InputQueue::new(queue.inputs, queue.weights, queue.receptor, buffer)
         };
         let source = |(population, lookahead)| (Arc::clone(&self.histories[&population]), lookahead);

@@ -25,8 +25,8 @@ use std::sync::Arc;
 use fearless_simd::Level;
 use ranvier_model::Step;
 
-pub use self::build::{InputSpec, InputsBuilder, KnownWeights};
-pub use self::delay_buffer::{BufferSize, DelayBuffer, Sorter};
+pub use self::build::{BufferSizes, InputSpec, InputsBuilder, KnownWeights};
+pub use self::delay_buffer::{DelayBuffer, Sorter};
 pub use self::history::{JointProgress, SpikeHistory};
 pub use self::horizon::Horizon;
 use self::input::DirectInput;

@@ -10,7 +10,7 @@ use std::ops::Range;
 use ranvier_model::{Network, NeuronId, Step};
 
 pub use self::memory::{Footprint, footprint};
-use crate::delivery::{BufferSize, InputSpec};
+use crate::delivery::{BufferSizes, InputSpec};
 use crate::neurons::Neurons;
 use crate::sums::{FixedPointScale, MOST_NEURONS};
 use crate::wiring::{self, Tiling};
@@ -147,24 +147,31 @@ impl Layout {
         blocks
     }
 
-    /// For each piece of a thread's `share`, the size of the delay buffers of one of its neurons.
-    pub fn buffer_sizes(&self, network: &Network, share: &[Piece], config: &Config) -> Vec<BufferSize> {
+    /// For each piece of a thread's `share`, the sizes of its delay buffers.
+    pub fn buffer_sizes(&self, network: &Network, share: &[Piece], config: &Config) -> Vec<BufferSizes> {
         let exceeds_cache = self.exceeds_cache(network, share, config);
-        let bytes_each =
-            share.iter().map(|piece| self.in_flight_bytes(network, piece, config) / piece.neurons() as f64);
-        bytes_each.map(|expected_bytes| BufferSize { expected_bytes, exceeds_cache }).collect()
+        let bytes_each = share.iter().map(|piece| self.in_flight_bytes(network, piece, config).collect());
+        bytes_each.map(|bytes_each| BufferSizes { bytes_each, exceeds_cache }).collect()
     }
 
     /// Whether the delay buffers of a thread's `share` are too large for its cache.
     fn exceeds_cache(&self, network: &Network, share: &[Piece], config: &Config) -> bool {
-        share.iter().map(|piece| self.in_flight_bytes(network, piece, config)).sum::<f64>() > CACHE_BYTES
+        let bytes_each =
+            |piece| self.in_flight_bytes(network, piece, config).map(|(_, bytes)| bytes).sum::<f64>();
+        share.iter().map(|piece| bytes_each(piece) * piece.neurons() as f64).sum::<f64>() > CACHE_BYTES
     }
 
-    fn in_flight_bytes(&self, network: &Network, piece: &Piece, config: &Config) -> f64 {
+    /// Each projection onto a `piece`, with what it has in delay buffers for one neuron.
+    fn in_flight_bytes(
+        &self,
+        network: &Network,
+        piece: &Piece,
+        config: &Config,
+    ) -> impl Iterator<Item = (usize, f64)> {
         let block_len = piece.neurons().div_ceil(piece.blocks.len());
-        let specs = self.inputs[&piece.population].iter();
-        specs.map(|spec| memory::in_flight_bytes(network, spec, block_len, config)).sum::<f64>()
-            * piece.blocks.len() as f64
+        self.inputs[&piece.population].iter().map(move |spec| {
+            (spec.projection, memory::in_flight_bytes(network, spec, block_len, config) / block_len as f64)
+        })
     }
 
     pub fn scale(&self, network: &Network, population: usize) -> FixedPointScale {

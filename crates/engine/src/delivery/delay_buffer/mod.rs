@@ -17,14 +17,6 @@ use self::streamed::StreamedBuckets;
 use crate::simd::WIDE;
 use crate::wiring::{BATCH, Entries};
 
-/// What a buffer is expected to hold, by which its form is chosen.
-#[derive(Clone, Copy)]
-pub struct BufferSize {
-    pub expected_bytes: f64,
-    /// Whether all buffers of its thread together are too large for the cache.
-    pub exceeds_cache: bool,
-}
-
 pub struct DelayBuffer {
     /// A power of two.
     places: usize,
@@ -49,16 +41,17 @@ impl DelayBuffer {
         (8 * neurons).max(4 * BATCH)
     }
 
-    /// For events onto so many `neurons` that are due at most `reach` steps ahead.
-    pub fn new(neurons: usize, reach: Step, size: BufferSize) -> Self {
+    /// For events onto so many `neurons` that are due at most `reach` steps ahead. `exceeds_cache` says
+    /// whether all buffers of its thread together are too large for the cache.
+    pub fn new(neurons: usize, reach: Step, expected_bytes: f64, exceeds_cache: bool) -> Self {
         let places = (reach as usize).next_power_of_two();
         let buckets = Buckets::new(
             places,
             Self::chunk_len(neurons),
             Self::most_entries(neurons),
-            LineStore::new(size.expected_bytes),
+            LineStore::new(expected_bytes),
         );
-        let is_streamed = size.exceeds_cache && places <= MOST_BUCKETS;
+        let is_streamed = exceeds_cache && places <= MOST_BUCKETS;
         let form =
             if is_streamed { Form::Streamed(StreamedBuckets::new(buckets)) } else { Form::Cached(buckets) };
         Self { places, form }
