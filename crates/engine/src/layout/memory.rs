@@ -176,9 +176,8 @@ fn building_bytes(network: &Network, spec: &InputSpec, neurons: usize) -> f64 {
         // A vector that is filled as the file is read may be twice as long as it needs to be, but only what is
         // filled takes memory.
         None => synapses(network, spec, neurons) * size_of::<Synapse>() as f64,
-        Some(_) if spec.stored => {
-            synapses(network, spec, neurons).min(32_768.0) * size_of::<TileSynapse>() as f64
-        }
+        // A cell, an entry and a delay for each synapse of the sources at hand.
+        Some(_) if spec.stored => synapses(network, spec, neurons).min(32_768.0) * 10.0,
         Some(_) => 0.0,
     }
 }
