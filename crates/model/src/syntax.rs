@@ -112,6 +112,9 @@ impl<'de> Visitor<'de> for Tree<'_> {
             table.insert(key, reader.next_value_seed(Tree(self.0))?);
             self.0.pop();
         }
-        Ok(Json::Object(table))
+        // A table grows in leaps, and a large model is a hundred thousand small ones.
+        let mut fitted = Map::with_capacity(table.len());
+        table.into_iter().for_each(|(key, value)| drop(fitted.insert(key, value)));
+        Ok(Json::Object(fitted))
     }
 }
