@@ -33,7 +33,7 @@ impl FromStr for SynapseMode {
 }
 
 /// Choices that change speed and memory, never results.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Config {
     /// The caller's thread is one of them.
     pub threads: usize,

@@ -1,13 +1,13 @@
 //! What a run would need: reckoned for all ranks, or measured for one.
 
+use std::ffi::OsString;
 use std::sync::Arc;
-use std::time::Instant;
 
-use ranvier_engine::{CpuEngine, Engine};
 use ranvier_model::{Network, Step};
 use ranvier_plan::{Options, Plan, Rank};
 use serde::Serialize;
 
+use crate::dry_run::{DryRun, DryRunTask};
 use crate::launch::end_step;
 use crate::resources::{Layout, Need, Resources};
 use crate::summary::mib;
@@ -66,25 +66,6 @@ pub struct Forecast {
     pub wall_s_per_bio_s: f64,
 }
 
-/// What one rank took when it was really built.
-#[derive(Clone, Debug, Serialize)]
-pub struct DryRun {
-    /// Which one.
-    pub rank: Rank,
-    /// That it owns.
-    pub neurons: usize,
-    /// That it owns.
-    pub synapses: u64,
-    /// Of those.
-    pub stored_synapses: u64,
-    /// The ranks that it would send to or hear from.
-    pub peers: usize,
-    /// For its neurons, synapses and routes.
-    pub build_s: f64,
-    /// Of this process.
-    pub peak_rss_mib: f64,
-}
-
 impl Rehearsal {
     /// Allocates nothing that grows with the network's neurons or synapses.
     pub fn new(
@@ -141,8 +122,8 @@ impl Rehearsal {
         }
     }
 
-    /// Builds one rank in this process, as a run would. No other rank is needed for that.
-    pub fn dry_run(&self, seed: u64, rank: Rank) -> Result<DryRun, Error> {
+    /// Builds one rank as a run would, in a process that `command` starts. No other rank is needed for that.
+    pub fn dry_run(&self, command: &[OsString], seed: u64, rank: Rank) -> Result<DryRun, Error> {
         let Self { network, resources, plan, steps } = self;
         if rank >= plan.ranks() {
             return Err(Error::Refused(format!(
@@ -155,24 +136,8 @@ impl Rehearsal {
                 "rank {rank} alone does not fit in memory here; give more --ranks"
             )));
         }
-        let began = Instant::now();
-        let owned = plan.owned(network, rank);
-        let engine = CpuEngine::build(
-            network.clone(),
-            seed,
-            &owned,
-            &resources.engine_config(network, plan, &owned, *steps),
-            None,
-        )?;
-        let peers = plan.routes(network, rank).peers().len();
-        Ok(DryRun {
-            rank,
-            neurons: owned.iter().map(ExactSizeIterator::len).sum(),
-            synapses: engine.tally().synapses,
-            stored_synapses: engine.tally().stored_synapses,
-            peers,
-            build_s: began.elapsed().as_secs_f64(),
-            peak_rss_mib: mib(host::peak_rss_bytes()),
-        })
+        let config = resources.engine_config(network, plan, &plan.owned(network, rank), *steps);
+        DryRunTask { network: Arc::clone(network), plan: plan.clone(), seed, rank, config }
+            .run_in_child(command)
     }
 }

@@ -7,6 +7,7 @@
 
 mod control;
 mod crew;
+mod dry_run;
 mod error;
 mod forecast;
 mod host;
@@ -26,8 +27,9 @@ mod windows;
 mod wiring;
 
 pub use crew::{WORKER_COMMAND, work};
+pub use dry_run::{DRY_RUN_COMMAND, DryRun, serve_dry_run};
 pub use error::Error;
-pub use forecast::{DryRun, Forecast, Rehearsal};
+pub use forecast::{Forecast, Rehearsal};
 pub use launch::{Cluster, Launch};
 pub use launcher::Launcher;
 pub use mpi::MpiJob;

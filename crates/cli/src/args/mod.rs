@@ -44,6 +44,9 @@ pub enum Command {
     /// Serve the `ranvier run` that started this process
     #[command(name = ranvier_run::WORKER_COMMAND, hide = true)]
     Worker,
+    /// Serve the `ranvier plan --dry-run` that started this process
+    #[command(name = ranvier_run::DRY_RUN_COMMAND, hide = true)]
+    DryRunWorker,
 }
 
 #[derive(Debug, Args)]

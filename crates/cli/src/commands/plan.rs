@@ -1,5 +1,6 @@
 //! `ranvier plan`
 
+use std::ffi::OsString;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -10,7 +11,7 @@ use crate::Exit;
 use crate::args::Plan;
 use crate::output::{count, print_json, print_table, size};
 
-pub async fn plan(args: Plan) -> Result<Exit> {
+pub async fn plan(args: Plan, command: Vec<OsString>) -> Result<Exit> {
     let source = args.model.load(&[]).await?;
     let (network, _downloads) = source.network().await?;
     let seed = args.model.seed(&source);
@@ -18,8 +19,8 @@ pub async fn plan(args: Plan) -> Result<Exit> {
     match (args.dry_run, args.json) {
         (None, true) => print_json(&rehearsal.forecast())?,
         (None, false) => print_table(forecast_table(rehearsal.forecast()))?,
-        (Some(rank), true) => print_json(&rehearsal.dry_run(seed, rank)?)?,
-        (Some(rank), false) => print_table(dry_run_table(rehearsal.dry_run(seed, rank)?))?,
+        (Some(rank), true) => print_json(&rehearsal.dry_run(&command, seed, rank)?)?,
+        (Some(rank), false) => print_table(dry_run_table(rehearsal.dry_run(&command, seed, rank)?))?,
     }
     Ok(Exit::Done)
 }
