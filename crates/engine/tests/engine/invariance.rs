@@ -9,6 +9,7 @@ use proptest::strategy::ValueTree;
 use proptest::test_runner::TestRunner;
 use ranvier_engine::{Config, Instructions, SynapseMode, footprint, synapse_digest};
 use ranvier_model::{Digest, Network, Step, arbitrary};
+use serde_json::json;
 
 use crate::ensemble::{Member, Record, run_alone};
 use crate::specimen::{dense_specimen, specimen};
@@ -151,5 +152,40 @@ fn a_run_resumes_after_every_single_step() {
         let resumed =
             (1..=300).fold(Record::default(), |record, step| record.continued(&network, 3, &member, step));
         resumed.assert_same(&run_alone(&network, 3, 300), "resumed");
+    }
+}
+
+#[test]
+fn small_populations_run_alike_whether_or_not_they_share_a_block() {
+    const POPULATIONS: u32 = 40;
+    let population = |nth| {
+        json!({"name": format!("P{nth}"), "size": 20, "model": "iaf_psc_exp",
+            "poisson": [{"rate": 1500 + 50 * nth, "weight": 80}], "record": {"V_m": {"neurons": 1}}})
+    };
+    // Short delays, long ones and single ones, so that the populations of a block differ in their lookaheads.
+    let delays =
+        [json!({"uniform": {"min": 0.3, "max": 3}}), json!({"uniform": {"min": 9, "max": 30}}), json!(1.5)];
+    let projection = |nth: u32| {
+        json!({"source": format!("P{}", (7 * nth + 3) % POPULATIONS), "target": format!("P{}", nth / 3),
+            "rule": {"fixed_indegree": 5}, "weight": {"normal": {"mean": 0, "std": 60}},
+            "delay": delays[nth as usize % 3]})
+    };
+    let network = crate::network(json!({
+        "populations": Vec::from_iter((0..POPULATIONS).map(population)),
+        "projections": Vec::from_iter((0..3 * POPULATIONS).map(projection)),
+    }));
+
+    // Only whole populations share a block.
+    let halves = [0, 10].map(|first| Member {
+        owned: (0..POPULATIONS).map(|nth| 20 * nth + first..20 * nth + first + 10).collect(),
+        ..Member::sole(&network, Config::default())
+    });
+    let expected = Record::default().continued(&network, 1, &halves, 1500);
+    assert!(expected.spikes.len() > 1000);
+    for (synapses, threads) in MODES.into_iter().zip([1, 3, 5]) {
+        let member = [Member::sole(&network, Config { threads, synapses, ..Config::default() })];
+        let legs = [700, 701, 1500].into_iter();
+        let seen = legs.fold(Record::default(), |record, stop| record.continued(&network, 1, &member, stop));
+        seen.assert_same(&expected, &format!("{member:?}"));
     }
 }

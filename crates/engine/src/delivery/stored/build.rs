@@ -169,7 +169,7 @@ fn write_headers(counts: &[u32], shortest: Step, row: &mut [u16]) -> u32 {
     const FULL: u32 = LANES as u32;
     let mut len = 2;
     for (delay, mut count) in (shortest..).zip(counts.iter().copied()) {
-        let header = |run: u32| (delay << RUN_LENGTH_BITS | run.wrapping_sub(1) % FULL) as u16;
+        let header = |run: u32| ((delay << RUN_LENGTH_BITS) | (run.wrapping_sub(1) % FULL)) as u16;
         while count > FULL {
             row[len] = header(FULL);
             (len, count) = (len + 1, count - FULL);
