@@ -21,8 +21,8 @@ pub enum Rule {
     OneToOne,
     /// Each pair once.
     AllToAll,
-    /// Synapses given one by one.
-    List(ConnectionList),
+    /// Synapses given one by one. Boxed, since each rank holds all projections, and few of them are lists.
+    List(Box<ConnectionList>),
 }
 
 /// The pairs of neurons that a rule chooses from.

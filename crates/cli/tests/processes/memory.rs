@@ -177,3 +177,13 @@ fn the_plan_says_stored_where_synapses_cannot_be_drawn() {
         assert_eq!(lab.stdout(&line).contains("always stored"), mode != "drawn");
     }
 }
+
+#[test]
+fn a_dry_run_leaves_out_the_reading_of_the_model() {
+    let model = include_str!("two-areas.toml");
+    let [plain_mib, padded_mib] = [0, 40 << 20].map(|padding| {
+        let lab = Lab::with_model(&format!("{model}\n#{}\n", " ".repeat(padding)));
+        number(&lab.json("plan model --threads 1 --dry-run 0"), "peak_rss_mib")
+    });
+    assert!(padded_mib < plain_mib + 4.0, "{padded_mib} MiB against {plain_mib}");
+}

@@ -90,7 +90,7 @@ fn rule(node: Node, [sources, targets]: [u64; 2]) -> Result<(Rule, Option<Summar
                     );
                 }
             }
-            return Ok((Rule::List(ConnectionList::from(&list)), Some(list)));
+            return Ok((Rule::List(Box::new(ConnectionList::from(&list))), Some(list)));
         }
         (_, Some(_)) => return node.refuse(format!("{name} takes no value"), format!("write just {name:?}")),
         (_, None) => {

@@ -21,7 +21,7 @@ impl Network {
     /// The connection lists, in the order of their projections.
     pub fn lists(&self) -> impl Iterator<Item = &ConnectionList> {
         self.projections.iter().filter_map(|projection| match &projection.rule {
-            Rule::List(list) => Some(list),
+            Rule::List(list) => Some(&**list),
             _ => None,
         })
     }
@@ -29,7 +29,7 @@ impl Network {
     /// The same, so that they can be read from copies of their files.
     pub fn lists_mut(&mut self) -> impl Iterator<Item = &mut ConnectionList> {
         self.projections.iter_mut().filter_map(|projection| match &mut projection.rule {
-            Rule::List(list) => Some(list),
+            Rule::List(list) => Some(&mut **list),
             _ => None,
         })
     }
