@@ -20,7 +20,7 @@ test-rust:
 test-python: build package
 	$(BIN)/pytest
 
-# Apart from `make test`, since it takes Ceph from Debian's packages.
+# Apart from `make test`, since it takes Ceph from Debian's packages, and faketime.
 test-s3: build package
 	tools/ceph/with-ceph.sh cargo test --locked -p ranvier-store --test store s3 -- --ignored
 	tools/ceph/with-ceph.sh $(BIN)/pytest tests/package/test_s3.py

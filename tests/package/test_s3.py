@@ -1,4 +1,9 @@
+import json
 import os
+import signal
+import subprocess
+import sys
+import time
 import uuid
 from pathlib import Path
 
@@ -9,8 +14,11 @@ import ranvier as rv
 
 from .support import printed
 
+pytestmark = pytest.mark.skipif(
+    "RANVIER_TEST_S3" not in os.environ, reason="`make test-s3` runs these beside a real Ceph"
+)
 
-@pytest.mark.skipif("RANVIER_TEST_S3" not in os.environ, reason="`make test-s3` runs this beside a real Ceph")
+
 def test_a_run_on_s3_is_followed_read_and_continued(model: rv.Model) -> None:
     model.connect("cue", "V2/E", rv.FromArrays([0, 2], [5, 6]), weight=5000, delay=1)
     here = rv.run(model, "here", 300, threads=1)
@@ -26,3 +34,36 @@ def test_a_run_on_s3_is_followed_read_and_continued(model: rv.Model) -> None:
     np.testing.assert_array_equal(child.spikes().neurons, here.spikes(start=200).neurons)
     assert rv.run(rv.open(url).model, url, 300, threads=1).digest == here.digest
     rv.open(url).verify()
+
+
+def with_clock(offset: str, *arguments: object) -> list[str]:
+    """The command on a machine whose wall clock is off. Its monotonic clock is sound, as it would be."""
+    return ["faketime", "--exclude-monotonic", "-f", offset, sys.executable, "-m", "ranvier", *map(str, arguments)]
+
+
+def test_machines_whose_clocks_are_hours_off_make_one_run(model: rv.Model) -> None:
+    model.save("model.json")
+    url = f"{os.environ['RANVIER_TEST_S3']}/with space+{uuid.uuid4()}"
+    run = ["run", "model.json", "--out", url, "--duration", 10**7, "--machines", 2, "--min-machines", 2]
+    run += ["--threads", 1, "--address", "127.0.0.1"]
+    machines = [subprocess.Popen(with_clock(offset, *run), process_group=0) for offset in ("+2h", "-2h")]
+    try:
+        # A third clock, which is a day off, sees both of them alive.
+        status = {"state": "", "committed_ms": 0}
+        for _ in range(600):
+            assert all(machine.poll() is None for machine in machines)
+            asked = subprocess.run(with_clock("+1d", "status", url, "--json"), capture_output=True, check=False)
+            status = json.loads(asked.stdout or "null") or status
+            if status["state"] == "running" and status["committed_ms"]:
+                break
+            time.sleep(0.2)
+        assert status["state"] == "running"
+    finally:
+        for machine in machines:
+            os.killpg(machine.pid, signal.SIGKILL)
+            machine.wait()
+    subprocess.run(with_clock("-2h", "verify", url), check=True)
+    there = rv.open(url)
+    here = rv.run(model, "here", 100, threads=1)
+    stop = min(100, there.committed)
+    np.testing.assert_array_equal(there.spikes(stop=stop).neurons, here.spikes(stop=stop).neurons)

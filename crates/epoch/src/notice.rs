@@ -14,7 +14,7 @@ pub(crate) struct Notice {
     pub process: Process,
     /// Grows with each write.
     pub beat: u64,
-    /// When it was written, by its author's wall clock. Only `status` looks at it.
+    /// When it was written, by the store's clock or else its author's. Only `status` looks at it.
     pub unix_ms: u64,
     pub role: Role,
     pub capacity: Machine,

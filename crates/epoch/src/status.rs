@@ -54,8 +54,9 @@ pub struct Presence {
     pub step: Option<Step>,
 }
 
-/// Reads the end of the log and all notices. With one look there is only the wall clock to tell a notice's age by,
-/// so `now_unix_ms` should be within a second or two of the machines' clocks. `has_ended` is as
+/// Reads the end of the log and all notices. With one look there is only a clock to tell a notice's age by.
+/// Unless the store has one, `now_unix_ms` should be within a second or two of the machines' clocks.
+/// `has_ended` is as
 /// [`Crew::has_outlived`](crate::Crew::has_outlived).
 pub async fn status(
     store: &Store,
@@ -65,6 +66,7 @@ pub async fn status(
     // In this order, a run that ends meanwhile is seen as finished and not as stopped.
     let notices = read_notices(store, Vec::new(), true).await?.into_iter().filter_map(|(_, notice)| notice);
     let notices: Vec<_> = notices.filter(|notice| !has_ended(&notice.process)).collect();
+    let now_unix_ms = store.unix_ms().unwrap_or(now_unix_ms);
     let log = store.existing_summary().await?;
     let charter = log.epoch().map(Term::of).transpose()?.map(|latest| latest.charter);
     let term = log.epoch_with_members().map(Term::of).transpose()?;

@@ -27,6 +27,11 @@ impl Store {
         Ok(names)
     }
 
+    /// The time on the store's own clock, if it has one. Machines whose clocks disagree can date their notices by it.
+    pub fn unix_ms(&self) -> Option<u64> {
+        self.backend.unix_ms()
+    }
+
     /// Takes a machine's notice down.
     pub async fn remove_notice(&self, machine: &str) -> Result<()> {
         Ok(self.backend.delete(&notice_key(machine)).await?)

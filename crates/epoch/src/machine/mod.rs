@@ -230,7 +230,7 @@ impl<'a, C: Crew> Machine<'a, C> {
         if self.errands.is_due(Lane::Post, if self.has_news { pace.poll } else { pace.beat }) {
             self.has_news = false;
             self.notice.beat += 1;
-            self.notice.unix_ms = self.host.unix_ms();
+            self.notice.unix_ms = self.store.unix_ms().unwrap_or(self.host.unix_ms());
             let (store, notice) = (self.store, self.notice.clone());
             self.errands.start(Lane::Post, async move {
                 store.post_notice(&name_of(notice.id()), &notice).await.map(|()| Done::Posted)

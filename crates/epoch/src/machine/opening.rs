@@ -132,7 +132,7 @@ async fn announce(
         |it: Genesis| experiment.differences(&it, |model| model.differences(&experiment.model)).is_empty();
     if notice.beat > 0 || store.genesis().await?.is_some_and(is_ours) {
         notice.beat += 1;
-        notice.unix_ms = host.unix_ms();
+        notice.unix_ms = store.unix_ms().unwrap_or(host.unix_ms());
         store.post_notice(&name_of(notice.id()), notice).await?;
     }
     Ok(())

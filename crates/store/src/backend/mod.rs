@@ -35,6 +35,11 @@ pub trait Backend: fmt::Display + Send + Sync {
         None
     }
 
+    /// The time on the medium's own clock, if it tells. It is known once a call has been answered.
+    fn unix_ms(&self) -> Option<u64> {
+        None
+    }
+
     /// Replaces an object cheaply. A power cut may undo or garble the write.
     async fn overwrite(&self, key: &str, bytes: Bytes) -> Result<(), BackendError>;
 

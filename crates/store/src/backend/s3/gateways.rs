@@ -32,6 +32,8 @@ pub struct Gateways {
 pub enum Failure {
     NoBucket,
     Denied(String),
+    /// Even though the request was signed by the service's clock, as far as that was known.
+    WrongTime,
     Rejected(String),
     Full,
     /// A multipart upload was aborted, or was completed by a call whose answer was lost.
@@ -50,6 +52,7 @@ impl Failure {
         let why = || code.map_or_else(|| root_cause(error), String::from);
         match (status, code) {
             (_, Some("NoSuchBucket")) => Self::NoBucket,
+            (_, Some("RequestTimeTooSkewed")) => Self::WrongTime,
             (_, Some("NoSuchUpload" | "InvalidPart")) => Self::NoUpload,
             (Some(507), _) | (_, Some("QuotaExceeded")) => Self::Full,
             (Some(408 | 409 | 429), _) | (_, Some("RequestTimeout" | "IncompleteBody")) => {

@@ -1,11 +1,12 @@
 //! A store in an S3 bucket, behind one or more gateways.
 
+mod clock;
 mod gateways;
 mod multipart;
 #[cfg(test)]
 mod tests;
 
-use std::{fmt, ops::Range};
+use std::{fmt, ops::Range, sync::Arc};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -14,6 +15,7 @@ use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{ClientConfigKey, Error, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig};
 
+use self::clock::ServiceClock;
 use self::gateways::{Failure, Gateways, root_cause};
 use super::{Backend, BackendError, Creation};
 
@@ -23,6 +25,7 @@ pub struct S3 {
     bucket: String,
     prefix: Path,
     gateways: Gateways,
+    clock: Arc<ServiceClock>,
     has_key: bool,
 }
 
@@ -59,10 +62,11 @@ impl S3 {
         if clients.is_empty() {
             clients.push(("Amazon S3".into(), settings));
         }
-        let clients = clients.into_iter().map(|(name, settings)| Ok((name, settings.build()?)));
+        let clock = Arc::new(ServiceClock::default());
+        let clients = clients.into_iter().map(|(name, settings)| Ok((name, clock.client(settings)?)));
         let clients = clients.collect::<Result<_, Error>>().map_err(|error| root_cause(&error))?;
         let gateways = Gateways::new(clients, prefix.clone().join("ping"));
-        Ok(Self { bucket: bucket.into(), prefix, gateways, has_key })
+        Ok(Self { bucket: bucket.into(), prefix, gateways, clock, has_key })
     }
 
     fn path(&self, key: &str) -> Path {
@@ -93,6 +97,10 @@ impl S3 {
             )),
             Failure::Denied(why) => BackendError::Permanent(format!(
                 "access to {self} is denied ({why}); check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"
+            )),
+            Failure::WrongTime => BackendError::Permanent(format!(
+                "{self} refuses requests because this machine's clock is too far from its own, and does not tell \
+                 its time correctly; set the clock, for example by NTP"
             )),
             Failure::Rejected(why) => BackendError::Permanent(format!("{self} rejects a request ({why})")),
             Failure::Full => BackendError::Transient(format!("the store {self} is full; free some space")),
@@ -134,6 +142,10 @@ impl Backend for S3 {
 
     async fn overwrite(&self, key: &str, bytes: Bytes) -> Result<(), BackendError> {
         self.put(key, vec![bytes]).await
+    }
+
+    fn unix_ms(&self) -> Option<u64> {
+        Some(self.clock.unix_ms())
     }
 
     /// S3 shows an object only once it is durable.

@@ -41,7 +41,16 @@ impl Service {
             (format!("gateway {index}"), for_failover(settings).build().unwrap())
         });
         let gateways = Gateways::new(clients.collect(), "ping".into());
-        (service, S3 { bucket: "bucket".into(), prefix: Path::default(), gateways, has_key: true })
+        (
+            service,
+            S3 {
+                bucket: "bucket".into(),
+                prefix: Path::default(),
+                gateways,
+                clock: Arc::default(),
+                has_key: true,
+            },
+        )
     }
 
     fn take_requests(&self) -> (Vec<usize>, Vec<String>) {
@@ -209,4 +218,11 @@ async fn a_small_object_takes_one_request_to_write_and_one_to_delete() {
     s3.delete("key").await.unwrap();
     s3.delete("key~draft").await.unwrap();
     assert_eq!(service.take_requests().1, ["PUT key", "DELETE key", "DELETE key~draft"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_clock_that_cannot_be_corrected_is_named() {
+    let (_, s3) = Service::with(1, |_, _| (0.0, 403, "RequestTimeTooSkewed"));
+    let error = s3.get("key").await.unwrap_err().to_string();
+    assert!(error.contains("clock") && !error.contains("AWS_ACCESS_KEY_ID"), "{error}");
 }
