@@ -38,7 +38,16 @@ def test_a_run_on_s3_is_followed_read_and_continued(model: rv.Model) -> None:
 
 def with_clock(offset: str, *arguments: object) -> list[str]:
     """The command on a machine whose wall clock is off. Its monotonic clock is sound, as it would be."""
-    return ["faketime", "--exclude-monotonic", "-f", offset, sys.executable, "-m", "ranvier", *map(str, arguments)]
+    return [
+        "faketime",
+        "--exclude-monotonic",
+        "-f",
+        offset,
+        sys.executable,
+        "-m",
+        "ranvier",
+        *map(str, arguments),
+    ]
 
 
 def test_machines_whose_clocks_are_hours_off_make_one_run(model: rv.Model) -> None:
@@ -52,7 +61,9 @@ def test_machines_whose_clocks_are_hours_off_make_one_run(model: rv.Model) -> No
         status = {"state": "", "committed_ms": 0}
         for _ in range(600):
             assert all(machine.poll() is None for machine in machines)
-            asked = subprocess.run(with_clock("+1d", "status", url, "--json"), capture_output=True, check=False)
+            asked = subprocess.run(
+                with_clock("+1d", "status", url, "--json"), capture_output=True, check=False
+            )
             status = json.loads(asked.stdout or "null") or status
             if status["state"] == "running" and status["committed_ms"]:
                 break

@@ -16,6 +16,7 @@ from faults.record import Entry, Recorder, answers, load, of_kind
 
 # Its areas lie on different machines, and all of them depend on each other.
 MODEL = [str(ROOT / "examples/halvard-small.json"), "--scale", "0.04", "--threads", "1"]
+NAT_ADDRESS = "10.0.2.15"
 FOR_EVER_MS = 10_000_000
 # Only ends a test that would otherwise hang.
 PATIENCE_S = 180
@@ -59,17 +60,39 @@ class Lab:
         self._hub.communicate()
 
     def launch(
-        self, hosts: str, *options: object, timeout_s: int = 2, duration_ms: float = FOR_EVER_MS
+        self,
+        hosts: str,
+        *options: object,
+        timeout_s: int = 2,
+        duration_ms: float = FOR_EVER_MS,
+        is_told_address: bool = True,
     ) -> None:
         for host in hosts:
             self._plug_in(host)
             run = [RANVIER, "run", *MODEL, "--out", self.store, "--duration", duration_ms, *options]
             run += ["--placement", "area", "--timeout", timeout_s]
-            recorded = self._faults("record", "launch", *run, "--address", self.address(host))
+            run += ["--address", self.address(host)] * is_told_address
+            recorded = self._faults("record", "launch", *run)
             self._runs[host] = self._start(host, "sh", "-c", 'hostname "$0" && exec "$@"', host, *recorded)
 
     def address(self, host: str) -> str:
         return f"192.0.2.{ord(host)}" if self._is_bridged else "127.0.0.1"
+
+    def put_behind_nat(self, hosts: str) -> None:
+        """Gives each a default route, through an interface that has the same address on all of them."""
+        for host in hosts:
+            self._plug_in(host)
+            link = "ip link add nat up type veth peer outside && ip link set outside up"
+            route = f"ip address add {NAT_ADDRESS}/24 dev nat && ip route add default dev nat"
+            self.call(host, "sh", "-c", f"{link} && {route}")
+
+    def list_in_etc_hosts(self, hosts: str) -> None:
+        (self.folder / "hosts").write_text("".join(f"{self.address(host)} {host}\n" for host in hosts))
+        self.call(None, "mount", "--bind", self.folder / "hosts", "/etc/hosts")
+
+    def await_exit(self, hosts: str) -> None:
+        for host in hosts:
+            self._runs.pop(host).wait(PATIENCE_S)
 
     def call(self, host: str | None, *command: object) -> str:
         return output_of(*self._enter(host), *command, env=ENV).decode()

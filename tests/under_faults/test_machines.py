@@ -10,8 +10,9 @@ from pathlib import Path
 
 import pytest
 
+from commands import RANVIER
 from faults.record import of_kind
-from lab import Lab, leader, members
+from lab import NAT_ADDRESS, Lab, leader, members
 
 GARBAGE = """
 import os, socket, sys
@@ -135,6 +136,53 @@ def test_garbage_at_the_ports_harms_nobody(lab: Lab) -> None:
         lab.call(sender, sys.executable, "-c", GARBAGE, lab.address(receiver), 7000, 7001)
     assert lab.await_commit(by="ab")["epochs"] == before["epochs"]
     lab.finish()
+
+
+def warnings(lab: Lab) -> list[str]:
+    return [said["message"] for said in of_kind(lab.record(), "said") if said.get("event") == "warning"]
+
+
+def test_machines_listen_where_their_names_resolve_and_not_on_the_default_route(lab: Lab) -> None:
+    lab.put_behind_nat("abc")
+    lab.list_in_etc_hosts("abc")
+    lab.launch("abc", "--machines", 3, is_told_address=False)
+    lab.await_commit(by="abc")
+    assert not any(NAT_ADDRESS in warning for warning in warnings(lab))
+    lab.finish()
+
+
+def test_machines_without_names_give_up_an_address_that_they_share(lab: Lab) -> None:
+    lab.put_behind_nat("abcd")
+    lab.launch("abc", "--machines", 3, is_told_address=False)
+    lab.await_commit(by="abc")
+    # By now nobody else listens on that address, and yet it is no good.
+    lab.launch("d", "--machines", 3, is_told_address=False)
+    lab.await_commit(by="abcd")
+    assert sum(f"both have the address {NAT_ADDRESS}" in warning for warning in warnings(lab)) == 4
+    lab.finish()
+
+
+def test_machines_that_are_told_to_share_an_address_are_refused(lab: Lab) -> None:
+    lab.put_behind_nat("abc")
+    lab.launch("abc", "--machines", 3, "--interface", "nat", is_told_address=False)
+    lab.await_exit("abc")
+    assert [ended["code"] for ended in of_kind(lab.record(), "exit")] == [1] * 3
+    failures = [said for said in of_kind(lab.record(), "said") if said.get("event") == "failed"]
+    assert len(failures) == 3
+    assert all(NAT_ADDRESS in it["message"] and "eth (192.0.2." in it["message"] for it in failures)
+
+
+def test_a_run_that_has_lost_machines_says_so_everywhere(lab: Lab) -> None:
+    lab.launch("abc", "--machines", 3)
+    lab.await_commit(by="abc")
+    assert "WARNING" not in lab.call(None, RANVIER, "status", lab.store)
+    lab.kill("c")
+    assert lab.await_commit(by="ab")["machines_wanted"] == 3
+    assert "is on only 2 of 3 machines" in lab.call(None, RANVIER, "status", lab.store)
+    assert any("on only 2 of 3 machines" in warning for warning in warnings(lab))
+    lab.finish()
+    said = [said["text"] for said in of_kind(lab.record(), "said")]
+    assert any("some windows were computed on only 2 of 3 machines" in text for text in said)
 
 
 @pytest.mark.skipif("RANVIER_TEST_CEPH" not in os.environ, reason="`make test-s3` runs it")

@@ -76,3 +76,8 @@ impl Csv {
         self.0.flush()
     }
 }
+
+/// Says that a run has fewer machines than it was launched for, if it does.
+pub fn too_few(machines: usize, wanted: usize) -> Option<String> {
+    (1..wanted).contains(&machines).then(|| format!("on only {machines} of {wanted} machines"))
+}

@@ -11,6 +11,7 @@
 //! A machine is one future, [`take_part`], that spawns nothing and knows only tokio's clock, so the tests run it
 //! under deterministic simulation. `docs/guarantees.md` says what they check.
 
+mod address;
 mod crew;
 mod leader;
 mod machine;
@@ -24,6 +25,7 @@ mod term;
 mod timing;
 mod watch;
 
+pub use address::NetworkStack;
 pub use crew::*;
 pub use machine::take_part;
 pub use outcome::*;

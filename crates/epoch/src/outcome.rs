@@ -1,5 +1,7 @@
 //! What a machine tells whoever launched it.
 
+use std::net::IpAddr;
+
 use ranvier_model::Step;
 use ranvier_plan::Rank;
 use ranvier_store::{LogSummary, StoreError};
@@ -15,6 +17,8 @@ pub enum Event {
         start: Step,
         /// How many machines take part.
         machines: usize,
+        /// How many the run was launched for. If that is more, it has lost some, or never had them.
+        machines_wanted: usize,
         /// How many ranks they have.
         ranks: u32,
         /// Whether this machine is among them.
@@ -82,6 +86,12 @@ pub enum Ending {
 pub struct Cost {
     /// Steps committed.
     pub steps: Step,
+    /// How many machines the run was launched for.
+    pub machines_wanted: usize,
+    /// How many computed the last window.
+    pub machines: usize,
+    /// The fewest that computed any window.
+    pub fewest_machines: usize,
     /// From this machine's launch to the first step of the slowest rank.
     pub build_s: f64,
     /// From then to the last commit, recoveries included.
@@ -125,6 +135,14 @@ pub enum Error {
     /// The one machine of the run is too small.
     #[error("{0}")]
     TooLarge(String),
+    /// Other machines cannot reach this one, because they take its address for their own.
+    #[error("this machine and {other} both have the address {address}, so neither can reach the other there")]
+    SharedAddress {
+        /// Where its ranks listen.
+        address: IpAddr,
+        /// One of the others.
+        other: String,
+    },
     /// The rate limit was passed. The window that passed it is committed.
     #[error(
         "{population} fired at {rate_hz:.1} Hz over the {span_ms} ms ending at {end_ms} ms, above the limit of {limit_hz} Hz"

@@ -8,6 +8,8 @@ use ranvier_model::{Model, Network, Step};
 use ranvier_store::{LOG_CHECKPOINT_INTERVAL, Store};
 use serde::{Deserialize, Serialize};
 
+use crate::NetworkStack;
+
 /// Leaves 20 s for the rebuild and the first window, if the next commit is to follow a loss within 30 s.
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(8);
 
@@ -116,6 +118,9 @@ pub struct Process {
     pub pid_space: String,
     /// Its process id.
     pub pid: u32,
+    /// Where its addresses belong. Early releases did not say.
+    #[serde(default)]
+    pub network: NetworkStack,
 }
 
 impl fmt::Display for Process {

@@ -40,6 +40,9 @@ pub struct Charter {
     pub unix_ms: u64,
     /// The leader's, which holds for all.
     pub timeout: Duration,
+    /// How many machines the leader was launched for. Early releases did not say, which gives 0.
+    #[serde(default)]
+    pub machines_wanted: usize,
     /// `None` where there are no members.
     pub plan: Option<Plan>,
 }

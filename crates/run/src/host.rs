@@ -1,20 +1,17 @@
-//! What this machine offers: cores, memory, an address and an identity.
+//! What this machine offers: cores, memory and an identity.
 
-use std::net::{IpAddr, Ipv4Addr};
 use std::path::Path;
 use std::time::SystemTime;
 use std::{fs, thread};
 
 use nix::errno::Errno;
-use nix::ifaddrs::getifaddrs;
-use nix::net::if_::InterfaceFlags;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::kill;
 use nix::unistd::{Pid, gethostname};
 use procfs::process::Process;
 use procfs::{Current, Meminfo};
 
-use crate::Error;
+use crate::address;
 use crate::launcher::number_in;
 
 /// The cores that this process may use, after its affinity mask, its cgroup's quota and its allocation.
@@ -90,6 +87,7 @@ pub fn this_process(id: u64) -> ranvier_epoch::Process {
         host: name(),
         pid_space: pid_space().unwrap_or_default(),
         pid: std::process::id(),
+        network: address::network_stack(),
     }
 }
 
@@ -99,49 +97,13 @@ pub fn has_ended(other: &ranvier_epoch::Process) -> bool {
     let is_zombie =
         || Process::new(pid).and_then(|process| process.stat()).is_ok_and(|stat| stat.state == 'Z');
     // Machines that were cloned from one snapshot share a boot id, so the name must match too.
-    let me = this_process(0);
-    let is_local = !me.pid_space.is_empty() && (&me.pid_space, &me.host) == (&other.pid_space, &other.host);
+    let is_local = other.host == name() && pid_space().is_some_and(|ours| ours == other.pid_space);
     is_local && (kill(Pid::from_raw(pid), None) == Err(Errno::ESRCH) || is_zombie())
 }
 
 fn pid_space() -> Option<String> {
     let boot = procfs::sys::kernel::random::boot_id().ok()?;
     Some(format!("{}/{}", boot.trim(), fs::read_link("/proc/self/ns/pid").ok()?.display()))
-}
-
-/// Where other machines can reach this one: on the named interface, or else on that of the default route.
-pub fn address(interface: Option<&str>) -> Result<IpAddr, Error> {
-    let addresses = addresses();
-    let on = |wanted: &str| addresses.iter().find(|(name, _)| name == wanted).map(|&(_, address)| address);
-    if let Some(wanted) = interface {
-        return on(wanted).ok_or_else(|| {
-            let known: Vec<_> =
-                addresses.iter().map(|(name, address)| format!("{name} ({address})")).collect();
-            Error::Refused(format!(
-                "--interface: {wanted} has no address here; choose from {}",
-                known.join(", ")
-            ))
-        });
-    }
-    let routes = procfs::net::route().unwrap_or_default();
-    let default = routes.iter().filter(|route| route.mask.is_unspecified()).min_by_key(|route| route.metrics);
-    let any = addresses.iter().map(|&(_, address)| address).find(|address| !address.is_loopback());
-    Ok(default.and_then(|route| on(&route.iface)).or(any).unwrap_or(Ipv4Addr::LOCALHOST.into()))
-}
-
-/// The addresses of the interfaces that are up, IPv4 first.
-fn addresses() -> Vec<(String, IpAddr)> {
-    let up = getifaddrs().into_iter().flatten().filter(|entry| entry.flags.contains(InterfaceFlags::IFF_UP));
-    let mut addresses: Vec<_> = up
-        .filter_map(|entry| {
-            let address = entry.address?;
-            let v4 = address.as_sockaddr_in().map(|v4| IpAddr::V4(v4.ip()));
-            let v6 = address.as_sockaddr_in6().map(|v6| v6.ip()).filter(|v6| !v6.is_unicast_link_local());
-            Some((entry.interface_name, v4.or(v6.map(IpAddr::V6))?))
-        })
-        .collect();
-    addresses.sort_by_key(|(_, address)| address.is_ipv6());
-    addresses
 }
 
 #[cfg(test)]

@@ -4,6 +4,7 @@ use std::ffi::OsString;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, TcpListener};
 use std::ops::RangeInclusive;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -20,7 +21,7 @@ use crate::crew::ProcessCrew;
 use crate::node::{Node, desertion};
 use crate::resources::{Layout, Resources};
 use crate::windows::window_steps;
-use crate::{Error, host};
+use crate::{Error, address, host};
 
 /// Leaves room to add any delay or lookahead to a step.
 pub const LAST_STEP: Step = 4_000_000_000;
@@ -93,37 +94,56 @@ impl Launch {
             .clone()
             .map(|location| Store::open(&location).map(|store| Parent { store, location }));
         let parent = parent.transpose()?;
-        let ip = node.as_ref().map_or_else(|| self.ip(), |node| Ok(node.ip))?;
+        let addresses = node.as_ref().map_or_else(|| self.addresses(), |node| Ok(vec![node.ip]))?;
         if self.is_alone() {
             let plan = resources.first_plan(&network, &self.layout);
             resources.check_fit(&network, &plan).map_err(Error::Refused)?;
         }
 
-        let host = self.host(&resources)?;
-        let setup = Setup {
+        let mut setup = Setup {
             network: with_lists_in(&store, &network),
             seed: self.seed,
             numerics: NUMERICS_VERSION,
             resources,
-            ip,
+            ip: addresses[0],
             ports: self.cluster.ports.clone(),
             shared_memory: self.shared_memory,
             timeout: settings.timeout,
             command: self.command.clone(),
             slots: 0..self.layout.ranks,
         };
-        let mut crew = ProcessCrew::start(setup, node.map(|node| node.recruits))?;
+        let mut recruits = node.map(|node| node.recruits);
         let experiment = Experiment { model, network, seed: self.seed, numerics: NUMERICS_VERSION, parent };
         let (lacking, lack) = watch::channel(None);
-        let on_event = |event: Event| {
+        let mut on_event = |event: Event| {
             if matches!(event, Event::Waiting(_) | Event::Resumed) {
                 lacking.send_replace(event.lack_of_machines().map(str::to_owned));
             }
             on_event(event);
         };
-        tokio::select! {
-            outcome = take_part(&store, &experiment, &settings, &host, &mut crew, interrupts, on_event) => Ok(outcome?),
-            error = desertion(lack, settings.timeout), if carrier == Carrier::Mpi => Err(error),
+        let (mut interrupts, mut tried) = (pin!(interrupts), 0);
+        loop {
+            let host = self.host(&setup.resources, &addresses[..tried])?;
+            let mut crew = ProcessCrew::start(setup.clone(), recruits.take())?;
+            let taking_part =
+                take_part(&store, &experiment, &settings, &host, &mut crew, &mut interrupts, &mut on_event);
+            let shared = tokio::select! {
+                outcome = taking_part => match outcome {
+                    Err(shared @ ranvier_epoch::Error::SharedAddress { .. }) => shared,
+                    outcome => return Ok(outcome?),
+                },
+                error = desertion(lack.clone(), settings.timeout), if carrier == Carrier::Mpi => return Err(error),
+            };
+            // The machine joins again as a new one, with its next address.
+            tried += 1;
+            setup.ip = *addresses.get(tried).ok_or_else(|| {
+                Error::Refused(format!(
+                    "{shared}; give each machine an --interface or --address that the others can reach. This one \
+                     has {}",
+                    address::interfaces()
+                ))
+            })?;
+            on_event(Event::Warning(format!("{shared}; listening on {} instead", setup.ip)));
         }
     }
 
@@ -153,7 +173,8 @@ impl Launch {
         })
     }
 
-    fn ip(&self) -> Result<IpAddr, Error> {
+    /// Where the ranks may listen, in the order in which to try. There is at least one.
+    fn addresses(&self) -> Result<Vec<IpAddr>, Error> {
         let Cluster { interface, address, ports, .. } = &self.cluster;
         if let Some(ports) = ports.as_ref().filter(|ports| ports.len() < self.layout.ranks as usize) {
             let (ports, ranks) = (ports.len(), self.layout.ranks);
@@ -161,22 +182,29 @@ impl Launch {
                 "--ports holds {ports} for {ranks} ranks; give one for each"
             )));
         }
-        let ip = match *address {
-            _ if self.is_alone() => Ipv4Addr::LOCALHOST.into(),
-            Some(address) => address,
-            None => host::address(interface.as_deref())?,
+        let mut addresses = match (address, interface) {
+            _ if self.is_alone() => vec![Ipv4Addr::LOCALHOST.into()],
+            (Some(address), _) => vec![*address],
+            (None, Some(interface)) => vec![address::of_interface(interface)?],
+            (None, None) => address::candidates(),
         };
-        if ip.is_unspecified() || TcpListener::bind((ip, 0)).is_err() {
-            return Err(Error::Refused(format!("cannot listen on {ip}; give an --address of this machine")));
+        let first = addresses[0];
+        addresses.retain(|&ip| !ip.is_unspecified() && TcpListener::bind((ip, 0)).is_ok());
+        if addresses.is_empty() {
+            return Err(Error::Refused(format!(
+                "cannot listen on {first}; give an --address of this machine"
+            )));
         }
-        Ok(ip)
+        Ok(addresses)
     }
 
-    fn host(&self, resources: &Resources) -> io::Result<Host> {
+    fn host(&self, resources: &Resources, shared_addresses: &[IpAddr]) -> io::Result<Host> {
         let mut secret = [0; 32];
         getrandom::fill(&mut secret)?;
+        let mut process = host::this_process(getrandom::u64()?);
+        process.network.shared_addresses = shared_addresses.to_vec();
         Ok(Host {
-            process: host::this_process(getrandom::u64()?),
+            process,
             capacity: resources.machine,
             launched: self.launched.into(),
             launched_unix_ms: host::unix_ms().saturating_sub(self.launched.elapsed().as_millis() as u64),

@@ -5,6 +5,7 @@
 //! those that the [`Launcher`] started on its [`Node`]. Beside it stand the jobs that need an engine but no run:
 //! [`Rehearsal`], [`Wiring`] and [`repair`]. Nothing here knows of terminals or of Python.
 
+mod address;
 mod control;
 mod crew;
 mod dry_run;

@@ -23,6 +23,12 @@ pub struct Status {
     pub waiting_for_machine: Option<String>,
     /// The end that the last launch asked for.
     pub until_ms: Option<f64>,
+    /// How many machines the run was launched for.
+    pub machines_wanted: usize,
+    /// How many the last epoch has. If that is fewer, the run has lost some, or never had them.
+    pub machines_used: usize,
+    /// Why the last epoch was needed, such as who was lost.
+    pub epoch_reason: Option<String>,
     /// The members of the last epoch, then those that stand by.
     pub machines: Vec<MachineStatus>,
 }
@@ -68,13 +74,17 @@ impl Status {
         };
         let (waiting_for_rank, waiting_for_machine) =
             seen.waited_for.map(|(rank, on)| (rank, on.to_string())).unzip();
+        let term = seen.term.as_ref();
         Ok(Self {
             results: Results::of(&seen.log),
             state,
             waiting,
             waiting_for_rank,
             waiting_for_machine,
-            until_ms: seen.term.map(|term| ms(term.until)),
+            until_ms: term.map(|term| ms(term.until)),
+            machines_wanted: term.map_or(0, |term| term.charter.machines_wanted),
+            machines_used: term.map_or(0, |term| term.members.len()),
+            epoch_reason: term.map(|term| term.charter.reason.clone()),
             machines: seen.machines.into_iter().map(machine).collect(),
         })
     }

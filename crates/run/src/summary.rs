@@ -65,6 +65,12 @@ pub struct Summary {
     pub finished: bool,
     /// How far this launch took the run.
     pub simulated_ms: f64,
+    /// How many machines the run was launched for.
+    pub machines_wanted: usize,
+    /// How many computed the last window.
+    pub machines_used: usize,
+    /// The fewest that computed any window.
+    pub fewest_machines_used: usize,
     /// From the launch to the first step.
     pub build_s: f64,
     /// From the first step to the last commit.
@@ -102,6 +108,9 @@ impl Summary {
             results: Results::of(log),
             finished: *ending == Ending::Finished,
             simulated_ms,
+            machines_wanted: cost.machines_wanted,
+            machines_used: cost.machines,
+            fewest_machines_used: cost.fewest_machines,
             build_s: cost.build_s,
             wall_s: cost.wall_s,
             wall_s_per_bio_s: ratio(cost.wall_s, simulated_ms / 1e3),

@@ -143,7 +143,7 @@ pub struct Cluster {
     /// Go on without a machine or a process that has been silent for this long
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     pub timeout: Option<Duration>,
-    /// Listen on this network interface [default: that of the default route]
+    /// Listen on this network interface [default: that of this machine's name, or else of the default route]
     #[arg(long, value_name = "NAME", conflicts_with = "address")]
     pub interface: Option<String>,
     /// Listen on this address

@@ -14,7 +14,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::Exit;
 use crate::args::{Cluster, ProgressStyle, Run, Transport};
-use crate::output::{count, note, print_json, print_table, results_table, size};
+use crate::output::{count, note, print_json, print_table, results_table, size, too_few};
 use crate::progress::Progress;
 
 pub async fn run(args: Run, command: Vec<OsString>, launched: Instant) -> Result<Exit> {
@@ -101,6 +101,10 @@ async fn machine(
     if !speaks {
         return Ok(exit);
     }
+    if let Some(few) = too_few(summary.fewest_machines_used, summary.machines_wanted) {
+        let (used, wanted) = (summary.machines_used, summary.machines_wanted);
+        note(format_args!("warning: some windows were computed {few}, and the last on {used} of {wanted}"));
+    }
     if !summary.finished {
         note(format_args!(
             "stopped with {} ms committed; the same command resumes",
@@ -130,6 +134,15 @@ fn table(summary: &Summary) -> Vec<(&'static str, String)> {
         build_s, wall_s, wall_s_per_bio_s, update_s, deliver_s, exchange_s, wait_s, commit_s, ..
     } = summary;
     let mut rows = results_table(&summary.results);
+    if summary.simulated_ms > 0.0 && summary.machines_wanted > 1 {
+        let Summary { machines_used, machines_wanted, fewest_machines_used, .. } = *summary;
+        let dip = if fewest_machines_used < machines_used {
+            format!(", and at times {fewest_machines_used}")
+        } else {
+            String::new()
+        };
+        rows.push(("machines", format!("{machines_used} of {machines_wanted} at the end{dip}")));
+    }
     if summary.simulated_ms > 0.0 {
         rows.extend([
             ("time", format!("{build_s:.2} s to build, {wall_s:.2} s to run: {wall_s_per_bio_s:.2} s a biological second")),

@@ -4,7 +4,7 @@ use anyhow::Result;
 use ranvier_run::{MachineStatus, Status};
 use ranvier_store::Store;
 
-use crate::output::{print_json, print_table, results_table};
+use crate::output::{print_json, print_table, results_table, too_few};
 use crate::{Exit, args};
 
 pub async fn status(args: args::Status) -> Result<Exit> {
@@ -26,6 +26,12 @@ fn table(status: &Status) -> Vec<(&'static str, String)> {
         _ => status.state.to_owned(),
     };
     let mut rows = vec![("state", state)];
+    if let Some((few, why)) =
+        too_few(status.machines_used, status.machines_wanted).zip(status.epoch_reason.as_ref())
+    {
+        let is_live = matches!(status.state, "running" | "waiting");
+        rows.push(("WARNING", format!("the run {} {few} ({why})", if is_live { "is" } else { "ended" })));
+    }
     let culprit = status.waiting_for_rank.zip(status.waiting_for_machine.as_ref());
     rows.extend(culprit.map(|(rank, machine)| ("held up by", format!("rank {rank} on {machine}"))));
     rows.extend(results_table(&status.results));

@@ -13,7 +13,7 @@ use serde::Serialize;
 
 use self::standing::{Standing, Tracker};
 use crate::args::ProgressStyle;
-use crate::output::note;
+use crate::output::{note, too_few};
 
 const LINE_EVERY: Duration = Duration::from_secs(10);
 const BAR_LENGTH: u64 = 1000;
@@ -34,12 +34,27 @@ enum Display {
 #[derive(Serialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 enum News<'a> {
-    Epoch { number: u64, start_ms: f64, machines: usize, ranks: u32, member: bool, reason: &'a str },
+    Epoch {
+        number: u64,
+        start_ms: f64,
+        machines: usize,
+        machines_wanted: usize,
+        ranks: u32,
+        member: bool,
+        reason: &'a str,
+    },
     Progress(&'a Standing),
-    Waiting { reason: &'a str },
+    Waiting {
+        reason: &'a str,
+    },
     Resumed,
-    Warning { message: &'a str },
-    Failed { kind: &'a str, message: &'a str },
+    Warning {
+        message: &'a str,
+    },
+    Failed {
+        kind: &'a str,
+        message: &'a str,
+    },
 }
 
 /// With the words for it, so that another front need not find its own.
@@ -64,10 +79,23 @@ impl Progress {
     pub fn show(&mut self, event: Event) {
         let Self { tracker, display } = self;
         match event {
-            Event::Epoch { number, start, machines, ranks, member, ref reason } => {
+            Event::Epoch { number, start, machines, machines_wanted, ranks, member, ref reason } => {
                 tracker.restart(start);
                 let start_ms = tracker.standing.committed_ms;
-                display.show(News::Epoch { number, start_ms, machines, ranks, member, reason });
+                (tracker.standing.machines_used, tracker.standing.machines_wanted) =
+                    (machines, machines_wanted);
+                display.show(News::Epoch {
+                    number,
+                    start_ms,
+                    machines,
+                    machines_wanted,
+                    ranks,
+                    member,
+                    reason,
+                });
+                if let Some(few) = too_few(machines, machines_wanted) {
+                    display.show(News::Warning { message: &format!("the run is {few} ({reason})") });
+                }
             }
             Event::Progress { step, waiting_for } => {
                 tracker.reach(step, Instant::now());
@@ -135,7 +163,7 @@ impl Drop for Display {
 impl News<'_> {
     fn sentence(&self) -> String {
         match *self {
-            Self::Epoch { number, start_ms, machines, ranks, member, reason } => {
+            Self::Epoch { number, start_ms, machines, ranks, member, reason, .. } => {
                 let (ranks, machines) = (several(ranks as usize, "rank"), several(machines, "machine"));
                 let aside = if member { "" } else { ", without this one" };
                 format!("epoch {number}: from {start_ms} ms with {ranks} on {machines}{aside} ({reason})")

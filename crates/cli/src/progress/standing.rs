@@ -9,6 +9,8 @@ use ranvier_model::{Network, Step, TimeGrid};
 use ranvier_plan::Rank;
 use serde::Serialize;
 
+use crate::output::too_few;
+
 /// Speed is judged over about this long.
 const RECENT: Duration = Duration::from_secs(15);
 
@@ -22,6 +24,9 @@ pub struct Standing {
     pub left_s: Option<f64>,
     /// Over the last committed window.
     pub mean_rate_hz: Option<f64>,
+    /// In the latest epoch. This and the next are 0 until one begins.
+    pub machines_used: usize,
+    pub machines_wanted: usize,
     pub waiting_for_rank: Option<Rank>,
     /// Why the whole run is paused.
     pub waiting: Option<String>,
@@ -89,6 +94,9 @@ impl Tracker {
 impl fmt::Display for Standing {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:.0} of {} ms, {} committed", self.simulated_ms, self.until_ms, self.committed_ms)?;
+        if let Some(few) = too_few(self.machines_used, self.machines_wanted) {
+            write!(f, ", {few}")?;
+        }
         if let Some(reason) = &self.waiting {
             return write!(f, ", waiting {reason}");
         }

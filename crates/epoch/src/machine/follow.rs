@@ -7,7 +7,7 @@ use tokio::time::Instant;
 use super::Machine;
 use crate::leader::Leader;
 use crate::timing::mean_s;
-use crate::{Charter, Cost, Crew, Error, Event, Term, Timing, rate_limit};
+use crate::{Charter, Cost, Crew, Error, Event, Term, Timing, address, rate_limit};
 
 /// The log as the errands read and write it.
 pub(super) struct LogTail {
@@ -47,6 +47,8 @@ pub(super) struct Ledger {
     /// When its ranks were told to begin, or else when it was seen.
     pub term_began: Instant,
     pub terms_since_commit: u32,
+    /// Whether this machine has committed a window together with others.
+    has_been_reached: bool,
     pub committed: Step,
     /// The latest commits, as far back as the rate limit looks.
     recent_commits: Vec<Commit>,
@@ -67,6 +69,7 @@ impl Ledger {
             term: None,
             term_began: Instant::now(),
             terms_since_commit: 0,
+            has_been_reached: false,
             committed: log.committed(),
             recent_commits,
             busy_s: (Vec::new(), 0),
@@ -76,6 +79,9 @@ impl Ledger {
 
     fn account(&mut self, commit: &Commit, timing: &Timing, launched: Instant) {
         let (cost, since_launch_s) = (&mut self.cost, launched.elapsed().as_secs_f64());
+        cost.machines = commit.spikes.shares.len();
+        cost.fewest_machines =
+            if cost.steps == 0 { cost.machines } else { cost.fewest_machines.min(cost.machines) };
         if cost.steps == 0 {
             cost.build_s =
                 ((self.term_began - launched).as_secs_f64() + timing.build_s()).min(since_launch_s);
@@ -118,6 +124,10 @@ impl<C: Crew> Machine<'_, C> {
                 Record::Epoch(epoch) => {
                     window = epoch.window_steps;
                     self.upkeep.epoch_began(&epoch);
+                    // All machines with the same address leave together, unless it has already proved to work.
+                    if !self.ledger.has_been_reached {
+                        address::check(&Term::of(&epoch)?, self.notice.id())?;
+                    }
                 }
                 Record::Genesis(_) | Record::Repair(_) => {}
             }
@@ -126,7 +136,8 @@ impl<C: Crew> Machine<'_, C> {
         let latest = tail.summary.epoch().filter(|epoch| epoch.number > known);
         let Some(latest) = latest.map(Term::of).transpose()? else { return Ok(()) };
         if let Some(staffed) = tail.summary.epoch_with_members().filter(|epoch| epoch.number > known) {
-            self.ledger.term = Some(Term::of(staffed)?);
+            let term = self.ledger.term.insert(Term::of(staffed)?);
+            self.ledger.cost.machines_wanted = term.charter.machines_wanted;
             self.ledger.term_began = Instant::now();
             self.ledger.terms_since_commit += 1;
         }
@@ -138,6 +149,7 @@ impl<C: Crew> Machine<'_, C> {
                 number: latest.number,
                 start: latest.start,
                 machines: latest.members.len(),
+                machines_wanted: latest.charter.machines_wanted,
                 ranks: latest.ranks(),
                 member: self.duty.is_some(),
                 reason: latest.charter.reason.clone(),
@@ -174,6 +186,7 @@ impl<C: Crew> Machine<'_, C> {
             recent.push(commit.clone());
             rate_limit::check(network, limit_hz, window, recent)?;
         }
+        self.ledger.has_been_reached |= self.duty.is_some() && commit.spikes.shares.len() > 1;
         self.release();
         if let (Some(leader), Some(term)) = (&mut self.leader, &self.ledger.term) {
             let proposal =

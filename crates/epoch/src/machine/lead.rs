@@ -92,7 +92,14 @@ impl<C: Crew> Machine<'_, C> {
             until: members.iter().map(|notice| notice.until).fold(self.settings.until, Ord::min),
             window: self.settings.window,
             members: members.iter().filter_map(|notice| Member::of(notice)).collect(),
-            charter: Charter { leader, reason, unix_ms, timeout: self.settings.timeout, plan },
+            charter: Charter {
+                leader,
+                reason,
+                unix_ms,
+                timeout: self.settings.timeout,
+                machines_wanted: self.settings.machines,
+                plan,
+            },
         };
         Offer::Epoch(Box::new(term.record()))
     }

@@ -65,7 +65,13 @@ impl Machine {
         let id = world.rng.borrow_mut().u64(1..u64::MAX);
         let machine = Rc::new(Self {
             index,
-            process: Process { id, pid_space: host.clone(), host, pid: index as u32 },
+            process: Process {
+                id,
+                pid_space: host.clone(),
+                host,
+                pid: index as u32,
+                network: Default::default(),
+            },
             settings,
             ranks,
             neuron_step_s: Cell::new(1e-3),
