@@ -1,5 +1,5 @@
 //! Finding old records without reading all that came before them. The committed step and the epoch's number only
-//! grow along the log, so it can be bisected.
+//! grow along the log, so it can be searched like a sorted list.
 
 use std::ops::Range;
 
@@ -11,6 +11,9 @@ use super::summary::{RepairEntry, check_recomputed};
 use super::{Commit, Epoch, LogSummary, Record};
 use crate::store::CALLS_IN_FLIGHT;
 use crate::{Result, Store};
+
+/// Each round of a search reads this many records side by side, since a round trip costs more than a few records do.
+const SEARCH_FAN_OUT: u64 = 8;
 
 /// A place in the sequence of commits.
 #[derive(Clone, Copy, Debug)]
@@ -51,7 +54,7 @@ impl Store {
         if number == latest.content.number {
             return Ok(log.epoch().cloned());
         }
-        let record = self.bisect(log, latest.record, |_, epoch| epoch >= number).await?;
+        let record = self.search(log, latest.record, |_, epoch| epoch >= number).await?;
         match self.existing_record(record).await? {
             Record::Epoch(epoch) if epoch.number == number => Ok(Some(epoch)),
             _ => Err(damaged(record, format!("should begin epoch {number}"))),
@@ -75,7 +78,7 @@ impl Store {
         let mut next = match record {
             Some(record) => record,
             None => {
-                self.bisect(log, last.record, |committed, _| committed > after.max(log.genesis.start()))
+                self.search(log, last.record, |committed, _| committed > after.max(log.genesis.start()))
                     .await?
             }
         };
@@ -118,7 +121,7 @@ impl Store {
 
     /// The first record after which `is_reached` holds for the committed step and the latest epoch's number.
     /// It must hold after the record `last`.
-    async fn bisect(
+    async fn search(
         &self,
         log: &LogSummary,
         last: u64,
@@ -126,19 +129,30 @@ impl Store {
     ) -> Result<u64> {
         let mut left = 1..last;
         while !left.is_empty() {
-            let middle = left.start.midpoint(left.end);
-            // A repair changes neither number, so the nearest other record before it stands in.
-            let mut is_past = false;
-            for number in (left.start..=middle).rev().filter(|&number| !log.is_repair(number)) {
-                is_past = match self.existing_record(number).await? {
-                    Record::Epoch(epoch) => is_reached(epoch.start, epoch.number),
-                    Record::Commit(commit) => is_reached(commit.end(), commit.epoch),
-                    Record::Genesis(_) | Record::Repair(_) => continue,
-                };
-                break;
+            let stride = (left.end - left.start).div_ceil(SEARCH_FAN_OUT);
+            let probes = (left.start + stride - 1..left.end).step_by(stride as usize);
+            let found = try_join_all(probes.clone().map(|number| self.progress_after(log, number))).await?;
+            for (number, (committed, epoch)) in probes.zip(found) {
+                if is_reached(committed, epoch) {
+                    left.end = number;
+                    break;
+                }
+                left.start = number + 1;
             }
-            left = if is_past { left.start..middle } else { middle + 1..left.end };
         }
         Ok(left.start)
+    }
+
+    /// The committed step and the latest epoch's number, as they were after this record.
+    async fn progress_after(&self, log: &LogSummary, record: u64) -> Result<(Step, u64)> {
+        // A repair changes neither, so the nearest other record before it stands in.
+        for number in (1..=record).rev().filter(|&number| !log.is_repair(number)) {
+            match self.existing_record(number).await? {
+                Record::Epoch(epoch) => return Ok((epoch.start, epoch.number)),
+                Record::Commit(commit) => return Ok((commit.end(), commit.epoch)),
+                Record::Genesis(_) | Record::Repair(_) => {}
+            }
+        }
+        Ok((log.genesis.start(), 0))
     }
 }

@@ -111,8 +111,8 @@ async fn opening_a_short_query_and_collecting_read_little_of_a_long_log() {
     let query = Query { steps: WINDOW + 1..=WINDOW + 10, ..Query::default() };
     let found: Vec<Spike> = store.read(log.clone(), &query).to_end().await.unwrap();
     assert_eq!(found, script.recorded(WINDOW + 10)[script.recorded(WINDOW).len()..]);
-    // A bisection of 1,008 records, and the one that it finds.
-    assert!(take_counts().0 <= 10 + 1);
+    // Four rounds of searching 1,008 records, and the one that they find.
+    assert!(take_counts().0 <= 4 * 8 + 1);
 
     store.collect_recent(&log, &[EndedEpochs::before(log.epoch().unwrap(), 990)]).await.unwrap();
     let (reads, names) = take_counts();
