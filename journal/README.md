@@ -44,12 +44,15 @@ One entry for each decision: the problem, what was tried, the numbers, and the w
 
 - [The store as the only durable thing](only-the-store.md)
 - [The commit log: what makes a record true](commit-log.md)
+- [Checkpoints of the log](log-checkpoints.md)
 - [Recognising a fork's parent](recognising-a-parent.md)
 - [A store owns its connection lists](owning-the-lists.md)
 - [Spike files](spike-files.md)
 - [S3: failing over without a fixed timeout](s3-gateways.md)
+- [A clock that is hours off](clocks-that-disagree.md)
 - [Parts of more than 5 GB on S3](multipart-upload.md)
 - [Control through the store, not a second mesh](control-through-the-store.md)
+- [Finding an address that other machines can reach](finding-an-address.md)
 - [Timeouts, and whom to blame](timeouts.md)
 - [Telling a lost peer from a busy one](lost-or-busy.md)
 - [Everyone rolls back, rather than replaying the lost part](rollback.md)

@@ -8,7 +8,7 @@ check the logic, but no power was cut and no NFS server was used for this entry.
   `History` only after `make_durable`, in readers and in the loser of a race too. Syncing a folder needs no right to write. One sync covers a
   whole read, since whoever wrote record n + 1 had made n durable.
 - *An error can hide a success,* and so can "already exists" after a failover. Each record has its writer's id, and is read back.
-- *A lost record looks like the end of the log,* and the next writer would fork history in the hole. Opening lists the folder; polling
+- *A lost record looks like the end of the log,* and the next writer would fork history in the hole. Opening lists the folder, from the [checkpoint](log-checkpoints.md) on; polling
   reads one number past the end. Our first `refresh` stopped when the last number of a batch was absent, and so took a hole there for the
   end; the test that removes each record in turn caught it (fixed in 5968256). Losing the very last record cannot be told from the log alone.
 - *A lost `log/` looks like an empty store.* We missed this at first: a new run began at epoch 1 again, and so wrote over the old one's

@@ -71,3 +71,30 @@ fn a_log_that_has_lost_its_last_commits_is_not_written_on() {
     lab.stdout("verify store --repair");
     lab.finish_and_compare("store", "");
 }
+
+#[test]
+fn checkpoints_of_the_log_can_be_lost_or_torn_and_are_made_anew() {
+    let lab = Lab::new();
+    lab.run("store", 60.0, "--window 1");
+    let folder = lab.path("store/log-checkpoints");
+    let checkpoints = || fs::read_dir(&folder).unwrap().map(|it| it.unwrap().path()).collect::<Vec<_>>();
+    let (spikes, first_commit) = (lab.stdout("spikes store"), lab.path("store/log/0000000002.json"));
+
+    // Only `verify` has any reason to read an old record.
+    fs::rename(&first_commit, lab.path("backup")).unwrap();
+    lab.run("store", 70.0, "--window 1");
+    assert_eq!(lab.committed_ms("store"), 70.0);
+    assert!(lab.refusal("verify store").contains("0000000002.json is missing"));
+    fs::rename(lab.path("backup"), &first_commit).unwrap();
+
+    checkpoints().iter().for_each(|path| fs::write(path, "{").unwrap());
+    assert!(lab.stdout("spikes store --to 60") == spikes);
+    let notes = || String::from_utf8(lab.command("verify store").output().unwrap().stderr).unwrap();
+    assert!(notes().contains("only costs time"));
+    lab.stdout("verify store --repair");
+    assert_eq!((notes().as_str(), checkpoints().len()), ("", 1));
+
+    fs::remove_dir_all(&folder).unwrap();
+    lab.finish_and_compare("store", "");
+    assert!(!checkpoints().is_empty());
+}

@@ -1,0 +1,19 @@
+# A clock that is hours off
+
+**The problem.** The protocol needs no clocks to agree, but S3 refuses a request that was signed more than 15 minutes from its own time.
+Under `faketime -f +2h`, against Ceph, every command ended with advice to check the keys.
+
+**Options.** A better message alone would still lose the machine. `object_store` signs by the system's clock and has no way to give it
+another. It does let us wrap its HTTP client, so we sign again there, by the time in the service's `Date` headers, and repeat the one
+request that was refused before we knew. Writing the signature ourselves is some 40 lines, but canonical paths and queries are where such
+code goes wrong, so it is Amazon's `aws-sigv4`, at the price of 23 more crates in the lock file. Up to a minute of offset the first signature
+stays, so a sound machine never runs the new signing code. If the service still objects to the time, the error names the clock.
+
+**The offset.** A `Date` is rounded down to a second, and was written at some moment while we waited. So each answer bounds the offset from
+both sides, and the offset moves only as far as it must. Taking the latest `Date` as the time would let every slow answer shift it.
+
+**`status` was wrong too.** It tells a heartbeat's age by the clock, so a machine two hours behind counted as dead. On S3, heartbeats and
+`status` now both use the service's time. A directory has no clock that we can ask as cheaply, so there the machines' clocks still matter to
+`status`, and to nothing else. The times in the log's records are still those of the leader's own clock.
+
+**Test:** `test_machines_whose_clocks_are_hours_off_make_one_run`, with machines at +2 h and -2 h, and `status` at +1 day.
