@@ -23,14 +23,35 @@ impl FeistelPermutation {
     }
 
     /// Replaces each of the first `len` indices by [`Self::at`] it, with the key that `key_at` gives for its place.
-    /// What follows them is overwritten too, so that the loops have whole vectors.
+    /// What follows them is overwritten too, so that the loops have whole vectors. `rows` is working space, and
+    /// as long as `indices`.
     #[inline(always)]
-    pub fn at_each(self, indices: &mut [u32], len: usize, key_at: impl Fn(usize) -> [u32; 2]) {
+    pub fn at_each(
+        self,
+        indices: &mut [u32],
+        len: usize,
+        rows: &mut [u32],
+        key_at: impl Fn(usize) -> [u32; 2],
+    ) {
+        for (item, row) in indices.iter_mut().zip(&mut *rows) {
+            (*row, *item) = self.split(*item);
+        }
         // All rounds of one vector would be a single long chain of multiplications, each waiting for the last.
         for round in 0..DOUBLE_ROUNDS {
-            for (place, item) in indices.iter_mut().enumerate() {
-                *item = self.double_round(key_at(place), round, *item);
+            for (place, (row, &column)) in rows.iter_mut().zip(&*indices).enumerate() {
+                *row = self.next_row(key_at(place), round, *row, column);
             }
+            for (place, (&row, column)) in rows.iter().zip(&mut *indices).enumerate() {
+                *column = self.next_column(key_at(place), round, row, *column);
+            }
+        }
+        let mut greatest = 0;
+        for (item, row) in indices.iter_mut().zip(rows) {
+            *item |= *row << self.column_bits;
+            greatest = greatest.max(*item);
+        }
+        if greatest < self.len {
+            return;
         }
         for (first, items) in (0..).step_by(64).zip(indices[..len].chunks_mut(64)) {
             if items.iter().fold(false, |any, &item| any | (item >= self.len)) {
@@ -42,7 +63,12 @@ impl FeistelPermutation {
     }
 
     fn once(self, key: [u32; 2], index: u32) -> u32 {
-        (0..DOUBLE_ROUNDS).fold(index, |item, round| self.double_round(key, round, item))
+        let (mut row, mut column) = self.split(index);
+        for round in 0..DOUBLE_ROUNDS {
+            row = self.next_row(key, round, row, column);
+            column = self.next_column(key, round, row, column);
+        }
+        row << self.column_bits | column
     }
 
     fn settle(self, key: [u32; 2], mut item: u32) -> u32 {
@@ -52,18 +78,31 @@ impl FeistelPermutation {
         item
     }
 
-    /// Moves an item to another row by a hash of its column, and then to another column by a hash of its row.
+    /// An item's row and column.
     #[inline(always)]
-    fn double_round(self, [key, stride]: [u32; 2], round: u32, item: u32) -> u32 {
-        let noise = |half: u32, nth: u32| {
-            let x = (half ^ key.wrapping_add((stride | 1).wrapping_mul(nth))).wrapping_mul(0x9e37_79b1);
-            (x ^ x >> 15).wrapping_mul(0x85eb_ca6b) >> 16
-        };
-        let mask = (1 << self.column_bits) - 1;
-        let row = (item >> self.column_bits) + ((noise(item & mask, 2 * round + 1) * self.rows) >> 16);
-        let row = row.min(row.wrapping_sub(self.rows));
-        row << self.column_bits | item.wrapping_add(noise(row, 2 * round + 2)) & mask
+    fn split(self, item: u32) -> (u32, u32) {
+        (item >> self.column_bits, item & ((1 << self.column_bits) - 1))
     }
+
+    /// Moves an item to another row, by a hash of its column.
+    #[inline(always)]
+    fn next_row(self, key: [u32; 2], round: u32, row: u32, column: u32) -> u32 {
+        let row = row + ((noise(key, 2 * round + 1, column) * self.rows) >> 16);
+        row.min(row.wrapping_sub(self.rows))
+    }
+
+    /// Moves it to another column, by a hash of its row.
+    #[inline(always)]
+    fn next_column(self, key: [u32; 2], round: u32, row: u32, column: u32) -> u32 {
+        self.split(column + noise(key, 2 * round + 2, row)).1
+    }
+}
+
+/// 16 random bits for one half of an item, in the `nth` half round.
+#[inline(always)]
+fn noise([key, stride]: [u32; 2], nth: u32, half: u32) -> u32 {
+    let x = (half ^ key.wrapping_add((stride | 1).wrapping_mul(nth))).wrapping_mul(0x9e37_79b1);
+    (x ^ x >> 15).wrapping_mul(0x85eb_ca6b) >> 16
 }
 
 #[cfg(test)]

@@ -25,9 +25,8 @@ pub struct RowBatch {
     /// The number of each row's first synapse, and how many it has.
     pub firsts: Column,
     pub lengths: Column,
-    /// Working space for hashed lengths: the places of the rows that may be topped up, and their marks.
-    pub(super) early: Column,
-    pub(super) marks: Column,
+    /// Working space for any kernel.
+    pub(super) spare: [Column; 2],
     pub len: usize,
 }
 
@@ -51,8 +50,7 @@ impl Default for RowBatch {
             steps: column(),
             firsts: column(),
             lengths: column(),
-            early: column(),
-            marks: column(),
+            spare: [column(), column()],
             len: 0,
         }
     }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use fearless_simd::prelude::*;
 use fearless_simd::{dispatch, mask32x16, u32x16};
 
-use super::batch::{BATCH, RowBatch, RowCursor, SynapseBatch};
+use super::batch::{BATCH, Column, RowBatch, RowCursor, SynapseBatch};
 use super::pairs::PairBatch;
 use super::targets::TargetSampler;
 use super::tile::{Tile, TileSynapse};
@@ -53,7 +53,7 @@ impl Tile {
                     true => batch.expand::<_, 1>(simd, rows, &mut cursor),
                     false => batch.expand::<_, 2>(simd, rows, &mut cursor),
                 }
-                self.draw_batch(simd, request, batch, delays);
+                self.draw_batch(simd, request, batch, delays, &mut rows.spare[0]);
             });
             if batch.len > 0 {
                 consume(batch);
@@ -166,7 +166,14 @@ impl Tile {
     }
 
     #[inline(always)]
-    fn draw_batch<S: Simd>(&self, simd: S, request: Request, batch: &mut SynapseBatch, delays: &mut Draws) {
+    fn draw_batch<S: Simd>(
+        &self,
+        simd: S,
+        request: Request,
+        batch: &mut SynapseBatch,
+        delays: &mut Draws,
+        spare: &mut Column,
+    ) {
         if self.lengths.group_bits() > 0 {
             self.assign_members(simd, request.whole_groups, batch);
         }
@@ -182,7 +189,7 @@ impl Tile {
                 },
             );
         }
-        self.sampler.find(batch);
+        self.sampler.find(batch, spare);
         let is_sifted = self.is_sifted(request.block);
         let mut rejected = [0; BATCH / LANES];
         for at in (0..batch.len).step_by(WIDE) {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::batch::{BATCH, SynapseBatch};
+use super::batch::{BATCH, Column, SynapseBatch};
 use super::rule::TargetRule;
 use crate::random::{FeistelPermutation, Key};
 use crate::simd::LANES;
@@ -45,7 +45,7 @@ impl TargetSampler {
 
     /// Writes [`Self::target`] of each synapse in place of its entry. The loops are plain enough to vectorise.
     #[inline(always)]
-    pub fn find(&self, batch: &mut SynapseBatch) {
+    pub fn find(&self, batch: &mut SynapseBatch, spare: &mut Column) {
         let (len, rounded) = (batch.len, batch.len.next_multiple_of(LANES).min(BATCH));
         let (sources, numbers) = (&batch.sources[..rounded], &batch.numbers[..rounded]);
         let targets = &mut batch.entries[..rounded];
@@ -60,6 +60,7 @@ impl TargetSampler {
                 order.at_each(
                     targets,
                     len,
+                    &mut spare[..rounded],
                     #[inline(always)]
                     |at| [keys[0][at], keys[1][at]],
                 );
@@ -69,6 +70,7 @@ impl TargetSampler {
                 order.at_each(
                     targets,
                     len,
+                    &mut spare[..rounded],
                     #[inline(always)]
                     |_| key,
                 );

@@ -103,7 +103,8 @@ impl HashedLengths {
     #[inline(always)]
     pub fn find<S: Simd>(&self, simd: S, rows: &mut RowBatch) {
         let (len, alias) = (rows.len.next_multiple_of(WIDE), &self.tables.alias);
-        let mut early = 0;
+        // The rows that may be topped up.
+        let ([early_places, early_marks], mut early) = (&mut rows.spare, 0);
         for at in (0..len).step_by(WIDE) {
             let bands = simd::load_wide(simd, &rows.bands[..], at);
             let [words, marks] = self.key.words([simd::load_wide(simd, &rows.sources[..], at), bands]);
@@ -112,8 +113,8 @@ impl HashedLengths {
             wide!(|i| {
                 let places = simd::lane_numbers(simd) + (at + i * LANES) as u32;
                 let is_early = marks[i].simd_le(self.last_mark) & places.simd_lt(rows.len as u32);
-                simd::store_kept(places, is_early, &mut rows.early[..], early);
-                early += simd::store_kept(marks[i], is_early, &mut rows.marks[..], early);
+                simd::store_kept(places, is_early, &mut early_places[..], early);
+                early += simd::store_kept(marks[i], is_early, &mut early_marks[..], early);
             });
         }
         match self.tables.shares.len() {
@@ -123,7 +124,7 @@ impl HashedLengths {
         for at in (0..len).step_by(LANES) {
             simd::store(simd::load(simd, &rows.bands[..], at) << BAND_SHIFT, &mut rows.firsts[..], at);
         }
-        for (&at, &mark) in rows.early[..early].iter().zip(&*rows.marks) {
+        for (&at, &mark) in early_places[..early].iter().zip(&**early_marks) {
             let at = at as usize;
             rows.lengths[at] += self.top_up([rows.sources[at], rows.bands[at], mark]);
         }
