@@ -45,16 +45,20 @@ impl Sorter {
         self.sure_room -= entries.len();
         let runs: &mut [u32; LEN] = self.runs.first_chunk_mut().expect("the runs have their full length");
         let (ends, mask) = (&mut *self.ends, (buckets - 1) % MOST_BUCKETS);
-        let mut append = |(&entry, &step): (&u32, &Step)| {
+        let mut next_place = |step: Step| {
             let end = ends[step as usize & mask];
             ends[step as usize & mask] = end + 1;
-            runs[end as usize % LEN] = entry;
+            end as usize % LEN
         };
         let (eights, rest) = entries.as_chunks::<8>();
         for (entries, steps) in eights.iter().zip(steps.as_chunks::<8>().0) {
-            entries.iter().zip(steps).for_each(&mut append);
+            // A write whose place has yet to be read holds up the reads after it, so the places come first.
+            let places = simd::unrolled!(for at in [0, 1, 2, 3, 4, 5, 6, 7] next_place(steps[at]));
+            places.into_iter().zip(entries).for_each(|(place, &entry)| runs[place] = entry);
         }
-        rest.iter().zip(&steps[8 * eights.len()..]).for_each(append);
+        rest.iter()
+            .zip(&steps[8 * eights.len()..])
+            .for_each(|(&entry, &step)| runs[next_place(step)] = entry);
     }
 
     /// The same for entries that come in vectors, with the number of lanes in use and their step.
