@@ -50,6 +50,10 @@ osd_memory_target = 1G
 # Far below the usual 5G, so that a test can exceed it.
 rgw_max_put_size = ${CEPH_LARGEST_PUT:-64M}
 
+# A run deletes its old state at every commit. By default that space would come back only after two hours.
+rgw_gc_obj_min_wait = 5
+rgw_gc_processor_period = 10
+
 # Notice a dead member in seconds, and take it back however often it dies.
 mon_lease = 2
 mon_election_timeout = 2

@@ -81,3 +81,14 @@ impl Csv {
 pub fn too_few(machines: usize, wanted: usize) -> Option<String> {
     (1..wanted).contains(&machines).then(|| format!("on only {machines} of {wanted} machines"))
 }
+
+/// How many machines are worth asking for.
+pub fn machines_in_use(working: usize, all: usize) -> String {
+    if working < all {
+        format!(
+            "{working} of {all} are worth using; the others stand by as spares (--placement area uses all)"
+        )
+    } else {
+        format!("all {all} are in use")
+    }
+}

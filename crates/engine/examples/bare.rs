@@ -18,7 +18,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let config = Config {
         threads: threads.parse()?,
         synapses: synapses.parse()?,
-        rates_hz: ranvier_plan::Costs::estimate(&network).rates_hz,
+        rates_hz: ranvier_model::stationary_rates_hz(&network),
         steps_left: steps.parse()?,
         spin: true,
         instructions: rest.first().map_or("best", String::as_str).parse()?,

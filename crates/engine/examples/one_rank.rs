@@ -21,7 +21,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let config = Config {
         threads: 1,
         synapses: synapses.parse()?,
-        rates_hz: ranvier_plan::Costs::estimate(&network).rates_hz,
+        rates_hz: ranvier_model::stationary_rates_hz(&network),
         steps_left: steps,
         ..Config::default()
     };

@@ -47,6 +47,10 @@ pub struct Config {
     pub steps_left: Step,
     /// Whether each thread has a core to itself, and so may spin while it waits.
     pub spin: bool,
+    /// Whether spikes take longer to come from other machines than a thread should spin.
+    pub has_slow_network: bool,
+    /// Whether some come that way over the shortest delays, so that it waits for them at every round.
+    pub waits_every_round: bool,
     /// The widest vector instructions to use.
     pub instructions: Instructions,
 }
@@ -60,6 +64,8 @@ impl Default for Config {
             rates_hz: Vec::new(),
             steps_left: Step::MAX,
             spin: false,
+            has_slow_network: false,
+            waits_every_round: false,
             instructions: Instructions::Best,
         }
     }

@@ -29,7 +29,7 @@ mod wiring;
 pub use config::{BuildError, Config, SynapseMode};
 pub use cpu::CpuEngine;
 pub use engine::{Checkpoint, Engine, Tally};
-pub use layout::{Footprint, footprint};
+pub use layout::{CostModel, Footprint, LinearCost, PopulationCost, footprint};
 pub use limits::check;
 pub use listing::{Method, synapse_digest, synapses, synapses_by};
 pub use simd::Instructions;

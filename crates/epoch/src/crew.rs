@@ -125,7 +125,7 @@ pub struct Listeners {
 }
 
 /// What one window cost one rank.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Effort {
     /// From the order to begin to the first step. Zero except in an epoch's first window.
     pub build_s: f64,
@@ -139,6 +139,12 @@ pub struct Effort {
     pub wait_s: f64,
     /// Encoding the window, and waiting for commits.
     pub commit_s: f64,
+    /// The part of all those that the rank spent in the queue for a core that another program had taken.
+    pub queued_s: f64,
+    /// The few peers that it waited for longest, each with that part of `wait_s`.
+    pub awaited_s: Vec<(Rank, f64)>,
+    /// Its peers on other machines, each with the median round trip to it.
+    pub round_trips_s: Vec<(Rank, f64)>,
     /// Spikes that reached a synapse in this window.
     pub synaptic_events: u64,
     /// Frames sent in this window.

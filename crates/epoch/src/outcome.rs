@@ -19,9 +19,11 @@ pub enum Event {
         machines: usize,
         /// How many the run was launched for. If that is more, it has lost some, or never had them.
         machines_wanted: usize,
-        /// How many ranks they have.
+        /// How many of them have neurons. The others would not make the run faster, and stand by.
+        working_machines: usize,
+        /// How many ranks they all have.
         ranks: u32,
-        /// Whether this machine is among them.
+        /// Whether this machine is one of those with neurons.
         member: bool,
         /// Why the last one ended, for people.
         reason: String,
@@ -88,9 +90,9 @@ pub struct Cost {
     pub steps: Step,
     /// How many machines the run was launched for.
     pub machines_wanted: usize,
-    /// How many computed the last window.
+    /// How many computed the last window, or stood by.
     pub machines: usize,
-    /// The fewest that computed any window.
+    /// The fewest that it had for any window.
     pub fewest_machines: usize,
     /// From this machine's launch to the first step of the slowest rank.
     pub build_s: f64,

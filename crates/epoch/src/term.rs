@@ -58,13 +58,33 @@ pub struct Member {
     pub listeners: Listeners,
     /// How often its crew had started afresh.
     pub crew: u32,
+    /// Whether the plan does without it. Nobody then waits for it, and losing it costs nothing.
+    #[serde(skip)]
+    pub stands_by: bool,
+}
+
+/// The part of a record that the store does not interpret. To the store, the members are those that save a share
+/// of each window, so those that stand by are listed here.
+#[derive(Serialize, Deserialize)]
+struct Details {
+    #[serde(flatten)]
+    charter: Charter,
+    /// Each after its place among all members.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    standing_by: Vec<(usize, Member)>,
 }
 
 impl Member {
     /// `None` while the machine's crew starts.
     pub(crate) fn of(notice: &Notice) -> Option<Self> {
         let (process, capacity) = (notice.process.clone(), notice.capacity);
-        Some(Self { process, capacity, listeners: notice.listeners.clone()?, crew: notice.crew })
+        Some(Self {
+            process,
+            capacity,
+            listeners: notice.listeners.clone()?,
+            crew: notice.crew,
+            stands_by: false,
+        })
     }
 }
 
@@ -76,18 +96,25 @@ impl Term {
             why: format!("is not understood by this release: {error}"),
         };
         let members = epoch.members.iter().map(|member| Member::deserialize(&member.details));
+        let mut members: Vec<Member> = members.collect::<Result<_, _>>().map_err(damaged)?;
+        let Details { charter, standing_by } = Details::deserialize(&epoch.plan).map_err(damaged)?;
+        for (place, member) in standing_by {
+            members.insert(place.min(members.len()), Member { stands_by: true, ..member });
+        }
         Ok(Self {
             number: epoch.number,
             start: epoch.start,
             until: epoch.until,
             window: epoch.window_steps,
-            members: members.collect::<Result<_, _>>().map_err(damaged)?,
-            charter: Charter::deserialize(&epoch.plan).map_err(damaged)?,
+            members,
+            charter,
         })
     }
 
     pub(crate) fn record(&self) -> Record {
-        let members = self.members.iter().map(|member| ranvier_store::Member {
+        let standing_by =
+            self.members.iter().cloned().enumerate().filter(|(_, member)| member.stands_by).collect();
+        let members = self.workers().map(|member| ranvier_store::Member {
             name: name_of(member.process.id),
             details: serde_json::json!(member),
         });
@@ -98,7 +125,7 @@ impl Term {
             start: self.start,
             until: self.until,
             window_steps: self.window,
-            plan: serde_json::json!(self.charter),
+            plan: serde_json::json!(Details { charter: self.charter.clone(), standing_by }),
         })
     }
 
@@ -120,6 +147,20 @@ impl Term {
             end += member.capacity.ranks;
             rank < end
         })
+    }
+
+    /// The members that do not stand by.
+    pub fn workers(&self) -> impl Iterator<Item = &Member> {
+        self.members.iter().filter(|member| !member.stands_by)
+    }
+
+    pub(crate) fn standing_by(&self) -> usize {
+        self.members.len() - self.workers().count()
+    }
+
+    /// The places of those members. Each saves one share of every window, in this order.
+    pub(crate) fn working_places(&self) -> impl Iterator<Item = usize> {
+        (0..self.members.len()).filter(|&place| !self.members[place].stands_by)
     }
 
     pub(crate) fn ids(&self) -> impl Iterator<Item = u64> {

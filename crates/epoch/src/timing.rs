@@ -1,10 +1,12 @@
 //! What a window cost, as commits record it.
 
+use ranvier_plan::Rank;
 use serde::{Deserialize, Serialize};
 
 use crate::Effort;
 
 /// Times are by rank, in microseconds, and mean what they do in [`Effort`]. Counts are over all ranks.
+/// The ranks of a machine that stood by have zeros, or nothing if no working machine comes after it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 #[expect(missing_docs, reason = "the fields are those of `Effort`")]
@@ -19,6 +21,12 @@ pub struct Timing {
     pub exchange_us: Vec<u64>,
     pub wait_us: Vec<u64>,
     pub commit_us: Vec<u64>,
+    pub queued_us: Vec<u64>,
+    /// A rank, a peer that it waited for, and for how long.
+    pub awaited_us: Vec<(Rank, Rank, u64)>,
+    /// A rank, a higher one on another machine, and the round trip between them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub round_trips_us: Vec<(Rank, Rank, u64)>,
     pub synaptic_events: u64,
     pub messages: u64,
     pub synapses: u64,
@@ -32,8 +40,16 @@ impl Timing {
         Self::deserialize(&commit.timing).unwrap_or_default()
     }
 
-    pub(crate) fn from_efforts(efforts: &[Effort]) -> Self {
-        let times = |of: fn(&Effort) -> f64| efforts.iter().map(|e| (of(e) * 1e6).round() as u64).collect();
+    /// Of consecutive ranks from the `first`.
+    pub(crate) fn from_efforts(first: Rank, efforts: &[Effort]) -> Self {
+        let in_us = |time_s: f64| (time_s * 1e6).round() as u64;
+        let times = |of: fn(&Effort) -> f64| efforts.iter().map(|effort| in_us(of(effort))).collect();
+        let by_peer = |of: fn(&Effort) -> &[(Rank, f64)]| {
+            let lists = (first..).zip(efforts.iter().map(of));
+            lists.flat_map(move |(rank, list)| {
+                list.iter().map(move |&(peer, time_s)| (rank, peer, in_us(time_s)))
+            })
+        };
         let built = efforts.iter().any(|effort| effort.build_s > 0.0);
         Self {
             unix_ms: 0,
@@ -43,6 +59,11 @@ impl Timing {
             exchange_us: times(|effort| effort.exchange_s),
             wait_us: times(|effort| effort.wait_s),
             commit_us: times(|effort| effort.commit_s),
+            queued_us: times(|effort| effort.queued_s),
+            awaited_us: by_peer(|effort| &effort.awaited_s).collect(),
+            round_trips_us: by_peer(|effort| &effort.round_trips_s)
+                .filter(|(rank, peer, _)| rank < peer)
+                .collect(),
             synaptic_events: efforts.iter().map(|effort| effort.synaptic_events).sum(),
             messages: efforts.iter().map(|effort| effort.messages).sum(),
             synapses: efforts.iter().map(|effort| effort.synapses).sum(),
@@ -50,14 +71,23 @@ impl Timing {
         }
     }
 
-    /// Adds the ranks of the next machine.
-    pub(crate) fn extended(mut self, next: &Self) -> Self {
-        self.build_us.extend(&next.build_us);
-        self.update_us.extend(&next.update_us);
-        self.deliver_us.extend(&next.deliver_us);
-        self.exchange_us.extend(&next.exchange_us);
-        self.wait_us.extend(&next.wait_us);
-        self.commit_us.extend(&next.commit_us);
+    /// Adds the ranks of a later machine, which begin with rank `first`. Those in between stood by, and took no time.
+    pub(crate) fn extended(mut self, first: Rank, next: &Self) -> Self {
+        let phases = [
+            (&mut self.build_us, &next.build_us),
+            (&mut self.update_us, &next.update_us),
+            (&mut self.deliver_us, &next.deliver_us),
+            (&mut self.exchange_us, &next.exchange_us),
+            (&mut self.wait_us, &next.wait_us),
+            (&mut self.commit_us, &next.commit_us),
+            (&mut self.queued_us, &next.queued_us),
+        ];
+        for (times_us, next_us) in phases.into_iter().filter(|(_, next_us)| !next_us.is_empty()) {
+            times_us.resize(first as usize, 0);
+            times_us.extend(next_us);
+        }
+        self.awaited_us.extend(&next.awaited_us);
+        self.round_trips_us.extend(&next.round_trips_us);
         self.synaptic_events += next.synaptic_events;
         self.messages += next.messages;
         self.synapses += next.synapses;
@@ -78,10 +108,16 @@ impl Timing {
     /// How long the window took a rank, on average.
     pub fn wall_s(&self) -> f64 {
         let phases = [&self.update_us, &self.deliver_us, &self.exchange_us, &self.wait_us, &self.commit_us];
-        phases.into_iter().map(|phase| mean_s(phase)).sum()
+        phases.into_iter().map(|phase| self.mean_s(phase)).sum()
     }
-}
 
-pub(crate) fn mean_s(times_us: &[u64]) -> f64 {
-    times_us.iter().sum::<u64>() as f64 / 1e6 / times_us.len().max(1) as f64
+    /// The mean of one of its phases, over the ranks that took part.
+    pub fn mean_s(&self, times_us: &[u64]) -> f64 {
+        let working = (0..times_us.len()).filter(|&rank| {
+            [&self.update_us, &self.deliver_us, &self.commit_us]
+                .iter()
+                .any(|phase| phase.get(rank) > Some(&0))
+        });
+        times_us.iter().sum::<u64>() as f64 / 1e6 / working.count().max(1) as f64
+    }
 }

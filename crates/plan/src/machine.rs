@@ -17,9 +17,17 @@ pub struct Machine {
     pub memory_bytes: u64,
     /// Of one core, where 1 is usual.
     pub speed: f64,
+    /// How much longer than usual a message to or from it takes, because its link is poor.
+    #[serde(default)]
+    pub extra_latency_s: f64,
 }
 
 impl Machine {
+    /// One of which nothing has been measured yet.
+    pub fn new(ranks: u32, threads: u32, cores: u32, memory_bytes: u64) -> Self {
+        Self { ranks, threads, cores, memory_bytes, speed: 1.0, extra_latency_s: 0.0 }
+    }
+
     /// How many of its ranks take turns on a core.
     pub(crate) fn turns(&self) -> f64 {
         (f64::from(self.ranks) / f64::from(self.cores.max(1))).max(1.0)

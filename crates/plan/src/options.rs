@@ -24,7 +24,7 @@ pub struct UnknownChoice {
 
 /// An enum with `Auto` as its default, and one spelling for the command line, reports and records.
 macro_rules! choice {
-    ($(#[$doc:meta])* $name:ident { $($(#[$variant_doc:meta])* $variant:ident = $word:literal,)* }) => {
+    ($(#[$doc:meta])* $name:ident { $($(#[$variant_doc:meta])* $variant:ident = $word:literal $(| $alias:literal)?,)* }) => {
         $(#[$doc])*
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
         pub enum $name {
@@ -32,7 +32,7 @@ macro_rules! choice {
             #[default]
             #[serde(rename = "auto")]
             Auto,
-            $($(#[$variant_doc])* #[serde(rename = $word)] $variant,)*
+            $($(#[$variant_doc])* #[serde(rename = $word $(, alias = $alias)?)] $variant,)*
         }
 
         impl $name {
@@ -47,7 +47,7 @@ macro_rules! choice {
             fn from_str(word: &str) -> Result<Self, UnknownChoice> {
                 match word {
                     "auto" => Ok(Self::Auto),
-                    $($word => Ok(Self::$variant),)*
+                    $($word $(| $alias)? => Ok(Self::$variant),)*
                     _ => Err(UnknownChoice { word: word.to_owned(), choices: &["auto", $($word),*] }),
                 }
             }
@@ -77,7 +77,7 @@ choice! {
 choice! {
     /// Which neurons lie together. Only `Auto` may leave a machine idle because fewer are faster.
     Placement {
-        /// Each group on as few ranks and machines as balance allows.
+        /// Each group on as few ranks and machines as is fastest, and every machine in use.
         Area = "area",
         /// Each rank has its share of every population.
         Interleaved = "interleaved",
@@ -89,9 +89,8 @@ choice! {
     Pattern {
         /// Up to one rank and down again: the fewest messages.
         Hub = "hub",
-        /// Everyone to everyone: the fewest hops.
-        Mesh = "mesh",
-        /// Recursive doubling: nobody handles many messages.
-        Butterfly = "butterfly",
+        /// Everyone to everyone: the fewest hops. Older commands and logs may still ask for a butterfly,
+        /// which was never faster.
+        Mesh = "mesh" | "butterfly",
     }
 }

@@ -2,15 +2,17 @@
 
 use std::ops::Range;
 
+use ranvier_engine::CostModel;
 use ranvier_model::{Network, NeuronId};
 use serde::{Deserialize, Serialize};
 
-use crate::cost::forecast::{Forecast, Forecaster};
+use crate::cost::Workload;
+use crate::forecast::{Forecast, Forecaster};
 use crate::machine::hosts;
 use crate::placement::{Layout, Ownership};
+use crate::routes::Scheme;
 use crate::routes::direct::Direct;
 use crate::routes::grouped::Grouped;
-use crate::routes::tree::Shape;
 use crate::search::Search;
 use crate::wiring::Wiring;
 use crate::{Costs, ExchangeMode, Machine, Options, Pattern, Placement, Rank, Routes};
@@ -24,15 +26,10 @@ pub struct Plan {
     costs: Costs,
     layout: Layout,
     scheme: Scheme,
-}
-
-/// How spikes travel.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Scheme {
-    /// `None` for direct exchange.
-    pub trees: Option<Shape>,
-    /// Whether the tightest links send twice in their lookahead, to hide latency behind work.
-    pub overlap: bool,
+    /// How many windows in a row must speak against this plan before it is replaced, or 0 if the balancer has not
+    /// replaced any yet. Like all else that the balancer has learnt it is kept here, where the next leader finds it.
+    #[serde(default)]
+    pub(crate) patience: usize,
 }
 
 /// A plan in figures, for people.
@@ -42,6 +39,8 @@ pub struct Summary {
     pub choices: Options,
     /// Those that lie wholly in the same rank count as one.
     pub groups: usize,
+    /// The machines that own any neurons. The others would not make the run faster, and stand by.
+    pub working_machines: usize,
     /// The ranks that own any neurons.
     pub working_ranks: u32,
     /// By all ranks together. Fewer are sent where channels to one peer share a frame.
@@ -58,7 +57,10 @@ impl Plan {
     /// # Panics
     /// If there is no rank, a speed is not positive, or `costs` are for another network.
     pub fn new(network: &Network, machines: &[Machine], costs: &Costs, options: &Options) -> Self {
-        Self::search(&Forecaster::new(&Wiring::new(network), machines, costs), options)
+        Self::search(
+            &Forecaster::new(&Wiring::new(network), &CostModel::new(network), machines, costs),
+            options,
+        )
     }
 
     pub(crate) fn search(forecaster: &Forecaster, options: &Options) -> Self {
@@ -66,7 +68,7 @@ impl Plan {
         assert!(!hosts.is_empty(), "a plan needs a rank");
         assert!(machines.iter().all(|machine| machine.speed > 0.0), "a machine needs a speed");
         let (layout, scheme) = Search { forecaster, options }.best();
-        Self { machines: machines.to_vec(), costs: (*costs).clone(), layout, scheme }
+        Self { machines: machines.to_vec(), costs: (*costs).clone(), layout, scheme, patience: 0 }
     }
 
     /// How many ranks there are, idle ones included.
@@ -95,6 +97,25 @@ impl Plan {
         first..first + self.machines[machine].ranks
     }
 
+    /// For each machine, whether it owns any neurons. One that does not stands by, and nobody waits for it.
+    pub fn working_machines(&self) -> Vec<bool> {
+        self.layout.working_machines(&self.machines)
+    }
+
+    /// Whether it uses several machines, and a message between them takes longer than a thread should spin.
+    pub fn has_slow_network(&self) -> bool {
+        self.costs.has_slow_network()
+            && self.working_machines().into_iter().filter(|&works| works).count() > 1
+    }
+
+    /// Whether `rank` has neurons of a group that also lies on other machines.
+    pub fn splits_between_machines(&self, network: &Network, rank: Rank) -> bool {
+        let local = self.ranks_of(self.machine_of(rank));
+        let ownership = self.ownership(network);
+        let mut own_groups = ownership.group_ranks().iter().filter(|ranks| ranks.contains(&rank));
+        own_groups.any(|ranks| ranks.start < local.start || ranks.end > local.end)
+    }
+
     /// The costs that it assumes.
     pub fn costs(&self) -> &Costs {
         &self.costs
@@ -120,9 +141,9 @@ impl Plan {
     /// The channels of `rank`.
     pub fn routes(&self, network: &Network, rank: Rank) -> Routes {
         let (wiring, ownership) = (Wiring::new(network), self.ownership(network));
-        let Scheme { trees, overlap } = self.scheme;
-        match trees {
-            Some(shape) => Grouped::new(&wiring, &ownership, &hosts(&self.machines), shape, overlap)
+        let Scheme { pattern, overlap } = self.scheme;
+        match pattern {
+            Some(pattern) => Grouped::new(&wiring, &ownership, &hosts(&self.machines), pattern, overlap)
                 .routes(&wiring, &ownership, rank),
             None => Direct::new(&wiring, &ownership, overlap).routes(rank),
         }
@@ -130,16 +151,19 @@ impl Plan {
 
     /// What was chosen, and what to expect of it.
     pub fn summary(&self, network: &Network) -> Summary {
-        let forecast = self.forecast(&Forecaster::new(&Wiring::new(network), &self.machines, &self.costs));
+        let wiring = Wiring::new(network);
+        let forecaster = Forecaster::new(&wiring, &CostModel::new(network), &self.machines, &self.costs);
+        let forecast = self.forecast(&forecaster, &forecaster.workload);
         let ownership = self.ownership(network);
         let working = (0..self.ranks()).filter(|&rank| ownership.pieces(rank).next().is_some());
         Summary {
             choices: Options {
-                exchange: self.scheme.trees.map_or(ExchangeMode::Direct, |_| ExchangeMode::Group),
+                exchange: self.scheme.pattern.map_or(ExchangeMode::Direct, |_| ExchangeMode::Group),
                 placement: if self.layout.interleaved { Placement::Interleaved } else { Placement::Area },
-                pattern: self.scheme.trees.map_or(Pattern::Auto, |shape| shape.pattern),
+                pattern: self.scheme.pattern.unwrap_or(Pattern::Auto),
             },
             groups: self.layout.groups.len(),
+            working_machines: self.working_machines().into_iter().filter(|&works| works).count(),
             working_ranks: working.count() as u32,
             messages_per_step: forecast.messages,
             imbalance: forecast.imbalance,
@@ -147,9 +171,9 @@ impl Plan {
         }
     }
 
-    /// How it would fare under conditions that may not be those it was made for.
-    pub(crate) fn forecast(&self, forecaster: &Forecaster) -> Forecast {
-        forecaster.forecast(&self.layout, self.scheme, self.rates_hz())
+    /// How it would fare under conditions that may not be those it was made for, which gave the `planned` workload.
+    pub(crate) fn forecast(&self, forecaster: &Forecaster, planned: &Workload) -> Forecast {
+        forecaster.forecast(&self.layout, self.scheme, planned)
     }
 
     pub(crate) fn ownership<'a>(&'a self, network: &'a Network) -> Ownership<'a> {

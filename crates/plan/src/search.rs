@@ -1,28 +1,29 @@
 //! Tries layouts and schemes, and keeps the pair with the best forecast.
 
-use std::iter::successors;
-
-use crate::cost::forecast::Forecaster;
 use crate::cost::neuron_bytes;
-use crate::placement::cutting::Cutter;
+use crate::forecast::Forecaster;
+use crate::placement::cutting::{Bin, Cutter};
 use crate::placement::grouping::{self, Grouping};
+use crate::placement::packing::{Packer, Unit};
 use crate::placement::{Layout, Ownership};
-use crate::plan::Scheme;
-use crate::routes::tree::Shape;
+use crate::routes::Scheme;
 use crate::{ExchangeMode, Options, Pattern, Placement};
 
 /// On more ranks than this, direct exchange could give one too many peers.
-const MAX_DIRECT_RANKS: usize = 40;
-/// Beyond this many machines a mesh was measured to be slower than a hub.
-const MAX_MESH_MACHINES: usize = 8;
+const MOST_DIRECT_RANKS: usize = 40;
 /// With more ranks x populations than this, interleaving leaves only crumbs.
-const MAX_INTERLEAVED_PIECES: usize = 1 << 16;
-/// Forecasts are rough, so leaving a machine idle has to win by this factor.
+const MOST_INTERLEAVED_PIECES: usize = 1 << 16;
+/// On a quick network one more machine can do little harm, so leaving any idle has to win by this factor.
 const IDLE_MACHINE_HANDICAP: f64 = 1.25;
-/// Messages disturb more than their own rank: their mean time counts this much again.
-const MESSAGE_HANDICAP: f64 = 0.5;
-/// The layouts that go on to be tried with every scheme.
-const FINALISTS: usize = 3;
+/// Among plans with the same bottleneck, the one whose other ranks have more time to spare catches up sooner after
+/// a burst. Their mean work counts this much.
+const LOAD_HANDICAP: f64 = 0.15;
+/// Among plans that wait for the same thing, the one with fewer messages is better. Their mean time counts this much.
+const MESSAGE_HANDICAP: f64 = 0.05;
+/// A machine's first rank carries its traffic with other machines. On a slow network, this share of it is left for neurons.
+const HEAD_SHARE: f64 = 0.75;
+/// A machine below this speed may hold the others up more than it helps them.
+const DOUBTFUL_SPEED: f64 = 0.75;
 
 pub(crate) struct Search<'a> {
     pub forecaster: &'a Forecaster<'a>,
@@ -32,133 +33,158 @@ pub(crate) struct Search<'a> {
 impl Search<'_> {
     pub fn best(&self) -> (Layout, Scheme) {
         let schemes = self.schemes();
-        // One scheme with few messages, one with few hops and one in between are enough to rank the layouts.
-        let probes = [0, schemes.len() / 4 * 2 + 1, schemes.len() - 1].map(|at| schemes[at]);
-        let mut layouts: Vec<_> =
-            self.layouts().into_iter().map(|it| (self.fit(&it, &probes).0, it)).collect();
-        layouts.sort_by(|a, b| a.0.total_cmp(&b.0));
-        let finalists = layouts.into_iter().take(FINALISTS).map(|(_, it)| (self.fit(&it, &schemes), it));
-        let ((_, scheme), layout) =
-            finalists.min_by(|a, b| a.0.0.total_cmp(&b.0.0)).expect("one always fits");
+        let scored = self.layouts().into_iter().map(|layout| (self.best_scheme(&layout, &schemes), layout));
+        let ((_, scheme), layout) = scored.min_by(|a, b| a.0.0.total_cmp(&b.0.0)).expect("one always fits");
         (layout, scheme)
     }
 
     /// The best of `schemes` for this layout, after its score.
-    fn fit(&self, layout: &Layout, schemes: &[Scheme]) -> (f64, Scheme) {
-        let Forecaster { costs, hosts, .. } = self.forecaster;
-        let handicap = if self.idles_a_machine(layout) { IDLE_MACHINE_HANDICAP } else { 1.0 };
+    fn best_scheme(&self, layout: &Layout, schemes: &[Scheme]) -> (f64, Scheme) {
+        let Forecaster { costs, hosts, workload, machines, .. } = self.forecaster;
+        let idles = layout.working_machines(machines).contains(&false);
+        let handicap = if idles && !costs.has_slow_network() { IDLE_MACHINE_HANDICAP } else { 1.0 };
         let scored = schemes.iter().map(|&scheme| {
-            let forecast = self.forecaster.forecast(layout, scheme, &costs.rates_hz);
+            let forecast = self.forecaster.forecast(layout, scheme, workload);
             let messages_s = forecast.messages * costs.message_s / hosts.len() as f64;
-            (handicap * (forecast.time_s + MESSAGE_HANDICAP * messages_s), scheme)
+            (
+                handicap
+                    * (forecast.time_s
+                        + LOAD_HANDICAP * forecast.mean_computing_s
+                        + MESSAGE_HANDICAP * messages_s),
+                scheme,
+            )
         });
         scored.min_by(|a, b| a.0.total_cmp(&b.0)).expect("the options always allow a scheme")
     }
 
-    /// From the fewest messages to the fewest hops.
     fn schemes(&self) -> Vec<Scheme> {
         let Options { exchange, pattern, .. } = *self.options;
-        let mut ways = Vec::new();
-        if exchange.allows(ExchangeMode::Group) {
-            let wide_mesh = pattern == Pattern::Mesh || self.forecaster.machines.len() == 1;
-            let shapes = [
-                (Pattern::Hub, 8),
-                (Pattern::Hub, 4),
-                (Pattern::Hub, 32),
-                (Pattern::Butterfly, 32),
-                (Pattern::Mesh, if wide_mesh { 32 } else { 2 }),
-                (Pattern::Mesh, 4),
-                (Pattern::Mesh, MAX_MESH_MACHINES),
-            ];
-            let allowed = shapes.into_iter().filter(|&(choice, _)| pattern.allows(choice));
-            ways.extend(allowed.map(|(pattern, width)| Some(Shape { pattern, width })));
-        }
-        let few = self.forecaster.hosts.len() <= MAX_DIRECT_RANKS
-            && self.forecaster.machines.len() <= MAX_MESH_MACHINES;
-        if exchange == ExchangeMode::Direct
-            || (exchange == ExchangeMode::Auto && pattern == Pattern::Auto && few)
-        {
-            ways.insert(ways.len().min(1), None);
-        }
-        ways.into_iter().flat_map(|trees| [false, true].map(|overlap| Scheme { trees, overlap })).collect()
+        let has_few_ranks = self.forecaster.hosts.len() <= MOST_DIRECT_RANKS;
+        let may_be_direct = exchange == ExchangeMode::Direct
+            || exchange == ExchangeMode::Auto && pattern == Pattern::Auto && has_few_ranks;
+        // Among ranks that share memory and have a core each, a message costs less than forwarding one does.
+        let needs_no_tree =
+            may_be_direct && matches!(self.forecaster.machines, [only] if only.turns() == 1.0);
+        let trees = [Pattern::Mesh, Pattern::Hub].into_iter();
+        let trees =
+            trees.filter(|&it| exchange.allows(ExchangeMode::Group) && pattern.allows(it) && !needs_no_tree);
+        let patterns = may_be_direct.then_some(None).into_iter().chain(trees.map(Some));
+        patterns.flat_map(|pattern| [false, true].map(|overlap| Scheme { pattern, overlap })).collect()
     }
 
     fn layouts(&self) -> Vec<Layout> {
-        let Forecaster { wiring, machines, workload, hosts, .. } = self.forecaster;
+        let Forecaster { wiring, machines, hosts, .. } = self.forecaster;
         if wiring.populations() == 0 {
             return vec![Layout { groups: Vec::new(), cuts: vec![0; hosts.len() + 1], interleaved: false }];
         }
         let groupings = grouping::candidates(wiring);
-        let mut strongest: Vec<usize> = (0..machines.len()).collect();
-        strongest.sort_by(|&a, &b| machines[b].power().total_cmp(&machines[a].power()));
+        let mut best_first: Vec<usize> = (0..machines.len()).collect();
+        best_first.sort_by(|&a, &b| {
+            let (a, b) = (&machines[a], &machines[b]);
+            a.extra_latency_s.total_cmp(&b.extra_latency_s).then(b.power().total_cmp(&a.power()))
+        });
 
         let mut layouts: Vec<Layout> = Vec::new();
-        for used in successors(Some(machines.len()), |&used| (used > 1).then(|| used.div_ceil(2))) {
-            let mut powers = vec![0.0; machines.len()];
-            strongest[..used].iter().for_each(|&host| powers[host] = machines[host].rank_power());
-            let powers: Vec<f64> = hosts.iter().map(|&host| powers[host]).collect();
-            for layout in self.cut(&Cutter { wiring, workload, powers: &powers }, &groupings) {
+        for count in self.machine_counts() {
+            let mut is_used = vec![false; machines.len()];
+            best_first[..count].iter().for_each(|&machine| is_used[machine] = true);
+            for layout in self.layouts_on(&is_used, &groupings) {
                 // The first is plain balance over all machines, which is all that can be done if none fits.
                 if layouts.is_empty() || (!layouts.contains(&layout) && self.is_admissible(&layout)) {
                     layouts.push(layout);
                 }
             }
-            if self.options.placement != Placement::Auto {
-                break;
-            }
         }
         layouts
     }
 
-    fn cut(&self, cutter: &Cutter, groupings: &[Grouping]) -> Vec<Layout> {
-        let Forecaster { wiring, machines, hosts, .. } = self.forecaster;
-        if !self.options.placement.allows(Placement::Area) {
+    /// How many machines to try: all, all but the doubtful ones, and then 1, 2, 3, 4, 6, 8, 12 and so on. That series
+    /// does not depend on how many there are, so more machines never give a worse plan from it.
+    fn machine_counts(&self) -> Vec<usize> {
+        let machines = self.forecaster.machines;
+        let mut counts = vec![machines.len()];
+        if self.options.placement == Placement::Auto {
+            let well_linked = || machines.iter().filter(|machine| machine.extra_latency_s == 0.0);
+            counts.push(well_linked().count());
+            counts.push(well_linked().filter(|machine| machine.speed >= DOUBTFUL_SPEED).count());
+            counts.extend((0..=machines.len().ilog2()).flat_map(|bits| [1 << bits, 3 << bits]));
+        }
+        counts.retain(|count| (1..=machines.len()).contains(count));
+        counts.sort_unstable_by(|a, b| b.cmp(a));
+        counts.dedup();
+        counts
+    }
+
+    fn layouts_on(&self, is_used: &[bool], groupings: &[Grouping]) -> Vec<Layout> {
+        let Forecaster { wiring, machines, hosts, workload, costs } = self.forecaster;
+        let Options { placement, exchange, .. } = *self.options;
+        let if_used = |host: usize, power: f64| if is_used[host] { power } else { 0.0 };
+        let working_machines = is_used.iter().filter(|&&is_used| is_used).count();
+        let heads_are_busy = working_machines > 1 && costs.has_slow_network();
+        let power = |(rank, &host): (usize, &usize)| {
+            let is_head = machines[host].ranks > 1 && (rank == 0 || hosts[rank - 1] != host);
+            if_used(host, machines[host].rank_power())
+                * if is_head && heads_are_busy { HEAD_SHARE } else { 1.0 }
+        };
+        let powers: Vec<f64> = hosts.iter().enumerate().map(power).collect();
+        let cutter = Cutter { wiring, workload, powers: &powers };
+        if !placement.allows(Placement::Area) {
             return vec![cutter.interleaved()];
         }
-        let by_machine: Vec<usize> = machines.iter().map(|machine| machine.ranks as usize).collect();
+
+        let whole_ranks: Vec<Unit> = hosts
+            .iter()
+            .zip(&powers)
+            .map(|(&host, &power)| Unit { ranks: 1, threads: machines[host].threads, power })
+            .collect();
+        let whole_machines = machines.iter().enumerate();
+        let whole_machines: Vec<Unit> = whole_machines
+            .map(|(host, it)| Unit {
+                ranks: it.ranks as usize,
+                threads: it.ranks * it.threads,
+                power: if_used(host, it.power()),
+            })
+            .collect();
+        let working_ranks = powers.iter().filter(|&&power| power > 0.0).count();
+
         let mut layouts = Vec::new();
         for grouping in groupings {
-            layouts.push(cutter.packed(grouping, &[hosts.len()]));
-            if grouping.len() > 1 && machines.len() > 1 {
-                layouts.push(cutter.packed(grouping, &by_machine));
+            layouts.push(cutter.cut(vec![Bin { groups: grouping.clone(), ranks: hosts.len() }]));
+            let pack = |units| Packer::new(wiring, workload, grouping, units, costs);
+            if grouping.len() > 1 && working_machines > 1 {
+                let packings = pack(&whole_machines).packings(placement == Placement::Area);
+                layouts.extend(packings.into_iter().map(|bins| cutter.cut(bins)));
             }
-            if grouping.len() >= hosts.len() {
-                layouts.push(cutter.packed(grouping, &vec![1; hosts.len()]));
+            if grouping.len() >= working_ranks && working_ranks > working_machines {
+                layouts.push(cutter.cut(pack(&whole_ranks).without_splitting()));
             }
         }
-        if self.options.placement == Placement::Auto
-            && self.options.exchange != ExchangeMode::Direct
-            && hosts.len() * wiring.populations() <= MAX_INTERLEAVED_PIECES
+        if placement == Placement::Auto
+            && working_ranks > 1
+            && exchange != ExchangeMode::Direct
+            && hosts.len() * wiring.populations() <= MOST_INTERLEAVED_PIECES
         {
             layouts.push(cutter.interleaved());
         }
         layouts
     }
 
-    /// A layout may crowd a machine only if its memory is sure to suffice.
+    /// A layout that is not plain balance may crowd a machine, whose memory must then be sure to suffice.
     fn is_admissible(&self, layout: &Layout) -> bool {
         let Forecaster { wiring, machines, hosts, .. } = self.forecaster;
+        let is_working = layout.working_machines(machines);
+        if self.options.placement != Placement::Auto && is_working.contains(&false) {
+            return false;
+        }
         let (ownership, neuron_bytes) =
             (Ownership::new(wiring.network, layout), neuron_bytes(wiring.network));
         let mut bytes = vec![0.0; machines.len()];
         for (rank, &host) in (0..).zip(hosts) {
-            for (population, neurons) in ownership.pieces(rank) {
+            for (population, neurons) in ownership.offsets(rank) {
                 bytes[host] += neuron_bytes[population] * neurons.len() as f64;
             }
         }
-        let fits =
-            || machines.iter().zip(&bytes).all(|(machine, &bytes)| bytes <= machine.memory_bytes as f64);
-        !self.idles_a_machine(layout) || (self.options.placement == Placement::Auto && fits())
-    }
-
-    /// Among very many ranks, rounding leaves the last few without work. That does not count.
-    fn idles_a_machine(&self, layout: &Layout) -> bool {
-        let mut first = 0;
-        let idle = self.forecaster.machines.iter().filter(|machine| {
-            let start = layout.cuts[first];
-            first += machine.ranks as usize;
-            machine.ranks > 0 && layout.cuts[first] == start
-        });
-        idle.count() > self.forecaster.machines.len() / 64
+        let fits = machines.iter().zip(&bytes).all(|(machine, &bytes)| bytes <= machine.memory_bytes as f64);
+        fits || !is_working.contains(&false)
     }
 }

@@ -58,6 +58,20 @@ impl<'a> Wiring<'a> {
         self.network.populations[population].neurons.len() as u32
     }
 
+    /// For each group, the least lookahead of the projections inside it; `Step::MAX` if there are none.
+    pub fn inner_lookaheads(&self, groups: &[Vec<usize>]) -> Vec<Step> {
+        let mut group_of = vec![0; self.populations()];
+        for (index, populations) in groups.iter().enumerate() {
+            populations.iter().for_each(|&population| group_of[population] = index);
+        }
+        let mut lookaheads = vec![Step::MAX; groups.len()];
+        for edge in self.edges.iter().filter(|edge| group_of[edge.source] == group_of[edge.target]) {
+            let least = &mut lookaheads[group_of[edge.source]];
+            *least = edge.lookahead.min(*least);
+        }
+        lookaheads
+    }
+
     /// For each population that feeds one of `targets`, its edge there with the least lookahead.
     pub fn tightest_into(&self, targets: &PopulationSet) -> Vec<Edge> {
         let mut tightest: Vec<Option<Edge>> = vec![None; self.populations()];

@@ -32,8 +32,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let group = world.split_by_color(Color::with_value(world.rank() / size)).ok_or("no group")?;
     let (rank, first) = (group.rank() as u32, world.rank() - group.rank());
 
-    let machine =
-        Machine { ranks: size as u32, threads: 1, cores: size as u32, memory_bytes: 1 << 40, speed: 1.0 };
+    let machine = Machine::new(size as u32, 1, size as u32, 1 << 40);
     let costs = Costs::estimate(&network).over(Carrier::Mpi);
     let lookaheads = network.projections.iter().map(|projection| network.lookahead_steps(projection));
     let lookahead = lookaheads.min().ok_or("no projections")?;

@@ -19,6 +19,7 @@ use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
 
 use crate::pulse::Pulse;
 use crate::resources::Resources;
+use crate::trace::RankTrace;
 
 /// What stays the same for as long as a process lives.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,6 +34,8 @@ pub struct Setup {
     pub shared_memory: bool,
     /// How long a process or a link may be silent.
     pub timeout: Duration,
+    /// Whether ranks keep a timeline of their rounds.
+    pub is_traced: bool,
     /// The program and its first arguments, for starting more processes.
     pub command: Vec<OsString>,
     /// Which of the machine's ranks this process answers for. With one it is that rank, and with more a relay.
@@ -46,6 +49,8 @@ pub enum News {
     Report(Report),
     /// That it lives, and how its ranks fare once they are all built.
     Beat(Option<Pulse>),
+    /// What one of its ranks did in a window, if ranks are traced.
+    Trace(RankTrace),
 }
 
 /// One rank, or the tree of processes over several. Both take the same orders and give the same news.

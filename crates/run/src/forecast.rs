@@ -31,6 +31,10 @@ pub struct Forecast {
     pub synapses: u64,
     /// From mean-field theory.
     pub mean_rate_hz: f64,
+    /// That were asked for.
+    pub machines: usize,
+    /// Those that would own any neurons. More are not worth asking for.
+    pub working_machines: usize,
     /// Of all machines.
     pub ranks: u32,
     /// Those that own any neurons.
@@ -73,11 +77,12 @@ impl Rehearsal {
         layout: &Layout,
         duration_ms: f64,
         window_ms: Option<f64>,
+        round_trip_ms: Option<f64>,
     ) -> Result<Self, Error> {
         let steps = end_step(&network, duration_ms)?;
         let window = window_steps(&network, window_ms, layout.usable_memory_bytes());
         let resources = Resources::new(&network, layout, window.min(steps))?;
-        let plan = resources.first_plan(&network, layout);
+        let plan = resources.first_plan(&network, layout, round_trip_ms);
         Ok(Self { network, resources, plan, steps })
     }
 
@@ -98,6 +103,8 @@ impl Rehearsal {
             neurons: network.neuron_count(),
             synapses: synapses.round() as u64,
             mean_rate_hz: spikes_hz / f64::from(network.neuron_count()),
+            machines: plan.machines().len(),
+            working_machines: summary.working_machines,
             ranks: plan.ranks(),
             working_ranks: summary.working_ranks,
             threads: resources.machine.threads,
@@ -136,7 +143,7 @@ impl Rehearsal {
                 "rank {rank} alone does not fit in memory here; give more --ranks"
             )));
         }
-        let config = resources.engine_config(network, plan, &plan.owned(network, rank), *steps);
+        let config = resources.engine_config(network, plan, rank, *steps);
         DryRunTask { network: Arc::clone(network), plan: plan.clone(), seed, rank, config }
             .run_in_child(command)
     }

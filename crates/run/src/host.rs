@@ -1,13 +1,13 @@
 //! What this machine offers: cores, memory and an identity.
 
 use std::path::Path;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 use std::{fs, thread};
 
 use nix::errno::Errno;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::kill;
-use nix::unistd::{Pid, gethostname};
+use nix::unistd::{Pid, gethostname, gettid};
 use procfs::process::Process;
 use procfs::{Current, Meminfo};
 
@@ -58,6 +58,12 @@ fn tightest_limit(root: &Path, group: &str, file: &str) -> Option<u64> {
 pub fn peak_rss_bytes() -> u64 {
     Process::myself().and_then(|process| process.status()).ok().and_then(|status| status.vmhwm).unwrap_or(0)
         << 10
+}
+
+/// How long the calling thread has been ready to run, but without a core. Zero where the kernel does not count it.
+pub fn time_queued() -> Duration {
+    let task = Process::myself().and_then(|process| process.task_from_tid(gettid().as_raw()));
+    task.and_then(|task| task.schedstat()).map_or(Duration::ZERO, |it| Duration::from_nanos(it.run_delay))
 }
 
 /// A rank that sends directly to a thousand others needs more than the usual soft limit.

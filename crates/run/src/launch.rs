@@ -4,6 +4,7 @@ use std::ffi::OsString;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, TcpListener};
 use std::ops::RangeInclusive;
+use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -20,6 +21,7 @@ use crate::control::Setup;
 use crate::crew::ProcessCrew;
 use crate::node::{Node, desertion};
 use crate::resources::{Layout, Resources};
+use crate::trace::TraceFile;
 use crate::windows::window_steps;
 use crate::{Error, address, host};
 
@@ -45,6 +47,8 @@ pub struct Launch {
     pub replan: bool,
     /// Whether the ranks of this machine may exchange spikes through shared memory, and not only by the transport.
     pub shared_memory: bool,
+    /// The directory in which to write a timeline of this machine's ranks.
+    pub trace: Option<PathBuf>,
     /// How this machine gets on with others.
     pub cluster: Cluster,
     /// A program and its first arguments, which reach [`work`](crate::work) when followed by
@@ -96,7 +100,7 @@ impl Launch {
         let parent = parent.transpose()?;
         let addresses = node.as_ref().map_or_else(|| self.addresses(), |node| Ok(vec![node.ip]))?;
         if self.is_alone() {
-            let plan = resources.first_plan(&network, &self.layout);
+            let plan = resources.first_plan(&network, &self.layout, None);
             resources.check_fit(&network, &plan).map_err(Error::Refused)?;
         }
 
@@ -109,6 +113,7 @@ impl Launch {
             ports: self.cluster.ports.clone(),
             shared_memory: self.shared_memory,
             timeout: settings.timeout,
+            is_traced: self.trace.is_some(),
             command: self.command.clone(),
             slots: 0..self.layout.ranks,
         };
@@ -123,8 +128,9 @@ impl Launch {
         };
         let (mut interrupts, mut tried) = (pin!(interrupts), 0);
         loop {
+            let trace = self.trace.as_deref().map(TraceFile::create).transpose().map_err(Error::Refused)?;
             let host = self.host(&setup.resources, &addresses[..tried])?;
-            let mut crew = ProcessCrew::start(setup.clone(), recruits.take())?;
+            let mut crew = ProcessCrew::start(setup.clone(), recruits.take(), trace)?;
             let taking_part =
                 take_part(&store, &experiment, &settings, &host, &mut crew, &mut interrupts, &mut on_event);
             let shared = tokio::select! {

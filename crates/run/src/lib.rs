@@ -24,6 +24,7 @@ mod resources;
 mod source;
 mod status;
 mod summary;
+mod trace;
 mod windows;
 mod wiring;
 

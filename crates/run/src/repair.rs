@@ -44,12 +44,12 @@ pub async fn repair(store: &Store, verdict: &Verdict, mut on_window: impl FnMut(
     let network = Arc::new(network);
     let layout = Layout::default();
     let resources = Resources::new(&network, &layout, history.epoch().map_or(1, |epoch| epoch.window_steps))?;
-    let plan = resources.first_plan(&network, &layout);
+    let plan = resources.first_plan(&network, &layout, None);
     resources.check_fit(&network, &plan).map_err(Error::Refused)?;
 
     let all = plan.owned(&network, 0);
     let SavedState { step, states, tail } = store.load_first_state(history, &all).await?;
-    let config = resources.engine_config(&network, &plan, &all, last_damaged - step);
+    let config = resources.engine_config(&network, &plan, 0, last_damaged - step);
     let checkpoint = (step > 0).then_some(Checkpoint { step, states: &states });
     let mut engine = CpuEngine::build(network.clone(), genesis.seed, &all, &config, checkpoint)?;
     engine.receive(&tail);

@@ -1,9 +1,9 @@
 //! How a machine's cores and memory are shared among its ranks.
 
-use std::ops::Range;
+use std::time::Duration;
 
 use ranvier_engine::{Config, SynapseMode, footprint};
-use ranvier_model::{Network, NeuronId, Step};
+use ranvier_model::{Network, Step};
 use ranvier_plan::{Costs, Machine, Options, Plan, Rank};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,11 @@ const PROGRAM_BYTES: u64 = 8 << 20;
 const AUTO_SHARE: f64 = 0.8;
 /// A thread with fewer has less to do than it costs to meet the others.
 const LEAST_NEURONS_A_THREAD: u32 = 64;
+
+/// How long a rank that has its cores to itself looks for frames before it sleeps.
+const SPIN_FOR_FRAMES: Duration = Duration::from_micros(500);
+/// On a slow network it looks only for about as long as it waits for the other ranks of its machine.
+const SHORT_SPIN: Duration = Duration::from_micros(100);
 
 /// Who computes what, as the user asked for it. None of it changes a spike.
 #[derive(Clone, Debug)]
@@ -92,26 +97,23 @@ impl Resources {
         let useful = network.neuron_count() / LEAST_NEURONS_A_THREAD;
         let threads = layout.threads.unwrap_or((cores.min(useful) / ranks).max(1));
         let memory_bytes = layout.usable_memory_bytes();
-        let machine = Machine { ranks, threads, cores, memory_bytes, speed: 1.0 };
+        let machine = Machine::new(ranks, threads, cores, memory_bytes);
         Ok(Self { machine, synapses, own_cores: ranks.saturating_mul(threads) <= cores, window_steps })
     }
 
     /// The plan that a run begins with on as many machines like this one as `layout` expects.
-    pub fn first_plan(&self, network: &Network, layout: &Layout) -> Plan {
+    pub fn first_plan(&self, network: &Network, layout: &Layout, round_trip_ms: Option<f64>) -> Plan {
         let machines = vec![self.machine; layout.machines as usize];
-        Plan::new(network, &machines, &Costs::estimate(network), &layout.plan)
+        let mut costs = Costs::estimate(network);
+        costs.latency_s = round_trip_ms.map_or(costs.latency_s, |ms| ms / 2000.0);
+        Plan::new(network, &machines, &costs, &layout.plan)
     }
 
-    /// How to build the rank of this machine that owns `owned`.
-    pub fn engine_config(
-        &self,
-        network: &Network,
-        plan: &Plan,
-        owned: &[Range<NeuronId>],
-        steps_left: Step,
-    ) -> Config {
+    /// How to build a rank of this machine.
+    pub fn engine_config(&self, network: &Network, plan: &Plan, rank: Rank, steps_left: Step) -> Config {
+        let owned = &plan.owned(network, rank);
         let windows = WindowMemory::of(network, plan.rates_hz(), owned, self.window_steps);
-        let mut config = self.even_config(&self.machine, plan, steps_left, windows);
+        let mut config = self.even_config(network, plan, rank, steps_left, windows);
         // The ranks fit together, so one that needs more than an even share may have it.
         config.memory_bytes = match self.synapses {
             SynapseMode::Auto => config.memory_bytes.max(footprint(network, owned, &config).drawn_bytes),
@@ -120,10 +122,19 @@ impl Resources {
         config
     }
 
+    /// How long a rank looks for frames before it sleeps.
+    pub fn spin_for_frames(&self, plan: &Plan) -> Duration {
+        match (self.own_cores, plan.has_slow_network()) {
+            (false, _) => Duration::ZERO,
+            (true, true) => SHORT_SPIN,
+            (true, false) => SPIN_FOR_FRAMES,
+        }
+    }
+
     pub fn need(&self, network: &Network, plan: &Plan, steps_left: Step, rank: Rank) -> Need {
         let owned = plan.owned(network, rank);
         let windows = WindowMemory::of(network, plan.rates_hz(), &owned, self.window_steps);
-        let config = self.even_config(&plan.machines()[plan.machine_of(rank)], plan, steps_left, windows);
+        let config = self.even_config(network, plan, rank, steps_left, windows);
         let engine = footprint(network, &owned, &config);
         let (least, expected, stored_share) = match self.synapses {
             SynapseMode::Auto => (engine.drawn_bytes, engine.auto_bytes, engine.auto_stored_share),
@@ -178,7 +189,15 @@ impl Resources {
         Ok(())
     }
 
-    fn even_config(&self, machine: &Machine, plan: &Plan, steps_left: Step, windows: WindowMemory) -> Config {
+    fn even_config(
+        &self,
+        network: &Network,
+        plan: &Plan,
+        rank: Rank,
+        steps_left: Step,
+        windows: WindowMemory,
+    ) -> Config {
+        let machine = &plan.machines()[plan.machine_of(rank)];
         let even_share = machine.memory_bytes as f64 * AUTO_SHARE / f64::from(machine.ranks);
         Config {
             threads: machine.threads as usize,
@@ -189,6 +208,8 @@ impl Resources {
             rates_hz: plan.rates_hz().to_vec(),
             steps_left,
             spin: self.own_cores,
+            has_slow_network: plan.has_slow_network(),
+            waits_every_round: plan.has_slow_network() && plan.splits_between_machines(network, rank),
             ..Config::default()
         }
     }

@@ -1,7 +1,7 @@
 //! What a run has come to, and what a launch cost. Scripts rely on these fields' names.
 
 use indexmap::IndexMap;
-use ranvier_epoch::{Ending, Outcome, Timing};
+use ranvier_epoch::{Ending, Outcome, Term, Timing};
 use ranvier_model::Digest;
 use ranvier_store::LogSummary;
 use serde::Serialize;
@@ -95,6 +95,10 @@ pub struct Summary {
     pub wait_s: f64,
     /// Handing over windows, and waiting for commits.
     pub commit_s: f64,
+    /// The machines that computed in the last epoch. The others stood by, and are not worth asking for.
+    pub working_machines: usize,
+    /// The ranks of those machines.
+    pub working_ranks: u32,
     /// How long the busiest rank computed under the last plan, over the mean.
     pub busiest_over_mean: f64,
 }
@@ -104,7 +108,11 @@ impl Summary {
     pub fn of(Outcome { ending, log, cost }: &Outcome) -> Self {
         let simulated_ms = log.genesis().time_grid().ms(cost.steps);
         let all_s = cost.update_s + cost.deliver_s + cost.exchange_s + cost.wait_s + cost.commit_s;
+        let term = log.epoch_with_members().and_then(|epoch| Term::of(epoch).ok());
+        let workers = || term.iter().flat_map(Term::workers);
         Self {
+            working_machines: workers().count(),
+            working_ranks: workers().map(|member| member.capacity.ranks).sum(),
             results: Results::of(log),
             finished: *ending == Ending::Finished,
             simulated_ms,

@@ -21,7 +21,7 @@ pub struct Wiring<'a> {
 impl<'a> Wiring<'a> {
     /// Only the order of the synapses depends on `ranks`.
     pub fn new(network: &'a Network, seed: u64, ranks: u32) -> Self {
-        let machine = Machine { ranks, threads: 1, cores: ranks, memory_bytes: u64::MAX, speed: 1.0 };
+        let machine = Machine::new(ranks, 1, ranks, u64::MAX);
         let plan = Plan::new(network, &[machine], &Costs::estimate(network), &Options::default());
         let owned = (0..ranks).flat_map(|rank| plan.owned(network, rank));
         let pieces = owned.flat_map(|range| network.pieces(range)).flat_map(|(_, neurons)| {

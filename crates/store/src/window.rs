@@ -76,6 +76,12 @@ impl EncodedWindow {
         &self.activity
     }
 
+    /// About how much saving it writes.
+    pub fn bytes(&self) -> u64 {
+        let spikes = self.spikes.iter().map(|(_, section)| section);
+        spikes.chain(&self.samples).chain(&self.state).map(|section| section.header.bytes).sum()
+    }
+
     /// The spikes sections, with each population's tiny ones recoded as one. That keeps the files of
     /// a thousand ranks as small as those of one, for a bounded amount of work a section.
     fn compact_spikes(&self) -> Vec<Section> {

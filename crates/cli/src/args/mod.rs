@@ -86,11 +86,11 @@ pub struct Layout {
     /// Send spikes from rank to rank, or within groups and through forwarders
     #[arg(long, value_name = "auto|direct|group", default_value = "auto")]
     pub exchange: ExchangeMode,
-    /// Keep densely wired populations together, or give each rank a slice of all
+    /// Keep densely wired populations together, or give each rank a slice of all. Only auto lets machines stand by
     #[arg(long, value_name = "auto|area|interleaved", default_value = "auto")]
     pub placement: Placement,
     /// How the ranks of a group share their spikes
-    #[arg(long, value_name = "auto|hub|mesh|butterfly", default_value = "auto")]
+    #[arg(long, value_name = "auto|hub|mesh", default_value = "auto")]
     pub pattern: Pattern,
 }
 
@@ -121,6 +121,9 @@ pub struct Run {
     /// Keep the first plan, however uneven the load turns out
     #[arg(long)]
     pub no_replan: bool,
+    /// Write a timeline of every rank's rounds into this directory, for https://ui.perfetto.dev
+    #[arg(long, value_name = "DIRECTORY")]
+    pub trace: Option<PathBuf>,
     /// What carries the spikes [default: mpi under mpirun, otherwise tcp]
     #[arg(long, value_enum)]
     pub transport: Option<Transport>,
@@ -236,6 +239,9 @@ pub struct Plan {
     /// Simulated time between commits, on which the memory depends [default: as for `run`]
     #[arg(long, value_name = "MS", value_parser = positive, allow_negative_numbers = true)]
     pub window: Option<f64>,
+    /// The round trip between machines, as `ping` gives it [default: 0.2]
+    #[arg(long, value_name = "MS", value_parser = positive)]
+    pub round_trip: Option<f64>,
     /// Really build this one rank, by itself, and report its build time and peak memory
     #[arg(long, value_name = "RANK")]
     pub dry_run: Option<u32>,

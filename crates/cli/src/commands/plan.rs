@@ -9,13 +9,14 @@ use ranvier_run::{DryRun, Forecast, Rehearsal};
 
 use crate::Exit;
 use crate::args::Plan;
-use crate::output::{count, print_json, print_table, size};
+use crate::output::{count, machines_in_use, print_json, print_table, size};
 
 pub async fn plan(args: Plan, command: Vec<OsString>) -> Result<Exit> {
     let source = args.model.load(&[]).await?;
     let (network, _downloads) = source.network().await?;
     let seed = args.model.seed(&source);
-    let rehearsal = Rehearsal::new(Arc::new(network), &args.layout.into(), args.duration, args.window)?;
+    let rehearsal =
+        Rehearsal::new(Arc::new(network), &args.layout.into(), args.duration, args.window, args.round_trip)?;
     match (args.dry_run, args.json) {
         (None, true) => print_json(&rehearsal.forecast())?,
         (None, false) => print_table(forecast_table(rehearsal.forecast()))?,
@@ -54,7 +55,9 @@ fn forecast_table(forecast: Forecast) -> impl Iterator<Item = (&'static str, Str
         ("exchange", format!("{exchange}, {messages_per_step:.1} messages a step")),
         ("time", format!("roughly {:.2} s a biological second", forecast.wall_s_per_bio_s)),
     ];
-    rows.into_iter().chain(forecast.lack.map(|lack| ("but", lack)))
+    let machines = (forecast.machines > 1)
+        .then(|| ("machines", machines_in_use(forecast.working_machines, forecast.machines)));
+    rows.into_iter().chain(machines).chain(forecast.lack.map(|lack| ("but", lack)))
 }
 
 fn dry_run_table(dry_run: DryRun) -> [(&'static str, String); 4] {

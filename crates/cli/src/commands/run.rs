@@ -14,7 +14,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::Exit;
 use crate::args::{Cluster, ProgressStyle, Run, Transport};
-use crate::output::{count, note, print_json, print_table, results_table, size, too_few};
+use crate::output::{count, machines_in_use, note, print_json, print_table, results_table, size, too_few};
 use crate::progress::Progress;
 
 pub async fn run(args: Run, command: Vec<OsString>, launched: Instant) -> Result<Exit> {
@@ -81,6 +81,7 @@ async fn machine(
         layout,
         replan: !args.no_replan,
         shared_memory: !args.no_shared_memory,
+        trace: args.trace,
         cluster: ranvier_run::Cluster { min_machines, spare, timeout, interface, address, ports },
         command,
         launched,
@@ -150,6 +151,9 @@ fn table(summary: &Summary) -> Vec<(&'static str, String)> {
             ("work", format!("{} synaptic events, {:.1} messages a step", count(summary.synaptic_events), summary.messages_per_step)),
             ("memory", format!("{} in the largest process", size(summary.peak_rss_mib))),
         ]);
+        if summary.machines_used > 1 {
+            rows.push(("machines", machines_in_use(summary.working_machines, summary.machines_used)));
+        }
     }
     rows
 }

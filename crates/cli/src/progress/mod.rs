@@ -39,6 +39,7 @@ enum News<'a> {
         start_ms: f64,
         machines: usize,
         machines_wanted: usize,
+        working_machines: usize,
         ranks: u32,
         member: bool,
         reason: &'a str,
@@ -79,7 +80,16 @@ impl Progress {
     pub fn show(&mut self, event: Event) {
         let Self { tracker, display } = self;
         match event {
-            Event::Epoch { number, start, machines, machines_wanted, ranks, member, ref reason } => {
+            Event::Epoch {
+                number,
+                start,
+                machines,
+                machines_wanted,
+                working_machines,
+                ranks,
+                member,
+                ref reason,
+            } => {
                 tracker.restart(start);
                 let start_ms = tracker.standing.committed_ms;
                 (tracker.standing.machines_used, tracker.standing.machines_wanted) =
@@ -89,6 +99,7 @@ impl Progress {
                     start_ms,
                     machines,
                     machines_wanted,
+                    working_machines,
                     ranks,
                     member,
                     reason,
@@ -163,10 +174,16 @@ impl Drop for Display {
 impl News<'_> {
     fn sentence(&self) -> String {
         match *self {
-            Self::Epoch { number, start_ms, machines, ranks, member, reason, .. } => {
+            Self::Epoch { number, start_ms, machines, working_machines, ranks, member, reason, .. } => {
+                let spares = match machines - working_machines {
+                    0 => String::new(),
+                    idle => format!(", of which {idle} would not help and stand by"),
+                };
                 let (ranks, machines) = (several(ranks as usize, "rank"), several(machines, "machine"));
                 let aside = if member { "" } else { ", without this one" };
-                format!("epoch {number}: from {start_ms} ms with {ranks} on {machines}{aside} ({reason})")
+                format!(
+                    "epoch {number}: from {start_ms} ms with {ranks} on {machines}{spares}{aside} ({reason})"
+                )
             }
             Self::Progress(standing) => standing.to_string(),
             Self::Waiting { reason } => format!("waiting {reason}"),

@@ -94,8 +94,9 @@ impl CpuEngine {
                 Scratch::new(layout::state_exceeds_cache(&network, pieces)),
             ));
         }
-        let scheduler = Arc::new(Scheduler::new(blocks, step, config.spin));
-        let own_worker = workers.remove(0);
+        let scheduler = Arc::new(Scheduler::new(blocks, step, config));
+        let mut own_worker = workers.remove(0);
+        own_worker.is_caller = true;
         let mut engine = Self { network, sources, scheduler, own_worker, threads: Vec::new(), step };
         for mut worker in workers {
             let scheduler = Arc::clone(&engine.scheduler);
@@ -144,7 +145,7 @@ impl Engine for CpuEngine {
     }
 
     fn prepare(&mut self) -> bool {
-        self.scheduler.prepare_own(&mut self.own_worker)
+        self.scheduler.prepare(&mut self.own_worker)
     }
 
     fn advance(&mut self, until: Step, fired: &mut Vec<Spike>) {

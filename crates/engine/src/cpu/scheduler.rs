@@ -21,20 +21,25 @@ use ranvier_model::Step;
 
 use super::block::{Block, Scratch};
 use super::parker::Parker;
+use crate::Config;
 use crate::delivery::Role;
 
 /// How long a small block must have been ready before it is stolen. Its owner is most likely about to come.
 const STEAL_AFTER: Duration = Duration::from_micros(10);
 /// How long an idle thread spins before it offers its core to others: longer than most waits within a step.
 const YIELD_AFTER: Duration = Duration::from_micros(50);
-/// With a core to itself it goes on for longer than a round trip between machines, and only then sleeps.
+/// With a core to itself it usually goes on for this long, and only then sleeps.
 const SLEEP_AFTER: Duration = Duration::from_millis(3);
+/// On a slow network a spin rarely sees the spikes come, and takes the core from whatever carries them.
+const SLEEP_AFTER_ON_SLOW_NETWORK: Duration = Duration::from_micros(100);
 
 pub struct Scheduler {
     /// In the order of their neurons.
     pub blocks: Vec<Block>,
     /// Whether each thread has a core to itself.
     spin: bool,
+    /// How long an idle thread then spins before it sleeps.
+    sleep_after: Duration,
     /// The step that all blocks are to reach, and how many have yet to, or have yet to be saved.
     until: CachePadded<AtomicU32>,
     unfinished: CachePadded<AtomicUsize>,
@@ -48,21 +53,24 @@ pub struct Scheduler {
 /// One thread's place in the scheduler.
 pub struct Worker {
     share: Range<usize>,
+    /// Whether it is the thread that calls the engine.
+    pub is_caller: bool,
     scratch: Box<Scratch>,
 }
 
 impl Worker {
     pub fn new(share: Range<usize>, scratch: Scratch) -> Self {
-        Self { share, scratch: Box::new(scratch) }
+        Self { share, is_caller: false, scratch: Box::new(scratch) }
     }
 }
 
 impl Scheduler {
-    pub fn new(blocks: Vec<Block>, start: Step, spin: bool) -> Self {
+    pub fn new(blocks: Vec<Block>, start: Step, config: &Config) -> Self {
         let (until, unfinished) = (AtomicU32::new(start).into(), CachePadded::default());
         Self {
             blocks,
-            spin,
+            spin: config.spin,
+            sleep_after: if config.has_slow_network { SLEEP_AFTER_ON_SLOW_NETWORK } else { SLEEP_AFTER },
             until,
             unfinished,
             unsaved: CachePadded::default(),
@@ -101,8 +109,19 @@ impl Scheduler {
         self.parker.wake_all();
     }
 
-    /// Prepares one step of one of the worker's own blocks, if there is any to prepare.
-    pub fn prepare_own(&self, worker: &mut Worker) -> bool {
+    /// Prepares one step of a block, best one of the worker's own, if there is any to prepare.
+    pub fn prepare(&self, worker: &mut Worker) -> bool {
+        self.prepare_own(worker) || self.share_large_block(worker)
+    }
+
+    /// The caller is the thread that will send the spikes. Once its own blocks are done it only helps to finish
+    /// the others, for preparing could keep it busy long after they have.
+    fn may_prepare(&self, worker: &Worker) -> bool {
+        let until = self.until.load(Acquire);
+        !worker.is_caller || self.blocks[worker.share.clone()].iter().any(|block| block.step() < until)
+    }
+
+    fn prepare_own(&self, worker: &mut Worker) -> bool {
         self.blocks[worker.share.clone()].iter().any(|block| block.prepare(Role::Owner, &mut worker.scratch))
     }
 
@@ -115,7 +134,7 @@ impl Scheduler {
             if !(self.advance_own(worker)
                 || self.save_any()
                 || steals_first && self.steal(worker, None)
-                || self.prepare_own(worker))
+                || self.may_prepare(worker) && self.prepare_own(worker))
             {
                 self.idle(worker, is_over);
             }
@@ -164,8 +183,10 @@ impl Scheduler {
         let is_ready = |block: &Block| block.is_ready(self.until.load(Acquire));
         let is_over = || is_over() || self.unsaved.load(Acquire) > 0;
         let own = &self.blocks[worker.share.clone()];
+        // The caller waits only for its own engine's threads, never for the network.
+        let sleep_after = if worker.is_caller { SLEEP_AFTER } else { self.sleep_after };
         let (began, mut seen_ready) = (Instant::now(), None::<(&Block, Step)>);
-        while self.spin && began.elapsed() < SLEEP_AFTER {
+        while self.spin && began.elapsed() < sleep_after {
             let last_look = Instant::now();
             while last_look.elapsed() < STEAL_AFTER {
                 if is_over() || own.iter().any(is_ready) {
@@ -174,7 +195,7 @@ impl Scheduler {
                 (0..4).for_each(|_| std::hint::spin_loop());
             }
             let overdue = seen_ready.filter(|(block, step)| block.step() == *step).map(|(block, _)| block);
-            if self.steal(worker, overdue) || self.prepare_own(worker) || self.share_large_block(worker) {
+            if self.steal(worker, overdue) || self.may_prepare(worker) && self.prepare(worker) {
                 return;
             }
             seen_ready =
@@ -183,7 +204,7 @@ impl Scheduler {
                 std::thread::yield_now();
             }
         }
-        if !self.share_large_block(worker) {
+        if !(self.may_prepare(worker) && self.share_large_block(worker)) {
             self.parker.park_unless(|| is_over() || self.blocks.iter().any(is_ready));
         }
     }

@@ -18,6 +18,7 @@ use crate::sums::FixedPointScale;
 use crate::wiring::{self, Bands, Tile, TileSynapse, Tiling, Weights};
 
 /// One projection onto a population, as the engine's layout wants it.
+#[derive(Clone)]
 pub struct InputSpec {
     pub projection: usize,
     /// `None` for a list.

@@ -3,6 +3,7 @@
 mod cost;
 mod cut;
 mod memory;
+mod prices;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -10,6 +11,7 @@ use std::ops::Range;
 use ranvier_model::{Network, NeuronId, Step};
 
 pub use self::memory::{Footprint, footprint};
+pub use self::prices::{CostModel, LinearCost, PopulationCost};
 use crate::delivery::{BufferSizes, InputSpec};
 use crate::neurons::Neurons;
 use crate::sums::{FixedPointScale, MOST_NEURONS};
@@ -114,7 +116,11 @@ impl Layout {
             let widest = blocks.iter().map(Range::len).sum::<usize>().min(MOST_NEURONS as usize);
             for spec in specs.iter_mut() {
                 let Some(tiling) = &spec.tiling else { continue };
-                if tiling.mean_indegree * (widest as f64) < MOST_STORED_SYNAPSES {
+                // Procedural rows of single delays are delivered while the engine waits. A stored row has all
+                // delays together, and cannot be touched before the newest spikes are there.
+                let fills_the_wait =
+                    config.waits_every_round && tiling.bands.singles > 1 && mode == SynapseMode::Auto;
+                if !fills_the_wait && tiling.mean_indegree * (widest as f64) < MOST_STORED_SYNAPSES {
                     let saved_ns: f64 = blocks
                         .iter()
                         .map(|block| cost::saved_by_storing_ns(network, spec, block, config))

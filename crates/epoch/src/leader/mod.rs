@@ -8,7 +8,7 @@ mod verdict;
 use std::time::Duration;
 
 use ranvier_model::Step;
-use ranvier_plan::Plan;
+use ranvier_plan::{Plan, Rank};
 
 use self::bench::{Bench, Standing};
 use self::staffing::Staffing;
@@ -16,7 +16,7 @@ use self::verdict::{Inquiry, Verdict};
 use crate::Settings;
 use crate::notice::{Notice, Role, Saved};
 use crate::pace::Pace;
-use crate::term::{Term, names};
+use crate::term::{Member, Term, names};
 use crate::watch::Watch;
 
 /// How long a new run waits for all of its machines: batch systems and people start them unevenly.
@@ -52,8 +52,8 @@ impl<'a> View<'a> {
 /// What the leader does next.
 #[derive(Debug)]
 pub(crate) enum Decision<'a> {
-    /// Every member has saved the next window.
-    Commit(Vec<&'a Saved>),
+    /// Every working member has saved the next window. Each part comes after the first of its ranks.
+    Commit(Vec<(Rank, &'a Saved)>),
     Regroup {
         members: Vec<&'a Notice>,
         plan: Plan,
@@ -112,8 +112,12 @@ impl Leader {
             {
                 return better;
             }
-            let saved = |id| view.notice(id)?.saved(term.number, term.window_end(view.committed));
-            if let Some(all) = term.ids().map(saved).collect() {
+            let saved = |place: usize| {
+                let notice = view.notice(term.members[place].process.id)?;
+                let saved = notice.saved(term.number, term.window_end(view.committed))?;
+                Some((term.ranks_of(place).start, saved))
+            };
+            if let Some(all) = term.working_places().map(saved).collect() {
                 return Decision::Commit(all);
             }
             match self.inquiry.judge(view, term, &mut self.bench) {
@@ -141,19 +145,33 @@ impl Leader {
         if view.watch.now() - self.began > 8 * view.pace.timeout {
             term.ids().for_each(|id| self.bench.pardon(id));
         }
-        let staying = |id| view.notice(id).filter(|notice| !notice.leaving && notice.listeners.is_some());
-        let members: Vec<_> = term.ids().map(staying).collect::<Option<_>>().filter(|_| !view.me.leaving)?;
+        let staying = |member: &Member| {
+            view.notice(member.process.id).filter(|notice| !notice.leaving && notice.listeners.is_some())
+        };
+        if view.me.leaving || term.workers().any(|member| staying(member).is_none()) {
+            return None;
+        }
         let standing = |id| if view.is_member(id) { Standing::Welcome } else { self.standing(view, id) };
         let mut staffing = Staffing::of(view, self.since, standing);
+        let is_settled = !staffing.undecided.iter().any(|notice| view.is_member(notice.id()));
         let joining: Vec<_> = staffing.chosen.iter().filter(|notice| !view.is_member(notice.id())).collect();
-        if !joining.is_empty() && !staffing.undecided.iter().any(|notice| view.is_member(notice.id())) {
+        if !joining.is_empty() && is_settled {
             let reason = format!("{} joined", names(joining.iter().map(|notice| &notice.process)));
             if let Ok(plan) = plan_with_reserve(&mut staffing, plan_for) {
                 return Some(Decision::Regroup { members: staffing.chosen, plan, reason });
             }
         }
-        let reason = "the measured costs called for a new plan".into();
-        proposal.map(|plan| Decision::Regroup { members, plan, reason })
+        let (plan, reason) = (proposal?, "the measured costs called for a new plan".into());
+        let is_alive = |notice: &&Notice| view.silence(notice.id()) < view.pace.timeout;
+        match term.members.iter().map(|member| staying(member).filter(is_alive)).collect() {
+            Some(members) => Some(Decision::Regroup { members, plan, reason }),
+            // The proposal counts on a machine that stood by and has gone since.
+            None if is_settled && staffing.chosen.len() >= view.settings.min_machines => {
+                let plan = plan_with_reserve(&mut staffing, plan_for).ok()?;
+                Some(Decision::Regroup { members: staffing.chosen, plan, reason })
+            }
+            None => None,
+        }
     }
 
     fn regroup<'a>(&self, view: &View<'a>, plan_for: &mut PlanFor) -> Decision<'a> {

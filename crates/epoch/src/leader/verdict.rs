@@ -25,7 +25,14 @@ pub(super) struct Inquiry {
 impl Inquiry {
     /// Benches the culprits when it finds the epoch over.
     pub fn judge(&mut self, view: &View, term: &Term, bench: &mut Bench) -> Verdict {
-        let (members, now) = (&term.members, view.watch.now());
+        // A machine that stands by is missed only if the run may not go on with so few.
+        let present = term.members.iter().filter(|member| loss(view, member, false).is_none()).count();
+        let members: &Vec<&Member> = &if present < view.settings.min_machines {
+            term.members.iter().collect()
+        } else {
+            term.workers().collect()
+        };
+        let now = view.watch.now();
         let links = broken_links(view, term);
         let is_end = |id| links.iter().flatten().any(|&end| end == id);
         let (mut losses, mut lost) = (Vec::new(), Vec::new());

@@ -6,7 +6,6 @@ use tokio::time::Instant;
 
 use super::Machine;
 use crate::leader::Leader;
-use crate::timing::mean_s;
 use crate::{Charter, Cost, Crew, Error, Event, Term, Timing, address, rate_limit};
 
 /// The log as the errands read and write it.
@@ -47,6 +46,8 @@ pub(super) struct Ledger {
     /// When its ranks were told to begin, or else when it was seen.
     pub term_began: Instant,
     pub terms_since_commit: u32,
+    /// How many members stand by in the epoch of the last record that was followed.
+    standing_by: usize,
     /// Whether this machine has committed a window together with others.
     has_been_reached: bool,
     pub committed: Step,
@@ -69,6 +70,10 @@ impl Ledger {
             term: None,
             term_began: Instant::now(),
             terms_since_commit: 0,
+            standing_by: log
+                .epoch()
+                .and_then(|epoch| Term::of(epoch).ok())
+                .map_or(0, |term| term.standing_by()),
             has_been_reached: false,
             committed: log.committed(),
             recent_commits,
@@ -79,7 +84,7 @@ impl Ledger {
 
     fn account(&mut self, commit: &Commit, timing: &Timing, launched: Instant) {
         let (cost, since_launch_s) = (&mut self.cost, launched.elapsed().as_secs_f64());
-        cost.machines = commit.spikes.shares.len();
+        cost.machines = commit.spikes.shares.len() + self.standing_by;
         cost.fewest_machines =
             if cost.steps == 0 { cost.machines } else { cost.fewest_machines.min(cost.machines) };
         if cost.steps == 0 {
@@ -92,11 +97,11 @@ impl Ledger {
         cost.synaptic_events += timing.synaptic_events;
         cost.messages += timing.messages;
         cost.peak_rss_bytes = cost.peak_rss_bytes.max(timing.peak_rss_bytes);
-        cost.update_s += mean_s(&timing.update_us);
-        cost.deliver_s += mean_s(&timing.deliver_us);
-        cost.exchange_s += mean_s(&timing.exchange_us);
-        cost.wait_s += mean_s(&timing.wait_us);
-        cost.commit_s += mean_s(&timing.commit_us);
+        cost.update_s += timing.mean_s(&timing.update_us);
+        cost.deliver_s += timing.mean_s(&timing.deliver_us);
+        cost.exchange_s += timing.mean_s(&timing.exchange_us);
+        cost.wait_s += timing.mean_s(&timing.wait_us);
+        cost.commit_s += timing.mean_s(&timing.commit_us);
         (self.committed, self.terms_since_commit) = (commit.end(), 0);
 
         let (mut busy_s, (earlier_s, epoch)) = (timing.busy_s(), &self.busy_s);
@@ -109,8 +114,9 @@ impl Ledger {
 }
 
 fn largest_over_mean(times_s: &[f64]) -> f64 {
-    let (largest, sum) = (times_s.iter().copied().fold(0.0, f64::max), times_s.iter().sum::<f64>());
-    if sum > 0.0 { largest * times_s.len() as f64 / sum } else { 0.0 }
+    let (total_s, working) =
+        (times_s.iter().sum::<f64>(), times_s.iter().filter(|&&time_s| time_s > 0.0).count());
+    if total_s > 0.0 { times_s.iter().copied().fold(0.0, f64::max) * working as f64 / total_s } else { 0.0 }
 }
 
 impl<C: Crew> Machine<'_, C> {
@@ -124,9 +130,11 @@ impl<C: Crew> Machine<'_, C> {
                 Record::Epoch(epoch) => {
                     window = epoch.window_steps;
                     self.upkeep.epoch_began(&epoch);
+                    let term = Term::of(&epoch)?;
+                    self.ledger.standing_by = term.standing_by();
                     // All machines with the same address leave together, unless it has already proved to work.
                     if !self.ledger.has_been_reached {
-                        address::check(&Term::of(&epoch)?, self.notice.id())?;
+                        address::check(&term, self.notice.id())?;
                     }
                 }
                 Record::Genesis(_) | Record::Repair(_) => {}
@@ -150,6 +158,7 @@ impl<C: Crew> Machine<'_, C> {
                 start: latest.start,
                 machines: latest.members.len(),
                 machines_wanted: latest.charter.machines_wanted,
+                working_machines: latest.workers().count(),
                 ranks: latest.ranks(),
                 member: self.duty.is_some(),
                 reason: latest.charter.reason.clone(),

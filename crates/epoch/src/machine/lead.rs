@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ranvier_plan::Plan;
+use ranvier_plan::{Placement, Plan, Rank};
 use ranvier_store::{LogSummary, Record, StoreError};
 
 use super::errands::Lane;
@@ -14,7 +14,8 @@ use crate::{Charter, Crew, Error, Member, Term, Timing};
 /// What is next offered to the log.
 enum Offer {
     Epoch(Box<Record>),
-    Commit(Vec<Saved>),
+    /// Each working member's part, after the first of its ranks.
+    Commit(Vec<(Rank, Saved)>),
 }
 
 impl<C: Crew> Machine<'_, C> {
@@ -71,8 +72,11 @@ impl<C: Crew> Machine<'_, C> {
         let leader = self.leader.as_mut().or(pretender.as_mut());
         let Some(leader) = leader.filter(|_| solitary || self.has_seen_everyone) else { return Ok(None) };
         let (offer, held_up) =
-            match leader.decide(&view, &mut |members| self.planner.plan_for(members, self.crew)) {
-                Decision::Commit(saved) => (Some(Offer::Commit(saved.into_iter().cloned().collect())), None),
+            match leader.decide(&view, &mut |members| self.planner.plan_for(members, view.term, self.crew)) {
+                Decision::Commit(saved) => (
+                    Some(Offer::Commit(saved.into_iter().map(|(first, it)| (first, it.clone())).collect())),
+                    None,
+                ),
                 Decision::Regroup { members, plan, reason } => {
                     (Some(self.epoch(&members, Some(plan), reason)), None)
                 }
@@ -86,12 +90,21 @@ impl<C: Crew> Machine<'_, C> {
     /// The next epoch. It ends where the first of its machines does, so that each leaves at its own last step.
     fn epoch(&self, members: &[&Notice], plan: Option<Plan>, reason: String) -> Offer {
         let (leader, unix_ms) = (self.host.process.clone(), self.host.unix_ms());
+        let mut records: Vec<Member> = members.iter().filter_map(|notice| Member::of(notice)).collect();
+        // A user who chooses the placement wants every machine to take part, even one that gets no neurons.
+        let is_working = plan.as_ref().map(Plan::working_machines).unwrap_or_default();
+        if self.settings.plan.placement == Placement::Auto && is_working.contains(&true) {
+            records
+                .iter_mut()
+                .zip(is_working)
+                .for_each(|(member, is_working)| member.stands_by = !is_working);
+        }
         let term = Term {
             number: self.ledger.epoch + 1,
             start: self.ledger.committed,
             until: members.iter().map(|notice| notice.until).fold(self.settings.until, Ord::min),
             window: self.settings.window,
-            members: members.iter().filter_map(|notice| Member::of(notice)).collect(),
+            members: records,
             charter: Charter {
                 leader,
                 reason,
@@ -135,16 +148,25 @@ impl<C: Crew> Machine<'_, C> {
         let idle = match self.notice.role {
             _ if self.duty.is_some() || self.ledger.term.is_none() => None,
             Role::Spare => Some("to be needed, as a spare".into()),
+            _ if self.stands_by() => {
+                Some("to be needed, as a spare: the run is faster without this machine".into())
+            }
             Role::Regular if notice.role != Role::Solitary => Some("to join the next epoch".into()),
             _ => Some(format!("for {leader}, which also runs in this store, to finish or fail")),
         };
         notice.waiting.clone().or(idle)
     }
+
+    /// Whether this machine is a member that the plan gives no neurons.
+    fn stands_by(&self) -> bool {
+        let mut members = self.ledger.term.iter().flat_map(|term| &term.members);
+        members.any(|member| member.stands_by && member.process.id == self.notice.id())
+    }
 }
 
-fn commit(log: &LogSummary, saved: Vec<Saved>, unix_ms: u64) -> Result<Record, StoreError> {
+fn commit(log: &LogSummary, saved: Vec<(Rank, Saved)>, unix_ms: u64) -> Result<Record, StoreError> {
     let start = Timing { unix_ms, ..Timing::default() };
-    let timing = saved.iter().map(|saved| &saved.timing).fold(start, Timing::extended);
-    let shares: Vec<_> = saved.into_iter().map(|saved| saved.share).collect();
+    let timing = saved.iter().fold(start, |timing, (first, saved)| timing.extended(*first, &saved.timing));
+    let shares: Vec<_> = saved.into_iter().map(|(_, saved)| saved.share).collect();
     Ok(Record::Commit(log.next_commit(&shares, serde_json::json!(timing))?))
 }

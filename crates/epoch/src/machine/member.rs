@@ -16,10 +16,16 @@ use crate::{Assignment, Crew, Error, Event, Order, Report, Term, Timing};
 /// A crew that fails this often without a commit will not do better next time.
 const MOST_CREW_FAILURES: u32 = 6;
 
+/// Smaller windows are saved side by side, since their time is mostly latency. A larger one goes alone: sharing the
+/// bandwidth with later windows would only delay its commit, until the ranks have to stop.
+const LARGE_WINDOW_BYTES: u64 = 1 << 20;
+
 pub(super) struct Duty {
     term: Term,
     /// Among the members.
     place: usize,
+    /// Among those of them that save a share of each window.
+    share: usize,
     /// The log to load from, until the ranks have begun.
     loading: Option<LogSummary>,
     /// The end of the last window that the ranks have finished.
@@ -34,9 +40,12 @@ impl<C: Crew> Machine<'_, C> {
         let had_duty = self.drop_duty();
         self.notice.enter(term.number);
         self.has_news = true;
-        let place =
-            term.place_of(self.notice.id()).filter(|&place| term.members[place].crew == self.notice.crew);
-        self.duty = place.map(|place| Duty {
+        let place = term.working_places().enumerate().find(|&(_, place)| {
+            let member = &term.members[place];
+            (member.process.id, member.crew) == (self.notice.id(), self.notice.crew)
+        });
+        self.duty = place.map(|(share, place)| Duty {
+            share,
             term: term.clone(),
             place,
             loading: Some(self.ledger.log.clone()),
@@ -55,7 +64,7 @@ impl<C: Crew> Machine<'_, C> {
 
     pub(super) fn do_duty(&mut self) {
         let store = self.store;
-        let Some(Duty { term, place, loading, unsaved, .. }) = &self.duty else { return };
+        let Some(Duty { term, place, share, loading, unsaved, .. }) = &self.duty else { return };
         if let (Some(log), Some(plan)) = (loading.clone(), &term.charter.plan)
             && self.errands.is_due(Lane::Load, Duration::ZERO)
         {
@@ -66,11 +75,14 @@ impl<C: Crew> Machine<'_, C> {
         }
         for (&end, (window, timing)) in unsaved {
             if self.errands.is_due(Lane::Save(end), Duration::ZERO) {
-                let (epoch, place, window, timing) = (term.number, *place, window.clone(), timing.clone());
+                let (epoch, share, window, timing) = (term.number, *share, window.clone(), timing.clone());
                 self.errands.start(Lane::Save(end), async move {
-                    let share = store.save(epoch, place, end, &window).await?;
+                    let share = store.save(epoch, share, end, &window).await?;
                     Ok(Done::Saved(Box::new(Saved { share, timing })))
                 });
+            }
+            if window.bytes() > LARGE_WINDOW_BYTES {
+                break;
             }
         }
     }
@@ -125,7 +137,10 @@ impl<C: Crew> Machine<'_, C> {
             Report::Window { epoch, end, outputs, efforts } => {
                 if let Some(duty) = self.duty.as_mut().filter(current(epoch)) {
                     let window = Rc::new(outputs.into_iter().collect());
-                    duty.unsaved.insert(end, (window, Timing::from_efforts(&efforts)));
+                    duty.unsaved.insert(
+                        end,
+                        (window, Timing::from_efforts(duty.term.ranks_of(duty.place).start, &efforts)),
+                    );
                     duty.finished = end;
                     self.notice.step = self.notice.step.max(Some(end));
                 }

@@ -83,7 +83,7 @@ pub async fn take_part(
         duty: None,
         crew_failures: 0,
         leader: None,
-        planner: Planner::new(&experiment.network, &settings.plan, settings.carrier),
+        planner: Planner::new(&experiment.network, settings.plan, settings.carrier),
         upkeep,
         held_up: None,
         stop: None,

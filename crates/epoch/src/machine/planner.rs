@@ -9,16 +9,13 @@ use tokio::time::Instant;
 
 use crate::notice::Notice;
 use crate::term::Term;
-use crate::timing::mean_s;
 use crate::{Crew, Timing};
 
 /// The balancer holds up commits while it thinks, so it gets no more than one part in this many of the time.
 const REST: u32 = 20;
 
 pub(super) struct Planner<'a> {
-    network: &'a Network,
-    options: &'a Options,
-    balancer: Balancer,
+    balancer: Balancer<'a>,
     /// Sets of machines found too small. A waiting leader asks at every poll, and planning is not free.
     refused: BTreeMap<Vec<u64>, String>,
     /// What the last change of epoch cost.
@@ -29,11 +26,9 @@ pub(super) struct Planner<'a> {
 }
 
 impl<'a> Planner<'a> {
-    pub fn new(network: &'a Network, options: &'a Options, carrier: Carrier) -> Self {
+    pub fn new(network: &'a Network, options: Options, carrier: Carrier) -> Self {
         Self {
-            network,
-            options,
-            balancer: Balancer::over(carrier),
+            balancer: Balancer::new(network, options, carrier),
             refused: BTreeMap::new(),
             rebuild_s: 0.0,
             rests_until: Instant::now(),
@@ -41,17 +36,24 @@ impl<'a> Planner<'a> {
         }
     }
 
-    pub fn plan_for(&mut self, members: &[&Notice], crew: &impl Crew) -> Result<Plan, String> {
+    /// A plan for `members`, with all that the plan of the `last` epoch knew.
+    pub fn plan_for(
+        &mut self,
+        members: &[&Notice],
+        last: Option<&Term>,
+        crew: &impl Crew,
+    ) -> Result<Plan, String> {
         let ids: Vec<_> = members.iter().map(|notice| notice.id()).collect();
         if let Some(lack) = self.refused.get(&ids) {
             return Err(lack.clone());
         }
         let listeners: Vec<_> = members.iter().filter_map(|notice| notice.listeners.as_ref()).collect();
-        if let Some(latency) = crew.latency(&listeners) {
-            self.balancer.expect_latency(latency.as_secs_f64());
-        }
+        let latency_s = crew.latency(&listeners).map(|latency| latency.as_secs_f64());
+        let known =
+            members.iter().map(|notice| (notice.capacity, last.and_then(|last| last.place_of(notice.id()))));
+        let last_plan = last.and_then(|last| last.charter.plan.as_ref());
+        let plan = self.balancer.plan_for(&known.collect::<Vec<_>>(), last_plan, latency_s);
         let machines: Vec<_> = members.iter().map(|notice| notice.capacity).collect();
-        let plan = self.balancer.plan_for(self.network, &machines, self.options);
         crew.fits(&plan, &machines)
             .map(|()| plan)
             .inspect_err(|lack| _ = self.refused.insert(ids, lack.clone()))
@@ -65,17 +67,27 @@ impl<'a> Planner<'a> {
             self.rebuild_s = timing.build_s().max(to_first_commit_s - timing.wall_s());
             self.unweighed = None;
         }
+        let plan = term.charter.plan.as_ref()?;
+        let mut busy_s = timing.busy_s();
+        busy_s
+            .iter_mut()
+            .zip(&timing.queued_us)
+            .for_each(|(busy_s, &queued_us)| *busy_s += queued_us as f64 / 1e6);
+        busy_s.resize(plan.ranks() as usize, 0.0);
+        let links = timing.round_trips_us.iter().filter(|&&(rank, peer, _)| rank.max(peer) < plan.ranks());
+        let links = links.map(|&(rank, peer, time_us)| {
+            ([rank, peer].map(|end| plan.machine_of(end)), time_us as f64 / 1e6)
+        });
         let mut measured = Measured {
             steps: commit.end() - commit.start,
-            // A slow store is no slow network.
-            wall_s: timing.wall_s() - mean_s(&timing.commit_us),
             spikes: commit.activity.counts.clone(),
-            busy_s: timing.busy_s(),
-            build_s: self.rebuild_s,
+            busy_s,
+            round_trips_s: links.collect(),
+            // The window that is being computed when the plan changes is lost.
+            rebuild_s: self.rebuild_s + timing.wall_s() - timing.mean_s(&timing.commit_us),
         };
         if let Some(earlier) = self.unweighed.take() {
             measured.steps += earlier.steps;
-            measured.wall_s += earlier.wall_s;
             measured.spikes.iter_mut().zip(earlier.spikes).for_each(|(sum, more)| *sum += more);
             measured.busy_s.iter_mut().zip(earlier.busy_s).for_each(|(sum, more)| *sum += more);
         }
@@ -84,9 +96,7 @@ impl<'a> Planner<'a> {
             self.unweighed = Some(measured);
             return None;
         }
-        let (plan, steps_left) = (term.charter.plan.as_ref()?, term.until.saturating_sub(commit.end()));
-        let proposal =
-            self.balancer.observe(self.network, plan, &term.machines(), self.options, &measured, steps_left);
+        let proposal = self.balancer.observe(plan, &measured, term.until.saturating_sub(commit.end()));
         self.rests_until = began + REST * began.elapsed();
         proposal
     }

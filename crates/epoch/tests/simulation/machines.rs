@@ -162,6 +162,7 @@ async fn live(mut crew: Ranks, experiment: Experiment, interrupts: UnboundedRece
             cores: 4,
             memory_bytes: 1 << 30,
             speed: 1.0,
+            extra_latency_s: 0.0,
         },
         launched: Instant::now(),
         launched_unix_ms: world.now().as_millis() as u64,

@@ -70,6 +70,31 @@ fn a_commit_follows_the_loss_of_any_machines_within_30_s_though_building_takes_1
 }
 
 #[test]
+fn machines_that_stand_by_are_lost_for_nothing_and_replace_those_that_work() {
+    let until = 100_000;
+    scenario(Physics { until, ..CLUSTER }, async |world| {
+        // The model is far too small to gain from a second machine.
+        let machines = running(world, &Settings { until, plan: Default::default(), ..settings(4) }).await;
+        let first = world.terms().await.remove(0);
+        let is_worker = |machine: &&Rc<Machine>| first.workers().any(|it| it.process == machine.process);
+        assert_eq!((first.members.len(), first.workers().count()), (4, 1));
+
+        machines[1..].iter().find(|it| !is_worker(it)).unwrap().end(Fate::Vanished);
+        let began = world.now();
+        while world.now() - began < 40 * SECOND {
+            let before = world.now();
+            world.pass(world.committed()).await;
+            assert!(world.now() - before < 4 * SECOND, "somebody waited for it");
+        }
+        assert_eq!(sizes(world).await, [4]);
+
+        machines.iter().find(is_worker).unwrap().end(Fate::Vanished);
+        assert!(recovery(world).await < 30 * SECOND);
+        assert_eq!(sizes(world).await, [4, 2]);
+    });
+}
+
+#[test]
 fn beside_their_parts_128_machines_write_at_most_130_objects_a_second() {
     scenario(CLUSTER, async |world| {
         running(world, &settings(128)).await;
@@ -252,9 +277,10 @@ fn only_what_the_log_names_is_left_after_a_recovery() {
 
 #[test]
 fn a_partition_that_lasts_leaves_a_good_part_of_the_machines_at_work() {
-    for (machines, far, pattern) in [(8, 1), (8, 3), (8, 4), (16, 8)].into_iter().flat_map(|(all, far)| {
-        [Pattern::Hub, Pattern::Mesh, Pattern::Butterfly].map(|pattern| (all, far, pattern))
-    }) {
+    for (machines, far, pattern) in [(8, 1), (8, 3), (8, 4), (16, 8)]
+        .into_iter()
+        .flat_map(|(all, far)| [Pattern::Hub, Pattern::Mesh].map(|pattern| (all, far, pattern)))
+    {
         scenario(CLUSTER, async |world| {
             let mut settings = settings(machines);
             (settings.plan.exchange, settings.plan.pattern) = (ranvier_plan::ExchangeMode::Group, pattern);

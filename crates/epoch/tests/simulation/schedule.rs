@@ -78,7 +78,7 @@ pub fn play(seed: u64, bug: Option<Bug>) -> Aftermath<Option<Coverage>> {
         plan: Options {
             exchange: [ExchangeMode::Direct, ExchangeMode::Group][rng.usize(..2)],
             placement: [Placement::Auto, Placement::Area, Placement::Interleaved][rng.usize(..3)],
-            pattern: [Pattern::Hub, Pattern::Mesh, Pattern::Butterfly][rng.usize(..3)],
+            pattern: [Pattern::Hub, Pattern::Mesh, Pattern::Auto][rng.usize(..3)],
         },
         log_checkpoint_interval: 1 + seed % 5,
         ..Settings::new(physics.until, rng.u32(4..20))

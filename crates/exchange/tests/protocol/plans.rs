@@ -136,7 +136,7 @@ fn networks() -> impl Strategy<Value = Network> {
 }
 
 fn machines() -> impl Strategy<Value = Vec<Machine>> {
-    let machine = |ranks| Machine { ranks, threads: 1, cores: ranks, memory_bytes: 1 << 40, speed: 1.0 };
+    let machine = |ranks| Machine::new(ranks, 1, ranks, 1 << 40);
     vec(prop_oneof![4 => 1..6u32, 1 => 6..45u32].prop_map(machine), 1..5)
 }
 
@@ -144,7 +144,7 @@ fn options() -> impl Strategy<Value = Options> {
     let exchange =
         select(&[ExchangeMode::Direct, ExchangeMode::Group, ExchangeMode::Group, ExchangeMode::Auto]);
     let placement = select(&[Placement::Area, Placement::Interleaved, Placement::Auto]);
-    let pattern = select(&[Pattern::Hub, Pattern::Mesh, Pattern::Butterfly]);
+    let pattern = select(&[Pattern::Hub, Pattern::Mesh]);
     (exchange, placement, pattern).prop_map(|(exchange, placement, pattern)| Options {
         exchange,
         placement,

@@ -1,24 +1,39 @@
-//! Explains a window's timings by the machines' speeds, the populations' costs and the latency.
+//! What one window says about the rates, the machines' speeds and their links.
 
 use std::ops::RangeInclusive;
 
-use super::Measured;
-use crate::cost::Workload;
-use crate::cost::forecast::Forecaster;
-use crate::machine::hosts;
-use crate::wiring::Wiring;
-use crate::{Costs, Machine, Plan};
+use ranvier_engine::CostModel;
+use ranvier_model::Step;
+use serde::{Deserialize, Serialize};
 
-const SWEEPS: u32 = 12;
-/// One window cannot tell a slow machine from dear populations on it. This share of the blame goes to the
-/// machine; if that was wrong, the next plan moves the populations and shows it.
-const MACHINE_BLAME: f64 = 0.75;
+use crate::forecast::Forecaster;
+use crate::wiring::Wiring;
+use crate::{Costs, Machine, Plan, Rank};
+
+/// A ping between busy machines also waits behind spikes and for two threads to wake. It takes about this many times
+/// the latency that a probe finds one way between idle ones, which is what the cost model is fitted to.
+const ROUND_TRIP_OVER_LATENCY: f64 = 3.3;
+/// A link is poor if its round trip is this many times the usual one.
+const POOR_LINK: f64 = 4.0;
+/// Quicker round trips than this are mostly the time that threads take to wake, which varies a lot.
+const QUICK_ROUND_TRIP_S: f64 = 200e-6;
 /// No measurement, however wild, may take a factor out of this range.
 const FACTORS: RangeInclusive<f64> = 1e-3..=1e3;
-/// Forecasts are rough, so waiting up to this share of the working time is not blamed on the network.
-const TOLERANCE: f64 = 0.25;
-/// From a fast fabric to a slow cloud.
-const LATENCIES_S: RangeInclusive<f64> = 2e-6..=5e-3;
+
+/// What one committed window took.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Measured {
+    /// Its length.
+    pub steps: Step,
+    /// By population.
+    pub spikes: Vec<u64>,
+    /// By rank: computing, and waiting for a core that another program had taken. Not messages, or waiting for peers.
+    pub busy_s: Vec<f64>,
+    /// Pairs of machines that exchanged spikes, by their places in the plan, each with its median round trip.
+    pub round_trips_s: Vec<([usize; 2], f64)>,
+    /// What a new plan would cost, in building and in lost work.
+    pub rebuild_s: f64,
+}
 
 /// All that decides how fast a plan runs.
 #[derive(Clone, Debug)]
@@ -32,127 +47,76 @@ impl Conditions {
         Self { machines: plan.machines().to_vec(), costs: plan.costs().clone() }
     }
 
-    /// Of at least one window, the newest first.
-    pub fn mean<'a>(windows: impl Iterator<Item = &'a Self>) -> Self {
-        let mut windows = (1..).zip(windows);
-        let mut mean = windows.next().expect("there is a window").1.clone();
-        for (count, window) in windows {
-            let include = |(mean, value): (&mut f64, &f64)| *mean += (value - *mean) / f64::from(count);
-            mean.costs.rates_hz.iter_mut().zip(&window.costs.rates_hz).for_each(include);
-            mean.costs.corrections.iter_mut().zip(&window.costs.corrections).for_each(include);
-            let speeds = mean.machines.iter_mut().map(|machine| &mut machine.speed);
-            speeds.zip(window.machines.iter().map(|machine| &machine.speed)).for_each(include);
-        }
-        mean
-    }
-
-    pub fn forecaster<'a>(&'a self, wiring: &'a Wiring) -> Forecaster<'a> {
-        Forecaster::new(wiring, &self.machines, &self.costs)
-    }
-
-    /// The time that a step of `plan` would take at this latency.
-    pub fn step_s(&self, wiring: &Wiring, plan: &Plan, latency_s: f64) -> f64 {
-        let costs = Costs { latency_s, ..self.costs.clone() };
-        plan.forecast(&Forecaster::new(wiring, &self.machines, &costs)).time_s
-    }
-
-    /// Whether a window under `plan` can say anything about the latency.
-    pub fn feels_latency(&self, wiring: &Wiring, plan: &Plan) -> bool {
-        let step_s = |&latency_s| self.step_s(wiring, plan, latency_s);
-        self.machines.len() > 1 && step_s(LATENCIES_S.end()) > step_s(LATENCIES_S.start())
-    }
-
-    /// Changes as little as it takes to explain `measured`.
-    pub fn fit(&mut self, wiring: &Wiring, plan: &Plan, measured: &Measured) {
+    /// What a window that ran under `plan` shows, noise included. What it cannot show stays as `plan` assumes.
+    pub fn of(wiring: &Wiring, model: &CostModel, plan: &Plan, measured: &Measured) -> Self {
+        let mut conditions = Self::assumed_by(plan);
         let duration_s = f64::from(measured.steps) * wiring.network.dt_ms / 1000.0;
-        for (population, rate_hz) in self.costs.rates_hz.iter_mut().enumerate() {
+        for (population, rate_hz) in conditions.costs.rates_hz.iter_mut().enumerate() {
             *rate_hz = measured.spikes[population] as f64 / f64::from(wiring.size(population)) / duration_s;
         }
-        self.fit_computing(wiring, plan, measured);
-        self.costs.latency_s = self.latency_behind(wiring, plan, measured);
+        conditions.fit_speeds(wiring, model, plan, measured);
+        conditions.fit_links(measured.round_trips_s.clone());
+        conditions
     }
 
-    fn fit_computing(&mut self, wiring: &Wiring, plan: &Plan, measured: &Measured) {
-        let populations = wiring.populations();
-        let modelled = Workload::new(wiring, &self.costs.rates_hz, &vec![1.0; populations]);
-        let (ownership, hosts) = (plan.ownership(wiring.network), hosts(&self.machines));
-        let ranks: Vec<_> = (0..)
-            .zip(hosts.iter().zip(&measured.busy_s))
-            .map(|(rank, (&host, busy_s))| {
-                let pieces = ownership
-                    .pieces(rank)
-                    .map(|(at, neurons)| (at, modelled.cost_s(at, neurons.len() as u32)));
-                (host, busy_s / f64::from(measured.steps), pieces.collect::<Vec<_>>())
-            })
-            .filter(|(_, busy_s, pieces)| busy_s.is_normal() && *busy_s > 0.0 && !pieces.is_empty())
-            .collect();
+    pub fn forecaster<'a>(&'a self, wiring: &'a Wiring, model: &CostModel) -> Forecaster<'a> {
+        Forecaster::new(wiring, model, &self.machines, &self.costs)
+    }
 
-        for _ in 0..SWEEPS {
-            let mut overall = Mean::default();
-            let mut by_machine = vec![Mean::default(); self.machines.len()];
-            let mut by_population = vec![Mean::default(); populations];
-            for (host, busy_s, pieces) in &ranks {
-                let corrected_s = |&(at, cost_s): &(usize, f64)| cost_s * self.costs.corrections[at];
-                let cost_s: f64 = pieces.iter().map(corrected_s).sum();
-                let Machine { speed, threads, .. } = self.machines[*host];
-                let error = (busy_s * speed * f64::from(threads.max(1)) / cost_s).ln();
-                overall.add(error, 1.0);
-                by_machine[*host].add(error, 1.0);
-                pieces
-                    .iter()
-                    .for_each(|piece| by_population[piece.0].add(error, corrected_s(piece) / cost_s));
-            }
-            let Some(overall) = overall.value() else { return };
-            let beyond_overall = |errors: &Mean| errors.value().map_or(0.0, |error| error - overall);
-            for (machine, errors) in self.machines.iter_mut().zip(&by_machine) {
-                rescale(&mut machine.speed, -MACHINE_BLAME * beyond_overall(errors));
-            }
-            for (correction, errors) in self.costs.corrections.iter_mut().zip(&by_population) {
-                rescale(correction, overall + (1.0 - MACHINE_BLAME) * beyond_overall(errors));
-            }
+    /// The error that most machines share is the cost model's. Only what sets a machine apart is its speed.
+    fn fit_speeds(&mut self, wiring: &Wiring, model: &CostModel, plan: &Plan, measured: &Measured) {
+        let (forecaster, ownership) = (self.forecaster(wiring, model), plan.ownership(wiring.network));
+        let slowdown = |machine: usize| {
+            let total_s = |of: &dyn Fn(Rank) -> f64| plan.ranks_of(machine).map(of).sum::<f64>();
+            let expected_s = total_s(&|rank| forecaster.even_computing_s(&ownership, rank));
+            let taken_s = total_s(&|rank| measured.busy_s[rank as usize]) / f64::from(measured.steps);
+            Some((machine, taken_s / expected_s)).filter(|(_, slowdown)| slowdown.is_normal())
+        };
+        let slowdowns: Vec<(usize, f64)> = (0..self.machines.len()).filter_map(slowdown).collect();
+        let Some(usual) = lower_median(slowdowns.iter().map(|&(_, slowdown)| slowdown)) else { return };
+        self.costs.work_factor = bounded(self.costs.work_factor * usual);
+        for (machine, slowdown) in slowdowns {
+            self.machines[machine].speed = bounded(usual / slowdown);
         }
     }
 
-    /// The latency that the plan assumes, unless the window's wall time speaks against it.
-    fn latency_behind(&self, wiring: &Wiring, plan: &Plan, measured: &Measured) -> f64 {
-        let (mut low_s, mut high_s) = LATENCIES_S.into_inner();
-        let assumed_s = plan.costs().latency_s;
-        let time_s = |latency_s| self.step_s(wiring, plan, latency_s);
-        if !self.feels_latency(wiring, plan) {
-            return assumed_s;
+    /// A poor link has two ends. The machine that is an end of the most is blamed for them, and so on for the rest.
+    fn fit_links(&mut self, mut links: Vec<([usize; 2], f64)>) {
+        let Some(usual_s) = usual_round_trip_s(&links) else { return };
+        self.costs.latency_s = usual_s / ROUND_TRIP_OVER_LATENCY;
+        links.iter().flat_map(|(ends, _)| *ends).for_each(|end| self.machines[end].extra_latency_s = 0.0);
+        links.retain(|&(_, round_trip_s)| round_trip_s > POOR_LINK * usual_s.max(QUICK_ROUND_TRIP_S));
+        while let Some(culprit) = most_frequent_end(&links) {
+            let its_links = links.extract_if(.., |(ends, _)| ends.contains(&culprit));
+            let round_trip_s =
+                lower_median(its_links.map(|(_, round_trip_s)| round_trip_s)).unwrap_or(usual_s);
+            self.machines[culprit].extra_latency_s = round_trip_s - usual_s;
         }
-        let steps = f64::from(measured.steps);
-        let working_s = measured.busy_s.iter().map(|busy_s| busy_s / steps).fold(time_s(low_s), f64::max);
-        let longest_s = (measured.wall_s / steps).max(working_s);
-        let step_s = time_s(assumed_s).clamp(longest_s - TOLERANCE * working_s, longest_s);
-        if step_s == time_s(assumed_s) {
-            return assumed_s;
-        }
-        while high_s > 1.05 * low_s {
-            let middle_s = (low_s * high_s).sqrt();
-            *(if time_s(middle_s) <= step_s { &mut low_s } else { &mut high_s }) = middle_s;
-        }
-        low_s
     }
 }
 
-fn rescale(factor: &mut f64, logarithm: f64) {
-    *factor = (*factor * logarithm.exp()).clamp(*FACTORS.start(), *FACTORS.end());
+/// The lower third, because among three machines one with a poor link spoils two thirds of the links.
+fn usual_round_trip_s(links: &[([usize; 2], f64)]) -> Option<f64> {
+    quantile(links.iter().map(|&(_, round_trip_s)| round_trip_s), 3)
 }
 
-#[derive(Clone, Default)]
-struct Mean {
-    sum: f64,
-    weight: f64,
+fn most_frequent_end(links: &[([usize; 2], f64)]) -> Option<usize> {
+    let mut ends: Vec<usize> = links.iter().flat_map(|(ends, _)| *ends).collect();
+    ends.sort_unstable();
+    ends.chunk_by(|a, b| a == b).max_by_key(|alike| alike.len()).map(|alike| alike[0])
 }
 
-impl Mean {
-    fn add(&mut self, value: f64, weight: f64) {
-        self.sum += value * weight;
-        self.weight += weight;
-    }
+fn lower_median(values: impl Iterator<Item = f64>) -> Option<f64> {
+    quantile(values, 2)
+}
 
-    fn value(&self) -> Option<f64> {
-        (self.weight > 0.0).then(|| self.sum / self.weight)
-    }
+/// The value that ends the first of so many equal `parts`.
+fn quantile(values: impl Iterator<Item = f64>, parts: usize) -> Option<f64> {
+    let mut values: Vec<f64> = values.collect();
+    values.sort_unstable_by(f64::total_cmp);
+    values.get(values.len().saturating_sub(1) / parts).copied()
+}
+
+fn bounded(factor: f64) -> f64 {
+    factor.clamp(*FACTORS.start(), *FACTORS.end())
 }

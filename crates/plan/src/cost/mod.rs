@@ -1,42 +1,39 @@
-//! What work and messages cost. Every constant of the cost model is in this file.
+//! What work and messages cost. The engine prices its own work, and every constant for messages is in this file.
 
-pub(crate) mod forecast;
-mod mean_field;
+mod workload;
 
-use ranvier_model::Network;
+use ranvier_model::{Network, Step, stationary_rates_hz};
 use serde::{Deserialize, Serialize};
 
-use crate::wiring::Wiring;
+pub(crate) use self::workload::{ALIGNMENT, WORTH_ALIGNING, Workload, neuron_bytes};
 
-/// One neuron for one step, on a usual core.
-const NEURON_STEP_S: f64 = 1.2e-9;
-/// One spike over one synapse.
-const SYNAPTIC_EVENT_S: f64 = 6e-9;
-/// An incoming spike's row of one projection, however short: finding it, and drawing what overhangs the rank.
-const ROW_S: f64 = 150e-9;
-/// The deviation of a core's work in one step, over its mean. Spikes come in clumps, and so do interrupts.
-const JITTER: f64 = 0.3;
-/// How much worse that is in a tree: a rank that is late also holds back the spikes that it should pass on.
-const RELAYED_JITTER: f64 = 1.5;
-/// Encoding, carrying and decoding one spike in a message.
-const SPIKE_IN_MESSAGE_S: f64 = 10e-9;
-/// One message over TCP, both ends together.
+/// One message between machines over TCP, both ends together.
 const MESSAGE_S: f64 = 15e-6;
 /// One way between machines, until it is measured: a data centre's Ethernet.
 const LATENCY_S: f64 = 100e-6;
-/// One message over MPI, both ends together.
+/// The same two over MPI, on a cluster's own fabric.
 const MPI_MESSAGE_S: f64 = 1e-6;
-/// One way over a cluster's own fabric, until it is measured.
 const MPI_LATENCY_S: f64 = 5e-6;
-/// A generous bound on a neuron's state, buffers and index when its synapses are drawn.
-const NEURON_BYTES: f64 = 2048.0;
-/// A listed synapse, which cannot be drawn.
-const LISTED_SYNAPSE_BYTES: f64 = 16.0;
+/// One message through shared memory, both ends together, if the receiver has a core to itself and is looking.
+const LOCAL_MESSAGE_S: f64 = 0.8e-6;
+/// The same if it has to be woken.
+const WAKING_MESSAGE_S: f64 = 15e-6;
+/// Decoding one spike of a message. Senders only copy bytes that were encoded once.
+pub(crate) const SPIKE_IN_MESSAGE_S: f64 = 10e-9;
+/// From this latency on, a spin rarely sees the answer, and waiting is what a step mostly consists of.
+const SLOW_NETWORK_S: f64 = 200e-6;
+/// Machines in lock step all wait for the slowest message, which takes this share of the usual latency more each
+/// time that their number doubles...
+const SLOWER_FOR_EACH_DOUBLING: f64 = 0.55;
+/// ...and this share more for each peer of a machine. Both are fitted to rounds among 4 to 32 virtual machines.
+const SLOWER_FOR_EACH_PEER: f64 = 0.12;
+/// The deviation of a core's work in one step, over its mean. Spikes come in clumps, and so do interrupts.
+const JITTER: f64 = 0.3;
 
 /// What carries the messages.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Carrier {
-    /// The kernel's sockets.
+    /// The kernel's sockets, and shared memory inside a machine.
     #[default]
     Tcp,
     /// Shared memory and a cluster's own fabric.
@@ -48,23 +45,28 @@ pub enum Carrier {
 pub struct Costs {
     /// The mean rate of each population.
     pub rates_hz: Vec<f64>,
-    /// For each population, its measured cost over the modelled one.
-    pub corrections: Vec<f64>,
+    /// The time that a usual machine of this run takes to compute, over the engine's own estimate.
+    #[serde(default = "usual_work_factor")]
+    pub work_factor: f64,
     /// One way, between machines.
     pub latency_s: f64,
-    /// The processor time that one message takes, at both ends together. Far less over shared memory.
+    /// The processor time that one message between machines takes, at both ends together.
     pub message_s: f64,
+}
+
+fn usual_work_factor() -> f64 {
+    1.0
 }
 
 impl Costs {
     /// Rates from mean-field theory, and an ordinary network.
     pub fn estimate(network: &Network) -> Self {
-        Self::at_rates(mean_field::stationary_rates_hz(network))
+        Self::at_rates(stationary_rates_hz(network))
     }
 
     /// These rates, and an ordinary network.
     pub fn at_rates(rates_hz: Vec<f64>) -> Self {
-        Self { corrections: vec![1.0; rates_hz.len()], rates_hz, latency_s: LATENCY_S, message_s: MESSAGE_S }
+        Self { rates_hz, work_factor: usual_work_factor(), latency_s: LATENCY_S, message_s: MESSAGE_S }
     }
 
     /// The same work, with what messages usually cost over `carrier`.
@@ -74,52 +76,26 @@ impl Costs {
             Carrier::Mpi => Self { latency_s: MPI_LATENCY_S, message_s: MPI_MESSAGE_S, ..self },
         }
     }
-}
 
-/// What each population costs a usual core in one step.
-pub(crate) struct Workload {
-    /// For each neuron owned.
-    neuron_s: Vec<f64>,
-    /// For owning any of it: every incoming spike is looked up, however few targets it has here.
-    piece_s: Vec<f64>,
-    /// What it emits.
-    spikes: Vec<f64>,
-}
-
-impl Workload {
-    pub fn new(wiring: &Wiring, rates_hz: &[f64], corrections: &[f64]) -> Self {
-        let count = wiring.populations();
-        let firing = |population: usize| rates_hz[population] * wiring.network.dt_ms / 1000.0;
-        let spikes: Vec<f64> = (0..count).map(|at| firing(at) * f64::from(wiring.size(at))).collect();
-        let mut neuron_s: Vec<f64> =
-            corrections.iter().map(|correction| correction * NEURON_STEP_S).collect();
-        let mut piece_s = vec![0.0; count];
-        for edge in &wiring.edges {
-            let events = firing(edge.source) * edge.synapses / f64::from(wiring.size(edge.target));
-            neuron_s[edge.target] += corrections[edge.target] * events * SYNAPTIC_EVENT_S;
-            piece_s[edge.target] += corrections[edge.target] * spikes[edge.source] * ROW_S;
-        }
-        Self { neuron_s, piece_s, spikes }
+    pub(crate) fn has_slow_network(&self) -> bool {
+        self.latency_s >= SLOW_NETWORK_S
     }
 
-    pub fn cost_s(&self, population: usize, neurons: u32) -> f64 {
-        self.piece_s[population] + self.neuron_s[population] * f64::from(neurons)
-    }
-
-    /// The inverse of [`Self::cost_s`].
-    pub fn neurons_within(&self, population: usize, time_s: f64) -> u32 {
-        ((time_s - self.piece_s[population]) / self.neuron_s[population]) as u32
+    /// How long a machine waits until it has heard from so many `peers`, if it is one of so many `machines` in
+    /// lock step.
+    pub(crate) fn round_s(&self, peers: usize, machines: usize) -> f64 {
+        let slowest_s = self.latency_s * (1.0 + SLOWER_FOR_EACH_DOUBLING * (machines as f64).log2());
+        slowest_s + (SLOWER_FOR_EACH_PEER * self.latency_s).max(self.message_s) * peers as f64
     }
 }
 
-/// For each population, the memory in which one of its neurons surely fits.
-pub(crate) fn neuron_bytes(network: &Network) -> Vec<f64> {
-    let mut bytes = vec![NEURON_BYTES; network.populations.len()];
-    for projection in &network.projections {
-        if let Some(list) = projection.rule.list() {
-            let targets = network.populations[projection.target].neurons.len() as f64;
-            bytes[projection.target] += LISTED_SYNAPSE_BYTES * list.synapses as f64 / targets;
-        }
-    }
-    bytes
+/// One message between two ranks of a machine, both ends together.
+pub(crate) fn local_message_s(ranks_share_cores: bool) -> f64 {
+    if ranks_share_cores { WAKING_MESSAGE_S } else { LOCAL_MESSAGE_S }
+}
+
+/// How much longer than its mean a step takes, as a share, if so many threads must stay within a lookahead of each
+/// other. The greatest of n normal deviates is about √(2 ln n), and over the lookahead a thread's steps average out.
+pub(crate) fn jitter(threads: u32, lookahead: Step) -> f64 {
+    JITTER * (2.0 * f64::from(threads.max(1)).ln() / f64::from(lookahead)).sqrt()
 }

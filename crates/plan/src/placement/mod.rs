@@ -2,18 +2,15 @@
 
 pub(crate) mod cutting;
 pub(crate) mod grouping;
+pub(crate) mod packing;
 
 use std::ops::Range;
 
 use ranvier_model::{Network, NeuronId};
 use serde::{Deserialize, Serialize};
 
-use crate::{PopulationSet, Rank};
-
-/// Vector kernels like ranges that start at a multiple of this within their population.
-const ALIGNMENT: u32 = 64;
-/// From this many neurons a rank on, aligning costs at most 3% of balance.
-const WORTH_ALIGNING: u32 = 32 * ALIGNMENT;
+use crate::cost::{ALIGNMENT, WORTH_ALIGNING};
+use crate::{Machine, PopulationSet, Rank};
 
 /// All neurons on a line, group after group, and the line cut into ranks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,7 +33,6 @@ pub(crate) struct Ownership<'a> {
     order: Vec<usize>,
     /// Where each population lies on the line.
     spans: Vec<Range<u32>>,
-    /// The ranks from each group's first owner to its last.
     group_ranks: Vec<Range<Rank>>,
 }
 
@@ -58,6 +54,11 @@ impl<'a> Ownership<'a> {
         &self.layout.groups
     }
 
+    /// For each group, the ranks from its first owner to its last.
+    pub fn group_ranks(&self) -> &[Range<Rank>] {
+        &self.group_ranks
+    }
+
     /// What `rank` owns, in the order of the line.
     pub fn pieces(&self, rank: Rank) -> impl Iterator<Item = Piece> {
         let nearby = if self.layout.interleaved {
@@ -70,6 +71,14 @@ impl<'a> Ownership<'a> {
         };
         let pieces = nearby.iter().map(move |&population| (population, self.piece(rank, population)));
         pieces.filter(|(_, neurons)| !neurons.is_empty())
+    }
+
+    /// The same, with neurons counted from the start of their population.
+    pub fn offsets(&self, rank: Rank) -> impl Iterator<Item = (usize, Range<u32>)> {
+        self.pieces(rank).map(|(population, neurons)| {
+            let first = self.network.populations[population].neurons.start;
+            (population, neurons.start - first..neurons.end - first)
+        })
     }
 
     pub fn populations(&self, rank: Rank) -> PopulationSet {
@@ -120,6 +129,17 @@ impl Layout {
 
     pub fn share(&self, rank: Rank) -> Range<u32> {
         self.cuts[rank as usize]..self.cuts[rank as usize + 1]
+    }
+
+    /// For each machine, whether it has any of the line.
+    pub fn working_machines(&self, machines: &[Machine]) -> Vec<bool> {
+        let mut end = 0;
+        let is_working = machines.iter().map(|machine| {
+            let first = end;
+            end += machine.ranks as usize;
+            self.cuts[end] > self.cuts[first]
+        });
+        is_working.collect()
     }
 
     fn ranks_over(&self, span: &Range<u32>) -> Range<Rank> {

@@ -11,10 +11,11 @@ pub(crate) struct Cadence {
 
 impl Cadence {
     /// `lookaheads` are all that cross ranks. With `overlap` even the tightest link sends twice in its
-    /// lookahead, so that one batch travels while the next is computed.
+    /// lookahead, so that one batch travels while the next is computed. A batch of one step gains nothing by that:
+    /// the engine already works on the coming steps while it waits.
     pub fn new(lookaheads: impl Iterator<Item = Step>, overlap: bool) -> Self {
         let tightest = lookaheads.min().unwrap_or(1);
-        Self { tick: if overlap { (tightest / 2).max(1) } else { tightest } }
+        Self { tick: if overlap && tightest >= 4 { tightest / 2 } else { tightest } }
     }
 
     /// The longest period that fits twice into `lookahead`, or else one tick.

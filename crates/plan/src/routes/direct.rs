@@ -35,6 +35,14 @@ impl<'a> Direct<'a> {
         self.cadence.period(lookahead)
     }
 
+    /// The least lookahead among the populations of `rank`, which is how closely its threads keep pace.
+    pub fn inner_lookahead(&self, rank: Rank) -> Option<Step> {
+        let own = self.ownership.populations(rank);
+        let inner =
+            self.wiring.edges.iter().filter(|edge| own.contains(edge.source) && own.contains(edge.target));
+        inner.map(|edge| edge.lookahead).min()
+    }
+
     pub fn routes(&self, rank: Rank) -> Routes {
         let own = self.ownership.populations(rank);
         let (mut needs, mut supplies) = (BTreeMap::<usize, Bundle>::new(), BTreeMap::<usize, Bundle>::new());

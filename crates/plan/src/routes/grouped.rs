@@ -9,13 +9,13 @@ use std::collections::BTreeMap;
 use ranvier_model::Step;
 
 use super::cadence::Cadence;
-use super::tree::{Hop, Shape, Tree};
+use super::tree::{Hop, Tree};
 use super::{ChannelId, Inbound, Outbound, Routes};
 use crate::placement::Ownership;
 use crate::wiring::{Edge, Wiring};
-use crate::{PopulationSet, Rank};
+use crate::{Pattern, PopulationSet, Rank};
 
-/// A group that more groups feed gets more gateways.
+/// A group that more groups feed gets more gateways, and one that feeds more gets more senders.
 const LINKS_PER_GATEWAY: usize = 12;
 
 pub(crate) struct Grouped {
@@ -59,12 +59,18 @@ struct Supply {
 }
 
 impl Grouped {
-    pub fn new(wiring: &Wiring, ownership: &Ownership, hosts: &[usize], shape: Shape, overlap: bool) -> Self {
+    pub fn new(
+        wiring: &Wiring,
+        ownership: &Ownership,
+        hosts: &[usize],
+        pattern: Pattern,
+        overlap: bool,
+    ) -> Self {
         let mut plan =
             Self { groups: Vec::new(), links: Vec::new(), group_of: vec![0; wiring.populations()] };
         for (index, populations) in ownership.groups().iter().enumerate() {
             populations.iter().for_each(|&population| plan.group_of[population] = index);
-            let tree = Tree::new(&ownership.members(index), hosts, shape);
+            let tree = Tree::new(&ownership.members(index), hosts, pattern);
             plan.groups.push(Group { inner: Gather::new(tree.members.len()), imports: Gather::new(0), tree });
         }
 
@@ -98,9 +104,13 @@ impl Grouped {
                 let (sender, gateway) = match shared_rank(source).filter(|rank| gateways.contains(rank)) {
                     Some(rank) => (rank, rank),
                     None => {
-                        // Leaves ship first: they have the least else to do.
-                        let senders = &self.groups[source].tree.members;
-                        let sender = senders[senders.len() - 1 - shipped[source] % senders.len()];
+                        // The heads take turns, from the last, since the first is the gateway. They have all of the
+                        // group's spikes soonest, and they forward already.
+                        let Tree { members, heads, .. } = &self.groups[source].tree;
+                        let sender = match shipped[source] / LINKS_PER_GATEWAY {
+                            round if round < *heads => members[heads - 1 - shipped[source] % heads],
+                            round => members[round % members.len()],
+                        };
                         shipped[source] += 1;
                         turn += 1;
                         (sender, gateways[(turn - 1) % gateways.len()])

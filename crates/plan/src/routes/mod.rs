@@ -6,8 +6,18 @@ pub(crate) mod grouped;
 pub(crate) mod tree;
 
 use ranvier_model::Step;
+use serde::{Deserialize, Serialize};
 
-use crate::{PopulationSet, Rank};
+use crate::{Pattern, PopulationSet, Rank};
+
+/// How spikes travel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Scheme {
+    /// Of the groups' trees, and never `Auto`. `None` for direct exchange.
+    pub pattern: Option<Pattern>,
+    /// Whether the tightest links send twice in their lookahead, to hide latency behind work.
+    pub overlap: bool,
+}
 
 /// Tells apart the channels from one rank to another. Both ends derive the same number.
 pub type ChannelId = u32;
@@ -58,6 +68,11 @@ pub struct Outbound {
 }
 
 impl Routes {
+    /// Whether this rank passes on the spikes of others.
+    pub fn forwards(&self) -> bool {
+        self.outbound.iter().any(|channel| !channel.merges.is_empty())
+    }
+
     /// The ranks that this one hears from or sends to, ascending.
     pub fn peers(&self) -> Vec<Rank> {
         let senders = self.inbound.iter().map(|channel| channel.from);

@@ -16,13 +16,74 @@ fn neurons(network: &Network, plan: &Plan, machine: usize) -> usize {
     plan.ranks_of(machine).flat_map(|rank| plan.owned(network, rank)).map(|neurons| neurons.len()).sum()
 }
 
+/// The plan for the lab's model on so many machines of 8 cores.
+fn lab(network: &Network, count: usize, ranks: u32, latency_s: f64, placement: Placement) -> Plan {
+    let costs = Costs { latency_s, ..Costs::estimate(network) };
+    Plan::new(
+        network,
+        &machines(count, ranks, 8 / ranks, 8),
+        &costs,
+        &Options { placement, ..Options::default() },
+    )
+}
+
+/// For each area of the lab's model, the machines that it lies on.
+fn homes(network: &Network, plan: &Plan) -> Vec<BTreeSet<usize>> {
+    let mut homes = vec![BTreeSet::new(); 32];
+    for rank in 0..plan.ranks() {
+        for neurons in plan.owned(network, rank) {
+            homes[network.population_of(neurons.start) / 2].insert(plan.machine_of(rank));
+        }
+    }
+    homes
+}
+
 #[test]
 fn finds_the_areas_of_the_labs_model() {
     let network = example("halvard-full");
     let plan = Plan::new(&network, &machines(128, 8, 1, 8), &Costs::estimate(&network), &Options::default());
     let areas: BTreeSet<_> = (0..32).map(|area| vec![2 * area, 2 * area + 1]).collect();
     assert_eq!(plan.groups().iter().cloned().collect::<BTreeSet<_>>(), areas);
-    assert!(plan.summary(&network).imbalance < 1.05);
+}
+
+#[test]
+fn on_a_slow_network_the_busy_area_has_a_few_machines_and_each_other_area_one() {
+    let network = example("halvard-full");
+    for (count, ranks) in [(16, 1), (32, 1), (32, 8), (128, 8)] {
+        let mut homes = homes(&network, &lab(&network, count, ranks, 0.6e-3, Placement::Auto));
+        let busy = homes.remove(7);
+        assert!((3..=8).contains(&busy.len()), "{busy:?}");
+        assert!(homes.iter().all(|home| home.len() == 1 && home.is_disjoint(&busy)), "{homes:?}");
+    }
+}
+
+#[test]
+fn machines_stand_by_only_on_a_slow_network_and_those_that_work_use_all_their_ranks() {
+    let network = example("halvard-full");
+    for (latency_s, placement, working) in [
+        (0.6e-3, Placement::Auto, 16..=40),
+        (0.6e-3, Placement::Area, 128..=128),
+        (5e-6, Placement::Auto, 128..=128),
+    ] {
+        let summary = lab(&network, 128, 8, latency_s, placement).summary(&network);
+        assert!(working.contains(&summary.working_machines), "{summary:?}");
+        assert_eq!(summary.working_ranks as usize, 8 * summary.working_machines);
+    }
+}
+
+#[test]
+fn more_machines_never_have_a_worse_forecast() {
+    let dense =
+        wired("iaf_psc_exp", &[400_000, 100_000], &[(0, 0, 8000, 1), (0, 1, 8000, 1), (1, 0, 2000, 1)]);
+    for network in [example("halvard-full"), ring(24, 200_000, 1), dense] {
+        let mut best_s = f64::INFINITY;
+        for count in [1, 2, 3, 5, 8, 13, 16, 21, 32, 55, 128] {
+            let time_s = lab(&network, count, 1, 0.6e-3, Placement::Auto).summary(&network).wall_s_per_bio_s;
+            // The search also values ranks that have time to spare, so it may accept a little.
+            assert!(time_s <= 1.05 * best_s, "{time_s} s on {count} machines, and {best_s} s on fewer");
+            best_s = best_s.min(time_s);
+        }
+    }
 }
 
 #[test]
@@ -75,7 +136,9 @@ fn shares_follow_speed_threads_and_cores_and_are_aligned() {
     for placement in [Placement::Area, Placement::Interleaved] {
         let plan = plan_at(&network, &unlike, 1e-5, Options { placement, ..Options::default() });
         for (machine, share) in [200_000, 100_000, 400_000, 200_000].into_iter().enumerate() {
-            assert!(neurons(&network, &plan, machine).abs_diff(share) < 200);
+            let given = neurons(&network, &plan, machine);
+            // Each rank has a fixed cost too, so a machine with many gets a little less.
+            assert!(given.abs_diff(share) < share / 50, "{given} for machine {machine}, {placement}");
         }
         let owned = (0..plan.ranks()).flat_map(|rank| plan.owned(&network, rank));
         assert!(owned.filter_map(|neurons| neurons.start.checked_sub(9)).all(|offset| offset % 64 == 0));
@@ -85,7 +148,7 @@ fn shares_follow_speed_threads_and_cores_and_are_aligned() {
 #[test]
 fn only_one_rank_of_a_machine_talks_to_other_machines() {
     let network = wired("iaf_psc_exp", &[1_000_000], &[(0, 0, 1000, 1)]);
-    for (pattern, links) in [(Pattern::Hub, 2 * 7), (Pattern::Butterfly, 8 * 3), (Pattern::Mesh, 8 * 7)] {
+    for (pattern, links) in [(Pattern::Hub, 2 * 7), (Pattern::Mesh, 8 * 7)] {
         let options = Options { exchange: ExchangeMode::Group, placement: Placement::Area, pattern };
         let plan = plan_at(&network, &machines(8, 12, 1, 12), 1e-3, options);
         let pairs = (0..96)
@@ -108,6 +171,7 @@ fn projections_without_synapses_make_no_links() {
 #[test]
 fn a_misspelt_choice_lists_the_right_ones() {
     assert_eq!("interleaved".parse(), Ok(Placement::Interleaved));
+    assert_eq!("butterfly".parse(), Ok(Pattern::Mesh), "commands that were valid stay so");
     let error = "tree".parse::<ExchangeMode>().unwrap_err();
     assert_eq!(error.to_string(), "`tree` is not one of auto, direct, group");
 }

@@ -44,5 +44,5 @@ pub fn ring(areas: usize, area_size: u32, delay_between: u32) -> Network {
 }
 
 pub fn machines(count: usize, ranks: u32, threads: u32, cores: u32) -> Vec<Machine> {
-    vec![Machine { ranks, threads, cores, memory_bytes: u64::from(cores) << 32, speed: 1.0 }; count]
+    vec![Machine::new(ranks, threads, cores, u64::from(cores) << 32); count]
 }

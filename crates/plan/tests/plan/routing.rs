@@ -151,7 +151,7 @@ fn any_options() -> impl Strategy<Value = Options> {
     (
         select(vec![ExchangeMode::Auto, ExchangeMode::Direct, ExchangeMode::Group, ExchangeMode::Group]),
         select(vec![Placement::Auto, Placement::Area, Placement::Area, Placement::Interleaved]),
-        select(vec![Pattern::Auto, Pattern::Hub, Pattern::Mesh, Pattern::Butterfly]),
+        select(vec![Pattern::Auto, Pattern::Hub, Pattern::Mesh]),
     )
         .prop_map(|(exchange, placement, pattern)| Options { exchange, placement, pattern })
 }

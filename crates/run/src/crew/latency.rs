@@ -3,9 +3,9 @@
 use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
-const MACHINES_TRIED: usize = 3;
+const MACHINES_TRIED: usize = 7;
 /// The first call may have to find its route, and any may be held up, so the quickest counts.
-const CALLS: usize = 3;
+const CALLS: usize = 2;
 /// The leader does nothing else meanwhile.
 const PATIENCE: Duration = Duration::from_millis(20);
 

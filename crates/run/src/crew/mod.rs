@@ -27,6 +27,7 @@ pub use self::worker::{WORKER_COMMAND, work};
 use crate::control::{News, Setup, Team};
 use crate::node::Recruit;
 use crate::resources::Resources;
+use crate::trace::TraceFile;
 use crate::{Error, host};
 
 /// Dropping the crew ends all its processes, and waits for that.
@@ -51,7 +52,7 @@ impl Drop for Joined {
 
 impl ProcessCrew {
     /// Returns at once, while the processes start. Given `recruits`, it starts none, now or later.
-    pub fn start(setup: Setup, recruits: Option<Vec<Recruit>>) -> io::Result<Self> {
+    pub fn start(setup: Setup, recruits: Option<Vec<Recruit>>, trace: Option<TraceFile>) -> io::Result<Self> {
         let (orders, order_queue) = unbounded_channel();
         let (report_queue, reports) = unbounded_channel();
         let (network, resources) = (setup.network.clone(), setup.resources.clone());
@@ -60,7 +61,7 @@ impl ProcessCrew {
         // The kernel ties children's lives to the thread that started them, so they get one that lasts.
         let foreman = thread::Builder::new().name("crew".to_owned()).spawn(move || {
             worker::leave_signals_to_the_machine();
-            runtime.block_on(oversee(setup, recruits, order_queue, &report_queue));
+            runtime.block_on(oversee(setup, recruits, trace, order_queue, &report_queue));
         })?;
         Ok(Self { network, resources, ip, orders, reports, _foreman: Joined(Some(foreman)) })
     }
@@ -70,6 +71,7 @@ impl ProcessCrew {
 async fn oversee(
     mut setup: Setup,
     mut recruits: Option<Vec<Recruit>>,
+    mut trace: Option<TraceFile>,
     mut orders: UnboundedReceiver<Order>,
     reports: &UnboundedSender<Report>,
 ) -> Option<()> {
@@ -101,6 +103,11 @@ async fn oversee(
                     return reports.send(Report::Fatal { reason }).ok();
                 }
                 News::Report(report) => report,
+                News::Trace(spans) => {
+                    // A full disk ends the trace, and is no reason to end the run.
+                    trace.take_if(|file| file.append(&spans).is_err());
+                    continue;
+                }
                 News::Beat(None) => continue,
                 News::Beat(Some(pulse)) => {
                     Report::Progress { epoch: pulse.epoch, step: pulse.step, waiting_for: pulse.culprit() }

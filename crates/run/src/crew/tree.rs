@@ -117,13 +117,13 @@ impl Tree {
     }
 
     /// Takes in one branch's news, and gives what that completes.
-    fn gather(&mut self, index: usize, news: Option<News>) -> Option<Report> {
+    fn gather(&mut self, index: usize, news: Option<News>) -> Option<News> {
         let branch = &mut self.branches[index];
         branch.silence = Duration::ZERO;
         match news {
             None => {
                 let cause = branch.child.cause_of_death();
-                Some(branch.lost(&cause))
+                Some(News::Report(branch.lost(&cause)))
             }
             Some(News::Beat(pulse)) => {
                 branch.pulse = pulse.filter(|pulse| Some(pulse.epoch) == self.epoch);
@@ -132,7 +132,8 @@ impl Tree {
             Some(News::Report(Report::Ready(listeners))) => {
                 let ip = branch.listeners.insert(listeners).ip;
                 let ports = self.branches.iter().map(|branch| Some(&branch.listeners.as_ref()?.ports[..]));
-                Some(Report::Ready(Listeners { ip, ports: ports.collect::<Option<Vec<_>>>()?.concat() }))
+                let ports = ports.collect::<Option<Vec<_>>>()?.concat();
+                Some(News::Report(Report::Ready(Listeners { ip, ports })))
             }
             Some(News::Report(Report::Window { epoch, end, outputs, efforts })) => {
                 if Some(epoch) != self.epoch {
@@ -146,9 +147,9 @@ impl Tree {
                 let shares = self.branches.iter_mut().filter_map(|branch| branch.windows.pop_front());
                 let (outputs, efforts) =
                     shares.flat_map(|(outputs, efforts)| std::iter::zip(outputs, efforts)).unzip();
-                Some(Report::Window { epoch, end, outputs, efforts })
+                Some(News::Report(Report::Window { epoch, end, outputs, efforts }))
             }
-            Some(News::Report(failure)) => Some(failure),
+            Some(failure_or_trace) => Some(failure_or_trace),
         }
     }
 
@@ -189,8 +190,8 @@ impl Team for Tree {
         loop {
             tokio::select! {
                 Some((index, news)) = self.heard.recv() => {
-                    if let Some(report) = self.gather(index, news) {
-                        return News::Report(report);
+                    if let Some(news) = self.gather(index, news) {
+                        return news;
                     }
                 }
                 _ = self.ticks.tick() => return self.tick(),

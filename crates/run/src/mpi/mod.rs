@@ -11,14 +11,13 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use ranvier_epoch::{Assignment, Listeners};
-use ranvier_exchange::Transport;
 use ranvier_exchange::mpi::{Endpoint, Waker};
-use ranvier_plan::Rank;
+use ranvier_plan::{Rank, Routes};
 
 use self::roll_call::{Directory, Seat};
 use crate::control::Setup;
 use crate::crew::serve_as_recruit;
-use crate::rank::{Fabric, Post, RankThreads};
+use crate::rank::{Fabric, Links, Post, RankThreads};
 use crate::{Error, Node};
 
 /// How long a rank that is done waits for the others, whose machines may still be committing or collecting.
@@ -76,12 +75,12 @@ fn live(
         Ok(attendance) => attendance,
         Err(error) => return seated.send(Err(error)).ok(),
     };
-    let mut links = Links { endpoint: Endpoint::new(universe), directory };
-    seated.send(Ok((seat, links.endpoint.waker()))).ok();
+    let mut fabric = MpiFabric { endpoint: Endpoint::new(universe), directory };
+    seated.send(Ok((seat, fabric.endpoint.waker()))).ok();
     if let Ok(post) = post.recv() {
-        post.serve(&mut links);
+        post.serve(&mut fabric);
     }
-    links.endpoint.close();
+    fabric.endpoint.close();
     Some(())
 }
 
@@ -89,24 +88,28 @@ fn crashed() -> Error {
     Error::Job("a rank crashed; please report this bug".to_owned())
 }
 
-struct Links {
+struct MpiFabric {
     endpoint: Endpoint,
     directory: Directory,
 }
 
-impl Fabric for Links {
+impl Fabric for MpiFabric {
     fn connect(
         &mut self,
         setup: &Setup,
         assignment: &Assignment,
-        peers: &[Rank],
-    ) -> Result<impl Transport, String> {
+        routes: &Routes,
+    ) -> Result<Links<'_>, String> {
         self.endpoint.set_shared_memory(setup.shared_memory);
         let find = |&peer: &Rank| Some((peer, self.directory.find(assignment.addresses[peer as usize])?));
-        let peers: Vec<_> = peers.iter().map(find).collect::<Option<_>>().ok_or(
+        let peers: Vec<_> = routes.peers().iter().map(find).collect::<Option<_>>().ok_or(
             "machines from outside this MPI job take part in the same run; stop them, or use another store",
         )?;
-        Ok(self.endpoint.connect(assignment.epoch, &peers, setup.resources.own_cores))
+        Ok(Links::Inline(Box::new(self.endpoint.connect(
+            assignment.epoch,
+            &peers,
+            setup.resources.own_cores,
+        ))))
     }
 
     /// No process of the job can end in good order until this thread has finalised MPI. A build cannot be

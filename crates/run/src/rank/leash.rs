@@ -78,7 +78,7 @@ mod tests {
     const MIB: usize = 1 << 20;
 
     fn machine(ranks: u32, memory_mib: u64) -> Machine {
-        Machine { ranks, threads: 1, cores: 1, memory_bytes: memory_mib << 20, speed: 1.0 }
+        Machine::new(ranks, 1, 1, memory_mib << 20)
     }
 
     /// Finishes windows of this size for as long as the limit moves on, and gives their ends.

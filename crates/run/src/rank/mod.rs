@@ -1,39 +1,45 @@
 //! One rank: a thread that simulates, a thread that encodes its windows, and a handle that beats for both.
 
-mod effort;
 mod gauge;
 mod leash;
+mod progress;
 mod recorder;
 mod stepper;
+mod stopwatch;
 
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 use std::time::Duration;
 use std::{io, thread};
 
 use ranvier_engine::{Checkpoint, CpuEngine, NUMERICS_VERSION};
 use ranvier_epoch::{Assignment, Effort, Listeners, Order, Report};
-use ranvier_exchange::Transport;
-use ranvier_exchange::tcp::{Listener, Peer, Tcp};
+use ranvier_exchange::tcp::{Listener, Peer, Tcp, Waker};
+use ranvier_exchange::{Exchange, Transport};
 use ranvier_model::Step;
-use ranvier_plan::Rank;
+use ranvier_plan::{Rank, Routes};
 use ranvier_store::RankWindow;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::Interval;
 
 use self::gauge::{Gauge, PulseTaker};
+use self::progress::{Inline, Progress, ProgressThread};
 pub use self::recorder::Recorder;
 use self::stepper::{Interruption, Stepper};
 use crate::control::{News, Setup, Team};
 use crate::host;
 use crate::pulse::metronome;
-
-/// How long a rank that has its cores to itself looks for frames before it sleeps.
-const SPIN: Duration = Duration::from_micros(500);
-/// On a slower network a spin rarely sees the answer, and takes the core from whatever carries it.
-const LATENCY_WORTH_SPINNING_S: f64 = 200e-6;
+use crate::trace::RankTrace;
 
 /// What a rank keeps open beside its links.
 const OTHER_FILES: u64 = 32;
+
+/// A rank's links for one epoch.
+pub enum Links<'a> {
+    /// The rank's own thread serves them.
+    Inline(Box<dyn Transport + 'a>),
+    /// A progress thread serves them, and this ends its waits.
+    Threaded(Box<dyn Transport + Send + 'a>, Waker),
+}
 
 /// Gives a rank its links, anew for each epoch, or says why it never can.
 pub trait Fabric {
@@ -41,8 +47,8 @@ pub trait Fabric {
         &mut self,
         setup: &Setup,
         assignment: &Assignment,
-        peers: &[Rank],
-    ) -> Result<impl Transport, String>;
+        routes: &Routes,
+    ) -> Result<Links<'_>, String>;
 
     /// Runs a rank's `build`. It may give up on it, with `None`, once the rank `is_dismissed`.
     fn build<T: Send + 'static>(
@@ -59,8 +65,9 @@ impl Fabric for Listener {
         &mut self,
         setup: &Setup,
         assignment: &Assignment,
-        peers: &[Rank],
-    ) -> Result<impl Transport, String> {
+        routes: &Routes,
+    ) -> Result<Links<'_>, String> {
+        let peers = routes.peers();
         let (needed, limit) = (peers.len() as u64 + OTHER_FILES, host::open_file_limit());
         if needed > limit {
             return Err(format!(
@@ -74,9 +81,12 @@ impl Fabric for Listener {
         let peer =
             |&rank: &Rank| Peer { rank, address: addresses[rank as usize], is_local: local.contains(&rank) };
         let peers: Vec<_> = peers.iter().map(peer).collect();
-        let is_near = plan.machines().len() == 1 || plan.costs().latency_s < LATENCY_WORTH_SPINNING_S;
-        let spin = if setup.resources.own_cores && is_near { SPIN } else { Duration::ZERO };
-        Ok(Tcp::connect(self, ranks.start, *epoch, *secret, &peers, setup.timeout, spin))
+        let needs_thread = routes.forwards() || peers.iter().any(|peer| !peer.is_local);
+        // A progress thread has no core of its own to spin on.
+        let spin = if needs_thread { Duration::ZERO } else { setup.resources.spin_for_frames(plan) };
+        let waker = self.waker();
+        let tcp = Box::new(Tcp::connect(self, ranks.start, *epoch, *secret, &peers, setup.timeout, spin));
+        Ok(if needs_thread { Links::Threaded(tcp, waker) } else { Links::Inline(tcp) })
     }
 }
 
@@ -85,7 +95,7 @@ pub struct RankThreads {
     orders: mpsc::Sender<Order>,
     /// Ends the rank's wait for frames.
     wake: Box<dyn Fn()>,
-    reports: UnboundedReceiver<Report>,
+    news: UnboundedReceiver<News>,
     pulse: PulseTaker,
     ticks: Interval,
 }
@@ -96,8 +106,14 @@ impl RankThreads {
             Listener::bind(setup.ip, setup.ports.clone())?.with_shared_memory(setup.shared_memory);
         let listeners = Listeners { ip: setup.ip, ports: vec![listener.port()] };
         let waker = listener.waker();
-        let (rank, post) = Self::new(setup, listeners, Box::new(move || waker.wake()))?;
-        thread::Builder::new().name("rank".to_owned()).spawn(move || post.serve(&mut listener))?;
+        let (mut rank, post) = Self::new(setup, listeners, Box::new(|| ()))?;
+        let spawned =
+            thread::Builder::new().name("rank".to_owned()).spawn(move || post.serve(&mut listener))?;
+        // The rank waits either in its transport or, parked, for its progress thread.
+        rank.wake = Box::new(move || {
+            waker.wake();
+            spawned.thread().unpark();
+        });
         Ok(rank)
     }
 
@@ -111,20 +127,21 @@ impl RankThreads {
         let (orders, order_queue) = mpsc::channel();
         // No window waits to be encoded: that would hold it in its largest form, and save no time.
         let (finished, window_queue) = mpsc::sync_channel(0);
-        let (report_queue, reports) = unbounded_channel();
-        report_queue.send(Report::Ready(listeners)).ok();
+        let (news_queue, news) = unbounded_channel();
+        news_queue.send(News::Report(Report::Ready(listeners))).ok();
 
-        let (network, encoded) = (setup.network.clone(), report_queue.clone());
+        let (network, encoded) = (setup.network.clone(), news_queue.clone());
         thread::Builder::new().name("encode".to_owned()).spawn(move || {
-            for Finished { epoch, end, window, effort } in window_queue {
+            for Finished { epoch, end, window, effort, trace } in window_queue {
+                trace.into_iter().for_each(|trace| drop(encoded.send(News::Trace(trace))));
                 let (outputs, efforts) = (vec![window.encode(&network)], vec![effort]);
-                encoded.send(Report::Window { epoch, end, outputs, efforts }).ok();
+                encoded.send(News::Report(Report::Window { epoch, end, outputs, efforts })).ok();
             }
         })?;
         let gauge = Arc::new(Gauge::default());
         let pulse = PulseTaker::new(gauge.clone());
-        let post = Post { setup, orders: order_queue, finished, reports: report_queue, gauge };
-        Ok((Self { orders, wake, reports, pulse, ticks: metronome() }, post))
+        let post = Post { setup, orders: order_queue, finished, news: news_queue, gauge };
+        Ok((Self { orders, wake, news, pulse, ticks: metronome() }, post))
     }
 }
 
@@ -136,8 +153,8 @@ impl Team for RankThreads {
 
     async fn news(&mut self) -> News {
         tokio::select! {
-            Some(report) = self.reports.recv() => News::Report(report),
-            _ = self.ticks.tick() => match self.reports.is_closed() {
+            Some(news) = self.news.recv() => news,
+            _ = self.ticks.tick() => match self.news.is_closed() {
                 true => News::Report(Report::Fatal { reason: "a rank crashed; please report this bug".to_owned() }),
                 false => News::Beat(self.pulse.take()),
             },
@@ -151,6 +168,7 @@ struct Finished {
     end: Step,
     window: RankWindow,
     effort: Effort,
+    trace: Option<RankTrace>,
 }
 
 /// What the simulating thread keeps from one epoch to the next.
@@ -158,7 +176,7 @@ pub struct Post {
     setup: Setup,
     orders: mpsc::Receiver<Order>,
     finished: mpsc::SyncSender<Finished>,
-    reports: UnboundedSender<Report>,
+    news: UnboundedSender<News>,
     gauge: Arc<Gauge>,
 }
 
@@ -182,28 +200,43 @@ impl Post {
         let (rank, plan) = (assignment.ranks.start, &assignment.plan);
 
         let owned = plan.owned(network, rank);
-        let config = resources.engine_config(network, plan, &owned, assignment.until - assignment.start);
+        let config = resources.engine_config(network, plan, rank, assignment.until - assignment.start);
         let (shared, seed, step, states) =
             (network.clone(), *seed, assignment.start, assignment.states.take());
         let build = move || {
             let checkpoint = states.as_deref().map(|states| Checkpoint { step, states });
             CpuEngine::build(shared, seed, &owned, &config, checkpoint)
         };
-        let engine = match fabric.build(build, || self.reports.is_closed())? {
-            Ok(engine) => Box::new(engine),
+        let mut engine = match fabric.build(build, || self.news.is_closed())? {
+            Ok(engine) => engine,
             Err(error) => {
                 let reason = format!("rank {rank} cannot be built: {error}");
                 return self.sit_out(assignment.epoch, Interruption::Failed(reason));
             }
         };
         let routes = plan.routes(network, rank);
-        let peers = routes.peers();
-        let transport = match fabric.connect(&self.setup, &assignment, &peers) {
-            Ok(transport) => transport,
+        let mut links = match fabric.connect(&self.setup, &assignment, &routes) {
+            Ok(links) => links,
             Err(reason) => return self.sit_out(assignment.epoch, Interruption::Failed(reason)),
         };
-        let mut stepper = Stepper::new(self, &assignment, engine, routes, transport, began);
-        let Err(interruption) = stepper.run();
+        let forwards_inline = routes.forwards() && matches!(links, Links::Inline(_));
+        let exchange = &Mutex::new(Exchange::new(network, routes, assignment.start));
+        let mut rank_loop = |progress: &mut dyn Progress| {
+            let mut stepper =
+                Stepper::new(self, &assignment, &mut engine, exchange, progress, forwards_inline, began);
+            let Err(interruption) = stepper.run();
+            interruption
+        };
+        let interruption = match &mut links {
+            Links::Inline(transport) => rank_loop(&mut Inline { exchange, transport: &mut **transport }),
+            Links::Threaded(transport, waker) => {
+                let links = Inline { exchange, transport: &mut **transport };
+                let ended = ProgressThread::during(links, &|| waker.wake(), rank_loop);
+                ended.unwrap_or_else(|error| {
+                    Interruption::Failed(format!("rank {rank} cannot start a thread: {error}"))
+                })
+            }
+        };
         // The links stay open meanwhile. Otherwise peers would blame this rank in turn, and theirs them.
         self.sit_out(assignment.epoch, interruption)
     }
@@ -216,7 +249,7 @@ impl Post {
             Interruption::LinkBroken(peer) => Report::LinkBroken { epoch, peer },
             Interruption::Failed(reason) => Report::Fatal { reason },
         };
-        self.reports.send(report).ok()?;
+        self.news.send(News::Report(report)).ok()?;
         self.orders.iter().find(|order| !matches!(order, Order::Committed(_)))
     }
 }

@@ -1,25 +1,30 @@
 //! The rank's loop. Its rounds can be as short as tens of microseconds, and peers wait for each.
 
 use std::convert::Infallible;
+use std::sync::Mutex;
 use std::sync::mpsc::TryRecvError;
 use std::time::{Duration, Instant};
 
 use ranvier_engine::Engine;
 use ranvier_epoch::{Assignment, Order};
-use ranvier_exchange::{Exchange, LinkError, Transport};
+use ranvier_exchange::Exchange;
 use ranvier_model::{Spike, Step};
-use ranvier_plan::{Rank, Routes};
+use ranvier_plan::Rank;
 use ranvier_store::RankWindow;
 
-use super::effort::{Phase, Stopwatch};
 use super::leash::Leash;
+use super::progress::{LinkBroken, Progress, lock};
 use super::recorder::Recorder;
+use super::stopwatch::Stopwatch;
 use super::{Finished, Post};
+use crate::trace::{Phase, RankTrace};
 
-/// How long the engine may keep a rank from its sockets when others depend on it to forward their spikes.
+/// How long the engine may keep a rank from its links when it forwards others' spikes without a progress thread.
 const FORWARDING_STRIDE: Duration = Duration::from_millis(1);
 /// The same when it has only orders to notice.
 const LONGEST_STRIDE: Duration = Duration::from_millis(40);
+/// While a rank prepares, it looks this often whether the spikes have come. Its other threads may be waiting.
+const LOOK_EVERY: Duration = Duration::from_micros(50);
 /// Only a transport that cannot be woken ever waits this long for an order.
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 
@@ -31,104 +36,96 @@ pub enum Interruption {
     Dismissed,
 }
 
-impl From<LinkError> for Interruption {
-    fn from(error: LinkError) -> Self {
-        Self::LinkBroken(error.peer)
+impl From<LinkBroken> for Interruption {
+    fn from(LinkBroken(peer): LinkBroken) -> Self {
+        Self::LinkBroken(peer)
     }
 }
 
 /// One rank in one epoch.
-pub struct Stepper<'a, T> {
+pub struct Stepper<'a> {
     post: &'a Post,
-    engine: Box<dyn Engine>,
-    exchange: Exchange,
-    transport: T,
+    engine: &'a mut dyn Engine,
+    exchange: &'a Mutex<Exchange>,
+    progress: &'a mut dyn Progress,
     epoch: u64,
+    rank: Rank,
     recorder: Recorder,
     leash: Leash,
     stopwatch: Stopwatch,
+    /// The last step that may be taken on the spikes that the engine has been given.
+    horizon: Step,
     /// The most steps to take at once, kept so that they last about `stride_time`.
     stride: Step,
     stride_time: Duration,
-    heard: Vec<Spike>,
+    received: Vec<Spike>,
 }
 
-impl<'a, T: Transport> Stepper<'a, T> {
+impl<'a> Stepper<'a> {
+    /// Set `forwards_inline` if the spikes of others wait for this loop to pass them on.
     pub(super) fn new(
         post: &'a Post,
         assignment: &Assignment,
-        mut engine: Box<dyn Engine>,
-        routes: Routes,
-        transport: T,
+        engine: &'a mut dyn Engine,
+        exchange: &'a Mutex<Exchange>,
+        progress: &'a mut dyn Progress,
+        forwards_inline: bool,
         began: Instant,
     ) -> Self {
-        let forwards = routes.outbound.iter().any(|channel| !channel.merges.is_empty());
-        let mut exchange = Exchange::new(&post.setup.network, routes, assignment.start);
+        let setup = &post.setup;
         // No delay buffer was saved: sending the tail again fills them all, on any plan.
         engine.receive(&assignment.tail);
-        exchange.publish(assignment.start, &assignment.tail);
+        lock(exchange).publish(assignment.start, &assignment.tail);
         post.gauge.start(assignment);
         Self {
             post,
             epoch: assignment.epoch,
-            recorder: Recorder::new(&post.setup.network, assignment.tail.clone()),
+            rank: assignment.ranks.start,
+            recorder: Recorder::new(&setup.network, assignment.tail.clone()),
             leash: Leash::new(
                 assignment.start..assignment.until,
                 assignment.window,
-                &post.setup.resources.machine,
+                &setup.resources.machine,
             ),
-            stopwatch: Stopwatch::start(began, post.setup.resources.own_cores),
+            stopwatch: Stopwatch::start(began, setup.resources.own_cores, setup.is_traced),
             engine,
             exchange,
-            transport,
+            progress,
+            horizon: assignment.start,
             stride: 2,
-            stride_time: if forwards { FORWARDING_STRIDE } else { LONGEST_STRIDE },
-            heard: Vec::new(),
+            stride_time: if forwards_inline { FORWARDING_STRIDE } else { LONGEST_STRIDE },
+            received: Vec::new(),
         }
     }
 
     pub fn run(&mut self) -> Result<Infallible, Interruption> {
-        self.transmit()?;
+        self.progress.transmit()?;
+        self.feed_engine();
         loop {
             self.obey()?;
-            self.receive(Duration::ZERO, Phase::Exchange)?;
-            while !self.may_advance() && !self.prepare() {
-                self.wait()?;
-            }
+            self.receive(Duration::ZERO)?;
             if self.may_advance() {
                 self.advance()?;
+            } else if !self.prepare() {
+                self.wait()?;
             }
         }
-    }
-
-    /// While spikes are on their way, lets the engine work on what the older ones bring to the coming steps.
-    /// Says whether it had to stop before it was done, to look at the sockets again.
-    fn prepare(&mut self) -> bool {
-        self.hear();
-        let began = self.stopwatch.now();
-        let mut is_interrupted = false;
-        while !is_interrupted && self.engine.prepare() {
-            is_interrupted = began.elapsed() > self.stride_time;
-        }
-        self.stopwatch.lap(Phase::Compute);
-        is_interrupted
     }
 
     fn may_advance(&self) -> bool {
-        self.engine.step() < self.exchange.horizon().min(self.leash.limit())
+        self.engine.step() < self.horizon.min(self.leash.limit())
     }
 
     fn advance(&mut self) -> Result<(), Interruption> {
         let step = self.engine.step();
-        let limit = self.exchange.horizon().min(self.exchange.next_send()).min(self.leash.limit());
+        let limit = self.horizon.min(lock(self.exchange).next_send()).min(self.leash.limit());
         let until = limit.min(step.saturating_add(self.stride));
-        self.hear();
         let before = self.recorder.spikes.len();
         self.engine.advance(until, &mut self.recorder.spikes);
-        let took = self.stopwatch.lap(Phase::Compute);
+        let took = self.lap(Phase::Advance);
 
-        self.exchange.publish(until, &self.recorder.spikes[before..]);
-        self.transmit()?;
+        lock(self.exchange).publish(until, &self.recorder.spikes[before..]);
+        self.progress.transmit()?;
 
         self.post.gauge.reach(until);
         if took > self.stride_time {
@@ -140,68 +137,82 @@ impl<'a, T: Transport> Stepper<'a, T> {
         if until == self.leash.limit() { self.hand_over() } else { Ok(()) }
     }
 
+    /// While spikes are on their way, lets the engine work on what the older ones bring to the coming steps.
+    /// Says whether it had to stop before it was done, to look for them.
+    fn prepare(&mut self) -> bool {
+        let began = self.stopwatch.now();
+        let mut is_interrupted = false;
+        while !is_interrupted && self.engine.prepare() {
+            is_interrupted = began.elapsed() > LOOK_EVERY;
+        }
+        self.lap(Phase::Prepare);
+        is_interrupted
+    }
+
+    /// Sleeps until there is a frame or an order.
+    fn wait(&mut self) -> Result<(), Interruption> {
+        let peer = lock(self.exchange).waiting_for().filter(|_| !self.awaits_commit());
+        self.post.gauge.begin_wait(peer, self.stopwatch.now());
+        self.receive(LONGEST_WAIT)?;
+        self.post.gauge.end_wait(self.stopwatch.now());
+        Ok(())
+    }
+
+    fn awaits_commit(&self) -> bool {
+        self.engine.step() == self.leash.limit()
+    }
+
+    /// Takes in what has arrived, or arrives within `wait`.
+    fn receive(&mut self, wait: Duration) -> Result<(), Interruption> {
+        let arrival = self.progress.receive(wait)?;
+        if !wait.is_zero() {
+            let phase =
+                if self.awaits_commit() { Phase::Commit } else { Phase::Wait(arrival.map(|it| it.from)) };
+            self.stopwatch.lap_at(arrival.map_or_else(Instant::now, |it| it.at), phase, self.engine.step());
+        }
+        if arrival.is_some() {
+            self.feed_engine();
+        }
+        self.lap(Phase::Exchange);
+        Ok(())
+    }
+
+    /// Gives the engine the spikes that have come. The horizon is read under the same lock, so it never runs ahead
+    /// of them, whatever a progress thread receives meanwhile.
+    fn feed_engine(&mut self) {
+        let mut exchange = lock(self.exchange);
+        self.horizon = exchange.horizon();
+        exchange.take_heard(&mut self.received);
+        self.engine.receive(&self.received);
+        self.received.clear();
+        for (population, step) in exchange.received_through() {
+            self.engine.received_through(population, step);
+        }
+    }
+
     /// Gives the finished window to the thread that encodes it, as soon as that is done with the last.
     fn hand_over(&mut self) -> Result<(), Interruption> {
-        self.stopwatch.lap(Phase::Exchange);
-        let window = self.recorder.cut(&mut *self.engine);
+        self.lap(Phase::Exchange);
+        let window = self.recorder.cut(self.engine);
         let RankWindow { spikes, samples, states, tail } = &window;
         let state_bytes: usize = states.iter().map(|states| states.records.len()).sum();
         self.leash.finish(
             size_of_val(&spikes[..]) + size_of_val(&samples[..]) + size_of_val(&tail[..]) + state_bytes,
         );
-        self.stopwatch.lap(Phase::Commit);
-        let effort = self.stopwatch.effort(self.engine.tally(), self.exchange.messages_sent());
-        let finished = Finished { epoch: self.epoch, end: self.engine.step(), window, effort };
-        self.post.finished.send(finished).map_err(|_| Interruption::Dismissed)?;
-        self.stopwatch.lap(Phase::Commit);
-        Ok(())
-    }
-
-    /// Sleeps until there is a frame or an order.
-    fn wait(&mut self) -> Result<(), Interruption> {
-        let (phase, peer) = if self.engine.step() == self.leash.limit() {
-            (Phase::Commit, None)
-        } else {
-            (Phase::Wait, self.exchange.waiting_for())
+        let round_trips = self.progress.take_round_trips();
+        let messages = lock(self.exchange).messages_sent();
+        self.lap(Phase::Commit);
+        let (epoch, rank) = (self.epoch, self.rank);
+        let finished = Finished {
+            epoch,
+            end: self.engine.step(),
+            window,
+            effort: self.stopwatch.effort(self.engine.tally(), messages, &round_trips),
+            trace: self.stopwatch.take_spans().map(|spans| RankTrace { epoch, rank, spans }),
         };
-        self.post.gauge.begin_wait(peer, self.stopwatch.now());
-        self.receive(LONGEST_WAIT, phase)?;
-        self.post.gauge.end_wait(self.stopwatch.now());
-        self.obey()
-    }
-
-    /// Takes in what has arrived, and at once passes on what that completes.
-    fn receive(&mut self, wait: Duration, phase: Phase) -> Result<(), Interruption> {
-        let mut refused = None;
-        let mut idle = true;
-        self.transport.receive(wait, &mut |from, frame| {
-            if std::mem::take(&mut idle) {
-                self.stopwatch.lap(phase);
-            }
-            refused = refused.or(self.exchange.handle(from, frame).err());
-        })?;
-        if let Some(error) = refused {
-            return Err(Interruption::LinkBroken(error.peer));
-        }
-        self.transmit()?;
-        self.stopwatch.lap(if idle { phase } else { Phase::Exchange });
+        self.post.finished.send(finished).map_err(|_| Interruption::Dismissed)?;
+        self.lap(Phase::Commit);
         Ok(())
-    }
-
-    fn transmit(&mut self) -> Result<(), LinkError> {
-        while let Some((to, frame)) = self.exchange.poll_transmit() {
-            self.transport.send(to, frame)?;
-        }
-        Ok(())
-    }
-
-    fn hear(&mut self) {
-        self.exchange.take_heard(&mut self.heard);
-        self.engine.receive(&self.heard);
-        self.heard.clear();
-        for (population, step) in self.exchange.received_through() {
-            self.engine.received_through(population, step);
-        }
     }
 
     fn obey(&mut self) -> Result<(), Interruption> {
@@ -213,5 +224,9 @@ impl<'a, T: Transport> Stepper<'a, T> {
                 Err(TryRecvError::Disconnected) => return Err(Interruption::Dismissed),
             }
         }
+    }
+
+    fn lap(&mut self, phase: Phase) -> Duration {
+        self.stopwatch.lap(phase, self.engine.step())
     }
 }

@@ -4,7 +4,7 @@
 use std::f64::consts::{E, PI};
 use std::ops::Range;
 
-use ranvier_model::{Dynamics, Iaf, Network, PscShape, RateSpan, Step, Value};
+use crate::{Dynamics, Iaf, Network, PscShape, RateSpan, Step, Value};
 
 /// Input that changes with time is averaged over this much of the run's beginning.
 const HORIZON_MS: f64 = 2000.0;
@@ -16,8 +16,8 @@ const MAX_STRIDE: f64 = 0.1;
 /// `|zeta(1/2)| / sqrt(2)`.
 const FILTERED_NOISE_SHIFT: f64 = 1.0326;
 
-/// Relaxes from silence. Where the rates do not settle, it gives their mean over the last iterations.
-pub(super) fn stationary_rates_hz(network: &Network) -> Vec<f64> {
+/// The mean rate of each population, relaxed from silence. Where the rates do not settle, it gives their mean over the last iterations.
+pub fn stationary_rates_hz(network: &Network) -> Vec<f64> {
     let horizon = Horizon(network.ceil_to_steps(HORIZON_MS).clamp(1, Step::MAX - 1));
     let max_hz = 1000.0 / network.dt_ms;
     let mut rates_hz = vec![0.0; network.populations.len()];

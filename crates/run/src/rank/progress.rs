@@ -1,0 +1,169 @@
+//! Keeps frames moving between a rank's [`Exchange`] and its [`Transport`].
+//!
+//! A rank that only sends its own spikes does that itself, between its steps. One that forwards the spikes of others
+//! has a *progress thread* for it, so that nobody waits for this rank's step. So has one that talks to other machines.
+
+use std::iter;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::{Mutex, MutexGuard, PoisonError, mpsc};
+use std::thread::{self, ScopedJoinHandle, Thread};
+use std::time::{Duration, Instant};
+
+use ranvier_exchange::{Exchange, Transport};
+use ranvier_plan::Rank;
+
+/// A progress thread is woken whenever it is needed, so this only bounds the harm of a bug.
+const LONGEST_WAIT: Duration = Duration::from_millis(500);
+
+/// The peer whose link broke, or who sent a frame that was refused.
+pub struct LinkBroken(pub Rank);
+
+/// The frames that ended a wait.
+#[derive(Clone, Copy)]
+pub struct Arrival {
+    /// When the first of them came.
+    pub at: Instant,
+    /// The sender of the last.
+    pub from: Rank,
+}
+
+/// What the rank's loop needs of either way.
+pub trait Progress {
+    /// Sees to it that the batches which are ready are sent.
+    fn transmit(&mut self) -> Result<(), LinkBroken>;
+
+    /// Waits at most so long for frames or for an order. What came is in the exchange when this returns.
+    fn receive(&mut self, wait: Duration) -> Result<Option<Arrival>, LinkBroken>;
+
+    /// As [`Transport::take_round_trips`].
+    fn take_round_trips(&mut self) -> Vec<(Rank, Duration)>;
+}
+
+/// Moves frames on the calling thread, and only while it is called.
+pub struct Inline<'a, T: ?Sized> {
+    pub exchange: &'a Mutex<Exchange>,
+    pub transport: &'a mut T,
+}
+
+impl<T: Transport + ?Sized> Progress for Inline<'_, T> {
+    fn transmit(&mut self) -> Result<(), LinkBroken> {
+        let mut exchange = lock(self.exchange);
+        let frames: Vec<_> = iter::from_fn(|| exchange.poll_transmit()).collect();
+        drop(exchange);
+        if frames.is_empty() {
+            Ok(())
+        } else {
+            self.transport.send_all(&frames).map_err(|error| LinkBroken(error.peer))
+        }
+    }
+
+    fn receive(&mut self, wait: Duration) -> Result<Option<Arrival>, LinkBroken> {
+        let (mut arrival, mut refused) = (None::<Arrival>, None);
+        let received = self.transport.receive(wait, &mut |from, frame| {
+            arrival = Some(Arrival { at: arrival.map_or_else(Instant::now, |first| first.at), from });
+            refused = refused.or(lock(self.exchange).handle(from, frame).err());
+        });
+        if let Some(peer) = received.err().map(|error| error.peer).or(refused.map(|error| error.peer)) {
+            return Err(LinkBroken(peer));
+        }
+        self.transmit()?;
+        Ok(arrival)
+    }
+
+    fn take_round_trips(&mut self) -> Vec<(Rank, Duration)> {
+        self.transport.take_round_trips()
+    }
+}
+
+/// The rank's handle on its progress thread.
+pub struct ProgressThread<'a> {
+    shared: &'a Shared,
+    thread: ScopedJoinHandle<'a, ()>,
+    /// Ends the thread's wait for frames.
+    wake: &'a (dyn Fn() + Sync),
+    requests: mpsc::Sender<mpsc::Sender<Vec<(Rank, Duration)>>>,
+}
+
+#[derive(Default)]
+struct Shared {
+    /// The last frames that moved the rank's horizon, or else why none will come any more.
+    news: Mutex<Option<Result<Arrival, LinkBroken>>>,
+    is_stopped: AtomicBool,
+}
+
+impl ProgressThread<'_> {
+    /// Runs `rank_loop` on this thread, while another moves the frames. `wake` must end a wait of the transport.
+    pub fn during<R>(
+        links: Inline<dyn Transport + Send + '_>,
+        wake: &(dyn Fn() + Sync),
+        rank_loop: impl FnOnce(&mut dyn Progress) -> R,
+    ) -> std::io::Result<R> {
+        let (shared, rank_thread) = (&Shared::default(), thread::current());
+        let (requests, request_queue) = mpsc::channel();
+        thread::scope(|scope| {
+            let serve = move || serve(links, shared, &request_queue, &rank_thread);
+            let thread = thread::Builder::new().name("progress".to_owned()).spawn_scoped(scope, serve)?;
+            Ok(rank_loop(&mut ProgressThread { shared, thread, wake, requests }))
+        })
+    }
+}
+
+impl Progress for ProgressThread<'_> {
+    fn transmit(&mut self) -> Result<(), LinkBroken> {
+        (self.wake)();
+        Ok(())
+    }
+
+    fn receive(&mut self, wait: Duration) -> Result<Option<Arrival>, LinkBroken> {
+        if lock(&self.shared.news).is_none() && !wait.is_zero() {
+            thread::park_timeout(wait);
+        }
+        let has_ended = self.thread.is_finished();
+        let news = lock(&self.shared.news).take();
+        assert!(news.is_some() || !has_ended, "the progress thread panicked");
+        news.transpose()
+    }
+
+    fn take_round_trips(&mut self) -> Vec<(Rank, Duration)> {
+        let (answer, answered) = mpsc::channel();
+        self.requests.send(answer).ok();
+        (self.wake)();
+        answered.recv().unwrap_or_default()
+    }
+}
+
+impl Drop for ProgressThread<'_> {
+    fn drop(&mut self) {
+        self.shared.is_stopped.store(true, Release);
+        (self.wake)();
+    }
+}
+
+/// The life of a progress thread. It ends when it is stopped, or with the first link that breaks.
+fn serve(
+    mut links: Inline<dyn Transport + Send + '_>,
+    shared: &Shared,
+    requests: &mpsc::Receiver<mpsc::Sender<Vec<(Rank, Duration)>>>,
+    rank_thread: &Thread,
+) {
+    let mut horizon = lock(links.exchange).horizon();
+    while !shared.is_stopped.load(Acquire) {
+        let received = links.receive(LONGEST_WAIT).transpose();
+        requests.try_iter().for_each(|answer| drop(answer.send(links.take_round_trips())));
+        let before = std::mem::replace(&mut horizon, lock(links.exchange).horizon());
+        let has_failed = matches!(received, Some(Err(_)));
+        if has_failed || horizon > before {
+            *lock(&shared.news) = received;
+            rank_thread.unpark();
+        }
+        if has_failed {
+            return;
+        }
+    }
+}
+
+/// A panic on either thread ends the rank soon enough, so a poisoned lock needs no handling.
+pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
