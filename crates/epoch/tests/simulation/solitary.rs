@@ -209,3 +209,14 @@ fn the_rate_limit_names_the_population() {
         assert_eq!(machine.outcome().ending, Ending::Finished);
     });
 }
+
+#[test]
+fn the_rate_limit_looks_back_on_the_windows_of_an_earlier_launch() {
+    scenario(LAPTOP, async |world| {
+        world.launch(&Settings::new(50, 1));
+        world.settle().await;
+        let machine = world.launch(&Settings { max_rate_hz: Some(500.0), ..Settings::new(100, 1) });
+        world.settle().await;
+        assert!(machine.error().contains("over the 2 ms ending at 5.1 ms"), "{}", machine.error());
+    });
+}
