@@ -34,6 +34,9 @@ One entry for each decision: the problem, what was tried, the numbers, and the w
 - [A slow network](a-slow-network.md)
 - [Estimating cost, measuring it, and knowing when to re-plan](estimating-and-measuring-cost.md)
 - [The balancer meets real runs](balancing-real-runs.md)
+- [Planning for machines, not only for ranks](planning-for-machines.md)
+- [Tracing real rounds, and a thread that moves the spikes](progress-thread.md)
+- [A balancer that stays put](a-balancer-that-stays.md)
 - [A hub copies bytes, and does not merge spikes](forwarding-bytes.md)
 - [The rank's loop, and how far it runs ahead](rank-loop.md)
 - [The processes of one machine](process-tree.md)
