@@ -40,6 +40,7 @@ One entry for each decision: the problem, what was tried, the numbers, and the w
 - [A hub copies bytes, and does not merge spikes](forwarding-bytes.md)
 - [The rank's loop, and how far it runs ahead](rank-loop.md)
 - [The processes of one machine](process-tree.md)
+- [Shared memory between the ranks of one machine](shared-memory.md)
 - [Running over MPI without a second program](mpi.md)
 - [MPI's collectives, or our own patterns?](collectives.md)
 
