@@ -90,11 +90,13 @@ pub async fn status(
     for (term, (place, member)) in
         term.iter().flat_map(|term| term.members.iter().enumerate().map(move |m| (term, m)))
     {
-        machines.push(presence(&member.process, term.ranks_of(place)));
+        machines.push(presence(&member.process, if member.stands_by { 0..0 } else { term.ranks_of(place) }));
     }
     let is_silent = |machine: &&Presence| machine.silence.is_none_or(|silence| silence > 3 * pace.beat);
-    let silent = names(machines.iter().filter(is_silent).map(|machine| &machine.process));
-    let first_silent = machines.iter().find(is_silent).map(|machine| machine.ranks.start);
+    let missed =
+        || machines.iter().filter(|machine| machine.leads || !machine.ranks.is_empty()).filter(is_silent);
+    let silent = names(missed().map(|machine| &machine.process));
+    let first_silent = missed().find_map(|machine| machine.ranks.clone().next());
     let is_any_member_heard = machines.iter().any(|machine| !is_silent(&machine));
     let others = alive.iter().filter(|notice| term.is_none_or(|term| term.place_of(notice.id()).is_none()));
     machines.extend(others.map(|notice| presence(&notice.process, 0..0)));

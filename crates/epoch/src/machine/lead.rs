@@ -158,7 +158,7 @@ impl<C: Crew> Machine<'_, C> {
     }
 
     /// Whether this machine is a member that the plan gives no neurons.
-    fn stands_by(&self) -> bool {
+    pub(super) fn stands_by(&self) -> bool {
         let mut members = self.ledger.term.iter().flat_map(|term| &term.members);
         members.any(|member| member.stands_by && member.process.id == self.notice.id())
     }

@@ -120,14 +120,23 @@ impl<C: Crew> Machine<'_, C> {
     pub(super) fn release(&mut self) {
         let committed = self.ledger.committed;
         self.notice.saved.retain(|saved| saved.share.end > committed);
-        if self.duty.is_some() {
+        if self.duty.is_some() || self.stands_by() {
             self.crew_failures = 0;
+        }
+        if self.duty.is_some() {
             self.crew.order(Order::Committed(committed));
         }
     }
 
+    /// The end of the window in progress, if it cannot be committed without this machine.
     pub(super) fn window_in_progress(&self) -> Option<Step> {
-        self.duty.as_ref().map(|duty| duty.term.window_end(duty.finished))
+        if let Some(duty) = &self.duty {
+            return Some(duty.term.window_end(duty.finished));
+        }
+        // A leader that stands by computes nothing, but the others need it to commit what they do.
+        let term = self.ledger.term.as_ref().filter(|_| self.leader.is_some() && self.stands_by())?;
+        let steps = term.workers().filter_map(|worker| self.watch.notice(worker.process.id)?.step);
+        Some(term.window_end(steps.fold(self.ledger.committed, Step::max)))
     }
 
     pub(super) fn hear(&mut self, report: Report) -> Result<(), Error> {

@@ -115,7 +115,7 @@ struct Machine<'a, C> {
     has_seen_everyone: bool,
     /// Set while this machine is a member of the latest epoch.
     duty: Option<Duty>,
-    /// Since this machine last helped to commit.
+    /// Since the last commit of an epoch that this machine was a member of.
     crew_failures: u32,
     /// Set while this machine leads the latest epoch.
     leader: Option<Leader>,
@@ -280,7 +280,7 @@ impl<'a, C: Crew> Machine<'a, C> {
         let is_broken = self.leader.as_ref().map_or_else(|| self.vacancy().is_some(), Leader::is_regrouping);
         self.ledger.committed >= stop.end
             || self.ledger.epoch != stop.epoch
-            || self.duty.is_none()
+            || self.window_in_progress().is_none()
             || is_broken
             || Instant::now() >= stop.deadline
     }

@@ -95,6 +95,52 @@ fn machines_that_stand_by_are_lost_for_nothing_and_replace_those_that_work() {
 }
 
 #[test]
+fn status_neither_gives_ranks_to_a_machine_that_stands_by_nor_waits_for_it() {
+    scenario(CLUSTER, async |world| {
+        let machines = running(world, &Settings { plan: Default::default(), ..settings(3) }).await;
+        let first = world.terms().await.remove(0);
+        let stands_by = |machine: &&Rc<Machine>| first.workers().all(|it| it.process != machine.process);
+        machines[1..].iter().find(stands_by).unwrap().end(Fate::Vanished);
+        sleep(20 * SECOND).await;
+
+        let status = world.status().await;
+        assert_eq!((status.state, status.waited_for), (State::Running, None));
+        let with_ranks = status.machines.iter().filter(|machine| !machine.ranks.is_empty());
+        assert!(with_ranks.map(|machine| &machine.process).eq(first.workers().map(|it| &it.process)));
+    });
+}
+
+#[test]
+fn a_job_that_is_stopped_commits_the_window_in_progress_though_its_leader_stands_by() {
+    scenario(CLUSTER, async |world| {
+        let machines = running(world, &Settings { plan: Default::default(), ..settings(8) }).await;
+        let first = world.terms().await.remove(0);
+        assert!(first.workers().all(|worker| worker.process != first.charter.leader));
+
+        let before = world.committed();
+        machines.iter().for_each(|machine| machine.interrupt(Interrupt::Stop));
+        world.settle().await;
+        assert!(machines.iter().all(|machine| machine.outcome().ending == Ending::Stopped));
+        assert!(world.committed() > before);
+    });
+}
+
+#[test]
+fn a_machine_that_stands_by_may_lose_its_ranks_again_and_again_while_the_run_commits() {
+    scenario(CLUSTER, async |world| {
+        let machines = running(world, &Settings { plan: Default::default(), ..settings(3) }).await;
+        let first = world.terms().await.remove(0);
+        let idle = machines.iter().find(|it| first.workers().all(|worker| worker.process != it.process));
+        for _ in 0..10 {
+            idle.unwrap().lose_a_rank(SECOND / 10);
+            sleep(3 * SECOND).await;
+        }
+        world.settle().await;
+        assert_eq!(idle.unwrap().outcome().ending, Ending::Finished);
+    });
+}
+
+#[test]
 fn beside_their_parts_128_machines_write_at_most_130_objects_a_second() {
     scenario(CLUSTER, async |world| {
         running(world, &settings(128)).await;
