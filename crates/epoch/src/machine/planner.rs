@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use ranvier_model::Network;
-use ranvier_plan::{Balancer, Carrier, Measured, Options, Plan};
+use ranvier_plan::{Balancer, Carrier, Measured, Options, Placement, Plan};
 use ranvier_store::Commit;
 use tokio::time::Instant;
 
@@ -16,6 +16,8 @@ const REST: u32 = 20;
 
 pub(super) struct Planner<'a> {
     balancer: Balancer<'a>,
+    /// Lets no machine stand by, for a model that does not fit in the memory of fewer.
+    on_all_machines: Balancer<'a>,
     /// Sets of machines found too small. A waiting leader asks at every poll, and planning is not free.
     refused: BTreeMap<Vec<u64>, String>,
     /// What the last change of epoch cost.
@@ -29,6 +31,11 @@ impl<'a> Planner<'a> {
     pub fn new(network: &'a Network, options: Options, carrier: Carrier) -> Self {
         Self {
             balancer: Balancer::new(network, options, carrier),
+            on_all_machines: Balancer::new(
+                network,
+                Options { placement: Placement::Area, ..options },
+                carrier,
+            ),
             refused: BTreeMap::new(),
             rebuild_s: 0.0,
             rests_until: Instant::now(),
@@ -49,14 +56,17 @@ impl<'a> Planner<'a> {
         }
         let listeners: Vec<_> = members.iter().filter_map(|notice| notice.listeners.as_ref()).collect();
         let latency_s = crew.latency(&listeners).map(|latency| latency.as_secs_f64());
-        let known =
-            members.iter().map(|notice| (notice.capacity, last.and_then(|last| last.place_of(notice.id()))));
+        let place = |notice: &Notice| last.and_then(|last| last.place_of(notice.id()));
+        let known: Vec<_> = members.iter().map(|notice| (notice.capacity, place(notice))).collect();
         let last_plan = last.and_then(|last| last.charter.plan.as_ref());
-        let plan = self.balancer.plan_for(&known.collect::<Vec<_>>(), last_plan, latency_s);
         let machines: Vec<_> = members.iter().map(|notice| notice.capacity).collect();
-        crew.fits(&plan, &machines)
-            .map(|()| plan)
-            .inspect_err(|lack| _ = self.refused.insert(ids, lack.clone()))
+        let mut plan = self.balancer.plan_for(&known, last_plan, latency_s);
+        let mut fit = crew.fits(&plan, &machines);
+        if fit.is_err() && plan.working_machines().contains(&false) {
+            plan = self.on_all_machines.plan_for(&known, last_plan, latency_s);
+            fit = crew.fits(&plan, &machines);
+        }
+        fit.map(|()| plan).inspect_err(|lack| _ = self.refused.insert(ids, lack.clone()))
     }
 
     /// Takes in a window, and proposes a plan if one would repay the rebuild.

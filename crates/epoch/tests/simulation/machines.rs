@@ -233,9 +233,13 @@ impl Crew for Ranks {
         report
     }
 
-    fn fits(&self, _: &Plan, machines: &[ranvier_plan::Machine]) -> Result<(), String> {
+    fn fits(&self, plan: &Plan, machines: &[ranvier_plan::Machine]) -> Result<(), String> {
         let needed = self.world.physics.machines_for_memory;
-        if machines.len() >= needed { Ok(()) } else { Err(format!("the model needs {needed} GiB")) }
+        let working = plan.working_machines().into_iter().filter(|&works| works).count();
+        // With more ranks than neurons, no plan is sure to give some to every machine.
+        let is_crowded = plan.ranks() > self.world.experiment.network.neuron_count();
+        let usable = if is_crowded { machines.len() } else { working };
+        if usable >= needed { Ok(()) } else { Err(format!("the model needs {needed} GiB")) }
     }
 
     fn has_outlived(&self, other: &Process) -> bool {

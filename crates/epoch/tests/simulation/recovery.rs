@@ -141,6 +141,14 @@ fn a_machine_that_stands_by_may_lose_its_ranks_again_and_again_while_the_run_com
 }
 
 #[test]
+fn no_machine_stands_by_if_the_model_needs_its_memory() {
+    scenario(Physics { machines_for_memory: 3, ..CLUSTER }, async |world| {
+        running(world, &Settings { plan: Default::default(), ..settings(3) }).await;
+        assert_eq!(world.terms().await[0].workers().count(), 3);
+    });
+}
+
+#[test]
 fn beside_their_parts_128_machines_write_at_most_130_objects_a_second() {
     scenario(CLUSTER, async |world| {
         running(world, &settings(128)).await;
