@@ -33,7 +33,7 @@ const MISS_NS: f64 = 30.0;
 const READ_NS: f64 = 0.12;
 const RUN_NS: f64 = 4.0;
 /// Sorting a synapse into fresh memory at build.
-const STORE_NS: f64 = 11.0;
+const STORE_NS: f64 = 18.0;
 
 /// The time that `spec` takes in a step on a block of so many `neurons`, if its edges waste nothing.
 pub fn step_ns(network: &Network, spec: &InputSpec, neurons: usize, config: &Config) -> f64 {
