@@ -16,6 +16,7 @@ One entry for each decision: the problem, what was tried, the numbers, and the w
 - [Delay buffers, and reading stored rows](delay-buffers.md)
 - [Threads without a barrier](scheduling-blocks.md)
 - [One cost model for the engine](engine-cost-model.md)
+- [What was left to gain on the large models](tuning-the-large-models.md)
 - [Sums, weights and the precision of neurons](sums-and-weights.md)
 - [Long schedules of input](long-schedules.md)
 
@@ -39,6 +40,7 @@ One entry for each decision: the problem, what was tried, the numbers, and the w
 - [A balancer that stays put](a-balancer-that-stays.md)
 - [A hub copies bytes, and does not merge spikes](forwarding-bytes.md)
 - [The rank's loop, and how far it runs ahead](rank-loop.md)
+- [What a dry run measures](dry-run-memory.md)
 - [The processes of one machine](process-tree.md)
 - [Shared memory between the ranks of one machine](shared-memory.md)
 - [Running over MPI without a second program](mpi.md)

@@ -47,5 +47,19 @@ So the engine now has one kind of delay buffer, and the rule that chose between 
 
 ## What it costs elsewhere
 
-Sorting rows into runs makes a stored build dearer: about 25 ns a synapse, of which two fifths are page faults. The
-[cost model](engine-cost-model.md) counts that, and so short runs are drawn.
+A stored build at first took about 25 ns a synapse. It listed the synapses, sorted them by source, and then each row by delay. Now one
+counting sort on both puts each entry straight in its place (a72a73f). For the microcircuit that halved the time outside page faults,
+from 19 to 9 ns a synapse, where the first engine takes 7 to 8. With an in-degree of 100,000 it is now quicker than the first engine.
+Page faults add from 1 to 13 ns for either, as the host pleases. The [cost model](engine-cost-model.md) counts the build, and so short runs are drawn.
+
+## Memory that was not buffers
+
+`sparse.toml` took 140 MiB against the first engine's 70. Most of it was *sums*. An idle thread prepared several steps ahead, each in 32 KiB of sums
+that got some 75 events, and kept up to 32 spare ones. A block with few events now only fills its buffers early, and a thread keeps ten spares (790e8db).
+On 32 cores of an EPYC that is 78 MiB against the first engine's 61. Preparing the sums all the same takes 96 MiB there, and the same time. On
+a Xeon that was busy with other work it was 15% quicker, and we did not find out why.
+
+Each buffer also reserved address space for all buffers of its block, and now does only for its own (5586c27).
+
+For a million neurons and one listed synapse of 300 ms, the engine alone takes 26 MiB, as the first did, now that a block's ring of spikes no longer
+spans the longest delay. A whole run takes 94 MiB (113 at worst) against 88; the rest is probably the neurons' states on their way to the store.

@@ -47,8 +47,9 @@ mispredicts it. So sixteen rows lie side by side, and all that still have a pair
 
 **Tried, and not kept.**
 
-- Prefetching the neurons' state ahead of their update: about 1%, less than the runs vary.
-- Huge pages for everything: no gain.
+- Prefetching the neurons' state ahead of their update: about 1%, less than the runs vary. Measured better, it was
+  [worth 8%](tuning-the-large-models.md), and is now done.
+- Huge pages for everything: no gain that whole runs could show.
 - Working four, two or one vector at a time in the generator made no difference that we could measure. It is two
   (60588ed), which leaves registers free under AVX2.
 

@@ -18,6 +18,20 @@ a tile of ten million synapses that is about 8,000 rows.
 
 The price is one pass over all rows at build: halvard-full builds in 0.85 s on 32 threads, against 1.4 s for the index.
 
+That pass takes time in proportion to sources times tiles, which is not linear in the synapses if most rows are empty. `pairwise_bernoulli`
+makes the same pass, to count its synapses. With ten synapses a neuron, on 16 threads:
+
+| neurons | 1 million | 4 million | 16 million |
+|---|--:|--:|--:|
+| build, `fixed_total_number`, s | 0.03 | 0.21 | 2.7 |
+| build, `pairwise_bernoulli`, s | 0.02 | 0.20 | 2.6 |
+| the first engine's build, `fixed_total_number`, s | 0.04 | 0.19 | 1.7 |
+| a biological second of that at 4 Hz, s | 1.7 | 9.3 | 81 |
+| the same in the first engine | 2.2 | 31 | 260 |
+
+The sum of the hashes cannot be had without each of them, so only other bits would make this linear. We left it: the pass asks for each row once, as
+the run does when each neuron has fired once, so it never takes longer than the first fraction of a biological second.
+
 **Thought through, and not built.**
 
 | | why not |

@@ -35,8 +35,28 @@ owner's cache is left to its owner (29a1f03), and only large blocks are shared.
 
 **The fixed costs of a block.** With 1,000 populations of 20 neurons the new engine was at first much slower than the old.
 A thread's whole share of a small population is now one block (b5e3539), an idle history is skipped at a glance, and
-chunks follow the block's size (2e70d7f). That model still takes 0.24 s against 0.20 s before. A block costs about
-0.6 µs a step whatever it holds, and the remedy would be to let one block span several populations.
+chunks follow the block's size (2e70d7f). That model still took 0.24 s against 0.20 s before.
+
+**A block of several populations** (2734612). Up to 16 whole populations of at most 256 neurons now take their steps together. They share
+the word that says how far their histories are, write those without merging, and gather several steps' input under one lock.
+
+| a biological second, in whole runs | the first engine | before | now |
+|---|--:|--:|--:|
+| 32 threads of an EPYC | 0.27 | | 0.27 |
+| 16 threads of the Xeon | 0.21 | 0.31 | 0.31 (0.22 at best) |
+| the same, engine only | 0.30 | 0.51 | 0.41 |
+| one thread of the Xeon | 3.6 | 4.9 | 4.0 |
+
+So it is **still slower** on the Xeon. We had blamed the scheduling, and that was only a part. Such a population gets about one event
+a step, and takes it out of a bucket and through the vector kernel for weights by itself. The first engine added it to a ring of sums as
+the spike came. Blocks of 4, 8 or 32 populations took the same time within 5%.
+
+**Several blocks for a long step** (072d3f1). With an in-degree of 100,000 a thread had a single block of 400 µs a step, whose buffers others
+could not share, and threads were idle for a quarter of the time. A block that takes over 100 µs is now cut, if its tiles and its fixed costs allow.
+A batch also goes through the permutation half a round at a time (42cda7c). Drawn, that model takes 4.6 s on 16 threads of the Xeon,
+against 5.3 before and the first engine's 5.8. On the EPYC it takes 4.9 s, as the first engine does.
+
+**Stealing sooner or later** than after 10 µs (2 to 100 were tried) helped no small model without harming another.
 
 ## What limits the small models
 
