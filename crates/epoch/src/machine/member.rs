@@ -128,13 +128,13 @@ impl<C: Crew> Machine<'_, C> {
         }
     }
 
-    /// The end of the window in progress, if it cannot be committed without this machine.
+    /// The end of the window in progress, if this machine is a member.
     pub(super) fn window_in_progress(&self) -> Option<Step> {
         if let Some(duty) = &self.duty {
             return Some(duty.term.window_end(duty.finished));
         }
-        // A leader that stands by computes nothing, but the others need it to commit what they do.
-        let term = self.ledger.term.as_ref().filter(|_| self.leader.is_some() && self.stands_by())?;
+        // One that stands by computes nothing. Its leaving still ends the epoch if it leads, or if too few are left.
+        let term = self.ledger.term.as_ref().filter(|_| self.stands_by())?;
         let steps = term.workers().filter_map(|worker| self.watch.notice(worker.process.id)?.step);
         Some(term.window_end(steps.fold(self.ledger.committed, Step::max)))
     }

@@ -111,18 +111,21 @@ fn status_neither_gives_ranks_to_a_machine_that_stands_by_nor_waits_for_it() {
 }
 
 #[test]
-fn a_job_that_is_stopped_commits_the_window_in_progress_though_its_leader_stands_by() {
-    scenario(CLUSTER, async |world| {
-        let machines = running(world, &Settings { plan: Default::default(), ..settings(8) }).await;
-        let first = world.terms().await.remove(0);
-        assert!(first.workers().all(|worker| worker.process != first.charter.leader));
+fn a_job_that_is_stopped_commits_the_window_in_progress_though_most_machines_stand_by() {
+    for min_machines in [1, 8] {
+        scenario(CLUSTER, async |world| {
+            let machines =
+                running(world, &Settings { min_machines, plan: Default::default(), ..settings(8) }).await;
+            let first = world.terms().await.remove(0);
+            assert!(first.workers().all(|worker| worker.process != first.charter.leader));
 
-        let before = world.committed();
-        machines.iter().for_each(|machine| machine.interrupt(Interrupt::Stop));
-        world.settle().await;
-        assert!(machines.iter().all(|machine| machine.outcome().ending == Ending::Stopped));
-        assert!(world.committed() > before);
-    });
+            let before = world.committed();
+            machines.iter().for_each(|machine| machine.interrupt(Interrupt::Stop));
+            world.settle().await;
+            assert!(machines.iter().all(|machine| machine.outcome().ending == Ending::Stopped));
+            assert!(world.committed() > before);
+        });
+    }
 }
 
 #[test]
