@@ -23,6 +23,8 @@ pub enum Event {
         working_machines: usize,
         /// How many ranks they all have.
         ranks: u32,
+        /// How many of those are on the machines with neurons.
+        working_ranks: usize,
         /// Whether this machine is one of those with neurons.
         member: bool,
         /// Why the last one ended, for people.

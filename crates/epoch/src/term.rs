@@ -129,7 +129,7 @@ impl Term {
         })
     }
 
-    /// How many ranks take part.
+    /// How many ranks the members have, including those that stand by.
     pub fn ranks(&self) -> u32 {
         self.ranks_of(self.members.len()).start
     }
@@ -152,6 +152,16 @@ impl Term {
     /// The members that do not stand by.
     pub fn workers(&self) -> impl Iterator<Item = &Member> {
         self.members.iter().filter(|member| !member.stands_by)
+    }
+
+    /// Those members, each with its ranks.
+    pub fn workers_with_ranks(&self) -> impl Iterator<Item = (&Member, Range<Rank>)> {
+        self.working_places().map(|place| (&self.members[place], self.ranks_of(place)))
+    }
+
+    /// The ranks of those members. A machine that stands by leaves a gap in their numbers.
+    pub fn working_ranks(&self) -> impl Iterator<Item = Rank> {
+        self.workers_with_ranks().flat_map(|(_, ranks)| ranks)
     }
 
     pub(crate) fn standing_by(&self) -> usize {

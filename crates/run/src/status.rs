@@ -27,9 +27,13 @@ pub struct Status {
     pub machines_wanted: usize,
     /// How many the last epoch has. If that is fewer, the run has lost some, or never had them.
     pub machines_used: usize,
+    /// How many of those compute. The others would not make the run faster, and stand by.
+    pub working_machines: usize,
+    /// The ranks of the machines that compute.
+    pub working_ranks: usize,
     /// Why the last epoch was needed, such as who was lost.
     pub epoch_reason: Option<String>,
-    /// The members of the last epoch, then those that stand by.
+    /// The members of the last epoch, then any other machines that are alive.
     pub machines: Vec<MachineStatus>,
 }
 
@@ -84,6 +88,8 @@ impl Status {
             until_ms: term.map(|term| ms(term.until)),
             machines_wanted: term.map_or(0, |term| term.charter.machines_wanted),
             machines_used: term.map_or(0, |term| term.members.len()),
+            working_machines: term.map_or(0, |term| term.workers().count()),
+            working_ranks: term.map_or(0, |term| term.working_ranks().count()),
             epoch_reason: term.map(|term| term.charter.reason.clone()),
             machines: seen.machines.into_iter().map(machine).collect(),
         })

@@ -152,7 +152,7 @@ fn table(summary: &Summary) -> Vec<(&'static str, String)> {
             ("memory", format!("{} in the largest process", size(summary.peak_rss_mib))),
         ]);
         if summary.machines_used > 1 {
-            rows.push(("machines", machines_in_use(summary.working_machines, summary.machines_used)));
+            rows.push(("working", machines_in_use(summary.working_machines, summary.machines_used)));
         }
     }
     rows

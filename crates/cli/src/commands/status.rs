@@ -4,7 +4,7 @@ use anyhow::Result;
 use ranvier_run::{MachineStatus, Status};
 use ranvier_store::Store;
 
-use crate::output::{print_json, print_table, results_table, too_few};
+use crate::output::{machines_in_use, print_json, print_table, results_table, too_few};
 use crate::{Exit, args};
 
 pub async fn status(args: args::Status) -> Result<Exit> {
@@ -36,6 +36,9 @@ fn table(status: &Status) -> Vec<(&'static str, String)> {
     rows.extend(culprit.map(|(rank, machine)| ("held up by", format!("rank {rank} on {machine}"))));
     rows.extend(results_table(&status.results));
     rows.push(("epochs", status.results.epochs.to_string()));
+    if status.working_machines < status.machines_used {
+        rows.push(("machines", machines_in_use(status.working_machines, status.machines_used)));
+    }
     if status.machines.iter().any(|machine| machine.silence_s.is_some()) {
         rows.extend(status.machines.iter().map(|machine| ("machine", describe(machine))));
     }

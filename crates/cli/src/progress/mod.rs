@@ -41,6 +41,7 @@ enum News<'a> {
         machines_wanted: usize,
         working_machines: usize,
         ranks: u32,
+        working_ranks: usize,
         member: bool,
         reason: &'a str,
     },
@@ -87,6 +88,7 @@ impl Progress {
                 machines_wanted,
                 working_machines,
                 ranks,
+                working_ranks,
                 member,
                 ref reason,
             } => {
@@ -101,6 +103,7 @@ impl Progress {
                     machines_wanted,
                     working_machines,
                     ranks,
+                    working_ranks,
                     member,
                     reason,
                 });

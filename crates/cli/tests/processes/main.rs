@@ -14,3 +14,4 @@ mod refusals;
 mod resuming;
 mod sameness;
 mod secret;
+mod standing_by;

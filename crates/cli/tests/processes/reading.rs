@@ -73,6 +73,7 @@ fn progress_and_summary_can_be_read_by_a_program() {
     let events: Vec<Value> =
         output.stderr.lines().map(|line| serde_json::from_str(&line.unwrap()).unwrap()).collect();
     assert!(events.iter().any(|event| event["event"] == "epoch" && event["ranks"] == 2));
+    assert!(events.iter().any(|event| event["working_machines"] == 1 && event["working_ranks"] == 2));
     let committed: Vec<_> = events.iter().filter_map(|event| event["committed_ms"].as_f64()).collect();
     assert!(committed.is_sorted() && committed.last() == Some(&60.0), "{committed:?}");
 

@@ -160,6 +160,7 @@ impl<C: Crew> Machine<'_, C> {
                 machines_wanted: latest.charter.machines_wanted,
                 working_machines: latest.workers().count(),
                 ranks: latest.ranks(),
+                working_ranks: latest.working_ranks().count(),
                 member: self.duty.is_some(),
                 reason: latest.charter.reason.clone(),
             });
