@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import time
+import zlib
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -168,6 +169,63 @@ def test_many_ranks(report: Opener, tmp_path: Path) -> None:
     assert "200 ranks" in page.inner_text("#ranks")
     assert len(numbers(page)["ranks"][0]["bars"]) == 200
     assert "ranks" in drawn(page)
+    assert len(numbers(page)["waits"][0]["bands"]) <= 64
+
+
+def run_on_machines(folder: Path, model: Json, machines: int, *options: str) -> Path:
+    command: list[str | Path] = [RANVIER, "run", save(folder, model), "--out", folder / "store", *options]
+    command += f"--duration 60 --threads 1 --address 127.0.0.1 --machines {machines}".split()
+    command += f"--min-machines {machines} --timeout 1000 --no-replan".split()
+    processes = [subprocess.Popen(command) for _ in range(machines)]
+    assert [process.wait() for process in processes] == [0] * machines
+    return folder / "store"
+
+
+def with_timings(store: Path, copy: Path, change: Callable[[Json], object]) -> Path:
+    shutil.copytree(store, copy)
+    for path in (copy / "log").iterdir():
+        body = json.loads(path.read_text())["body"]
+        if commit := body["record"].get("commit"):
+            change(commit["timing"])
+            text = json.dumps(body)
+            path.write_text(f'{{"crc32":"{zlib.crc32(text.encode()):08x}","body":{text}}}\n')
+    return copy
+
+
+def test_who_waited_for_whom_on_one_machine(report: Opener, tmp_path: Path) -> None:
+    page = report(run(tmp_path, AWKWARD, 60, "--ranks", 2, "--placement", "interleaved"))
+    assert "The 2 ranks of epoch" in page.inner_text("#waits")
+    assert page.locator("#waits canvas").evaluate(COLOURED_PIXELS) > 100
+    assert tooltip(page, "waits", 0.53, 0.2).startswith("rank 0 waited for rank 1")
+    assert "rank 1" in page.inner_text("#waits .awaited")
+
+
+def test_a_poor_link_is_marked(report: Opener, tmp_path: Path) -> None:
+    store = run_on_machines(tmp_path, AWKWARD, 3, "--placement", "interleaved")
+    assert "The 3 machines of epoch" in report(store).inner_text("#waits")
+    links = [[0, 1, 200], [0, 2, 45_000], [1, 2, 300]]
+    page = report(with_timings(store, tmp_path / "poor", lambda timing: timing.update(round_trips_us=links)))
+    assert "3 links between machines was 0.3 ms" in page.inner_text("#waits")
+    [poor] = page.locator("#waits tr.poor").all_inner_texts()
+    assert "45 ms" in poor
+
+
+def test_a_store_that_does_not_say_who_was_waited_for(report: Opener, awkward: Path, tmp_path: Path) -> None:
+    def forget(timing: Json) -> None:
+        del timing["awaited_us"], timing["queued_us"]
+
+    page = report(with_timings(awkward, tmp_path / "old", forget))
+    assert "The log does not say for whom" in page.inner_text("#waits")
+    assert drawn(page) == FIGURES
+
+
+def test_machines_that_stood_by_are_shown_as_such(report: Opener, tmp_path: Path) -> None:
+    tight_loop = projection("A", "A", 10, 1) | {"delay": 0.1}
+    page = report(
+        run_on_machines(tmp_path, {"populations": [neurons("A", 100)], "projections": [tight_loop]}, 3)
+    )
+    assert "1 rank and 1 machine. 2 more machines would not have helped" in page.inner_text("#ranks")
+    assert "standing by" in page.inner_text("#epochs")
 
 
 def test_a_killed_rank_shows_as_a_recovery(report: Opener, tmp_path: Path) -> None:
@@ -196,7 +254,7 @@ def test_a_killed_rank_shows_as_a_recovery(report: Opener, tmp_path: Path) -> No
     assert "1 recovery" in page.inner_text("header")
     assert "lost a rank" in page.inner_text("#epochs tr.recovery")
     for epoch in (1, 2):
-        page.get_by_role("button", name=f"epoch {epoch}").click()
+        page.locator("#ranks").get_by_role("button", name=f"epoch {epoch}").click()
         assert f"Epoch {epoch} ran on 2 ranks" in page.inner_text("#ranks")
 
 

@@ -44,19 +44,13 @@ function showEpochs(section, { count, recoveries, rows, progress, shortened }) {
       row,
     ) => (row.to_ms > row.from_ms ? `${exact(row.from_ms)} to ${exact(row.to_ms)} ms` : "nothing"),
     machines: (row) => exact(row.machines),
+    ...(rows.some((row) => row.standing_by) && { "standing by": (row) => exact(row.standing_by) }),
     ranks: (row) => exact(row.ranks),
     threads: (row) => exact(row.threads),
     build: (row) => perhaps(row.build_s),
     "commit gap": (row) => perhaps(row.gap_s),
   };
-  const table = add(add(section, "div", { className: "scroll" }), "table");
-  const head = table.createTHead().insertRow();
-  Object.keys(columns).forEach((textContent) => add(head, "th", { textContent }));
-  const body = table.createTBody();
-  for (const row of rows) {
-    const line = add(body, "tr", { className: row.cause });
-    Object.values(columns).forEach((cell) => add(line, "td", { textContent: cell(row) }));
-  }
+  table(section, "epochs", rows, columns, (row) => row.cause);
 }
 
 showEpochs(document.getElementById("epochs"), report.epochs);

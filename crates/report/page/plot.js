@@ -19,6 +19,10 @@ const large =
     .format;
 const amount = (count) => (count < 1e6 ? exact(count) : large(count));
 const counted = (count, one, many = `${one}s`) => `${amount(count)} ${count === 1 ? one : many}`;
+const percent = (share) => `${(100 * share).toFixed(1)}%`;
+/** The first few `names` of `count`. */
+const listed = (names, count) =>
+  names.join(", ") + (count > names.length ? ` and ${amount(count - names.length)} more` : "");
 const duration = (
   s,
 ) => (s < 600 ? `${rough(s)} s` : s < 7200 ? `${rough(s / 60)} min` : `${rough(s / 3600)} h`);
@@ -52,6 +56,18 @@ function legend(parent, entries) {
     const entry = add(row, "span", { textContent: low ?? "" });
     add(entry, "i", { className: low ? "ramp" : "", style: `background: ${background}` });
     entry.append(label);
+  }
+}
+
+/** `columns` has a function from a row to its text under each heading. `mark(row)` is the row's class. */
+function table(parent, className, rows, columns, mark = () => "") {
+  const element = add(add(parent, "div", { className: "scroll" }), "table", { className });
+  const head = element.createTHead().insertRow();
+  Object.keys(columns).forEach((textContent) => add(head, "th", { textContent }));
+  const body = element.createTBody();
+  for (const row of rows) {
+    const line = add(body, "tr", { className: mark(row) });
+    Object.values(columns).forEach((cell) => add(line, "td", { textContent: cell(row) }));
   }
 }
 
@@ -194,12 +210,12 @@ class Plot {
     pen.fill();
   }
 
-  xAxis(range, title, { whole = false } = {}) {
+  xAxis(range, title, { whole = false, label = exact } = {}) {
     const x = scale(range, [this.left, this.right]);
     this.across(this.bottom, SOFT);
     for (const tick of x.ticks(70).filter((it) => !whole || Number.isInteger(it))) {
       this.box(x(tick), this.bottom, x(tick) + 1, this.bottom + 4, SOFT);
-      this.text(exact(tick), x(tick), this.bottom + 14);
+      this.text(label(tick), x(tick), this.bottom + 14);
     }
     this.text(title, (this.left + this.right) / 2, this.bottom + 32);
     return x;

@@ -9,10 +9,10 @@ const PHASES = [
 ];
 const WAITING = 3;
 
-function showBars(stage, label, { ranks, bars, machines }, shown) {
+function showBars(stage, label, { bars, machines }, shown) {
   figure(stage, label, { height: 280 }, (plot) => {
     const y = plot.yAxis([0, greatest(bars.map((bar) => sum(shown(bar))))], "wall time (s)");
-    plot.xAxis([-0.5, ranks - 0.5], "rank", { whole: true });
+    plot.xAxis([-0.5, bars.length - 0.5], "rank", { whole: true, label: (bar) => exact(bars[bar].rank) });
     const x = scale([0, bars.length], [plot.left, plot.right]);
     const pitch = x(1) - x(0);
     const half = pitch < 6 ? pitch / 2 : Math.min(60, pitch * 0.42);
@@ -42,20 +42,22 @@ function showBars(stage, label, { ranks, bars, machines }, shown) {
 }
 
 function showEpoch(times, stage) {
-  const { epoch, ranks, mean_s, bars, machines } = times;
+  const { epoch, ranks, mean_s, bars, machines, standing_by: [spares, names] } = times;
   const busy = ([update, deliver]) => update + deliver;
   const busiest = bars.reduce((a, b) => (busy(b.phases_s) > busy(a.phases_s) ? b : a));
   const excess = rough(busy(busiest.phases_s) / busy(mean_s));
   caption(
     stage,
     `Epoch ${epoch} ran on ${counted(ranks, "rank")} and ${counted(machines.length, "machine")}.`,
+    spares &&
+      `${counted(spares, "more machine")} would not have helped, and stood by: ${listed(names, spares)}.`,
     ranks > 1 && `The busiest, rank ${busiest.rank}, computed ${excess} times the mean.`,
     bars.length < ranks && "Each bar is the busiest of a few neighbours.",
   );
 
   showBars(stage, "Time by rank", times, (bar) => bar.phases_s);
-  const percent = (phase) => ((100 * mean_s[phase]) / sum(mean_s)).toFixed(1);
-  legend(stage, PHASES.map(([name, colour], phase) => [colour, `${name} ${percent(phase)}%`]));
+  const share = (phase) => mean_s[phase] / sum(mean_s);
+  legend(stage, PHASES.map(([name, colour], phase) => [colour, `${name} ${percent(share(phase))}`]));
   if (mean_s[WAITING] > 0.75 * sum(mean_s)) {
     caption(stage, "The same without the waiting, which hides the rest.");
     showBars(stage, "Time by rank, without waiting", times, (bar) => bar.phases_s.with(WAITING, 0));

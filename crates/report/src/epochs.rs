@@ -1,11 +1,14 @@
 //! The run's life by the wall clock: who computed, why that changed, and what it cost.
 
+use std::cmp::Reverse;
+
 use ranvier_epoch::{Member, Term, Timing};
 use ranvier_export::Excerpt;
 use ranvier_model::Step;
 use ranvier_store::{Commit, History};
 use serde::Serialize;
 
+const MOST_EPOCHS_IN_DETAIL: usize = 6;
 const MOST_ROWS: usize = 200;
 const MOST_POINTS: usize = 2000;
 
@@ -39,7 +42,7 @@ impl<'a> Stint<'a> {
                 None => Cause::Launch,
                 Some(last) if term.start >= last.term.until => Cause::Extension,
                 // An epoch in between means that the leader was lost.
-                Some(last) if last.term.number + 1 == term.number && last.term.members.iter().all(stays) => {
+                Some(last) if last.term.number + 1 == term.number && last.term.workers().all(stays) => {
                     Cause::Replanning
                 }
                 Some(_) => Cause::Recovery,
@@ -51,7 +54,17 @@ impl<'a> Stint<'a> {
         stints
     }
 
-    pub fn end(&self) -> Step {
+    /// The few that simulated most, in their order, each with whether it is the very longest.
+    pub fn longest(stints: &[Self]) -> Vec<(&Self, bool)> {
+        let mut stints: Vec<_> = stints.iter().filter(|stint| !stint.commits.is_empty()).collect();
+        stints.sort_by_key(|stint| Reverse(stint.end() - stint.term.start));
+        let longest = stints.into_iter().take(MOST_EPOCHS_IN_DETAIL).enumerate();
+        let mut longest: Vec<_> = longest.map(|(place, stint)| (stint, place == 0)).collect();
+        longest.sort_by_key(|(stint, _)| stint.term.number);
+        longest
+    }
+
+    fn end(&self) -> Step {
         self.commits.last().map_or(self.term.start, Commit::end)
     }
 }
@@ -76,8 +89,10 @@ struct Row {
     unix_ms: u64,
     from_ms: f64,
     to_ms: f64,
+    /// Those that computed. The ranks and threads are theirs.
     machines: usize,
-    ranks: u32,
+    standing_by: usize,
+    ranks: usize,
     threads: u64,
     build_s: Option<f64>,
     /// From the last commit before the epoch to its first.
@@ -96,7 +111,7 @@ impl Epochs {
             let first = commits.first().map(Timing::of);
             let build_s = first.as_ref().map(Timing::build_s);
             let gap_ms = first.zip(last_commit_ms).map(|(first, last)| first.unix_ms.saturating_sub(last));
-            let capacities = term.members.iter().map(|member| &member.capacity);
+            let capacities = term.workers().map(|member| &member.capacity);
             rows.push(Row {
                 number: term.number,
                 cause,
@@ -104,8 +119,9 @@ impl Epochs {
                 unix_ms: term.charter.unix_ms,
                 from_ms: excerpt.ms(term.start),
                 to_ms: excerpt.ms(stint.end()),
-                machines: term.members.len(),
-                ranks: term.ranks(),
+                machines: term.workers().count(),
+                standing_by: term.members.len() - term.workers().count(),
+                ranks: term.working_ranks().count(),
                 threads: capacities.map(|it| u64::from(it.ranks) * u64::from(it.threads)).sum(),
                 build_s,
                 gap_s: gap_ms.map(|ms| ms as f64 / 1e3),

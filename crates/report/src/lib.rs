@@ -9,9 +9,12 @@ mod ranks;
 mod raster;
 mod rates;
 mod summary;
+#[cfg(test)]
+mod tests;
+mod waits;
 mod wiring;
 
-use ranvier_epoch::Term;
+use ranvier_epoch::{Member, Term};
 use ranvier_export::Excerpt;
 use ranvier_model::ModelError;
 use ranvier_store::{History, StoreError};
@@ -20,13 +23,14 @@ use serde_json::json;
 /// No figure decodes more spikes than this, unless a single window holds more.
 const MOST_SPIKES_READ: u64 = 20_000_000;
 
-const SCRIPTS: [&str; 7] = [
+const SCRIPTS: [&str; 8] = [
     include_str!("../page/plot.js"),
     include_str!("../page/summary.js"),
     include_str!("../page/raster.js"),
     include_str!("../page/rates.js"),
     include_str!("../page/wiring.js"),
     include_str!("../page/ranks.js"),
+    include_str!("../page/waits.js"),
     include_str!("../page/epochs.js"),
 ];
 
@@ -52,6 +56,7 @@ pub async fn page(excerpt: &Excerpt, history: &History) -> Result<String, Report
         "rates": rates::Rates::of(excerpt).await?,
         "wiring": wiring::Wiring::of(excerpt, &network),
         "ranks": ranks::Ranks::of_longest(&stints),
+        "waits": waits::Waits::of_longest(&stints),
         "epochs": epochs::Epochs::of(&stints, excerpt),
     });
     Ok(format!(
@@ -66,6 +71,12 @@ pub async fn page(excerpt: &Excerpt, history: &History) -> Result<String, Report
 /// Four significant digits: more than a figure shows, at a quarter of the bytes.
 fn rounded(number: f64) -> f64 {
     format!("{number:.3e}").parse().unwrap_or(number)
+}
+
+/// A machine's host, with its process id if several have that host.
+fn name_of(Member { process, .. }: &Member, term: &Term) -> String {
+    let on_that_host = term.members.iter().filter(|member| member.process.host == process.host);
+    if on_that_host.count() > 1 { process.to_string() } else { process.host.clone() }
 }
 
 /// The spikes that reading one of the excerpt's windows decodes.

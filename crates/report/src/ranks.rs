@@ -1,20 +1,19 @@
 //! Where each rank's time went. A rank's number means something only within an epoch.
 
-use std::cmp::Reverse;
-
-use ranvier_epoch::Timing;
+use ranvier_epoch::{Term, Timing};
 use serde::Serialize;
 
 use crate::epochs::Stint;
-use crate::rounded;
+use crate::{name_of, rounded};
 
-const MOST_EPOCHS: usize = 6;
+const MOST_NAMES: usize = 4;
 const MOST_BARS: usize = 1024;
 
 #[derive(Serialize)]
 pub struct Ranks {
     epoch: u64,
-    ranks: u32,
+    /// Those of the machines that computed. No others have a bar, or count in a mean.
+    ranks: usize,
     /// Whether the epoch simulated more than any other.
     longest: bool,
     /// Of updating, delivering, exchanging, waiting and committing, over all ranks.
@@ -23,6 +22,8 @@ pub struct Ranks {
     bars: Vec<Bar>,
     /// The last bar of each machine, with its host.
     machines: Vec<(usize, String)>,
+    /// How many machines stood by, and the names of the first few.
+    standing_by: (usize, Vec<String>),
 }
 
 #[derive(Serialize)]
@@ -34,20 +35,15 @@ struct Bar {
 impl Ranks {
     /// For the epochs that simulated most, in their order.
     pub fn of_longest(stints: &[Stint]) -> Vec<Self> {
-        let mut stints: Vec<_> = stints.iter().filter(|stint| !stint.commits.is_empty()).collect();
-        stints.sort_by_key(|stint| Reverse(stint.end() - stint.term.start));
-        let longest = stints.iter().take(MOST_EPOCHS).enumerate();
-        let mut all: Vec<_> = longest.map(|(place, stint)| Self::of(stint, place == 0)).collect();
-        all.sort_by_key(|ranks| ranks.epoch);
-        all
+        let of = |(stint, longest): (&Stint, bool)| {
+            Self::of(stint.term, stint.commits.iter().map(Timing::of), longest)
+        };
+        Stint::longest(stints).into_iter().map(of).collect()
     }
 
-    fn of(Stint { term, commits, .. }: &Stint, longest: bool) -> Self {
-        let ranks = term.ranks();
-        let mut times_s = vec![[0.0; 5]; ranks as usize];
-        for Timing { update_us, deliver_us, exchange_us, wait_us, commit_us, .. } in
-            commits.iter().map(Timing::of)
-        {
+    pub fn of(term: &Term, timings: impl Iterator<Item = Timing>, longest: bool) -> Self {
+        let mut times_s = vec![[0.0; 5]; term.ranks() as usize];
+        for Timing { update_us, deliver_us, exchange_us, wait_us, commit_us, .. } in timings {
             for (phase, by_rank) in
                 [update_us, deliver_us, exchange_us, wait_us, commit_us].into_iter().enumerate()
             {
@@ -55,22 +51,26 @@ impl Ranks {
             }
         }
 
-        let ranks_a_bar = times_s.len().div_ceil(MOST_BARS).max(1);
+        let working: Vec<_> = term.working_ranks().map(|rank| rank as usize).collect();
         let busy_s = |&rank: &usize| times_s[rank][0] + times_s[rank][1];
-        let busiest = (0..times_s.len()).step_by(ranks_a_bar).filter_map(|first| {
-            (first..times_s.len()).take(ranks_a_bar).max_by(|a, b| busy_s(a).total_cmp(&busy_s(b)))
-        });
+        let neighbours = working.chunks(working.len().div_ceil(MOST_BARS).max(1));
+        let busiest = neighbours
+            .filter_map(|ranks| ranks.iter().copied().max_by(|a, b| busy_s(a).total_cmp(&busy_s(b))));
         let bars: Vec<_> = busiest.map(|rank| Bar { rank, phases_s: times_s[rank].map(rounded) }).collect();
         let hosts = bars.iter().map(|bar| term.member_with(bar.rank as u32).map(|member| &member.process));
         let hosts: Vec<_> = hosts.flatten().enumerate().collect();
         let machines = hosts.chunk_by(|a, b| a.1.id == b.1.id).filter_map(<[_]>::last);
-        let mean_s = |phase: usize| times_s.iter().map(|sums| sums[phase]).sum::<f64>() / f64::from(ranks);
+        let mean_s =
+            |phase: usize| times_s.iter().map(|sums| sums[phase]).sum::<f64>() / working.len() as f64;
+        let standing_by = || term.members.iter().filter(|member| member.stands_by);
+        let first_names = standing_by().take(MOST_NAMES).map(|member| name_of(member, term));
         Self {
             epoch: term.number,
-            ranks,
+            ranks: working.len(),
             longest,
             mean_s: std::array::from_fn(mean_s),
             machines: machines.map(|(bar, process)| (*bar, process.host.clone())).collect(),
+            standing_by: (standing_by().count(), first_names.collect()),
             bars,
         }
     }

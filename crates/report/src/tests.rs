@@ -1,0 +1,92 @@
+//! Epochs that are too large, or too particular, for a test to get from a real run.
+
+use std::iter;
+
+use ranvier_epoch::{Term, Timing};
+use serde_json::{Value, from_value, json};
+
+use crate::ranks::Ranks;
+use crate::waits::Waits;
+
+/// The machines are called `node0`, `node1` and so on.
+fn term(machines: usize, ranks_each: u32, standing_by: &[usize]) -> Term {
+    let process = |id| json!({"id": id, "host": format!("node{id}"), "pid_space": "", "pid": 1});
+    let member = |id| {
+        let capacity = json!({"ranks": ranks_each, "threads": 1, "cores": 8, "memory_bytes": 0, "speed": 1});
+        let listeners = json!({"ip": "127.0.0.1", "ports": []});
+        from_value(json!({"process": process(id), "capacity": capacity, "listeners": listeners, "crew": 0}))
+    };
+    let charter = json!({"leader": process(0), "reason": "", "unix_ms": 0, "timeout": [8, 0]});
+    let members = (0..machines).map(|id| member(id).unwrap()).collect();
+    let mut term =
+        Term { number: 1, start: 0, until: 1, window: 1, members, charter: from_value(charter).unwrap() };
+    standing_by.iter().for_each(|&place| term.members[place].stands_by = true);
+    term
+}
+
+/// The second of four machines with two ranks each stood by, and so did the last. The third was slow.
+fn with_a_slow_machine() -> (Term, Timing) {
+    let timing = Timing {
+        update_us: vec![200, 200, 0, 0, 900, 900],
+        wait_us: vec![800, 800, 0, 0, 100, 100],
+        queued_us: vec![0, 0, 0, 0, 500, 500],
+        awaited_us: vec![(0, 4, 600), (0, 5, 200), (1, 0, 800), (4, 0, 100)],
+        round_trips_us: vec![(0, 4, 1000), (1, 5, 3000)],
+        ..Timing::default()
+    };
+    (term(4, 2, &[1, 3]), timing)
+}
+
+#[test]
+fn machines_that_stand_by_have_no_bars_and_count_in_no_mean() {
+    let (term, timing) = with_a_slow_machine();
+    let ranks = json!(Ranks::of(&term, iter::once(timing), true));
+    let bars: Vec<_> = ranks["bars"].as_array().unwrap().iter().map(|bar| &bar["rank"]).collect();
+    assert_eq!(bars, [0, 1, 4, 5]);
+    assert!((ranks["mean_s"][0].as_f64().unwrap() - 550e-6).abs() < 1e-12);
+    assert_eq!(ranks["machines"], json!([[1, "node0"], [3, "node2"]]));
+    assert_eq!(ranks["standing_by"], json!([2, ["node1", "node3"]]));
+}
+
+#[test]
+fn waiting_is_summed_by_machine_and_over_windows() {
+    let (term, timing) = with_a_slow_machine();
+    let waits = json!(Waits::of(&term, iter::repeat_n(timing, 3), true));
+    assert_eq!(waits["bands"], json!([["node0", 0], ["node2", 4]]));
+    assert_eq!(waits["cells"], json!([[0, 0, 0.4], [0, 1, 0.4], [1, 0, 0.05]]));
+    assert_eq!([&waits["wait_share"], &waits["named_share"]], [0.45, 0.9444]);
+    let slow = json!({
+        "name": "node2", "share": 0.4444, "waiters": 1, "longest_waiters": ["node0"],
+        "wait_share": 0.1, "queued_share": 0.5,
+    });
+    assert_eq!(waits["awaited"][0], slow);
+    assert_eq!(
+        waits["slowest_links"],
+        json!([{"ends": ["node0", "node2"], "mean_ms": 2.0, "worst_ms": 3.0}])
+    );
+}
+
+/// Every one of 1,024 ranks waited for every other, but longest for rank 517, whose link to rank 1,000 is poor.
+fn waits_of_a_thousand_ranks(machines: usize) -> Value {
+    let ranks_each = 1024 / machines as u32;
+    let pairs = || (0..1024).flat_map(|rank| (0..1024).map(move |peer| (rank, peer)));
+    let links = pairs().filter(|(rank, peer)| rank / ranks_each < peer / ranks_each);
+    let timing = Timing {
+        wait_us: vec![7000; 1024],
+        awaited_us: pairs().map(|(rank, peer)| (rank, peer, if peer == 517 { 900 } else { 3 })).collect(),
+        round_trips_us: links
+            .map(|(a, b)| (a, b, if (a, b) == (517, 1000) { 90_000 } else { 200 }))
+            .collect(),
+        ..Timing::default()
+    };
+    json!(Waits::of(&term(machines, ranks_each, &[]), iter::once(timing), true))
+}
+
+#[test]
+fn a_thousand_ranks_stay_small_and_the_culprit_is_named() {
+    let [one, many] = [1, 128].map(waits_of_a_thousand_ranks);
+    assert!(one.to_string().len().max(many.to_string().len()) < 100_000);
+    assert_eq!([&one["awaited"][0]["name"], &many["awaited"][0]["name"]], ["rank 517", "node64"]);
+    assert_eq!(many["slowest_links"][0]["ends"], json!(["node64", "node125"]));
+    assert_eq!(many["median_round_trip_ms"], 0.2);
+}
