@@ -1,12 +1,14 @@
 //! A timeline of what each rank did, in the Trace Event Format that Perfetto opens.
 
+use std::fmt;
 use std::fs::{self, File};
-use std::io::{self, BufWriter, Write};
+use std::io::{self, Write};
 use std::path::Path;
 
 use ranvier_model::Step;
 use ranvier_plan::Rank;
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 
 use crate::host;
 
@@ -23,6 +25,19 @@ pub enum Phase {
     Wait(Option<Rank>),
     /// Handing over a window, or waiting for a commit.
     Commit,
+}
+
+impl fmt::Display for Phase {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Advance => write!(f, "advance"),
+            Self::Prepare => write!(f, "prepare"),
+            Self::Exchange => write!(f, "exchange"),
+            Self::Wait(Some(peer)) => write!(f, "wait for rank {peer}"),
+            Self::Wait(None) => write!(f, "wait"),
+            Self::Commit => write!(f, "commit"),
+        }
+    }
 }
 
 /// A stretch of time in one phase.
@@ -46,40 +61,42 @@ pub struct RankTrace {
 
 /// The timeline of one machine's ranks: an opening bracket, and then one event a line. The format needs no closing
 /// bracket, so the file can be opened while the run goes on, and after a crash.
-pub struct TraceFile(BufWriter<File>);
+pub struct TraceFile {
+    file: File,
+    host: String,
+}
 
 impl TraceFile {
     /// Makes a file in `directory` whose name no other machine has.
     pub fn create(directory: &Path) -> Result<Self, String> {
-        let path = directory.join(format!("{}-{}.json", host::name(), std::process::id()));
+        let host = host::name();
+        let path = directory.join(format!("{host}-{}.json", std::process::id()));
         let created = fs::create_dir_all(directory).and_then(|()| File::create(&path));
-        let begun = created.and_then(|mut file| writeln!(file, "[").map(|()| Self(BufWriter::new(file))));
+        let begun = created.and_then(|mut file| writeln!(file, "[").map(|()| Self { file, host }));
         begun.map_err(|error| format!("--trace: cannot write {}: {error}", path.display()))
     }
 
     /// A rank's number means something only within an epoch, so each epoch is shown as a process of its own.
     pub fn append(&mut self, RankTrace { epoch, rank, spans }: &RankTrace) -> io::Result<()> {
+        let mut lines = Vec::new();
         // Viewers keep thread 0 for the kernel's idle task.
         let track = format!(r#""pid":{epoch},"tid":{}"#, rank + 1);
-        for (key, name) in
-            [("process_name", format!("epoch {epoch}")), ("thread_name", format!("rank {rank}"))]
-        {
-            writeln!(self.0, r#"{{"ph":"M",{track},"name":"{key}","args":{{"name":"{name}"}}}},"#)?;
+        for (key, name) in [
+            ("process_name", format!("epoch {epoch}")),
+            ("thread_name", format!("rank {rank} on {}", self.host)),
+        ] {
+            writeln!(lines, r#"{{"ph":"M",{track},"name":"{key}","args":{}}},"#, json!({ "name": name }))?;
         }
         for &Span { phase, step, start_ns, duration_ns } in spans {
-            write!(self.0, r#"{{"ph":"X",{track},"name":""#)?;
-            match phase {
-                Phase::Advance => write!(self.0, "advance"),
-                Phase::Prepare => write!(self.0, "prepare"),
-                Phase::Exchange => write!(self.0, "exchange"),
-                Phase::Wait(Some(peer)) => write!(self.0, "wait for rank {peer}"),
-                Phase::Wait(None) => write!(self.0, "wait"),
-                Phase::Commit => write!(self.0, "commit"),
-            }?;
-            let [start_us, duration_us] =
-                [start_ns, duration_ns].map(|ns| format!("{}.{:03}", ns / 1000, ns % 1000));
-            writeln!(self.0, r#"","ts":{start_us},"dur":{duration_us},"args":{{"step":{step}}}}},"#)?;
+            // Viewers read a fraction as a double, which holds a time since 1970 only to a quarter of a microsecond.
+            // Neighbours would then overlap, which the format forbids. So both ends are whole microseconds.
+            let (start_us, end_us) = (start_ns / 1000, (start_ns + duration_ns) / 1000);
+            if end_us > start_us {
+                let time = format!(r#""ts":{start_us},"dur":{}"#, end_us - start_us);
+                writeln!(lines, r#"{{"ph":"X",{track},"name":"{phase}",{time},"args":{{"step":{step}}}}},"#)?;
+            }
         }
-        self.0.flush()
+        // In one piece, so that a crash is unlikely to leave half a line in the middle of joined files.
+        self.file.write_all(&lines)
     }
 }

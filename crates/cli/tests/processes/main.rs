@@ -15,3 +15,4 @@ mod resuming;
 mod sameness;
 mod secret;
 mod standing_by;
+mod trace;
