@@ -92,7 +92,7 @@ def processes(lab: Lab) -> None:
 
 def patterns(lab: Lab) -> None:
     """Each placement and pattern, against what the planner picks."""
-    ways = [f"--pattern {pattern}" for pattern in ("hub", "mesh", "butterfly")] + ["--exchange direct"]
+    ways = ["--pattern hub", "--pattern mesh", "--exchange direct"]
     options = ["", *(f"--placement area {way}" for way in ways), "--placement interleaved"]
     for model in "halvard-medium", "halvard-small", "microcircuit":
         ranks = f"--ranks {len(CORES)} --no-replan"

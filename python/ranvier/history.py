@@ -15,10 +15,13 @@ class Epoch:
         number: Counted from 1.
         start: The committed time that it began from, in ms.
         stop: How far it came.
-        ranks: How many processes took part. None do while a machine takes over the lead.
+        ranks: How many processes it had. There are none while a machine takes over the lead.
         hosts: The machines that they ran on.
         reason: Why it was needed.
         began: By its leader's clock.
+        working_machines: How many of the machines computed.
+        working_ranks: The processes of those.
+        standing_by: The hosts of the others, which would not have made the run faster.
     """
 
     number: int
@@ -28,6 +31,9 @@ class Epoch:
     hosts: list[str]
     reason: str
     began: datetime
+    working_machines: int
+    working_ranks: int
+    standing_by: list[str]
 
 
 @dataclass(frozen=True, eq=False)
@@ -55,6 +61,7 @@ class Timing:
 
     Attributes:
         epoch: Which one.
+        ranks: The number of each rank. Those of machines that stood by are left out, here and below.
         build: Making neurons and synapses.
         update: Advancing neurons.
         deliver: Bringing spikes to synapses.
@@ -64,6 +71,7 @@ class Timing:
     """
 
     epoch: Epoch
+    ranks: NDArray[np.int64]
     build: NDArray[np.float64]
     update: NDArray[np.float64]
     deliver: NDArray[np.float64]

@@ -46,7 +46,8 @@ class Layout(TypedDict, total=False):
         synapses: Whether they are kept in memory, or drawn again at each spike. Lists are always kept.
         exchange: Whether spikes go from rank to rank, or within groups and through forwarders.
         placement: Whether densely wired populations stay together, or each rank has a slice of all.
-        pattern: How the ranks of a group share their spikes.
+            Only `"auto"` lets machines stand by that would not make the run faster.
+        pattern: How the ranks of a group share their spikes. `"butterfly"` now means `"mesh"`.
     """
 
     ranks: int
@@ -78,6 +79,7 @@ class Options(Layout, total=False):
         address: Or the address.
         ports: The ports to listen on, such as `"40000-40999"`.
         no_replan: Keep the first plan, however uneven the load turns out.
+        trace: A directory for a timeline of every rank's rounds, to open in Perfetto.
     """
 
     seed: int
@@ -93,6 +95,7 @@ class Options(Layout, total=False):
     address: str
     ports: str
     no_replan: bool
+    trace: Place
 
 
 def run(
@@ -127,6 +130,8 @@ def _launch(model: Model | Place, out: Place, duration: float, options: Options,
         raise UsageError(f'cannot start "{launcher[0]}": there is no such program')
     store = _command.location(out)
     parent = parent.store if isinstance(parent, Run) else parent and _command.location(parent)
+    if trace := options.get("trace"):
+        options["trace"] = _command.location(trace)
     flags = _command.flags({"out": store, "duration": duration, "from": parent, **options})
     # Other machines must see the model file, and may not share this one's temporary folder.
     shared = Path.cwd() if "://" in store else Path(store)
@@ -143,6 +148,7 @@ def plan(
     duration: float | None = None,
     *,
     window: float | None = None,
+    round_trip: float | None = None,
     **layout: Unpack[Layout],
 ) -> dict[str, Any]:
     """Say what a run would need, before anything is allocated.
@@ -151,15 +157,16 @@ def plan(
         model: Or the path of its file.
         duration: The run's length in ms, which decides whether storing synapses pays.
         window: The simulated time between commits in ms, on which the memory depends.
+        round_trip: Between machines, in ms, as `ping` gives it. The default is 0.2.
         **layout: Any of [`Layout`][ranvier.launch.Layout]. Other machines are taken to be like this one.
 
     Returns:
         What `ranvier plan --json` prints: `memory_per_rank_mib`, `synapse_mode`, `groups`,
-            `messages_per_step`, a rough `wall_s_per_bio_s`, and more.
+            `working_machines`, `messages_per_step`, a rough `wall_s_per_bio_s`, and more.
     """
     _check_names(layout, Layout.__annotations__)
     with contextlib.ExitStack() as inputs:
-        flags = _command.flags({"duration": duration, "window": window, **layout})
+        flags = _command.flags({"duration": duration, "window": window, "round_trip": round_trip, **layout})
         return parse(_command.call(["plan", _model_file(model, inputs), *flags, "--json"], RunError))
 
 

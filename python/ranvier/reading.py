@@ -183,7 +183,18 @@ class Run:
         records, ms = self._log.epochs(), self._clock.ms
         ends = [*(it["start"] for it in records), committed][1:]
         return [
-            Epoch(it["number"], ms(it["start"]), ms(end), it["ranks"], it["hosts"], it["reason"], _when(it))
+            Epoch(
+                number=it["number"],
+                start=ms(it["start"]),
+                stop=ms(end),
+                ranks=it["ranks"],
+                hosts=it["hosts"],
+                reason=it["reason"],
+                began=_when(it),
+                working_machines=it["working_machines"],
+                working_ranks=it["working_ranks"],
+                standing_by=it["standing_by"],
+            )
             for it, end in zip(records, ends, strict=True)
         ]
 

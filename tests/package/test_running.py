@@ -1,3 +1,4 @@
+import json
 import os
 import re
 import select
@@ -98,6 +99,31 @@ def test_a_launcher_moves_the_same_model_to_several_machines(model: rv.Model, fi
     )
     assert run.summary["spike_digest"] == finished.digest
     assert len(run.epochs()[-1].hosts) == 2
+
+
+def test_machines_that_stand_by_are_named_and_have_no_times() -> None:
+    # With so little work between rounds, one machine is fastest.
+    neurons = {"name": "A", "size": 100, "model": "iaf_psc_exp", "poisson": [{"rate": 9000, "weight": 25}]}
+    loop = {"source": "A", "target": "A", "rule": {"fixed_indegree": 10}, "weight": 1, "delay": 0.1}
+    model = Path("tight.json")
+    model.write_text(json.dumps({"populations": [neurons], "projections": [loop]}))
+    thrice = ["sh", "-c", 'for machine in a b c; do "$@" & done; wait', "launcher"]
+    run = rv.run(
+        model, "store", 50, machines=3, min_machines=3, threads=1, address="127.0.0.1", launcher=thrice
+    )
+    assert [run.summary[it] for it in ("machines_used", "working_machines", "working_ranks")] == [3, 1, 1]
+    epoch, spent = run.epochs()[-1], run.timing()
+    assert (epoch.ranks, epoch.working_ranks, epoch.working_machines, len(epoch.standing_by)) == (3, 1, 1, 2)
+    assert len(spent.ranks) == len(spent.update) == len(spent.build) == 1
+    assert spent.update[0] > 0
+
+
+def test_a_trace_shows_every_rank(model: rv.Model, finished: rv.Run) -> None:
+    run = rv.run(model, "store", 200, ranks=2, threads=1, placement="interleaved", trace=Path("timeline"))
+    assert run.digest == finished.digest
+    [path] = Path("timeline").iterdir()
+    events = json.loads(path.read_text().removesuffix(",\n") + "]")
+    assert {event["tid"] for event in events if event["name"] == "advance"} == {1, 2}
 
 
 def test_a_live_run_is_followed_window_by_window(model: rv.Model, finished: rv.Run) -> None:
@@ -258,6 +284,16 @@ def test_a_plan_knows_the_size_of_a_model_that_is_never_built(model: rv.Model) -
     plan = rv.plan(huge, ranks=4, machines=2, synapses="drawn")
     assert (plan["ranks"], plan["synapse_mode"]) == (8, "drawn")
     assert plan["synapses"] == round(huge.connectivity().synapses.sum()) > 3e9
+
+
+def test_a_plan_uses_fewer_machines_on_a_slower_network(model: rv.Model) -> None:
+    quick, slow = (rv.plan(model.scaled(1000), machines=8, threads=1, round_trip=ms) for ms in (0.001, 1000))
+    assert quick["working_machines"] > slow["working_machines"]
+
+
+def test_a_butterfly_is_a_mesh(model: rv.Model) -> None:
+    plan = rv.plan(model, ranks=4, placement="interleaved", exchange="group", pattern="butterfly")
+    assert plan["pattern"] == "mesh"
 
 
 def test_a_plan_needs_more_memory_for_a_longer_window(model: rv.Model) -> None:

@@ -92,8 +92,7 @@ impl Log {
     }
 
     fn phases<'py>(&self, py: Python<'py>, epoch: u64) -> Result<Bound<'py, PyAny>> {
-        let phases = |history: &History| Phases::of(history.commits().iter().filter(|it| it.epoch == epoch));
-        plain(py, &self.ask_history(py, phases)?)
+        plain(py, &self.ask_history(py, |history| Phases::of(history, epoch))??)
     }
 
     /// The steps and neurons of the spikes in `(after, through]`.

@@ -2,7 +2,7 @@
 
 use ranvier_epoch::{Term, Timing};
 use ranvier_model::Step;
-use ranvier_store::{Commit, Epoch, Genesis, Roster, StoreError};
+use ranvier_store::{Commit, Epoch, Genesis, History, Roster, StoreError};
 use serde::Serialize;
 
 #[derive(Serialize)]
@@ -29,6 +29,9 @@ pub struct EpochRecord {
     start: Step,
     ranks: u32,
     hosts: Vec<String>,
+    working_machines: usize,
+    working_ranks: usize,
+    standing_by: Vec<String>,
     reason: String,
     unix_ms: u64,
 }
@@ -36,11 +39,15 @@ pub struct EpochRecord {
 impl EpochRecord {
     pub fn of(epoch: &Epoch) -> Result<Self, StoreError> {
         let term = Term::of(epoch)?;
+        let standing_by = term.members.iter().filter(|member| member.stands_by);
         Ok(Self {
             number: term.number,
             start: term.start,
             ranks: term.ranks(),
-            hosts: term.members.into_iter().map(|member| member.process.host).collect(),
+            hosts: term.members.iter().map(|member| member.process.host.clone()).collect(),
+            working_machines: term.workers().count(),
+            working_ranks: term.working_ranks().count(),
+            standing_by: standing_by.map(|member| member.process.host.clone()).collect(),
             reason: term.charter.reason,
             unix_ms: term.charter.unix_ms,
         })
@@ -63,9 +70,10 @@ impl<'a> WindowRecord<'a> {
     }
 }
 
-/// Each rank's seconds in each phase, summed over some windows of one epoch.
+/// Each working rank's seconds in each phase, summed over the windows of one epoch.
 #[derive(Default, Serialize)]
 pub struct Phases {
+    ranks: Vec<u32>,
     build: Vec<f64>,
     update: Vec<f64>,
     deliver: Vec<f64>,
@@ -75,13 +83,15 @@ pub struct Phases {
 }
 
 impl Phases {
-    pub fn of<'a>(commits: impl Iterator<Item = &'a Commit>) -> Self {
-        let mut sums = Self::default();
-        for timing in commits.map(Timing::of) {
-            let ranks = timing.update_us.len();
+    pub fn of(history: &History, epoch: u64) -> Result<Self, StoreError> {
+        let term = history.epochs().iter().find(|it| it.number == epoch).map(Term::of).transpose()?;
+        let mut sums = Self { ranks: term.iter().flat_map(Term::working_ranks).collect(), ..Self::default() };
+        for timing in history.commits().iter().filter(|it| it.epoch == epoch).map(Timing::of) {
             let add = |sums_s: &mut Vec<f64>, times_us: Vec<u64>| {
-                sums_s.resize(sums_s.len().max(ranks), 0.0);
-                sums_s.iter_mut().zip(times_us).for_each(|(sum_s, us)| *sum_s += us as f64 / 1e6);
+                sums_s.resize(sums.ranks.len(), 0.0);
+                for (sum_s, &rank) in sums_s.iter_mut().zip(&sums.ranks) {
+                    *sum_s += times_us.get(rank as usize).map_or(0.0, |&us| us as f64 / 1e6);
+                }
             };
             add(&mut sums.build, timing.build_us);
             add(&mut sums.update, timing.update_us);
@@ -90,6 +100,6 @@ impl Phases {
             add(&mut sums.wait, timing.wait_us);
             add(&mut sums.commit, timing.commit_us);
         }
-        sums
+        Ok(sums)
     }
 }

@@ -43,6 +43,8 @@ def timing(run: Run, epoch: int | None = None, *, ax: Axes | None = None) -> Axe
             ax.stairs(above, edges, baseline=below, fill=True, color=colour, lw=0, label=phase)
         below = above
     ax.locator_params("x", integer=True, min_n_ticks=1)
+    # A machine that stood by has no bars, and leaves a gap in the numbers.
+    ax.xaxis.set_major_formatter(lambda bar, _: str(spent.ranks[int(bar)]) if 0 <= bar < len(ranks) else "")
     ax.set(xlim=(-0.6, len(ranks) - 0.4), ylim=(0, None), xlabel="rank", ylabel="wall time (s)")
     title = f"epoch {spent.epoch.number}: {spent.epoch.start:g} to {spent.epoch.stop:g} ms"
     # Where ranks share cores they mostly wait, and their work would be too thin to see.
@@ -86,7 +88,7 @@ def recoveries(run: Run, *, ax: Axes | None = None) -> Axes:
         ax.annotate(
             str(epoch.number), (began, epoch.start), (3, 6), textcoords="offset points", color=RED, ha="right"
         )
-        ranks = f"{epoch.ranks:,} rank{'' if epoch.ranks == 1 else 's'}"
+        ranks = f"{epoch.working_ranks:,} rank{'' if epoch.working_ranks == 1 else 's'}"
         why = textwrap.fill(
             f"{epoch.number}. {epoch.reason} ({ranks})", 40, max_lines=3, subsequent_indent="    "
         )
