@@ -82,12 +82,19 @@ def thousand(lab: Lab) -> None:
     """1,000 processes under the usual limit on open files."""
     resource.setrlimit(resource.RLIMIT_NOFILE, (1024, 1024))
     for model in MEDIUM, find_model("dense"):
-        lab.compare_options(model, 300, "--ranks 1", "--ranks 1000")
+        lab.compare_options(model, 3000, "--ranks 1", "--ranks 1000")
 
 
 def processes(lab: Lab) -> None:
     """A process for each core, against a thread for each."""
-    lab.compare_options(MEDIUM, 1000, "--ranks 1", f"--ranks {len(CORES)}")
+    ranks = f"--ranks {len(CORES)}"
+    lab.compare_options(MEDIUM, 3000, "--ranks 1", ranks)
+    lab.compare_options(find_model("microcircuit"), 5000, "--ranks 1", ranks, f"{ranks} --no-shared-memory")
+
+
+def steady(lab: Lab) -> None:
+    """A model whose activity does not change should keep its plan."""
+    lab.compare_options(find_model("halvard-small"), 6000, "--ranks 16 --threads 1 --window 100")
 
 
 def patterns(lab: Lab) -> None:
@@ -109,7 +116,7 @@ def hot_spot(lab: Lab) -> None:
         first["currents"] = [{"amplitude": -extra_pa, "start": 600}]
         second["currents"] = [{"amplitude": extra_pa, "start": 600}]
     ranks = f"--ranks {len(CORES)}"
-    lab.compare_options(lab.save("moving", model), 2000, ranks, f"{ranks} --no-replan")
+    lab.compare_options(lab.save("moving", model), 3000, "--ranks 1", ranks, f"{ranks} --no-replan")
 
 
 @contextmanager
@@ -185,13 +192,25 @@ def memory(lab: Lab) -> None:
                 print(f"  {name}, {ranks}, {mode} | {plan:.0f} | {measured:.0f} | {plan / measured - 1:+.0%}")
 
 
+def forecast(lab: Lab) -> None:
+    """The time that `ranvier plan` foretells, against that of a run."""
+    print("s a biological second | plan | measured | plan over measured")
+    for name in "brunel", "microcircuit", "halvard-small", "halvard-medium", "dense", "sparse", "bursts":
+        for ranks in 1, len(CORES):
+            model, options = find_model(name), f"--ranks {ranks}"
+            planned = summary_of(RANVIER, "plan", model, "--json", *options.split())["wall_s_per_bio_s"]
+            taken = [lab.run(model, 3000, options)["wall_s_per_bio_s"] for _ in range(lab.repeats)]
+            print(f"  {name}, {ranks} | {planned:.3g} | {spread(taken)} | {planned / median(taken):.2f}")
+
+
 def processor() -> str:
     named = re.search(r"model name\s*: (.*)", Path("/proc/cpuinfo").read_text())
     return named[1] if named else platform.machine()
 
 
 def main() -> None:
-    known = {each.__name__: each for each in (processes, patterns, hot_spot, slow, tables, memory, thousand)}
+    experiments = processes, patterns, steady, hot_spot, slow, tables, memory, forecast, thousand
+    known = {each.__name__: each for each in experiments}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     listing = "\n".join(f"{name}: {each.__doc__}" for name, each in known.items())
     parser.add_argument("experiments", nargs="*", metavar="EXPERIMENT", help=listing)
