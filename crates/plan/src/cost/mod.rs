@@ -15,7 +15,7 @@ const LATENCY_S: f64 = 100e-6;
 const MPI_MESSAGE_S: f64 = 1e-6;
 const MPI_LATENCY_S: f64 = 5e-6;
 /// One message through shared memory, both ends together, if the receiver has a core to itself and is looking.
-const LOCAL_MESSAGE_S: f64 = 0.8e-6;
+const LOCAL_MESSAGE_S: f64 = 0.3e-6;
 /// The same if it has to be woken.
 const WAKING_MESSAGE_S: f64 = 15e-6;
 /// Decoding one spike of a message. Senders only copy bytes that were encoded once.
