@@ -6,12 +6,13 @@ use ranvier_model::{Network, NeuronId};
 
 use crate::Config;
 use crate::delivery::{DelayFormat, Format, InputSpec};
+use crate::sums::MOST_NEURONS;
 use crate::wiring::{TargetRule, Tiling};
 
 /// One neuron for one step.
 pub const NEURON_NS: f64 = 1.3;
 /// Taking up a block for a step, looking at one of its inputs, and at one tile of a procedural one, whatever they bring.
-pub const BLOCK_NS: f64 = 600.0;
+const BLOCK_NS: f64 = 600.0;
 const INPUT_NS: f64 = 150.0;
 const TILE_NS: f64 = 100.0;
 /// Finding an event's weight and adding it to a sum, however it came.
@@ -34,6 +35,33 @@ const READ_NS: f64 = 0.12;
 const RUN_NS: f64 = 4.0;
 /// Sorting a synapse into fresh memory at build.
 const STORE_NS: f64 = 18.0;
+
+/// A time that grows in proportion to a number of neurons.
+#[derive(Clone, Copy, Debug)]
+pub struct LinearCost {
+    /// For having any of them: every incoming spike is looked up, however few targets it has.
+    pub fixed_ns: f64,
+    /// For each.
+    pub neuron_ns: f64,
+}
+
+impl LinearCost {
+    /// A step of one block of at most so many `neurons`. That is nearly linear in its size, so two sizes tell it.
+    pub(super) fn of_block(network: &Network, inputs: &[InputSpec], neurons: usize, config: &Config) -> Self {
+        let large = neurons.clamp(2, MOST_NEURONS as usize);
+        let block_ns = |len: usize| {
+            BLOCK_NS + inputs.iter().map(|spec| step_ns(network, spec, len, config)).sum::<f64>()
+        };
+        let (large_ns, small_ns) = (block_ns(large), block_ns(large.div_ceil(4)));
+        let fixed_ns = (small_ns - (large_ns - small_ns) / 3.0).max(0.0);
+        Self { fixed_ns, neuron_ns: NEURON_NS + (large_ns - fixed_ns) / large as f64 }
+    }
+
+    /// The same for a range that may be several of the largest blocks, each of which pays the fixed cost again.
+    pub(super) fn repeated(self) -> Self {
+        Self { neuron_ns: self.neuron_ns + self.fixed_ns / f64::from(MOST_NEURONS), ..self }
+    }
+}
 
 /// The time that `spec` takes in a step on a block of so many `neurons`, if its edges waste nothing.
 pub fn step_ns(network: &Network, spec: &InputSpec, neurons: usize, config: &Config) -> f64 {

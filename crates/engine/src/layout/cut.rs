@@ -5,6 +5,7 @@ use std::ops::{Range, RangeInclusive};
 
 use ranvier_model::{Network, NeuronId};
 
+use super::cost::LinearCost;
 use super::{Piece, cost};
 use crate::Config;
 use crate::delivery::InputSpec;
@@ -110,27 +111,19 @@ impl Stretch {
         config: &Config,
     ) -> Self {
         let first = network.populations[population].neurons.start;
-        // The cost of a block is nearly linear in its size, so two sizes tell it.
-        let large = (neurons.len() as u32).clamp(2, MOST_NEURONS);
-        let block_ns = |len: u32| {
-            cost::BLOCK_NS
-                + inputs.iter().map(|spec| cost::step_ns(network, spec, len as usize, config)).sum::<f64>()
-        };
-        let (large_ns, small_ns) = (block_ns(large), block_ns(large.div_ceil(4)));
-        let piece_ns = (small_ns - (large_ns - small_ns) / 3.0).max(0.0);
+        let block = LinearCost::of_block(network, inputs, neurons.len(), config);
+        let line = if neurons.len() > MOST_NEURONS as usize { block.repeated() } else { block };
         let edge_ns = |grain_bits: u32| {
             inputs.iter().map(|spec| cost::edge_ns(network, spec, 1 << grain_bits, config)).sum::<f64>()
         };
-        let work_ns_each = cost::NEURON_NS + (large_ns - piece_ns) / f64::from(large);
-        let worthwhile = (LONG_STEP_NS.max(piece_ns / MOST_OVERHEAD) / work_ns_each) as u32;
+        let worthwhile = (LONG_STEP_NS.max(block.fixed_ns / MOST_OVERHEAD) / block.neuron_ns) as u32;
         let tile_widths = inputs.iter().filter_map(|spec| Some(spec.tiling.as_ref()?.width));
         Self {
             population,
             first,
-            ns_each: work_ns_each
-                + if neurons.len() as u32 > large { piece_ns / f64::from(large) } else { 0.0 },
+            ns_each: line.neuron_ns,
             neurons,
-            piece_ns,
+            piece_ns: line.fixed_ns,
             edge_ns: GRAIN_BITS.map(edge_ns).collect(),
             block_len: tile_widths
                 .fold(worthwhile, u32::max)

@@ -10,8 +10,9 @@ use std::ops::Range;
 
 use ranvier_model::{Network, NeuronId, Step};
 
+pub use self::cost::LinearCost;
 pub use self::memory::{Footprint, footprint};
-pub use self::prices::{CostModel, LinearCost, PopulationCost};
+pub use self::prices::{CostModel, PopulationCost};
 use crate::delivery::{BufferSizes, InputSpec};
 use crate::neurons::Neurons;
 use crate::sums::{FixedPointScale, MOST_NEURONS};

@@ -2,7 +2,8 @@
 
 use ranvier_model::Network;
 
-use super::{cost, memory};
+use super::cost::{self, LinearCost};
+use super::memory;
 use crate::Config;
 use crate::delivery::InputSpec;
 use crate::sums::MOST_NEURONS;
@@ -27,15 +28,6 @@ pub struct PopulationCost {
     pub cut_tile_ns: f64,
     /// The memory that one neuron's synapses take when they are stored.
     pub stored_bytes_each: f64,
-}
-
-/// A time that grows in proportion to a number of neurons.
-#[derive(Clone, Copy, Debug)]
-pub struct LinearCost {
-    /// For having any of them: every incoming spike is looked up, however few targets it has.
-    pub fixed_ns: f64,
-    /// For each.
-    pub neuron_ns: f64,
 }
 
 impl CostModel {
@@ -64,29 +56,13 @@ impl CostModel {
             let stored_bytes: f64 =
                 stored.iter().map(|spec| memory::stored_bytes(network, spec, block)).sum();
             PopulationCost {
-                procedural: LinearCost::of(network, inputs, block, config),
-                stored: LinearCost::of(network, &stored, block, config),
+                procedural: LinearCost::of_block(network, inputs, block, config).repeated(),
+                stored: LinearCost::of_block(network, &stored, block, config).repeated(),
                 tile_neurons: widths.max().unwrap_or(1),
                 cut_tile_ns: inputs.iter().map(|spec| cost::edge_ns(network, spec, 1, config)).sum(),
                 stored_bytes_each: stored_bytes / block as f64,
             }
         });
         costs.collect()
-    }
-}
-
-impl LinearCost {
-    /// The cost of a block is nearly linear in its size, so its largest size and a quarter of that tell it.
-    fn of(network: &Network, inputs: &[InputSpec], block: usize, config: &Config) -> Self {
-        let block_ns = |neurons: usize| {
-            let delivery_ns: f64 =
-                inputs.iter().map(|spec| cost::step_ns(network, spec, neurons, config)).sum();
-            cost::BLOCK_NS + cost::NEURON_NS * neurons as f64 + delivery_ns
-        };
-        let (large_ns, small_ns) = (block_ns(block), block_ns(block / 4));
-        let slope_ns = ((large_ns - small_ns) / (block - block / 4) as f64).max(cost::NEURON_NS);
-        let fixed_ns = (large_ns - slope_ns * block as f64).max(0.0);
-        // A longer range is several blocks, and each pays the fixed cost again.
-        Self { fixed_ns, neuron_ns: slope_ns + fixed_ns / f64::from(MOST_NEURONS) }
     }
 }
