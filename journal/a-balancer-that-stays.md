@@ -26,8 +26,10 @@ first plan was fitted to noise, and the way back was a second. Requiring windows
 Corrections for each population are gone, since the prices are now the engine's own. If those are wrong for one population, ranks of one machine stay out of balance by that much.
 Between machines the error is taken for a machine's speed, which does no harm while a cut moves little. In the macaque model the machine with V1 took 1.35 times the mean.
 
-The old tests demanded a balance within 1.15 in a world whose costs differed from the model's by half. The new ones demand a plan as good as one that was told the true rates,
-which is weaker. They are stricter about changes: exactly one, and then none.
+The old tests demanded a balance within 1.15, in a world where some areas cost half as much again as the model said. In the new ones they cost a tenth more, and the bound is 1.3. That is weaker on both
+counts, as a reviewer pointed out. They are stricter about changes: exactly one, and then none. Real runs of halvard-medium on 32 ranks end at 1.07 to 1.18.
+
+**It is not yet still on real machines.** On 8 of them, calm runs of halvard-medium changed their plan once in one case of four and twice in the others. Of 13 runs of halvard-full on 16 to 128 machines, none did so more than once.
 
 ## Outliving a leader
 All that it has learnt is in the plan, and so in the log: rates, speeds, links, and the number of windows that the next change needs. That number doubles whenever a plan is replaced

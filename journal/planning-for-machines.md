@@ -55,6 +55,17 @@ Sending every step, in place of every second one, doubled the messages and is go
 
 `plan`, `search` and `forecast` imported each other for the sake of one type, `Scheme`. It moved to `routes`.
 
+## A thousand processes on one machine: no gain
+There the cost is processor time, not waiting. On 32 cores, halvard-medium takes 43 s where threads take 7. Each process is woken 5,000 times in a biological second with cold caches, and draws whole
+tiles for about 1,000 neurons. Single runs of 500 ms, which are too short for storing synapses to pay:
+
+| the first version | now | without progress threads | fan-out 8, not 16 | fan-out 32 |
+|---|---|---|---|---|
+| 55.3 | 58.9 | 55.2 | 60.3 | 57.5 |
+
+Shared memory does not help, since a sleeping rank is still woken through its socket. On half the model and cores, a group for each area took 26.5 s against 28 to 32, but sent a third more messages.
+What is left to try is waking with a futex, and letting the spikes from other areas ride in the frames that go down the tree anyway.
+
 ## Machines that cannot help stand by
 Before, a machine without neurons still saved an empty share of every window, and its loss stalled the run like any other. We saw three ways:
 
@@ -64,3 +75,6 @@ Before, a machine without neurons still saved an empty share of every window, an
 
 With the third, the store's format and rules are unchanged. The leader neither waits for such a machine nor misses it, unless
 `--min-machines` says that it must. It still counts when the time between polls of the store is set, which is a cost that remains.
+
+An independent review found five bugs here, none of them in a result (`9a178f0`, `9da6778`, `e1368bb`). The worst was that a machine with nothing to save left at once on SIGTERM, and if it was the leader, the
+window in progress was never committed. Our one test had only killed such machines.

@@ -54,5 +54,7 @@ remedies went beyond the noise, so none was kept. With 8 ranks of 1 thread, agai
 On 16 machines the commits came four at a time, after the ranks had stopped for 3 s. Two runs shared a store that could take about 135 MB a second, and each machine
 saved all its finished windows side by side, so they all ended together. A large window is now saved before the next is begun.
 
-We also lost ten minutes of a cluster when the store stopped answering. Our reading, which we did not confirm, is that it was full: Ceph's gateway frees deleted
-objects only after two hours, and we had written more than its disks hold. `tools/ceph` now frees them in seconds, and it has not happened since.
+That was not the whole cause. With saves in order, one run on 32 very crowded machines still had its commits 10 to 15 s apart. We could not bring that back on calm ones, even with every core busy.
+
+Twice the store stopped answering altogether. The first time we blamed Ceph's gateway, which frees deleted objects only after two hours, and made `tools/ceph` free them in seconds. The second time we looked:
+we had given each member a larger disk file than its machine had room for.

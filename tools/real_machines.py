@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draw the curves of docs/real-machines.md from the measurements that lie beside it."""
+"""Draw the curves of docs/real-machines/first-version.md from the measurements that lie beside it."""
 
 import csv
 from collections import defaultdict

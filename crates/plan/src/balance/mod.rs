@@ -29,7 +29,8 @@ const SHORT_LIFE: usize = 4;
 const LONG_LIFE: usize = 16;
 /// Nothing is measured of an idle machine, so it is given another chance after this many times the patience.
 const PROBATION: usize = 50;
-/// Links that make a run this many times slower are acted on after one window. A pause does not move a median.
+/// Links that make a run this many times slower are acted on after one window. A pause rarely moves the median
+/// of a window's pings, and waiting for a second window would take long.
 const CRIPPLING: f64 = 3.0;
 
 /// Makes a run's plans: for new members, and from what windows took.

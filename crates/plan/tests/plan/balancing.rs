@@ -83,10 +83,10 @@ impl<'a> World<'a> {
         self.busiest_s() * f64::from(self.plan.ranks()) / self.busy_s().iter().sum::<f64>()
     }
 
-    /// Whether the plan is as good as one that was told the true rates.
+    /// Whether the ranks are about even, and the plan is as good as one that was told the true rates.
     fn is_well_planned(&self) -> bool {
         let told = World::new(self.network, self.machines.clone(), self.rates_hz.clone());
-        self.busiest_s() <= 1.1 * told.busiest_s()
+        self.imbalance() <= 1.3 && self.busiest_s() <= 1.1 * told.busiest_s()
     }
 
     fn machines_used(&self) -> Vec<usize> {
@@ -195,6 +195,7 @@ fn relieves_a_slow_machine_under_any_leader_and_loads_it_again() {
     world.speeds[2] = 0.5;
     assert!(world.run(3) == 1 && world.busiest_s() <= 1.2 * healthy_s, "{}", world.busiest_s() / healthy_s);
     world.change_leader();
+    assert!(world.plan.machines()[2].speed < 0.65 * world.plan.machines()[5].speed);
     assert!(world.busiest_s() <= 1.2 * healthy_s, "{}", world.busiest_s() / healthy_s);
     assert_eq!(world.run(40), 0);
 

@@ -47,6 +47,13 @@ fn finds_the_areas_of_the_labs_model() {
 }
 
 #[test]
+fn where_waiting_costs_nothing_the_ranks_are_even() {
+    let network = example("halvard-full");
+    let plan = Plan::new(&network, &machines(1, 32, 1, 32), &Costs::estimate(&network), &Options::default());
+    assert!(plan.summary(&network).imbalance < 1.05);
+}
+
+#[test]
 fn on_a_slow_network_the_busy_area_has_a_few_machines_and_each_other_area_one() {
     let network = example("halvard-full");
     for (count, ranks) in [(16, 1), (32, 1), (32, 8), (128, 8)] {
@@ -138,7 +145,8 @@ fn shares_follow_speed_threads_and_cores_and_are_aligned() {
         for (machine, share) in [200_000, 100_000, 400_000, 200_000].into_iter().enumerate() {
             let given = neurons(&network, &plan, machine);
             // Each rank has a fixed cost too, so a machine with many gets a little less.
-            assert!(given.abs_diff(share) < share / 50, "{given} for machine {machine}, {placement}");
+            let tolerance = if placement == Placement::Area { share / 50 } else { 200 };
+            assert!(given.abs_diff(share) < tolerance, "{given} for machine {machine}, {placement}");
         }
         let owned = (0..plan.ranks()).flat_map(|rank| plan.owned(&network, rank));
         assert!(owned.filter_map(|neurons| neurons.start.checked_sub(9)).all(|offset| offset % 64 == 0));
