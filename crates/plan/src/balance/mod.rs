@@ -6,6 +6,8 @@
 mod conditions;
 mod evidence;
 
+use std::cell::OnceCell;
+
 use ranvier_engine::CostModel;
 use ranvier_model::{Network, Step};
 
@@ -42,7 +44,8 @@ pub struct Balancer<'a> {
 /// What stays the same throughout a run.
 struct Planner<'a> {
     wiring: Wiring<'a>,
-    model: CostModel,
+    /// Takes a while to make for a large model, and most machines never lead.
+    model: OnceCell<CostModel>,
     options: Options,
     carrier: Carrier,
 }
@@ -50,8 +53,7 @@ struct Planner<'a> {
 impl<'a> Balancer<'a> {
     /// Its plans keep to `options`.
     pub fn new(network: &'a Network, options: Options, carrier: Carrier) -> Self {
-        let planner =
-            Planner { wiring: Wiring::new(network), model: CostModel::new(network), options, carrier };
+        let planner = Planner { wiring: Wiring::new(network), model: OnceCell::new(), options, carrier };
         Self { planner, evidence: None }
     }
 
@@ -103,7 +105,7 @@ impl<'a> Balancer<'a> {
         }
         evidence.take_if(|evidence| evidence.plan != *plan);
         let evidence = evidence.get_or_insert_with(|| Evidence::new(plan.clone()));
-        evidence.add(Conditions::of(&planner.wiring, &planner.model, plan, measured), measured.steps);
+        evidence.add(Conditions::of(&planner.wiring, planner.model(), plan, measured), measured.steps);
 
         let (patience, steps_left) = (patience(evidence), f64::from(steps_left));
         let needed = if planner.has_crippling_links(evidence) { 1 } else { patience };
@@ -193,16 +195,20 @@ impl Planner<'_> {
             && self.steps_s(&linked, [plan])[0] > CRIPPLING * self.steps_s(&assumed, [plan])[0]
     }
 
+    fn model(&self) -> &CostModel {
+        self.model.get_or_init(|| CostModel::new(self.wiring.network))
+    }
+
     fn search(&self, conditions: &Conditions) -> Plan {
-        Plan::search(&conditions.forecaster(&self.wiring, &self.model), &self.options)
+        Plan::search(&conditions.forecaster(&self.wiring, self.model()), &self.options)
     }
 
     /// The time that a step of each plan would take under `conditions`.
     fn steps_s<const N: usize>(&self, conditions: &Conditions, plans: [&Plan; N]) -> [f64; N] {
-        let forecaster = conditions.forecaster(&self.wiring, &self.model);
+        let forecaster = conditions.forecaster(&self.wiring, self.model());
         plans.map(|plan| {
             let planned = Conditions::assumed_by(plan);
-            plan.forecast(&forecaster, &planned.forecaster(&self.wiring, &self.model).workload).time_s
+            plan.forecast(&forecaster, &planned.forecaster(&self.wiring, self.model()).workload).time_s
         })
     }
 }
