@@ -8,9 +8,9 @@ use serde_json::{Value, from_value, json};
 use crate::ranks::Ranks;
 use crate::waits::Waits;
 
-/// The machines are called `node0`, `node1` and so on.
+/// The machines are called `host0`, `host1` and so on.
 fn term(machines: usize, ranks_each: u32, standing_by: &[usize]) -> Term {
-    let process = |id| json!({"id": id, "host": format!("node{id}"), "pid_space": "", "pid": 1});
+    let process = |id| json!({"id": id, "host": format!("host{id}"), "pid_space": "", "pid": 1});
     let member = |id| {
         let capacity = json!({"ranks": ranks_each, "threads": 1, "cores": 8, "memory_bytes": 0, "speed": 1});
         let listeners = json!({"ip": "127.0.0.1", "ports": []});
@@ -44,25 +44,25 @@ fn machines_that_stand_by_have_no_bars_and_count_in_no_mean() {
     let bars: Vec<_> = ranks["bars"].as_array().unwrap().iter().map(|bar| &bar["rank"]).collect();
     assert_eq!(bars, [0, 1, 4, 5]);
     assert!((ranks["mean_s"][0].as_f64().unwrap() - 550e-6).abs() < 1e-12);
-    assert_eq!(ranks["machines"], json!([[1, "node0"], [3, "node2"]]));
-    assert_eq!(ranks["standing_by"], json!([2, ["node1", "node3"]]));
+    assert_eq!(ranks["machines"], json!([[1, "host0"], [3, "host2"]]));
+    assert_eq!(ranks["standing_by"], json!([2, ["host1", "host3"]]));
 }
 
 #[test]
 fn waiting_is_summed_by_machine_and_over_windows() {
     let (term, timing) = with_a_slow_machine();
     let waits = json!(Waits::of(&term, iter::repeat_n(timing, 3), true));
-    assert_eq!(waits["bands"], json!([["node0", 0], ["node2", 4]]));
+    assert_eq!(waits["bands"], json!([["host0", 0], ["host2", 4]]));
     assert_eq!(waits["cells"], json!([[0, 0, 0.4], [0, 1, 0.4], [1, 0, 0.05]]));
     assert_eq!([&waits["wait_share"], &waits["named_share"]], [0.45, 0.9444]);
     let slow = json!({
-        "name": "node2", "share": 0.4444, "waiters": 1, "longest_waiters": ["node0"],
+        "name": "host2", "share": 0.4444, "waiters": 1, "longest_waiters": ["host0"],
         "wait_share": 0.1, "queued_share": 0.5,
     });
     assert_eq!(waits["awaited"][0], slow);
     assert_eq!(
         waits["slowest_links"],
-        json!([{"ends": ["node0", "node2"], "mean_ms": 2.0, "worst_ms": 3.0}])
+        json!([{"ends": ["host0", "host2"], "mean_ms": 2.0, "worst_ms": 3.0}])
     );
 }
 
@@ -86,7 +86,7 @@ fn waits_of_a_thousand_ranks(machines: usize) -> Value {
 fn a_thousand_ranks_stay_small_and_the_culprit_is_named() {
     let [one, many] = [1, 128].map(waits_of_a_thousand_ranks);
     assert!(one.to_string().len().max(many.to_string().len()) < 100_000);
-    assert_eq!([&one["awaited"][0]["name"], &many["awaited"][0]["name"]], ["rank 517", "node64"]);
-    assert_eq!(many["slowest_links"][0]["ends"], json!(["node64", "node125"]));
+    assert_eq!([&one["awaited"][0]["name"], &many["awaited"][0]["name"]], ["rank 517", "host64"]);
+    assert_eq!(many["slowest_links"][0]["ends"], json!(["host64", "host125"]));
     assert_eq!(many["median_round_trip_ms"], 0.2);
 }
