@@ -102,10 +102,13 @@ impl Plan {
         self.layout.working_machines(&self.machines)
     }
 
+    pub(crate) fn working_machine_count(&self) -> usize {
+        self.working_machines().into_iter().filter(|&works| works).count()
+    }
+
     /// Whether it uses several machines, and a message between them takes longer than a thread should spin.
     pub fn has_slow_network(&self) -> bool {
-        self.costs.has_slow_network()
-            && self.working_machines().into_iter().filter(|&works| works).count() > 1
+        self.costs.has_slow_network() && self.working_machine_count() > 1
     }
 
     /// Whether `rank` has neurons of a group that also lies on other machines.
@@ -163,7 +166,7 @@ impl Plan {
                 pattern: self.scheme.pattern.unwrap_or(Pattern::Auto),
             },
             groups: self.layout.groups.len(),
-            working_machines: self.working_machines().into_iter().filter(|&works| works).count(),
+            working_machines: self.working_machine_count(),
             working_ranks: working.count() as u32,
             messages_per_step: forecast.messages,
             imbalance: forecast.imbalance,

@@ -167,7 +167,7 @@ impl Planner<'_> {
         {
             (machine.speed, machine.extra_latency_s) = (machine.speed.max(1.0), 0.0);
         }
-        if is_working.iter().filter(|&&is_working| is_working).count() == 1 {
+        if plan.working_machine_count() == 1 {
             hoped.costs = hoped.costs.over(self.carrier);
         }
         let has_recovered = |(now, then): (&Machine, &Machine)| {

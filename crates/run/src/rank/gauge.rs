@@ -1,13 +1,14 @@
 //! Where a rank stands, written by its loop and read by the thread that beats for it.
 
 use std::mem;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use ranvier_epoch::Assignment;
 use ranvier_model::Step;
 use ranvier_plan::Rank;
 
+use super::progress::lock;
 use crate::pulse::Pulse;
 
 #[derive(Default)]
@@ -50,7 +51,7 @@ impl Gauge {
     }
 
     fn reading(&self) -> MutexGuard<'_, Reading> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        lock(&self.0)
     }
 }
 
