@@ -12,7 +12,7 @@ from faults.record import Entry, answers, load, of_kind
 
 # How far the machines' clocks may be from the observer's.
 CLOCK_SLACK_S = 0.1
-# How long a fault may take to strike, and a rank's position to reach its notice.
+# How long a fault may take to strike, and a rank's position to reach its heartbeat.
 SETTLE_S = 1.5
 # How far the longest chain of lookaheads lets one rank lead another, there and back.
 LEAD_MS = 10

@@ -7,7 +7,7 @@ use std::net::IpAddr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Member, Process, Term};
+use crate::{Epoch, Error, Member, Process};
 
 /// Tells several launches on one machine, which may share an address, from launches on different ones.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,16 +20,16 @@ pub struct NetworkStack {
     pub shared_addresses: Vec<IpAddr>,
 }
 
-/// Fails if the launch `id` is a member of `term`, and another machine has, or had, its address.
-pub(crate) fn check(term: &Term, id: u64) -> Result<(), Error> {
-    let Some(me) = term.place_of(id).map(|place| &term.members[place]) else { return Ok(()) };
+/// Fails if the launch `id` is a member of `epoch`, and another machine has, or had, its address.
+pub(crate) fn check(epoch: &Epoch, id: u64) -> Result<(), Error> {
+    let Some(me) = epoch.place_of(id).map(|place| &epoch.members[place]) else { return Ok(()) };
     let address = me.listeners.ip;
     let has_it_too = |other: &&Member| {
         let is_listed =
             other.listeners.ip == address || other.process.network.shared_addresses.contains(&address);
         is_listed && are_on_different_stacks(&me.process, &other.process)
     };
-    match term.members.iter().find(has_it_too) {
+    match epoch.members.iter().find(has_it_too) {
         Some(other) => Err(Error::SharedAddress { address, other: other.process.to_string() }),
         None => Ok(()),
     }

@@ -165,7 +165,7 @@ pub enum Error {
     },
     /// The ranks failed in a way that trying again does not cure.
     #[error("{0}")]
-    Crew(String),
+    LocalRanks(String),
     /// The store failed in a way that waiting does not cure.
     #[error(transparent)]
     Store(#[from] StoreError),

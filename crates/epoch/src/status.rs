@@ -6,10 +6,10 @@ use ranvier_model::Step;
 use ranvier_plan::Rank;
 use ranvier_store::{LogSummary, Store, StoreError};
 
-use crate::notice::{Notice, read_notices};
-use crate::pace::Pace;
-use crate::term::names;
-use crate::{Process, Term};
+use crate::epoch::names;
+use crate::heartbeat::{Heartbeat, read_heartbeats};
+use crate::intervals::Intervals;
+use crate::{Epoch, Process};
 
 /// What `ranvier status` shows.
 #[derive(Clone, Debug)]
@@ -19,9 +19,9 @@ pub struct Status {
     /// The rank at the end of the chain of waiting, and its machine.
     pub waited_for: Option<(Rank, Process)>,
     /// The members of the last epoch, then any other machines that are alive.
-    pub machines: Vec<Presence>,
+    pub machines: Vec<MachineState>,
     /// The last epoch that had members.
-    pub term: Option<Term>,
+    pub epoch: Option<Epoch>,
     /// The commit point, spike counts and digest.
     pub log: LogSummary,
 }
@@ -41,70 +41,73 @@ pub enum State {
 
 /// One machine.
 #[derive(Clone, Debug)]
-pub struct Presence {
+pub struct MachineState {
     /// Who it is.
     pub process: Process,
     /// Its ranks in the last epoch. Empty if it stands by.
     pub ranks: std::ops::Range<Rank>,
     /// Whether it leads.
     pub leads: bool,
-    /// The age of its notice. `None` if it has left or died.
+    /// The age of its heartbeat. `None` if it has left or died.
     pub silence: Option<Duration>,
     /// The last step that all of its ranks have taken. `None` until they are built.
     pub step: Option<Step>,
 }
 
-/// Reads the end of the log and all notices. With one look there is only a clock to tell a notice's age by.
+/// Reads the end of the log and all heartbeats. With one look there is only a clock to tell a heartbeat's age by.
 /// Unless the store has one, `now_unix_ms` should be within a second or two of the machines' clocks.
 /// `has_ended` is as
-/// [`Crew::has_outlived`](crate::Crew::has_outlived).
+/// [`LocalRanks::has_outlived`](crate::LocalRanks::has_outlived).
 pub async fn status(
     store: &Store,
     now_unix_ms: u64,
     has_ended: impl Fn(&Process) -> bool,
 ) -> Result<Status, StoreError> {
     // In this order, a run that ends meanwhile is seen as finished and not as stopped.
-    let notices = read_notices(store, Vec::new(), true).await?.into_iter().filter_map(|(_, notice)| notice);
-    let notices: Vec<_> = notices.filter(|notice| !has_ended(&notice.process)).collect();
+    let heartbeats =
+        read_heartbeats(store, Vec::new(), true).await?.into_iter().filter_map(|(_, heartbeat)| heartbeat);
+    let heartbeats: Vec<_> = heartbeats.filter(|heartbeat| !has_ended(&heartbeat.process)).collect();
     let now_unix_ms = store.unix_ms().unwrap_or(now_unix_ms);
     let log = store.existing_summary().await?;
-    let charter = log.epoch().map(Term::of).transpose()?.map(|latest| latest.charter);
-    let term = log.epoch_with_members().map(Term::of).transpose()?;
-    let term = term.as_ref();
+    let metadata = log.epoch().map(Epoch::of).transpose()?.map(|latest| latest.metadata);
+    let epoch = log.epoch_with_members().map(Epoch::of).transpose()?;
+    let epoch = epoch.as_ref();
 
-    let timeout = charter.as_ref().map_or(crate::DEFAULT_TIMEOUT, |charter| charter.timeout);
-    let pace = Pace::new(timeout, notices.len(), 0);
-    let age = |notice: &Notice| Duration::from_millis(now_unix_ms.saturating_sub(notice.unix_ms));
-    let notice_of = |id| notices.iter().find(|notice| notice.id() == id);
-    let leader = charter.map(|charter| charter.leader.id);
-    let presence = |process: &Process, ranks| Presence {
+    let timeout = metadata.as_ref().map_or(crate::DEFAULT_TIMEOUT, |metadata| metadata.timeout);
+    let intervals = Intervals::new(timeout, heartbeats.len(), 0);
+    let age = |heartbeat: &Heartbeat| Duration::from_millis(now_unix_ms.saturating_sub(heartbeat.unix_ms));
+    let heartbeat_of = |id| heartbeats.iter().find(|heartbeat| heartbeat.id() == id);
+    let leader = metadata.map(|metadata| metadata.leader.id);
+    let state_of = |process: &Process, ranks| MachineState {
         process: process.clone(),
         ranks,
         leads: leader == Some(process.id),
-        silence: notice_of(process.id).map(age),
-        step: notice_of(process.id).and_then(|notice| notice.step),
+        silence: heartbeat_of(process.id).map(age),
+        step: heartbeat_of(process.id).and_then(|heartbeat| heartbeat.step),
     };
 
-    let alive: Vec<_> = notices.iter().filter(|notice| age(notice) < pace.timeout).collect();
+    let alive: Vec<_> = heartbeats.iter().filter(|heartbeat| age(heartbeat) < intervals.timeout).collect();
     let mut machines = Vec::new();
-    for (term, (place, member)) in
-        term.iter().flat_map(|term| term.members.iter().enumerate().map(move |m| (term, m)))
+    for (epoch, (place, member)) in
+        epoch.iter().flat_map(|epoch| epoch.members.iter().enumerate().map(move |m| (epoch, m)))
     {
-        machines.push(presence(&member.process, if member.stands_by { 0..0 } else { term.ranks_of(place) }));
+        machines.push(state_of(&member.process, if member.stands_by { 0..0 } else { epoch.ranks_of(place) }));
     }
-    let is_silent = |machine: &&Presence| machine.silence.is_none_or(|silence| silence > 3 * pace.beat);
+    let is_silent =
+        |machine: &&MachineState| machine.silence.is_none_or(|silence| silence > 3 * intervals.beat);
     let missed =
         || machines.iter().filter(|machine| machine.leads || !machine.ranks.is_empty()).filter(is_silent);
     let silent = names(missed().map(|machine| &machine.process));
     let first_silent = missed().find_map(|machine| machine.ranks.clone().next());
     let is_any_member_heard = machines.iter().any(|machine| !is_silent(&machine));
-    let others = alive.iter().filter(|notice| term.is_none_or(|term| term.place_of(notice.id()).is_none()));
-    machines.extend(others.map(|notice| presence(&notice.process, 0..0)));
+    let others =
+        alive.iter().filter(|heartbeat| epoch.is_none_or(|epoch| epoch.place_of(heartbeat.id()).is_none()));
+    machines.extend(others.map(|heartbeat| state_of(&heartbeat.process, 0..0)));
 
-    let leading = alive.iter().find(|notice| Some(notice.id()) == leader);
-    let state = if !alive.iter().any(|notice| notice.until > log.committed()) {
+    let leading = alive.iter().find(|heartbeat| Some(heartbeat.id()) == leader);
+    let state = if !alive.iter().any(|heartbeat| heartbeat.until > log.committed()) {
         if log.is_finished() { State::Finished } else { State::Stopped }
-    } else if let Some(why) = leading.and_then(|notice| notice.waiting.clone()) {
+    } else if let Some(why) = leading.and_then(|heartbeat| heartbeat.waiting.clone()) {
         State::Waiting(why)
     } else if !silent.is_empty() && is_any_member_heard {
         State::Waiting(format!("for a sign of life from {silent}"))
@@ -113,16 +116,19 @@ pub async fn status(
     } else {
         State::Running
     };
-    let waited_for = term.filter(|_| matches!(state, State::Running | State::Waiting(_))).and_then(|term| {
-        let rank = first_silent.or_else(|| laggard(term, &alive))?;
-        Some((rank, term.member_with(rank)?.process.clone()))
-    });
-    Ok(Status { state, waited_for, machines, term: term.cloned(), log })
+    let waited_for =
+        epoch.filter(|_| matches!(state, State::Running | State::Waiting(_))).and_then(|epoch| {
+            let rank = first_silent.or_else(|| laggard(epoch, &alive))?;
+            Some((rank, epoch.member_with(rank)?.process.clone()))
+        });
+    Ok(Status { state, waited_for, machines, epoch: epoch.cloned(), log })
 }
 
 /// The machine that is furthest behind is at the end of any chain of waiting, so it knows best. If it waits for
 /// nobody while others wait for it, they name the rank.
-fn laggard(term: &Term, notices: &[&Notice]) -> Option<Rank> {
-    let waiting = notices.iter().filter(|notice| notice.epoch == term.number && notice.waiting_for.is_some());
-    waiting.min_by_key(|notice| notice.step)?.waiting_for
+fn laggard(epoch: &Epoch, heartbeats: &[&Heartbeat]) -> Option<Rank> {
+    let waiting = heartbeats
+        .iter()
+        .filter(|heartbeat| heartbeat.epoch == epoch.number && heartbeat.waiting_for.is_some());
+    waiting.min_by_key(|heartbeat| heartbeat.step)?.waiting_for
 }

@@ -3,9 +3,9 @@
 use ranvier_plan::Rank;
 use serde::{Deserialize, Serialize};
 
-use crate::Effort;
+use crate::PhaseTimes;
 
-/// Times are by rank, in microseconds, and mean what they do in [`Effort`]. Counts are over all ranks.
+/// Times are by rank, in microseconds, and mean what they do in [`PhaseTimes`]. Counts are over all ranks.
 /// The ranks of a machine that stood by have zeros, or nothing if no working machine comes after it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -41,33 +41,39 @@ impl Timing {
     }
 
     /// Of consecutive ranks from the `first`.
-    pub(crate) fn from_efforts(first: Rank, efforts: &[Effort]) -> Self {
+    pub(crate) fn from_phase_times(first: Rank, phase_times: &[PhaseTimes]) -> Self {
         let in_us = |time_s: f64| (time_s * 1e6).round() as u64;
-        let times = |of: fn(&Effort) -> f64| efforts.iter().map(|effort| in_us(of(effort))).collect();
-        let by_peer = |of: fn(&Effort) -> &[(Rank, f64)]| {
-            let lists = (first..).zip(efforts.iter().map(of));
+        let times = |of: fn(&PhaseTimes) -> f64| {
+            phase_times.iter().map(|phase_times| in_us(of(phase_times))).collect()
+        };
+        let by_peer = |of: fn(&PhaseTimes) -> &[(Rank, f64)]| {
+            let lists = (first..).zip(phase_times.iter().map(of));
             lists.flat_map(move |(rank, list)| {
                 list.iter().map(move |&(peer, time_s)| (rank, peer, in_us(time_s)))
             })
         };
-        let built = efforts.iter().any(|effort| effort.build_s > 0.0);
+        let built = phase_times.iter().any(|phase_times| phase_times.build_s > 0.0);
         Self {
             unix_ms: 0,
-            build_us: if built { times(|effort| effort.build_s) } else { Vec::new() },
-            update_us: times(|effort| effort.update_s),
-            deliver_us: times(|effort| effort.deliver_s),
-            exchange_us: times(|effort| effort.exchange_s),
-            wait_us: times(|effort| effort.wait_s),
-            commit_us: times(|effort| effort.commit_s),
-            queued_us: times(|effort| effort.queued_s),
-            awaited_us: by_peer(|effort| &effort.awaited_s).collect(),
-            round_trips_us: by_peer(|effort| &effort.round_trips_s)
+            build_us: if built { times(|phase_times| phase_times.build_s) } else { Vec::new() },
+            update_us: times(|phase_times| phase_times.update_s),
+            deliver_us: times(|phase_times| phase_times.deliver_s),
+            exchange_us: times(|phase_times| phase_times.exchange_s),
+            wait_us: times(|phase_times| phase_times.wait_s),
+            commit_us: times(|phase_times| phase_times.commit_s),
+            queued_us: times(|phase_times| phase_times.queued_s),
+            awaited_us: by_peer(|phase_times| &phase_times.awaited_s).collect(),
+            round_trips_us: by_peer(|phase_times| &phase_times.round_trips_s)
                 .filter(|(rank, peer, _)| rank < peer)
                 .collect(),
-            synaptic_events: efforts.iter().map(|effort| effort.synaptic_events).sum(),
-            messages: efforts.iter().map(|effort| effort.messages).sum(),
-            synapses: efforts.iter().map(|effort| effort.synapses).sum(),
-            peak_rss_bytes: efforts.iter().map(|effort| effort.peak_rss_bytes).max().unwrap_or(0),
+            synaptic_events: phase_times.iter().map(|phase_times| phase_times.synaptic_events).sum(),
+            messages: phase_times.iter().map(|phase_times| phase_times.messages).sum(),
+            synapses: phase_times.iter().map(|phase_times| phase_times.synapses).sum(),
+            peak_rss_bytes: phase_times
+                .iter()
+                .map(|phase_times| phase_times.peak_rss_bytes)
+                .max()
+                .unwrap_or(0),
         }
     }
 

@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use ranvier_model::{Model, ModelError, Network, NeuronId, Spike, Step, TimeGrid};
-use ranvier_store::{Commit, Epoch, Event, History, LogSummary, Query, Reader, Roster, Store, StoreError};
+use ranvier_store::{
+    Commit, EpochRecord, Event, History, LogSummary, Query, Reader, Roster, Store, StoreError,
+};
 use serde_json::{Value, json};
 
 /// A fixed part of a run. It reads the same each time, also while the run goes on.
@@ -53,7 +55,7 @@ impl Excerpt {
     }
 
     /// The epoch with which the whole run began.
-    pub(crate) async fn first_epoch(&self) -> Result<Option<Epoch>, StoreError> {
+    pub(crate) async fn first_epoch(&self) -> Result<Option<EpochRecord>, StoreError> {
         self.store.epoch(&self.log, 1).await
     }
 

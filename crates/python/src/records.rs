@@ -1,8 +1,8 @@
 //! What Python is told of the log's records. The store's own types stay free to change.
 
-use ranvier_epoch::{Term, Timing};
+use ranvier_epoch::{Epoch, Timing};
 use ranvier_model::Step;
-use ranvier_store::{Commit, Epoch, Genesis, History, Roster, StoreError};
+use ranvier_store::{Commit, Genesis, History, Roster, StoreError};
 use serde::Serialize;
 
 #[derive(Serialize)]
@@ -37,19 +37,19 @@ pub struct EpochRecord {
 }
 
 impl EpochRecord {
-    pub fn of(epoch: &Epoch) -> Result<Self, StoreError> {
-        let term = Term::of(epoch)?;
-        let standing_by = term.members.iter().filter(|member| member.stands_by);
+    pub fn of(epoch: &ranvier_store::EpochRecord) -> Result<Self, StoreError> {
+        let epoch = Epoch::of(epoch)?;
+        let standing_by = epoch.members.iter().filter(|member| member.stands_by);
         Ok(Self {
-            number: term.number,
-            start: term.start,
-            ranks: term.ranks(),
-            hosts: term.members.iter().map(|member| member.process.host.clone()).collect(),
-            working_machines: term.workers().count(),
-            working_ranks: term.working_ranks().count(),
+            number: epoch.number,
+            start: epoch.start,
+            ranks: epoch.ranks(),
+            hosts: epoch.members.iter().map(|member| member.process.host.clone()).collect(),
+            working_machines: epoch.workers().count(),
+            working_ranks: epoch.working_ranks().count(),
             standing_by: standing_by.map(|member| member.process.host.clone()).collect(),
-            reason: term.charter.reason,
-            unix_ms: term.charter.unix_ms,
+            reason: epoch.metadata.reason,
+            unix_ms: epoch.metadata.unix_ms,
         })
     }
 }
@@ -83,10 +83,11 @@ pub struct Phases {
 }
 
 impl Phases {
-    pub fn of(history: &History, epoch: u64) -> Result<Self, StoreError> {
-        let term = history.epochs().iter().find(|it| it.number == epoch).map(Term::of).transpose()?;
-        let mut sums = Self { ranks: term.iter().flat_map(Term::working_ranks).collect(), ..Self::default() };
-        for timing in history.commits().iter().filter(|it| it.epoch == epoch).map(Timing::of) {
+    pub fn of(history: &History, number: u64) -> Result<Self, StoreError> {
+        let epoch = history.epochs().iter().find(|it| it.number == number).map(Epoch::of).transpose()?;
+        let mut sums =
+            Self { ranks: epoch.iter().flat_map(Epoch::working_ranks).collect(), ..Self::default() };
+        for timing in history.commits().iter().filter(|it| it.epoch == number).map(Timing::of) {
             let add = |sums_s: &mut Vec<f64>, times_us: Vec<u64>| {
                 sums_s.resize(sums.ranks.len(), 0.0);
                 for (sum_s, &rank) in sums_s.iter_mut().zip(&sums.ranks) {

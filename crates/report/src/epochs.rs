@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use ranvier_epoch::{Member, Term, Timing};
+use ranvier_epoch::{Epoch, Member, Timing};
 use ranvier_export::Excerpt;
 use ranvier_model::Step;
 use ranvier_store::{Commit, History};
@@ -16,8 +16,8 @@ const MOST_POINTS: usize = 2000;
 const LONGEST_IDLE_MS: u64 = 120_000;
 
 /// An epoch that had members, with its commits.
-pub struct Stint<'a> {
-    pub term: &'a Term,
+pub struct EpochSpan<'a> {
+    pub epoch: &'a Epoch,
     pub commits: &'a [Commit],
     cause: Cause,
 }
@@ -31,41 +31,44 @@ enum Cause {
     Replanning,
 }
 
-impl<'a> Stint<'a> {
-    pub fn all(terms: &'a [Term], history: &'a History) -> Vec<Self> {
-        let mut stints = Vec::<Self>::new();
-        for term in terms.iter().filter(|term| !term.members.is_empty()) {
+impl<'a> EpochSpan<'a> {
+    pub fn all(epochs: &'a [Epoch], history: &'a History) -> Vec<Self> {
+        let mut spans = Vec::<Self>::new();
+        for epoch in epochs.iter().filter(|epoch| !epoch.members.is_empty()) {
             let stays = |old: &Member| {
-                term.members.iter().any(|new| (new.process.id, new.crew) == (old.process.id, old.crew))
+                epoch
+                    .members
+                    .iter()
+                    .any(|new| (new.process.id, new.restarts) == (old.process.id, old.restarts))
             };
-            let cause = match stints.last() {
+            let cause = match spans.last() {
                 None => Cause::Launch,
-                Some(last) if term.start >= last.term.until => Cause::Extension,
+                Some(last) if epoch.start >= last.epoch.until => Cause::Extension,
                 // An epoch in between means that the leader was lost.
-                Some(last) if last.term.number + 1 == term.number && last.term.workers().all(stays) => {
+                Some(last) if last.epoch.number + 1 == epoch.number && last.epoch.workers().all(stays) => {
                     Cause::Replanning
                 }
                 Some(_) => Cause::Recovery,
             };
             let first_of = |epoch| history.commits().partition_point(|commit| commit.epoch < epoch);
-            let commits = &history.commits()[first_of(term.number)..first_of(term.number + 1)];
-            stints.push(Self { term, commits, cause });
+            let commits = &history.commits()[first_of(epoch.number)..first_of(epoch.number + 1)];
+            spans.push(Self { epoch, commits, cause });
         }
-        stints
+        spans
     }
 
     /// The few that simulated most, in their order, each with whether it is the very longest.
-    pub fn longest(stints: &[Self]) -> Vec<(&Self, bool)> {
-        let mut stints: Vec<_> = stints.iter().filter(|stint| !stint.commits.is_empty()).collect();
-        stints.sort_by_key(|stint| Reverse(stint.end() - stint.term.start));
-        let longest = stints.into_iter().take(MOST_EPOCHS_IN_DETAIL).enumerate();
-        let mut longest: Vec<_> = longest.map(|(place, stint)| (stint, place == 0)).collect();
-        longest.sort_by_key(|(stint, _)| stint.term.number);
+    pub fn longest(spans: &[Self]) -> Vec<(&Self, bool)> {
+        let mut spans: Vec<_> = spans.iter().filter(|span| !span.commits.is_empty()).collect();
+        spans.sort_by_key(|span| Reverse(span.end() - span.epoch.start));
+        let longest = spans.into_iter().take(MOST_EPOCHS_IN_DETAIL).enumerate();
+        let mut longest: Vec<_> = longest.map(|(place, span)| (span, place == 0)).collect();
+        longest.sort_by_key(|(span, _)| span.epoch.number);
         longest
     }
 
     fn end(&self) -> Step {
-        self.commits.last().map_or(self.term.start, Commit::end)
+        self.commits.last().map_or(self.epoch.start, Commit::end)
     }
 }
 
@@ -102,32 +105,32 @@ struct Row {
 }
 
 impl Epochs {
-    pub fn of(stints: &[Stint], excerpt: &Excerpt) -> Self {
+    pub fn of(spans: &[EpochSpan], excerpt: &Excerpt) -> Self {
         let (mut rows, mut progress, mut line) = (Vec::new(), Vec::new(), TimeLine::default());
         let mut last_commit_ms = None;
-        for stint @ &Stint { term, commits, cause } in stints {
+        for span @ &EpochSpan { epoch, commits, cause } in spans {
             let idle_from_s = line.seconds();
-            let began_s = line.advance(term.charter.unix_ms, LONGEST_IDLE_MS);
+            let began_s = line.advance(epoch.metadata.unix_ms, LONGEST_IDLE_MS);
             let first = commits.first().map(Timing::of);
             let build_s = first.as_ref().map(Timing::build_s);
             let gap_ms = first.zip(last_commit_ms).map(|(first, last)| first.unix_ms.saturating_sub(last));
-            let capacities = term.workers().map(|member| &member.capacity);
+            let capacities = epoch.workers().map(|member| &member.capacity);
             rows.push(Row {
-                number: term.number,
+                number: epoch.number,
                 cause,
-                reason: term.charter.reason.clone(),
-                unix_ms: term.charter.unix_ms,
-                from_ms: excerpt.ms(term.start),
-                to_ms: excerpt.ms(stint.end()),
-                machines: term.workers().count(),
-                standing_by: term.members.len() - term.workers().count(),
-                ranks: term.working_ranks().count(),
+                reason: epoch.metadata.reason.clone(),
+                unix_ms: epoch.metadata.unix_ms,
+                from_ms: excerpt.ms(epoch.start),
+                to_ms: excerpt.ms(span.end()),
+                machines: epoch.workers().count(),
+                standing_by: epoch.members.len() - epoch.workers().count(),
+                ranks: epoch.working_ranks().count(),
                 threads: capacities.map(|it| u64::from(it.ranks) * u64::from(it.threads)).sum(),
                 build_s,
                 gap_s: gap_ms.map(|ms| ms as f64 / 1e3),
                 idle_s: [idle_from_s, began_s + build_s.unwrap_or(0.0)],
             });
-            progress.push((began_s, excerpt.ms(term.start)));
+            progress.push((began_s, excerpt.ms(epoch.start)));
             for commit in commits {
                 let unix_ms = Timing::of(commit).unix_ms;
                 progress.push((line.advance(unix_ms, u64::MAX), excerpt.ms(commit.end())));

@@ -14,7 +14,7 @@ mod tests;
 mod waits;
 mod wiring;
 
-use ranvier_epoch::{Member, Term};
+use ranvier_epoch::{Epoch, Member};
 use ranvier_export::Excerpt;
 use ranvier_model::ModelError;
 use ranvier_store::{History, StoreError};
@@ -48,16 +48,16 @@ pub enum ReportError {
 /// The page. Its raster and rates are those of the excerpt, and all else is about the whole `history`.
 pub async fn page(excerpt: &Excerpt, history: &History) -> Result<String, ReportError> {
     let network = excerpt.network()?;
-    let terms = history.epochs().iter().map(Term::of).collect::<Result<Vec<_>, _>>()?;
-    let stints = epochs::Stint::all(&terms, history);
+    let epochs = history.epochs().iter().map(Epoch::of).collect::<Result<Vec<_>, _>>()?;
+    let spans = epochs::EpochSpan::all(&epochs, history);
     let report = json!({
         "summary": summary::Summary::of(excerpt, history, &network),
         "raster": raster::Raster::of(excerpt).await?,
         "rates": rates::Rates::of(excerpt).await?,
         "wiring": wiring::Wiring::of(excerpt, &network),
-        "ranks": ranks::Ranks::of_longest(&stints),
-        "waits": waits::Waits::of_longest(&stints),
-        "epochs": epochs::Epochs::of(&stints, excerpt),
+        "ranks": ranks::Ranks::of_longest(&spans),
+        "waits": waits::Waits::of_longest(&spans),
+        "epochs": epochs::Epochs::of(&spans, excerpt),
     });
     Ok(format!(
         include_str!("../page/page.html"),
@@ -74,8 +74,8 @@ fn rounded(number: f64) -> f64 {
 }
 
 /// A machine's host, with its process id if several have that host.
-fn name_of(Member { process, .. }: &Member, term: &Term) -> String {
-    let on_that_host = term.members.iter().filter(|member| member.process.host == process.host);
+fn name_of(Member { process, .. }: &Member, epoch: &Epoch) -> String {
+    let on_that_host = epoch.members.iter().filter(|member| member.process.host == process.host);
     if on_that_host.count() > 1 { process.to_string() } else { process.host.clone() }
 }
 

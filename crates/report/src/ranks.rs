@@ -1,9 +1,9 @@
 //! Where each rank's time went. A rank's number means something only within an epoch.
 
-use ranvier_epoch::{Term, Timing};
+use ranvier_epoch::{Epoch, Timing};
 use serde::Serialize;
 
-use crate::epochs::Stint;
+use crate::epochs::EpochSpan;
 use crate::{name_of, rounded};
 
 const MOST_NAMES: usize = 4;
@@ -34,15 +34,15 @@ struct Bar {
 
 impl Ranks {
     /// For the epochs that simulated most, in their order.
-    pub fn of_longest(stints: &[Stint]) -> Vec<Self> {
-        let of = |(stint, longest): (&Stint, bool)| {
-            Self::of(stint.term, stint.commits.iter().map(Timing::of), longest)
+    pub fn of_longest(spans: &[EpochSpan]) -> Vec<Self> {
+        let of = |(span, longest): (&EpochSpan, bool)| {
+            Self::of(span.epoch, span.commits.iter().map(Timing::of), longest)
         };
-        Stint::longest(stints).into_iter().map(of).collect()
+        EpochSpan::longest(spans).into_iter().map(of).collect()
     }
 
-    pub fn of(term: &Term, timings: impl Iterator<Item = Timing>, longest: bool) -> Self {
-        let mut times_s = vec![[0.0; 5]; term.ranks() as usize];
+    pub fn of(epoch: &Epoch, timings: impl Iterator<Item = Timing>, longest: bool) -> Self {
+        let mut times_s = vec![[0.0; 5]; epoch.ranks() as usize];
         for Timing { update_us, deliver_us, exchange_us, wait_us, commit_us, .. } in timings {
             for (phase, by_rank) in
                 [update_us, deliver_us, exchange_us, wait_us, commit_us].into_iter().enumerate()
@@ -51,21 +51,21 @@ impl Ranks {
             }
         }
 
-        let working: Vec<_> = term.working_ranks().map(|rank| rank as usize).collect();
+        let working: Vec<_> = epoch.working_ranks().map(|rank| rank as usize).collect();
         let busy_s = |&rank: &usize| times_s[rank][0] + times_s[rank][1];
         let neighbours = working.chunks(working.len().div_ceil(MOST_BARS).max(1));
         let busiest = neighbours
             .filter_map(|ranks| ranks.iter().copied().max_by(|a, b| busy_s(a).total_cmp(&busy_s(b))));
         let bars: Vec<_> = busiest.map(|rank| Bar { rank, phases_s: times_s[rank].map(rounded) }).collect();
-        let hosts = bars.iter().map(|bar| term.member_with(bar.rank as u32).map(|member| &member.process));
+        let hosts = bars.iter().map(|bar| epoch.member_with(bar.rank as u32).map(|member| &member.process));
         let hosts: Vec<_> = hosts.flatten().enumerate().collect();
         let machines = hosts.chunk_by(|a, b| a.1.id == b.1.id).filter_map(<[_]>::last);
         let mean_s =
             |phase: usize| times_s.iter().map(|sums| sums[phase]).sum::<f64>() / working.len() as f64;
-        let standing_by = || term.members.iter().filter(|member| member.stands_by);
-        let first_names = standing_by().take(MOST_NAMES).map(|member| name_of(member, term));
+        let standing_by = || epoch.members.iter().filter(|member| member.stands_by);
+        let first_names = standing_by().take(MOST_NAMES).map(|member| name_of(member, epoch));
         Self {
-            epoch: term.number,
+            epoch: epoch.number,
             ranks: working.len(),
             longest,
             mean_s: std::array::from_fn(mean_s),

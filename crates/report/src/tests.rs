@@ -2,30 +2,30 @@
 
 use std::iter;
 
-use ranvier_epoch::{Term, Timing};
+use ranvier_epoch::{Epoch, Timing};
 use serde_json::{Value, from_value, json};
 
 use crate::ranks::Ranks;
 use crate::waits::Waits;
 
 /// The machines are called `host0`, `host1` and so on.
-fn term(machines: usize, ranks_each: u32, standing_by: &[usize]) -> Term {
+fn epoch(machines: usize, ranks_each: u32, standing_by: &[usize]) -> Epoch {
     let process = |id| json!({"id": id, "host": format!("host{id}"), "pid_space": "", "pid": 1});
     let member = |id| {
         let capacity = json!({"ranks": ranks_each, "threads": 1, "cores": 8, "memory_bytes": 0, "speed": 1});
         let listeners = json!({"ip": "127.0.0.1", "ports": []});
         from_value(json!({"process": process(id), "capacity": capacity, "listeners": listeners, "crew": 0}))
     };
-    let charter = json!({"leader": process(0), "reason": "", "unix_ms": 0, "timeout": [8, 0]});
+    let metadata = json!({"leader": process(0), "reason": "", "unix_ms": 0, "timeout": [8, 0]});
     let members = (0..machines).map(|id| member(id).unwrap()).collect();
-    let mut term =
-        Term { number: 1, start: 0, until: 1, window: 1, members, charter: from_value(charter).unwrap() };
-    standing_by.iter().for_each(|&place| term.members[place].stands_by = true);
-    term
+    let mut epoch =
+        Epoch { number: 1, start: 0, until: 1, window: 1, members, metadata: from_value(metadata).unwrap() };
+    standing_by.iter().for_each(|&place| epoch.members[place].stands_by = true);
+    epoch
 }
 
 /// The second of four machines with two ranks each stood by, and so did the last. The third was slow.
-fn with_a_slow_machine() -> (Term, Timing) {
+fn with_a_slow_machine() -> (Epoch, Timing) {
     let timing = Timing {
         update_us: vec![200, 200, 0, 0, 900, 900],
         wait_us: vec![800, 800, 0, 0, 100, 100],
@@ -34,13 +34,13 @@ fn with_a_slow_machine() -> (Term, Timing) {
         round_trips_us: vec![(0, 4, 1000), (1, 5, 3000)],
         ..Timing::default()
     };
-    (term(4, 2, &[1, 3]), timing)
+    (epoch(4, 2, &[1, 3]), timing)
 }
 
 #[test]
 fn machines_that_stand_by_have_no_bars_and_count_in_no_mean() {
-    let (term, timing) = with_a_slow_machine();
-    let ranks = json!(Ranks::of(&term, iter::once(timing), true));
+    let (epoch, timing) = with_a_slow_machine();
+    let ranks = json!(Ranks::of(&epoch, iter::once(timing), true));
     let bars: Vec<_> = ranks["bars"].as_array().unwrap().iter().map(|bar| &bar["rank"]).collect();
     assert_eq!(bars, [0, 1, 4, 5]);
     assert!((ranks["mean_s"][0].as_f64().unwrap() - 550e-6).abs() < 1e-12);
@@ -50,8 +50,8 @@ fn machines_that_stand_by_have_no_bars_and_count_in_no_mean() {
 
 #[test]
 fn waiting_is_summed_by_machine_and_over_windows() {
-    let (term, timing) = with_a_slow_machine();
-    let waits = json!(Waits::of(&term, iter::repeat_n(timing, 3), true));
+    let (epoch, timing) = with_a_slow_machine();
+    let waits = json!(Waits::of(&epoch, iter::repeat_n(timing, 3), true));
     assert_eq!(waits["bands"], json!([["host0", 0], ["host2", 4]]));
     assert_eq!(waits["cells"], json!([[0, 0, 0.4], [0, 1, 0.4], [1, 0, 0.05]]));
     assert_eq!([&waits["wait_share"], &waits["named_share"]], [0.45, 0.9444]);
@@ -79,7 +79,7 @@ fn waits_of_a_thousand_ranks(machines: usize) -> Value {
             .collect(),
         ..Timing::default()
     };
-    json!(Waits::of(&term(machines, ranks_each, &[]), iter::once(timing), true))
+    json!(Waits::of(&epoch(machines, ranks_each, &[]), iter::once(timing), true))
 }
 
 #[test]

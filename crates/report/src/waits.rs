@@ -4,11 +4,11 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use ranvier_epoch::{Term, Timing};
+use ranvier_epoch::{Epoch, Timing};
 use ranvier_plan::Rank;
 use serde::Serialize;
 
-use crate::epochs::Stint;
+use crate::epochs::EpochSpan;
 use crate::{name_of, rounded};
 
 /// The matrix merges neighbours beyond this many rows. The tables never do, so they name the very party.
@@ -67,21 +67,21 @@ struct Link {
 
 impl Waits {
     /// For the epochs that simulated most, in their order.
-    pub fn of_longest(stints: &[Stint]) -> Vec<Self> {
-        let of = |(stint, longest): (&Stint, bool)| {
-            Self::of(stint.term, stint.commits.iter().map(Timing::of), longest)
+    pub fn of_longest(spans: &[EpochSpan]) -> Vec<Self> {
+        let of = |(span, longest): (&EpochSpan, bool)| {
+            Self::of(span.epoch, span.commits.iter().map(Timing::of), longest)
         };
-        Stint::longest(stints).into_iter().map(of).collect()
+        EpochSpan::longest(spans).into_iter().map(of).collect()
     }
 
-    pub fn of(term: &Term, timings: impl Iterator<Item = Timing>, longest: bool) -> Self {
-        let mut totals = Totals::new(term);
+    pub fn of(epoch: &Epoch, timings: impl Iterator<Item = Timing>, longest: bool) -> Self {
+        let mut totals = Totals::new(epoch);
         timings.for_each(|timing| totals.add(&timing));
         let (bands, cells) = totals.matrix();
         let mut links = totals.links();
         links.sort_by(|a, b| b.mean_ms.total_cmp(&a.mean_ms));
         Self {
-            epoch: term.number,
+            epoch: epoch.number,
             longest,
             by_machine: totals.by_machine,
             parties: totals.parties.len(),
@@ -125,13 +125,13 @@ struct RoundTrips {
 }
 
 impl Totals {
-    fn new(term: &Term) -> Self {
+    fn new(epoch: &Epoch) -> Self {
         let party = |name, ranks| Party { name, ranks, ..Party::default() };
-        let by_machine = term.workers().count() > 1;
+        let by_machine = epoch.workers().count() > 1;
         let parties = if by_machine {
-            term.workers_with_ranks().map(|(member, ranks)| party(name_of(member, term), ranks)).collect()
+            epoch.workers_with_ranks().map(|(member, ranks)| party(name_of(member, epoch), ranks)).collect()
         } else {
-            term.working_ranks().map(|rank| party(format!("rank {rank}"), rank..rank + 1)).collect()
+            epoch.working_ranks().map(|rank| party(format!("rank {rank}"), rank..rank + 1)).collect()
         };
         Self { by_machine, parties, awaited_us: BTreeMap::new(), round_trips: BTreeMap::new() }
     }

@@ -1,5 +1,5 @@
-//! What a process and its parent say to each other: first a [`Setup`], then orders down and [`News`] up.
-//! An order that is `None` only shows that the parent lives.
+//! What a process and its parent say to each other: first a [`Setup`], then commands down and [`Message`] up.
+//! A command that is `None` only shows that the parent lives.
 
 use std::ffi::OsString;
 use std::io;
@@ -10,14 +10,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{SinkExt, StreamExt};
-use ranvier_epoch::{Order, Report};
+use ranvier_epoch::{Command, RankEvent};
 use ranvier_model::Network;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
 
-use crate::pulse::Pulse;
+use crate::heartbeat::RankHeartbeat;
 use crate::resources::Resources;
 use crate::trace::RankTrace;
 
@@ -44,22 +44,22 @@ pub struct Setup {
 
 /// What a process tells its parent.
 #[derive(Debug, Serialize, Deserialize)]
-pub enum News {
+pub enum Message {
     /// On behalf of all the ranks that it answers for.
-    Report(Report),
+    Event(RankEvent),
     /// That it lives, and how its ranks fare once they are all built.
-    Beat(Option<Pulse>),
+    Heartbeat(Option<RankHeartbeat>),
     /// What one of its ranks did in a window, if ranks are traced.
     Trace(RankTrace),
 }
 
-/// One rank, or the tree of processes over several. Both take the same orders and give the same news.
-pub trait Team {
+/// One rank, or the tree of processes over several. Both take the same commands and send the same messages.
+pub trait Worker {
     /// Never blocks.
-    fn order(&mut self, order: Order);
+    fn command(&mut self, command: Command);
 
-    /// Waits for the next news. Dropping the future loses nothing.
-    async fn news(&mut self) -> News;
+    /// Waits for the next message. Dropping the future loses nothing.
+    async fn next_message(&mut self) -> Message;
 }
 
 /// A machine's window can be larger than four bytes can count.
@@ -68,9 +68,9 @@ fn codec() -> LengthDelimitedCodec {
 }
 
 /// The receiving end of a stream of messages.
-pub struct Inbox<R>(FramedRead<R, LengthDelimitedCodec>);
+pub struct MessageReader<R>(FramedRead<R, LengthDelimitedCodec>);
 
-impl<R: AsyncRead + Unpin> Inbox<R> {
+impl<R: AsyncRead + Unpin> MessageReader<R> {
     pub fn new(reader: R) -> Self {
         Self(FramedRead::new(reader, codec()))
     }
@@ -82,9 +82,9 @@ impl<R: AsyncRead + Unpin> Inbox<R> {
 }
 
 /// The sending end of a stream of messages.
-pub struct Outbox<W>(FramedWrite<W, LengthDelimitedCodec>);
+pub struct MessageWriter<W>(FramedWrite<W, LengthDelimitedCodec>);
 
-impl<W: AsyncWrite + Unpin> Outbox<W> {
+impl<W: AsyncWrite + Unpin> MessageWriter<W> {
     pub fn new(writer: W) -> Self {
         Self(FramedWrite::new(writer, codec()))
     }

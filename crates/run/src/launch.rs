@@ -18,8 +18,8 @@ use ranvier_store::Store;
 use tokio::sync::watch;
 
 use crate::control::Setup;
-use crate::crew::ProcessCrew;
-use crate::node::{Node, desertion};
+use crate::local_ranks::RankProcesses;
+use crate::node::{Node, missing_nodes_error};
 use crate::resources::{Layout, Resources};
 use crate::trace::TraceFile;
 use crate::windows::window_steps;
@@ -117,7 +117,7 @@ impl Launch {
             command: self.command.clone(),
             slots: 0..self.layout.ranks,
         };
-        let mut recruits = node.map(|node| node.recruits);
+        let mut externals = node.map(|node| node.externals);
         let experiment = Experiment { model, network, seed: self.seed, numerics: NUMERICS_VERSION, parent };
         let (lacking, lack) = watch::channel(None);
         let mut on_event = |event: Event| {
@@ -130,15 +130,22 @@ impl Launch {
         loop {
             let trace = self.trace.as_deref().map(TraceFile::create).transpose().map_err(Error::Refused)?;
             let host = self.host(&setup.resources, &addresses[..tried])?;
-            let mut crew = ProcessCrew::start(setup.clone(), recruits.take(), trace)?;
-            let taking_part =
-                take_part(&store, &experiment, &settings, &host, &mut crew, &mut interrupts, &mut on_event);
+            let mut local_ranks = RankProcesses::start(setup.clone(), externals.take(), trace)?;
+            let taking_part = take_part(
+                &store,
+                &experiment,
+                &settings,
+                &host,
+                &mut local_ranks,
+                &mut interrupts,
+                &mut on_event,
+            );
             let shared = tokio::select! {
                 outcome = taking_part => match outcome {
                     Err(shared @ ranvier_epoch::Error::SharedAddress { .. }) => shared,
                     outcome => return Ok(outcome?),
                 },
-                error = desertion(lack.clone(), settings.timeout), if carrier == Carrier::Mpi => return Err(error),
+                error = missing_nodes_error(lack.clone(), settings.timeout), if carrier == Carrier::Mpi => return Err(error),
             };
             // The machine joins again as a new one, with its next address.
             tried += 1;

@@ -25,12 +25,12 @@ pub struct Node {
     pub(crate) count: u32,
     /// Stands for the job and the node. Nothing listens there.
     pub(crate) ip: IpAddr,
-    pub(crate) recruits: Vec<Recruit>,
+    pub(crate) externals: Vec<ExternalRank>,
 }
 
 /// A rank that is running already, and waits for its setup.
 #[derive(Debug)]
-pub struct Recruit {
+pub struct ExternalRank {
     pub socket: UnixStream,
     pub pid: u32,
 }
@@ -38,7 +38,7 @@ pub struct Recruit {
 impl Node {
     /// Takes the numbers of machines and ranks from the job.
     pub(crate) fn shape(&self, Launch { layout, cluster, .. }: &mut Launch) -> Result<(), Error> {
-        let ranks = self.recruits.len() as u32;
+        let ranks = self.externals.len() as u32;
         if ![1, ranks].contains(&layout.ranks) || ![1, self.count].contains(&layout.machines) || cluster.spare
         {
             return Err(Error::Refused(format!(
@@ -54,7 +54,7 @@ impl Node {
 }
 
 /// Ends when the run has lacked machines for too long. None can join an MPI job, so waiting only costs its hours.
-pub async fn desertion(mut lack: watch::Receiver<Option<String>>, timeout: Duration) -> Error {
+pub async fn missing_nodes_error(mut lack: watch::Receiver<Option<String>>, timeout: Duration) -> Error {
     loop {
         lack.wait_for(Option::is_some).await.ok();
         tokio::select! {

@@ -1,13 +1,13 @@
 //! How a run stands, seen from outside. Scripts rely on these fields' names.
 
-use ranvier_epoch::{Presence, State};
+use ranvier_epoch::{MachineState, State};
 use ranvier_plan::Rank;
 use ranvier_store::Store;
 use serde::Serialize;
 
 use crate::{Error, Results, host};
 
-/// One look at the log and at the machines' notices.
+/// One look at the log and at the machines' heartbeats.
 #[derive(Clone, Debug, Serialize)]
 pub struct Status {
     /// What is committed.
@@ -67,7 +67,7 @@ impl Status {
             State::Finished => ("finished", None),
             State::Stopped => ("stopped", None),
         };
-        let machine = |Presence { process, ranks, leads, silence, step }| MachineStatus {
+        let machine = |MachineState { process, ranks, leads, silence, step }| MachineStatus {
             host: process.host,
             pid: process.pid,
             first_rank: ranks.start,
@@ -78,19 +78,19 @@ impl Status {
         };
         let (waiting_for_rank, waiting_for_machine) =
             seen.waited_for.map(|(rank, on)| (rank, on.to_string())).unzip();
-        let term = seen.term.as_ref();
+        let epoch = seen.epoch.as_ref();
         Ok(Self {
             results: Results::of(&seen.log),
             state,
             waiting,
             waiting_for_rank,
             waiting_for_machine,
-            until_ms: term.map(|term| ms(term.until)),
-            machines_wanted: term.map_or(0, |term| term.charter.machines_wanted),
-            machines_used: term.map_or(0, |term| term.members.len()),
-            working_machines: term.map_or(0, |term| term.workers().count()),
-            working_ranks: term.map_or(0, |term| term.working_ranks().count()),
-            epoch_reason: term.map(|term| term.charter.reason.clone()),
+            until_ms: epoch.map(|epoch| ms(epoch.until)),
+            machines_wanted: epoch.map_or(0, |epoch| epoch.metadata.machines_wanted),
+            machines_used: epoch.map_or(0, |epoch| epoch.members.len()),
+            working_machines: epoch.map_or(0, |epoch| epoch.workers().count()),
+            working_ranks: epoch.map_or(0, |epoch| epoch.working_ranks().count()),
+            epoch_reason: epoch.map(|epoch| epoch.metadata.reason.clone()),
             machines: seen.machines.into_iter().map(machine).collect(),
         })
     }

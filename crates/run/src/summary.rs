@@ -1,7 +1,7 @@
 //! What a run has come to, and what a launch cost. Scripts rely on these fields' names.
 
 use indexmap::IndexMap;
-use ranvier_epoch::{Ending, Outcome, Term, Timing};
+use ranvier_epoch::{Ending, Epoch, Outcome, Timing};
 use ranvier_model::Digest;
 use ranvier_store::LogSummary;
 use serde::Serialize;
@@ -108,8 +108,8 @@ impl Summary {
     pub fn of(Outcome { ending, log, cost }: &Outcome) -> Self {
         let simulated_ms = log.genesis().time_grid().ms(cost.steps);
         let all_s = cost.update_s + cost.deliver_s + cost.exchange_s + cost.wait_s + cost.commit_s;
-        let term = log.epoch_with_members().and_then(|epoch| Term::of(epoch).ok());
-        let workers = || term.iter().flat_map(Term::workers);
+        let epoch = log.epoch_with_members().and_then(|epoch| Epoch::of(epoch).ok());
+        let workers = || epoch.iter().flat_map(Epoch::workers);
         Self {
             working_machines: workers().count(),
             working_ranks: workers().map(|member| member.capacity.ranks).sum(),

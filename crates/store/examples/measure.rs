@@ -8,7 +8,7 @@ use std::error::Error;
 use std::time::{Duration, Instant};
 
 use ranvier_model::{Dynamics, Network, Population, Spike, Step};
-use ranvier_store::{Appended, Epoch, Genesis, Member, Query, RankWindow, Record, Store};
+use ranvier_store::{Appended, EpochRecord, Genesis, Member, Query, RankWindow, Record, Store};
 use serde_json::Value;
 
 const WINDOW_STEPS: Step = 1_000;
@@ -58,7 +58,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
 
 async fn write(store: &Store, network: &Network, windows: Step) -> Result<(), Box<dyn Error>> {
     let mut history = store.found(Genesis::new(Value::Null, network, 0, 0)).await?;
-    let epoch = Epoch {
+    let epoch = EpochRecord {
         number: 1,
         leader: "measure".into(),
         members: vec![Member { name: "measure".into(), details: Value::Null }],

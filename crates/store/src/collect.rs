@@ -10,10 +10,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use ranvier_model::Step;
 
 use crate::layout::{
-    DRAFT_MARK, LISTS, LOG, NOTICES, SPIKES, STATE, parse_part_name, parse_record_name, target_of,
+    DRAFT_MARK, HEARTBEATS, LISTS, LOG, SPIKES, STATE, parse_part_name, parse_record_name, target_of,
 };
 use crate::store::CALLS_IN_FLIGHT;
-use crate::{Author, Epoch, History, LogSummary, Parts, Result, Store};
+use crate::{Author, EpochRecord, History, LogSummary, Parts, Result, Store};
 
 /// A writer that dies leaves its unfinished record at the end of the log, and a collection soon follows.
 const RECENT_RECORDS: u64 = 256;
@@ -27,7 +27,7 @@ pub struct EndedEpochs {
 
 impl EndedEpochs {
     /// The epochs from the number `first` up to `successor`, which must be in the log.
-    pub fn before(successor: &Epoch, first: u64) -> Self {
+    pub fn before(successor: &EpochRecord, first: u64) -> Self {
         Self { numbers: first.max(1)..successor.number, last_step: successor.start }
     }
 }
@@ -68,7 +68,7 @@ impl Store {
         Ok(names.iter().filter(is_dead).map(|name| format!("{folder}/{name}")).collect())
     }
 
-    /// Unfinished writes of lists, of notices, and of the records from `first_record` on.
+    /// Unfinished writes of lists, of heartbeats, and of the records from `first_record` on.
     async fn dead_drafts(&self, log: &LogSummary, first_record: u64) -> Result<Vec<String>> {
         let names = self.list_log_from(first_record).await?;
         let drafts = names.iter().filter(|name| is_dead_draft(log, name));
@@ -81,10 +81,10 @@ impl Store {
             dead.extend(lists.iter().filter(is_overtaken).map(|name| format!("{LISTS}/{name}")));
         }
         // The one guess: if such a machine is alive after all, it loses its first beat and posts another.
-        let machines = self.notice_names().await?;
+        let machines = self.heartbeat_names().await?;
         let is_forsaken =
             |name: &str| name.contains(DRAFT_MARK) && !machines.iter().any(|it| it == target_of(name));
-        dead.extend(self.keys_where(NOTICES, is_forsaken).await?);
+        dead.extend(self.keys_where(HEARTBEATS, is_forsaken).await?);
         Ok(dead)
     }
 

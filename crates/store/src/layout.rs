@@ -12,7 +12,7 @@ pub const LOG_CHECKPOINTS: &str = "log-checkpoints";
 pub const SPIKES: &str = "spikes";
 pub const STATE: &str = "state";
 pub const LISTS: &str = "connection-lists";
-pub const NOTICES: &str = "notices";
+pub const HEARTBEATS: &str = "notices";
 pub const PROBES: &str = "probes";
 pub const SECRET: &str = "secret";
 
@@ -105,8 +105,8 @@ pub fn list_key(id: &ListId) -> String {
     format!("{LISTS}/{}-{}.parquet", id.digest, id.layout)
 }
 
-pub fn notice_key(machine: &str) -> String {
-    format!("{NOTICES}/{machine}")
+pub fn heartbeat_key(machine: &str) -> String {
+    format!("{HEARTBEATS}/{machine}")
 }
 
 /// The name that a draft was meant to take. Any other name is its own.

@@ -10,10 +10,10 @@
 pub mod backend;
 mod collect;
 mod error;
+mod heartbeats;
 mod layout;
 mod lists;
 mod log;
-mod notices;
 mod part;
 mod reader;
 mod repair;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 
 use crate::backend::{Directory, S3};
-use crate::layout::{LISTS, LOG, LOG_CHECKPOINTS, NOTICES, PROBES, SECRET, SPIKES, STATE, target_of};
+use crate::layout::{HEARTBEATS, LISTS, LOG, LOG_CHECKPOINTS, PROBES, SECRET, SPIKES, STATE, target_of};
 use crate::{Backend, BackendError, Creation, Result, StoreError};
 
 /// How many small calls one operation keeps going at once.
@@ -49,7 +49,7 @@ impl Store {
     }
 
     async fn refuse_strangers(&self) -> Result<()> {
-        let expected = [LOG, LOG_CHECKPOINTS, SPIKES, STATE, LISTS, NOTICES, PROBES, SECRET, "lost+found"];
+        let expected = [LOG, LOG_CHECKPOINTS, SPIKES, STATE, LISTS, HEARTBEATS, PROBES, SECRET, "lost+found"];
         let names = self.backend.list("").await?;
         let strangers =
             names.iter().filter(|name| !name.starts_with('.') && !expected.contains(&target_of(name)));

@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use nix::sys::signal::{Signal, kill};
-use ranvier_epoch::Term;
+use ranvier_epoch::Epoch;
 use ranvier_exchange::Transport;
 use ranvier_exchange::tcp::{Listener, Peer, Tcp};
 use ranvier_store::Store;
@@ -28,10 +28,10 @@ fn each_run_has_a_random_secret_of_its_own() {
 }
 
 /// The latest epoch in `store`, if it has members.
-fn epoch_with_members(store: &str) -> Option<Term> {
+fn epoch_with_members(store: &str) -> Option<Epoch> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let history = runtime.block_on(async { Store::open(store).unwrap().history().await.unwrap() })?;
-    Some(Term::of(history.epoch()?).unwrap()).filter(|term| !term.members.is_empty())
+    Some(Epoch::of(history.epoch()?).unwrap()).filter(|epoch| !epoch.members.is_empty())
 }
 
 /// The transport's own tests show that no other secret gets a rank to talk. This one shows which secret does.
@@ -45,25 +45,26 @@ fn a_rank_talks_to_whoever_has_the_secret_in_the_store() {
     eventually("the first machine's ranks to listen", || {
         let notices = fs::read_dir(lab.path("store/notices")).into_iter().flatten().flatten();
         notices
-            .filter_map(|notice| fs::read(notice.path()).ok())
-            .any(|notice| String::from_utf8_lossy(&notice).contains("\"ports\""))
+            .filter_map(|heartbeat| fs::read(heartbeat.path()).ok())
+            .any(|heartbeat| String::from_utf8_lossy(&heartbeat).contains("\"ports\""))
     });
     kill(first.workers()[1], Signal::SIGSTOP).unwrap();
     let _second = lab.start_run("store", options);
-    let mut term = None;
+    let mut epoch = None;
     eventually("an epoch", || {
-        term = epoch_with_members(lab.path("store").to_str().unwrap());
-        term.is_some()
+        epoch = epoch_with_members(lab.path("store").to_str().unwrap());
+        epoch.is_some()
     });
-    let term = term.unwrap();
+    let epoch = epoch.unwrap();
 
     let is_first = |member: &ranvier_epoch::Member| member.process.pid.cast_signed() == first.pid().as_raw();
-    let place = term.members.iter().position(is_first).unwrap();
-    let (rank, listeners) = (term.ranks_of(place).start, &term.members[place].listeners);
+    let place = epoch.members.iter().position(is_first).unwrap();
+    let (rank, listeners) = (epoch.ranks_of(place).start, &epoch.members[place].listeners);
     let peers = [Peer { rank, address: SocketAddr::new(listeners.ip, listeners.ports[0]), is_local: false }];
     let mut listener = Listener::bind(Ipv4Addr::LOCALHOST.into(), None).unwrap();
     let (secret, timeout) = (secret_of(&lab, "store"), Duration::from_secs(1000));
-    let mut tcp = Tcp::connect(&mut listener, rank + 1, term.number, secret, &peers, timeout, Duration::ZERO);
+    let mut tcp =
+        Tcp::connect(&mut listener, rank + 1, epoch.number, secret, &peers, timeout, Duration::ZERO);
     eventually("a frame from the rank", || {
         let mut has_come = false;
         tcp.receive(Duration::from_millis(10), &mut |_, _| has_come = true).unwrap();

@@ -6,9 +6,9 @@ use tokio::time::Instant;
 
 use super::Machine;
 use crate::leader::Leader;
-use crate::{Charter, Cost, Crew, Error, Event, Term, Timing, address, rate_limit};
+use crate::{Cost, Epoch, EpochMetadata, Error, Event, LocalRanks, Timing, address, rate_limit};
 
-/// The log as the errands read and write it.
+/// The log as the calls read and write it.
 pub(super) struct LogTail {
     pub summary: LogSummary,
     /// The records that the machine has yet to act on.
@@ -33,19 +33,19 @@ impl LogFold for LogTail {
     }
 }
 
-/// What a machine keeps at hand while an errand holds the [`LogTail`].
-pub(super) struct Ledger {
+/// What a machine keeps at hand while a call holds the [`LogTail`].
+pub(super) struct LogView {
     /// The prefix of the log that all this reflects.
     pub log: LogSummary,
     /// The latest epoch's number.
-    pub epoch: u64,
+    pub latest_epoch: u64,
     /// The latest epoch's.
-    pub charter: Option<Charter>,
+    pub metadata: Option<EpochMetadata>,
     /// The last epoch that had members.
-    pub term: Option<Term>,
+    pub epoch: Option<Epoch>,
     /// When its ranks were told to begin, or else when it was seen.
-    pub term_began: Instant,
-    pub terms_since_commit: u32,
+    pub epoch_began: Instant,
+    pub epochs_since_commit: u32,
     /// How many members stand by in the epoch of the last record that was followed.
     standing_by: usize,
     /// Whether this machine has committed a window together with others.
@@ -58,22 +58,22 @@ pub(super) struct Ledger {
     pub cost: Cost,
 }
 
-impl Ledger {
+impl LogView {
     /// Commits from before the launch count as seen, and epochs do not.
     pub fn new(log: &LogSummary, recent_commits: Vec<Commit>) -> Self {
         let last = log.last_commit().map(Timing::of).unwrap_or_default();
         let busiest_over_mean = largest_over_mean(&last.busy_s());
         Self {
             log: log.clone(),
-            epoch: 0,
-            charter: None,
-            term: None,
-            term_began: Instant::now(),
-            terms_since_commit: 0,
+            latest_epoch: 0,
+            metadata: None,
+            epoch: None,
+            epoch_began: Instant::now(),
+            epochs_since_commit: 0,
             standing_by: log
                 .epoch()
-                .and_then(|epoch| Term::of(epoch).ok())
-                .map_or(0, |term| term.standing_by()),
+                .and_then(|epoch| Epoch::of(epoch).ok())
+                .map_or(0, |epoch| epoch.standing_by()),
             has_been_reached: false,
             committed: log.committed(),
             recent_commits,
@@ -89,7 +89,7 @@ impl Ledger {
             if cost.steps == 0 { cost.machines } else { cost.fewest_machines.min(cost.machines) };
         if cost.steps == 0 {
             cost.build_s =
-                ((self.term_began - launched).as_secs_f64() + timing.build_s()).min(since_launch_s);
+                ((self.epoch_began - launched).as_secs_f64() + timing.build_s()).min(since_launch_s);
         }
         cost.steps += commit.end() - commit.start;
         cost.wall_s = since_launch_s - cost.build_s;
@@ -102,7 +102,7 @@ impl Ledger {
         cost.exchange_s += timing.mean_s(&timing.exchange_us);
         cost.wait_s += timing.mean_s(&timing.wait_us);
         cost.commit_s += timing.mean_s(&timing.commit_us);
-        (self.committed, self.terms_since_commit) = (commit.end(), 0);
+        (self.committed, self.epochs_since_commit) = (commit.end(), 0);
 
         let (mut busy_s, (earlier_s, epoch)) = (timing.busy_s(), &self.busy_s);
         if *epoch == commit.epoch {
@@ -119,61 +119,61 @@ fn largest_over_mean(times_s: &[f64]) -> f64 {
     if total_s > 0.0 { times_s.iter().copied().fold(0.0, f64::max) * working as f64 / total_s } else { 0.0 }
 }
 
-impl<C: Crew> Machine<'_, C> {
+impl<C: LocalRanks> Machine<'_, C> {
     pub(super) fn follow_log(&mut self) -> Result<(), Error> {
-        let mut tail = self.log.try_lock().expect("no errand is in the log's lane");
-        let mut window = self.ledger.log.epoch().map_or(0, |epoch| epoch.window_steps);
-        self.ledger.log = tail.summary.clone();
+        let mut tail = self.log.try_lock().expect("no call on the log is pending");
+        let mut window = self.log_view.log.epoch().map_or(0, |epoch| epoch.window_steps);
+        self.log_view.log = tail.summary.clone();
         for record in std::mem::take(&mut tail.unseen) {
             match record {
                 Record::Commit(commit) => self.follow_commit(commit, window)?,
                 Record::Epoch(epoch) => {
                     window = epoch.window_steps;
-                    self.upkeep.epoch_began(&epoch);
-                    let term = Term::of(&epoch)?;
-                    self.ledger.standing_by = term.standing_by();
+                    self.maintenance.epoch_began(&epoch);
+                    let epoch = Epoch::of(&epoch)?;
+                    self.log_view.standing_by = epoch.standing_by();
                     // All machines with the same address leave together, unless it has already proved to work.
-                    if !self.ledger.has_been_reached {
-                        address::check(&term, self.notice.id())?;
+                    if !self.log_view.has_been_reached {
+                        address::check(&epoch, self.heartbeat.id())?;
                     }
                 }
                 Record::Genesis(_) | Record::Repair(_) => {}
             }
         }
-        let known = self.ledger.epoch;
+        let known = self.log_view.latest_epoch;
         let latest = tail.summary.epoch().filter(|epoch| epoch.number > known);
-        let Some(latest) = latest.map(Term::of).transpose()? else { return Ok(()) };
-        if let Some(staffed) = tail.summary.epoch_with_members().filter(|epoch| epoch.number > known) {
-            let term = self.ledger.term.insert(Term::of(staffed)?);
-            self.ledger.cost.machines_wanted = term.charter.machines_wanted;
-            self.ledger.term_began = Instant::now();
-            self.ledger.terms_since_commit += 1;
+        let Some(latest) = latest.map(Epoch::of).transpose()? else { return Ok(()) };
+        if let Some(with_members) = tail.summary.epoch_with_members().filter(|epoch| epoch.number > known) {
+            let epoch = self.log_view.epoch.insert(Epoch::of(with_members)?);
+            self.log_view.cost.machines_wanted = epoch.metadata.machines_wanted;
+            self.log_view.epoch_began = Instant::now();
+            self.log_view.epochs_since_commit += 1;
         }
         // What was there at the launch is most often the end of an earlier one, and no news.
-        let is_news = self.is_posted && !latest.members.is_empty();
+        let is_news = self.has_written_heartbeat && !latest.members.is_empty();
         self.enter(&latest);
         if is_news {
             (self.on_event)(Event::Epoch {
                 number: latest.number,
                 start: latest.start,
                 machines: latest.members.len(),
-                machines_wanted: latest.charter.machines_wanted,
+                machines_wanted: latest.metadata.machines_wanted,
                 working_machines: latest.workers().count(),
                 ranks: latest.ranks(),
                 working_ranks: latest.working_ranks().count(),
-                member: self.duty.is_some(),
-                reason: latest.charter.reason.clone(),
+                member: self.member.is_some(),
+                reason: latest.metadata.reason.clone(),
             });
         }
         self.follow_leader(latest);
         Ok(())
     }
 
-    fn follow_leader(&mut self, latest: Term) {
-        if latest.charter.leader.id == self.notice.id() {
-            let now = self.watch.now();
-            let predecessor = self.ledger.charter.as_ref().map(|charter| charter.leader.id);
-            let first = || Leader::new(latest.number, predecessor, latest.charter.reason.clone(), now);
+    fn follow_leader(&mut self, latest: Epoch) {
+        if latest.metadata.leader.id == self.heartbeat.id() {
+            let now = self.detector.now();
+            let predecessor = self.log_view.metadata.as_ref().map(|metadata| metadata.leader.id);
+            let first = || Leader::new(latest.number, predecessor, latest.metadata.reason.clone(), now);
             let leader = self.leader.get_or_insert_with(first);
             if !latest.members.is_empty() {
                 leader.epoch_began(now);
@@ -181,28 +181,28 @@ impl<C: Crew> Machine<'_, C> {
         } else {
             self.leader = None;
         }
-        (self.ledger.epoch, self.ledger.charter) = (latest.number, Some(latest.charter));
+        (self.log_view.latest_epoch, self.log_view.metadata) = (latest.number, Some(latest.metadata));
     }
 
     /// `window` is the length of a window in the commit's epoch.
     fn follow_commit(&mut self, commit: Commit, window: Step) -> Result<(), Error> {
         let timing = Timing::of(&commit);
-        self.ledger.account(&commit, &timing, self.host.launched);
+        self.log_view.account(&commit, &timing, self.host.launched);
         (self.on_event)(Event::Committed { step: commit.end(), spikes: commit.totals.spikes() });
         if let Some(limit_hz) = self.settings.max_rate_hz {
-            let (network, recent) = (&self.experiment.network, &mut self.ledger.recent_commits);
+            let (network, recent) = (&self.experiment.network, &mut self.log_view.recent_commits);
             let span = rate_limit::span(network, limit_hz, window.max(self.settings.window));
             recent.drain(..recent.partition_point(|old| old.end() <= commit.end().saturating_sub(span)));
             recent.push(commit.clone());
             rate_limit::check(network, limit_hz, window, recent)?;
         }
-        self.ledger.has_been_reached |= self.duty.is_some() && commit.spikes.shares.len() > 1;
+        self.log_view.has_been_reached |= self.member.is_some() && commit.spikes.shares.len() > 1;
         self.release();
-        if let (Some(leader), Some(term)) = (&mut self.leader, &self.ledger.term) {
+        if let (Some(leader), Some(epoch)) = (&mut self.leader, &self.log_view.epoch) {
             let proposal =
-                self.settings.replan.then(|| self.planner.observe(term, &commit, &timing)).flatten();
-            leader.committed(proposal.filter(|plan| self.crew.fits(plan, &term.machines()).is_ok()));
-            self.upkeep.committed();
+                self.settings.replan.then(|| self.planner.observe(epoch, &commit, &timing)).flatten();
+            leader.committed(proposal.filter(|plan| self.local_ranks.fits(plan, &epoch.machines()).is_ok()));
+            self.maintenance.committed();
         }
         Ok(())
     }

@@ -5,11 +5,11 @@ use std::time::Duration;
 use ranvier_plan::{Placement, Plan, Rank};
 use ranvier_store::{LogSummary, Record, StoreError};
 
-use super::errands::Lane;
+use super::calls::CallKind;
 use super::{Done, Machine};
+use crate::heartbeat::{Heartbeat, Role, Saved};
 use crate::leader::{Decision, Leader, View};
-use crate::notice::{Notice, Role, Saved};
-use crate::{Charter, Crew, Error, Member, Term, Timing};
+use crate::{Epoch, EpochMetadata, Error, LocalRanks, Member, Timing};
 
 /// What is next offered to the log.
 enum Offer {
@@ -18,19 +18,19 @@ enum Offer {
     Commit(Vec<(Rank, Saved)>),
 }
 
-impl<C: Crew> Machine<'_, C> {
+impl<C: LocalRanks> Machine<'_, C> {
     /// Appends to the log if there is cause, and otherwise reads it now and then.
     pub(super) fn tend_log(&mut self) -> Result<(), Error> {
-        if !self.errands.is_due(Lane::Log, Duration::ZERO) {
+        if !self.calls.is_due(CallKind::Log, Duration::ZERO) {
             return Ok(());
         }
-        let (store, log, pace, unix_ms) = (self.store, self.log, self.pace(), self.host.unix_ms());
+        let (store, log, intervals, unix_ms) = (self.store, self.log, self.intervals(), self.host.unix_ms());
         let offer = self.offer()?;
         // A leader learns soon enough that it was deposed, when its next record loses.
-        let gap = if self.leader.is_some() { pace.beat } else { pace.poll };
-        if offer.is_some() || self.errands.is_due(Lane::Log, gap) {
-            let seen = self.ledger.log.records();
-            self.errands.start(Lane::Log, async move {
+        let gap = if self.leader.is_some() { intervals.beat } else { intervals.poll };
+        if offer.is_some() || self.calls.is_due(CallKind::Log, gap) {
+            let seen = self.log_view.log.records();
+            self.calls.start(CallKind::Log, async move {
                 let mut log = log.lock().await;
                 // A read that failed halfway may have brought records that the decision did not know of.
                 let record = match offer.filter(|_| log.summary.records() == seen) {
@@ -45,52 +45,55 @@ impl<C: Crew> Machine<'_, C> {
     }
 
     fn offer(&mut self) -> Result<Option<Offer>, Error> {
-        let (pace, solitary) = (self.pace(), self.notice.role == Role::Solitary);
+        let (intervals, standalone) = (self.intervals(), self.heartbeat.role == Role::Standalone);
         let mut pretender = None;
         if self.leader.is_none() {
-            // Others take a leader without a notice for one that has left.
-            let Some(reason) = self.vacancy().filter(|_| self.is_posted && !self.notice.leaving) else {
+            // Others take a leader without a heartbeat for one that has left.
+            let Some(reason) =
+                self.vacancy().filter(|_| self.has_written_heartbeat && !self.heartbeat.leaving)
+            else {
                 self.held_up = self.as_follower();
                 return Ok(None);
             };
-            if !solitary {
+            if !standalone {
                 self.has_seen_everyone = false;
                 return Ok(Some(self.epoch(&[], None, reason)));
             }
             // With nobody to gather, one record both claims the lead and begins the work.
-            pretender = Some(Leader::new(0, None, reason, self.watch.now()));
+            pretender = Some(Leader::new(0, None, reason, self.detector.now()));
         }
         let view = View {
             settings: self.settings,
-            pace,
-            me: &self.notice,
-            watch: &self.watch,
-            committed: self.ledger.committed,
-            term: self.ledger.term.as_ref(),
+            intervals,
+            me: &self.heartbeat,
+            detector: &self.detector,
+            committed: self.log_view.committed,
+            epoch: self.log_view.epoch.as_ref(),
             since_launch: self.host.launched.elapsed(),
         };
         let leader = self.leader.as_mut().or(pretender.as_mut());
-        let Some(leader) = leader.filter(|_| solitary || self.has_seen_everyone) else { return Ok(None) };
-        let (offer, held_up) =
-            match leader.decide(&view, &mut |members| self.planner.plan_for(members, view.term, self.crew)) {
-                Decision::Commit(saved) => (
-                    Some(Offer::Commit(saved.into_iter().map(|(first, it)| (first, it.clone())).collect())),
-                    None,
-                ),
-                Decision::Regroup { members, plan, reason } => {
-                    (Some(self.epoch(&members, Some(plan), reason)), None)
-                }
-                Decision::Wait(why) => (None, why),
-                Decision::TooSmall(lack) => return Err(Error::TooLarge(lack)),
-            };
+        let Some(leader) = leader.filter(|_| standalone || self.has_seen_everyone) else { return Ok(None) };
+        let (offer, held_up) = match leader
+            .decide(&view, &mut |members| self.planner.plan_for(members, view.epoch, self.local_ranks))
+        {
+            Decision::Commit(saved) => (
+                Some(Offer::Commit(saved.into_iter().map(|(first, it)| (first, it.clone())).collect())),
+                None,
+            ),
+            Decision::NewEpoch { members, plan, reason } => {
+                (Some(self.epoch(&members, Some(plan), reason)), None)
+            }
+            Decision::Wait(why) => (None, why),
+            Decision::TooSmall(lack) => return Err(Error::TooLarge(lack)),
+        };
         self.held_up = held_up;
         Ok(offer)
     }
 
     /// The next epoch. It ends where the first of its machines does, so that each leaves at its own last step.
-    fn epoch(&self, members: &[&Notice], plan: Option<Plan>, reason: String) -> Offer {
+    fn epoch(&self, members: &[&Heartbeat], plan: Option<Plan>, reason: String) -> Offer {
         let (leader, unix_ms) = (self.host.process.clone(), self.host.unix_ms());
-        let mut records: Vec<Member> = members.iter().filter_map(|notice| Member::of(notice)).collect();
+        let mut records: Vec<Member> = members.iter().filter_map(|heartbeat| Member::of(heartbeat)).collect();
         // A user who chooses the placement wants every machine to take part, even one that gets no neurons.
         let is_working = plan.as_ref().map(Plan::working_machines).unwrap_or_default();
         if self.settings.plan.placement == Placement::Auto && is_working.contains(&true) {
@@ -99,13 +102,13 @@ impl<C: Crew> Machine<'_, C> {
                 .zip(is_working)
                 .for_each(|(member, is_working)| member.stands_by = !is_working);
         }
-        let term = Term {
-            number: self.ledger.epoch + 1,
-            start: self.ledger.committed,
-            until: members.iter().map(|notice| notice.until).fold(self.settings.until, Ord::min),
+        let epoch = Epoch {
+            number: self.log_view.latest_epoch + 1,
+            start: self.log_view.committed,
+            until: members.iter().map(|heartbeat| heartbeat.until).fold(self.settings.until, Ord::min),
             window: self.settings.window,
             members: records,
-            charter: Charter {
+            metadata: EpochMetadata {
                 leader,
                 reason,
                 unix_ms,
@@ -114,53 +117,56 @@ impl<C: Crew> Machine<'_, C> {
                 plan,
             },
         };
-        Offer::Epoch(Box::new(term.record()))
+        Offer::Epoch(Box::new(epoch.record()))
     }
 
     /// Why the run needs a new leader, if it does.
     pub(super) fn vacancy(&self) -> Option<String> {
-        let Some(Charter { leader, .. }) = &self.ledger.charter else { return Some("the run began".into()) };
-        let (pace, term) = (self.pace(), self.ledger.term.as_ref());
-        let unreachable = || self.notice.unreachable.iter().filter_map(|&rank| term?.member_with(rank));
+        let Some(EpochMetadata { leader, .. }) = &self.log_view.metadata else {
+            return Some("the run began".into());
+        };
+        let (intervals, epoch) = (self.intervals(), self.log_view.epoch.as_ref());
+        let unreachable = || self.heartbeat.unreachable.iter().filter_map(|&rank| epoch?.member_with(rank));
         let is_unreachable = |id| unreachable().any(|member| member.process.id == id);
-        let is_gone = |id| self.watch.silence(id) >= pace.conclusive(is_unreachable(id));
+        let is_gone = |id| self.detector.silence(id) >= intervals.conclusive(is_unreachable(id));
         // A machine that can only run alone leaves the first chance to those that were running.
-        let defers = self.notice.role == Role::Solitary && term.is_some_and(|term| !term.ids().all(is_gone));
+        let defers =
+            self.heartbeat.role == Role::Standalone && epoch.is_some_and(|epoch| !epoch.ids().all(is_gone));
         if !is_gone(leader.id) || defers {
             return None;
         }
-        Some(match term {
+        Some(match epoch {
             None => "the run began".into(),
-            Some(term) if self.ledger.committed >= term.until => "the run was extended".into(),
-            Some(term) if !term.involves(self.notice.id()) => "the run was resumed".into(),
-            _ if self.watch.notice(leader.id).is_some() => format!("{leader}, the leader, fell silent"),
+            Some(epoch) if self.log_view.committed >= epoch.until => "the run was extended".into(),
+            Some(epoch) if !epoch.involves(self.heartbeat.id()) => "the run was resumed".into(),
+            _ if self.detector.heartbeat(leader.id).is_some() => format!("{leader}, the leader, fell silent"),
             _ => format!("{leader}, the leader, left or died"),
         })
     }
 
     /// What holds up a machine that does not lead.
     fn as_follower(&self) -> Option<String> {
-        let leader = &self.ledger.charter.as_ref()?.leader;
-        let notice = self.watch.notice(leader.id)?;
-        if self.watch.silence(leader.id) >= self.pace().timeout / 2 {
+        let leader = &self.log_view.metadata.as_ref()?.leader;
+        let heartbeat = self.detector.heartbeat(leader.id)?;
+        if self.detector.silence(leader.id) >= self.intervals().timeout / 2 {
             return Some(format!("for a sign of life from {leader}, the leader"));
         }
-        let idle = match self.notice.role {
-            _ if self.duty.is_some() || self.ledger.term.is_none() => None,
+        let idle = match self.heartbeat.role {
+            _ if self.member.is_some() || self.log_view.epoch.is_none() => None,
             Role::Spare => Some("to be needed, as a spare".into()),
             _ if self.stands_by() => {
                 Some("to be needed, as a spare: the run is faster without this machine".into())
             }
-            Role::Regular if notice.role != Role::Solitary => Some("to join the next epoch".into()),
+            Role::Regular if heartbeat.role != Role::Standalone => Some("to join the next epoch".into()),
             _ => Some(format!("for {leader}, which also runs in this store, to finish or fail")),
         };
-        notice.waiting.clone().or(idle)
+        heartbeat.waiting.clone().or(idle)
     }
 
     /// Whether this machine is a member that the plan gives no neurons.
     pub(super) fn stands_by(&self) -> bool {
-        let mut members = self.ledger.term.iter().flat_map(|term| &term.members);
-        members.any(|member| member.stands_by && member.process.id == self.notice.id())
+        let mut members = self.log_view.epoch.iter().flat_map(|epoch| &epoch.members);
+        members.any(|member| member.stands_by && member.process.id == self.heartbeat.id())
     }
 }
 

@@ -8,20 +8,20 @@ use ranvier_model::Step;
 use ranvier_store::{EncodedWindow, LogSummary, SavedState};
 use tokio::time::Instant;
 
-use super::errands::Lane;
+use super::calls::CallKind;
 use super::{Done, Machine};
-use crate::notice::Saved;
-use crate::{Assignment, Crew, Error, Event, Order, Report, Term, Timing};
+use crate::heartbeat::Saved;
+use crate::{Assignment, Command, Epoch, Error, Event, LocalRanks, RankEvent, Timing};
 
-/// A crew that fails this often without a commit will not do better next time.
-const MOST_CREW_FAILURES: u32 = 6;
+/// Ranks that fail this often without a commit will not do better next time.
+const MOST_RANK_FAILURES: u32 = 6;
 
 /// Smaller windows are saved side by side, since their time is mostly latency. A larger one goes alone: sharing the
 /// bandwidth with later windows would only delay its commit, until the ranks have to stop.
 const LARGE_WINDOW_BYTES: u64 = 1 << 20;
 
-pub(super) struct Duty {
-    term: Term,
+pub(super) struct MemberState {
+    epoch: Epoch,
     /// Among the members.
     place: usize,
     /// Among those of them that save a share of each window.
@@ -34,49 +34,49 @@ pub(super) struct Duty {
     unsaved: BTreeMap<Step, (Rc<EncodedWindow>, Timing)>,
 }
 
-impl<C: Crew> Machine<'_, C> {
+impl<C: LocalRanks> Machine<'_, C> {
     /// Drops all that belongs to earlier epochs.
-    pub(super) fn enter(&mut self, term: &Term) {
-        let had_duty = self.drop_duty();
-        self.notice.enter(term.number);
+    pub(super) fn enter(&mut self, epoch: &Epoch) {
+        let was_member = self.stop_being_member();
+        self.heartbeat.enter(epoch.number);
         self.has_news = true;
-        let place = term.working_places().enumerate().find(|&(_, place)| {
-            let member = &term.members[place];
-            (member.process.id, member.crew) == (self.notice.id(), self.notice.crew)
+        let place = epoch.working_places().enumerate().find(|&(_, place)| {
+            let member = &epoch.members[place];
+            (member.process.id, member.restarts) == (self.heartbeat.id(), self.heartbeat.restarts)
         });
-        self.duty = place.map(|(share, place)| Duty {
+        self.member = place.map(|(share, place)| MemberState {
             share,
-            term: term.clone(),
+            epoch: epoch.clone(),
             place,
-            loading: Some(self.ledger.log.clone()),
-            finished: term.start,
+            loading: Some(self.log_view.log.clone()),
+            finished: epoch.start,
             unsaved: BTreeMap::new(),
         });
-        if had_duty && self.duty.is_none() {
-            self.crew.order(Order::Halt);
+        if was_member && self.member.is_none() {
+            self.local_ranks.command(Command::Halt);
         }
     }
 
-    fn drop_duty(&mut self) -> bool {
-        self.errands.cancel(|lane| matches!(lane, Lane::Load | Lane::Save(_)));
-        self.duty.take().is_some()
+    fn stop_being_member(&mut self) -> bool {
+        self.calls.cancel(|kind| matches!(kind, CallKind::Load | CallKind::Save(_)));
+        self.member.take().is_some()
     }
 
-    pub(super) fn do_duty(&mut self) {
+    pub(super) fn load_and_save(&mut self) {
         let store = self.store;
-        let Some(Duty { term, place, share, loading, unsaved, .. }) = &self.duty else { return };
-        if let (Some(log), Some(plan)) = (loading.clone(), &term.charter.plan)
-            && self.errands.is_due(Lane::Load, Duration::ZERO)
+        let Some(MemberState { epoch, place, share, loading, unsaved, .. }) = &self.member else { return };
+        if let (Some(log), Some(plan)) = (loading.clone(), &epoch.metadata.plan)
+            && self.calls.is_due(CallKind::Load, Duration::ZERO)
         {
             let network = &self.experiment.network;
-            let neurons: Vec<_> = term.ranks_of(*place).flat_map(|rank| plan.owned(network, rank)).collect();
+            let neurons: Vec<_> = epoch.ranks_of(*place).flat_map(|rank| plan.owned(network, rank)).collect();
             let load = async move { store.load_state(&log, &neurons).await.map(Done::Loaded) };
-            self.errands.start(Lane::Load, load);
+            self.calls.start(CallKind::Load, load);
         }
         for (&end, (window, timing)) in unsaved {
-            if self.errands.is_due(Lane::Save(end), Duration::ZERO) {
-                let (epoch, share, window, timing) = (term.number, *share, window.clone(), timing.clone());
-                self.errands.start(Lane::Save(end), async move {
+            if self.calls.is_due(CallKind::Save(end), Duration::ZERO) {
+                let (epoch, share, window, timing) = (epoch.number, *share, window.clone(), timing.clone());
+                self.calls.start(CallKind::Save(end), async move {
                     let share = store.save(epoch, share, end, &window).await?;
                     Ok(Done::Saved(Box::new(Saved { share, timing })))
                 });
@@ -88,20 +88,20 @@ impl<C: Crew> Machine<'_, C> {
     }
 
     pub(super) fn begin(&mut self, state: SavedState) {
-        let Some(Duty { term, place, loading, .. }) = &mut self.duty else { return };
-        let Some(plan) = term.charter.plan.clone() else { return };
+        let Some(MemberState { epoch, place, loading, .. }) = &mut self.member else { return };
+        let Some(plan) = epoch.metadata.plan.clone() else { return };
         *loading = None;
-        self.ledger.term_began = Instant::now();
-        self.crew.order(Order::Begin(Box::new(Assignment {
-            epoch: term.number,
+        self.log_view.epoch_began = Instant::now();
+        self.local_ranks.command(Command::Begin(Box::new(Assignment {
+            epoch: epoch.number,
             plan,
-            ranks: term.ranks_of(*place),
-            addresses: term.addresses(),
+            ranks: epoch.ranks_of(*place),
+            addresses: epoch.addresses(),
             secret: self.secret,
-            start: term.start,
-            until: term.until,
-            window: term.window,
-            states: (term.start > 0).then_some(state.states),
+            start: epoch.start,
+            until: epoch.until,
+            window: epoch.window,
+            states: (epoch.start > 0).then_some(state.states),
             tail: state.tail,
         })));
     }
@@ -109,93 +109,101 @@ impl<C: Crew> Machine<'_, C> {
     /// Lets the leader know that a window is durable.
     pub(super) fn announce(&mut self, saved: Saved) {
         let end = saved.share.end;
-        self.errands.cancel(|lane| lane == Lane::Save(end));
-        if self.duty.as_mut().and_then(|duty| duty.unsaved.remove(&end)).is_some() {
-            self.notice.saved.push(saved);
+        self.calls.cancel(|kind| kind == CallKind::Save(end));
+        if self.member.as_mut().and_then(|member| member.unsaved.remove(&end)).is_some() {
+            self.heartbeat.saved.push(saved);
             self.has_news |= self.leader.is_none();
         }
     }
 
     /// Lets the ranks go further, after a commit.
     pub(super) fn release(&mut self) {
-        let committed = self.ledger.committed;
-        self.notice.saved.retain(|saved| saved.share.end > committed);
-        if self.duty.is_some() || self.stands_by() {
-            self.crew_failures = 0;
+        let committed = self.log_view.committed;
+        self.heartbeat.saved.retain(|saved| saved.share.end > committed);
+        if self.member.is_some() || self.stands_by() {
+            self.rank_failures = 0;
         }
-        if self.duty.is_some() {
-            self.crew.order(Order::Committed(committed));
+        if self.member.is_some() {
+            self.local_ranks.command(Command::Committed(committed));
         }
     }
 
     /// The end of the window in progress, if this machine is a member.
     pub(super) fn window_in_progress(&self) -> Option<Step> {
-        if let Some(duty) = &self.duty {
-            return Some(duty.term.window_end(duty.finished));
+        if let Some(member) = &self.member {
+            return Some(member.epoch.window_end(member.finished));
         }
         // One that stands by computes nothing. Its leaving still ends the epoch if it leads, or if too few are left.
-        let term = self.ledger.term.as_ref().filter(|_| self.stands_by())?;
-        let steps = term.workers().filter_map(|worker| self.watch.notice(worker.process.id)?.step);
-        Some(term.window_end(steps.fold(self.ledger.committed, Step::max)))
+        let epoch = self.log_view.epoch.as_ref().filter(|_| self.stands_by())?;
+        let steps = epoch.workers().filter_map(|worker| self.detector.heartbeat(worker.process.id)?.step);
+        Some(epoch.window_end(steps.fold(self.log_view.committed, Step::max)))
     }
 
-    pub(super) fn hear(&mut self, report: Report) -> Result<(), Error> {
-        let current = |epoch| move |duty: &&mut Duty| duty.term.number == epoch;
-        match report {
-            Report::Ready(listeners) => (self.notice.listeners, self.has_news) = (Some(listeners), true),
-            Report::Window { epoch, end, outputs, efforts } => {
-                if let Some(duty) = self.duty.as_mut().filter(current(epoch)) {
+    pub(super) fn on_rank_event(&mut self, event: RankEvent) -> Result<(), Error> {
+        let current = |epoch| move |member: &&mut MemberState| member.epoch.number == epoch;
+        match event {
+            RankEvent::Ready(listeners) => {
+                (self.heartbeat.listeners, self.has_news) = (Some(listeners), true)
+            }
+            RankEvent::Window { epoch, end, outputs, phase_times } => {
+                if let Some(member) = self.member.as_mut().filter(current(epoch)) {
                     let window = Rc::new(outputs.into_iter().collect());
-                    duty.unsaved.insert(
+                    member.unsaved.insert(
                         end,
-                        (window, Timing::from_efforts(duty.term.ranks_of(duty.place).start, &efforts)),
+                        (
+                            window,
+                            Timing::from_phase_times(member.epoch.ranks_of(member.place).start, &phase_times),
+                        ),
                     );
-                    duty.finished = end;
-                    self.notice.step = self.notice.step.max(Some(end));
+                    member.finished = end;
+                    self.heartbeat.step = self.heartbeat.step.max(Some(end));
                 }
             }
-            Report::Progress { epoch, step, waiting_for } => {
-                if self.duty.as_mut().filter(current(epoch)).is_some() {
-                    (self.notice.step, self.notice.waiting_for) = (Some(step), waiting_for);
+            RankEvent::Progress { epoch, step, waiting_for } => {
+                if self.member.as_mut().filter(current(epoch)).is_some() {
+                    (self.heartbeat.step, self.heartbeat.waiting_for) = (Some(step), waiting_for);
                     (self.on_event)(Event::Progress { step, waiting_for });
                 }
             }
-            Report::LinkBroken { epoch, peer } => {
-                let Some(duty) = self.duty.as_mut().filter(current(epoch)) else { return Ok(()) };
-                let own = duty.term.ranks_of(duty.place);
-                let was_whole = !self.notice.unreachable.iter().any(|rank| own.contains(rank));
-                if !self.notice.unreachable.contains(&peer) {
-                    self.notice.unreachable.push(peer);
+            RankEvent::LinkBroken { epoch, peer } => {
+                let Some(member) = self.member.as_mut().filter(current(epoch)) else { return Ok(()) };
+                let own = member.epoch.ranks_of(member.place);
+                let was_whole = !self.heartbeat.unreachable.iter().any(|rank| own.contains(rank));
+                if !self.heartbeat.unreachable.contains(&peer) {
+                    self.heartbeat.unreachable.push(peer);
                     self.has_news = true;
                 }
                 if own.contains(&peer) && was_whole {
                     self.count_failure(&format!("rank {peer} cannot be reached from its own machine"))?;
                 }
             }
-            Report::Lost { reason } => {
+            RankEvent::Lost { reason } => {
                 // A dying rank breaks its links first, and that has been counted.
-                let counted = self.duty.as_ref().is_some_and(|duty| {
-                    self.notice.unreachable.iter().any(|rank| duty.term.ranks_of(duty.place).contains(rank))
+                let counted = self.member.as_ref().is_some_and(|member| {
+                    self.heartbeat
+                        .unreachable
+                        .iter()
+                        .any(|rank| member.epoch.ranks_of(member.place).contains(rank))
                 });
-                self.crew_failures = self.crew_failures.saturating_sub(counted.into());
-                self.drop_duty();
-                self.notice.crew += 1;
-                (self.notice.listeners, self.has_news) = (None, true);
+                self.rank_failures = self.rank_failures.saturating_sub(counted.into());
+                self.stop_being_member();
+                self.heartbeat.restarts += 1;
+                (self.heartbeat.listeners, self.has_news) = (None, true);
                 self.count_failure(&reason)?;
                 (self.on_event)(Event::Warning(format!("{reason}; starting this machine's ranks afresh")));
             }
-            Report::Fatal { reason } => return Err(Error::Crew(reason)),
+            RankEvent::Fatal { reason } => return Err(Error::LocalRanks(reason)),
         }
         Ok(())
     }
 
     fn count_failure(&mut self, reason: &str) -> Result<(), Error> {
-        self.crew_failures += 1;
-        if self.crew_failures < MOST_CREW_FAILURES {
+        self.rank_failures += 1;
+        if self.rank_failures < MOST_RANK_FAILURES {
             return Ok(());
         }
-        Err(Error::Crew(format!(
-            "the ranks failed {MOST_CREW_FAILURES} times without a commit; last, {reason}"
+        Err(Error::LocalRanks(format!(
+            "the ranks failed {MOST_RANK_FAILURES} times without a commit; last, {reason}"
         )))
     }
 }

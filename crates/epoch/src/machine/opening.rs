@@ -9,9 +9,9 @@ use ranvier_store::{Commit, Genesis, LogSummary, ParentMatch, Store, StoreError}
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
-use super::errands::{is_passing, too_slow};
-use crate::notice::{Notice, name_of};
-use crate::pace::Pace;
+use super::calls::{is_passing, too_slow};
+use crate::heartbeat::{Heartbeat, name_of};
+use crate::intervals::Intervals;
 use crate::{Error, Event, Experiment, Host, Parent, Settings, rate_limit};
 
 /// A machine that takes longer than this to open the store says meanwhile that it is there.
@@ -94,13 +94,13 @@ pub(super) struct Opened {
 }
 
 /// Waits for as long as the store is away. It writes nothing to a store that is refused, or that has nothing left to
-/// do, except perhaps `notice`: a caller that does not go on should [`withdraw`] it.
+/// do, except perhaps `heartbeat`: a caller that does not go on should [`withdraw`] it.
 pub(super) async fn open(
     store: &Store,
     experiment: &Experiment,
     settings: &Settings,
     host: &Host,
-    notice: &mut Notice,
+    heartbeat: &mut Heartbeat,
     on_event: &mut dyn FnMut(Event),
 ) -> Result<Opened, Error> {
     let ended = Notify::new();
@@ -109,39 +109,39 @@ pub(super) async fn open(
         ended.notify_one();
         opened
     };
-    // Without a notice, `status` would take a run whose machines are all starting for one that is stopped.
-    let beat = Pace::new(settings.timeout, settings.machines, 0).beat;
+    // Without a heartbeat, `status` would take a run whose machines are all starting for one that is stopped.
+    let beat = Intervals::new(settings.timeout, settings.machines, 0).beat;
     let announcing = async {
         let mut pause = QUIET_OPENING;
         while timeout(pause, ended.notified()).await.is_err() {
-            _ = timeout(beat, announce(store, experiment, host, notice)).await;
+            _ = timeout(beat, announce(store, experiment, host, heartbeat)).await;
             pause = beat;
         }
     };
     join(opening, announcing).await.0
 }
 
-/// Posts the notice, if the store holds a run of this experiment.
+/// Posts the heartbeat, if the store holds a run of this experiment.
 async fn announce(
     store: &Store,
     experiment: &Experiment,
     host: &Host,
-    notice: &mut Notice,
+    heartbeat: &mut Heartbeat,
 ) -> Result<(), StoreError> {
     let is_ours =
         |it: Genesis| experiment.differences(&it, |model| model.differences(&experiment.model)).is_empty();
-    if notice.beat > 0 || store.genesis().await?.is_some_and(is_ours) {
-        notice.beat += 1;
-        notice.unix_ms = store.unix_ms().unwrap_or(host.unix_ms());
-        store.post_notice(&name_of(notice.id()), notice).await?;
+    if heartbeat.beat > 0 || store.genesis().await?.is_some_and(is_ours) {
+        heartbeat.beat += 1;
+        heartbeat.unix_ms = store.unix_ms().unwrap_or(host.unix_ms());
+        store.write_heartbeat(&name_of(heartbeat.id()), heartbeat).await?;
     }
     Ok(())
 }
 
-/// Takes down the notice that [`open`] may have posted. Nothing depends on this getting done.
-pub(super) async fn withdraw(store: &Store, notice: &Notice) {
-    if notice.beat > 0 {
-        _ = timeout(Duration::from_secs(1), store.remove_notice(&name_of(notice.id()))).await;
+/// Takes down the heartbeat that [`open`] may have posted. Nothing depends on this getting done.
+pub(super) async fn withdraw(store: &Store, heartbeat: &Heartbeat) {
+    if heartbeat.beat > 0 {
+        _ = timeout(Duration::from_secs(1), store.remove_heartbeat(&name_of(heartbeat.id()))).await;
     }
 }
 

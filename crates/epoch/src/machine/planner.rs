@@ -7,9 +7,9 @@ use ranvier_plan::{Balancer, Carrier, Measured, Options, Placement, Plan};
 use ranvier_store::Commit;
 use tokio::time::Instant;
 
-use crate::notice::Notice;
-use crate::term::Term;
-use crate::{Crew, Timing};
+use crate::epoch::Epoch;
+use crate::heartbeat::Heartbeat;
+use crate::{LocalRanks, Timing};
 
 /// The balancer holds up commits while it thinks, so it gets no more than one part in this many of the time.
 const REST: u32 = 20;
@@ -46,38 +46,38 @@ impl<'a> Planner<'a> {
     /// A plan for `members`, with all that the plan of the `last` epoch knew.
     pub fn plan_for(
         &mut self,
-        members: &[&Notice],
-        last: Option<&Term>,
-        crew: &impl Crew,
+        members: &[&Heartbeat],
+        last: Option<&Epoch>,
+        local_ranks: &impl LocalRanks,
     ) -> Result<Plan, String> {
-        let ids: Vec<_> = members.iter().map(|notice| notice.id()).collect();
+        let ids: Vec<_> = members.iter().map(|heartbeat| heartbeat.id()).collect();
         if let Some(lack) = self.refused.get(&ids) {
             return Err(lack.clone());
         }
-        let listeners: Vec<_> = members.iter().filter_map(|notice| notice.listeners.as_ref()).collect();
-        let latency_s = crew.latency(&listeners).map(|latency| latency.as_secs_f64());
-        let place = |notice: &Notice| last.and_then(|last| last.place_of(notice.id()));
-        let known: Vec<_> = members.iter().map(|notice| (notice.capacity, place(notice))).collect();
-        let last_plan = last.and_then(|last| last.charter.plan.as_ref());
-        let machines: Vec<_> = members.iter().map(|notice| notice.capacity).collect();
+        let listeners: Vec<_> = members.iter().filter_map(|heartbeat| heartbeat.listeners.as_ref()).collect();
+        let latency_s = local_ranks.latency(&listeners).map(|latency| latency.as_secs_f64());
+        let place = |heartbeat: &Heartbeat| last.and_then(|last| last.place_of(heartbeat.id()));
+        let known: Vec<_> = members.iter().map(|heartbeat| (heartbeat.capacity, place(heartbeat))).collect();
+        let last_plan = last.and_then(|last| last.metadata.plan.as_ref());
+        let machines: Vec<_> = members.iter().map(|heartbeat| heartbeat.capacity).collect();
         let mut plan = self.balancer.plan_for(&known, last_plan, latency_s);
-        let mut fit = crew.fits(&plan, &machines);
+        let mut fit = local_ranks.fits(&plan, &machines);
         if fit.is_err() && plan.working_machines().contains(&false) {
             plan = self.on_all_machines.plan_for(&known, last_plan, latency_s);
-            fit = crew.fits(&plan, &machines);
+            fit = local_ranks.fits(&plan, &machines);
         }
         fit.map(|()| plan).inspect_err(|lack| _ = self.refused.insert(ids, lack.clone()))
     }
 
     /// Takes in a window, and proposes a plan if one would repay the rebuild.
-    pub fn observe(&mut self, term: &Term, commit: &Commit, timing: &Timing) -> Option<Plan> {
-        if commit.start == term.start {
+    pub fn observe(&mut self, epoch: &Epoch, commit: &Commit, timing: &Timing) -> Option<Plan> {
+        if commit.start == epoch.start {
             // A new epoch costs more than building: polls, loading, and the windows computed past the commit.
-            let to_first_commit_s = timing.unix_ms.saturating_sub(term.charter.unix_ms) as f64 / 1e3;
+            let to_first_commit_s = timing.unix_ms.saturating_sub(epoch.metadata.unix_ms) as f64 / 1e3;
             self.rebuild_s = timing.build_s().max(to_first_commit_s - timing.wall_s());
             self.unweighed = None;
         }
-        let plan = term.charter.plan.as_ref()?;
+        let plan = epoch.metadata.plan.as_ref()?;
         let mut busy_s = timing.busy_s();
         busy_s
             .iter_mut()
@@ -106,7 +106,7 @@ impl<'a> Planner<'a> {
             self.unweighed = Some(measured);
             return None;
         }
-        let proposal = self.balancer.observe(plan, &measured, term.until.saturating_sub(commit.end()));
+        let proposal = self.balancer.observe(plan, &measured, epoch.until.saturating_sub(commit.end()));
         self.rests_until = began + REST * began.elapsed();
         proposal
     }

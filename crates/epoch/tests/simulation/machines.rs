@@ -1,4 +1,4 @@
-//! One launch of the command: the real protocol, with a simulated crew, in a process that can be paused or killed.
+//! One launch of the command: the real protocol, with simulated ranks, in a process that can be paused or killed.
 
 use std::cell::{Cell, RefCell};
 use std::pin::pin;
@@ -10,12 +10,12 @@ use futures::StreamExt;
 use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
 use futures::task::AtomicWaker;
 use ranvier_epoch::{
-    Crew, Error, Event, Experiment, Host, Interrupt, Order, Outcome, Process, Report, Settings,
+    Command, Error, Event, Experiment, Host, Interrupt, LocalRanks, Outcome, Process, RankEvent, Settings,
 };
 use ranvier_plan::Plan;
 use tokio::time::{Instant, sleep};
 
-use crate::crew::{Frame, Shift, listeners};
+use crate::local_ranks::{Frame, RunningRanks, listeners};
 use crate::world::World;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,16 +39,16 @@ pub struct Machine {
     pub events: RefCell<Vec<Event>>,
     pub is_interrupted: Cell<bool>,
     /// How often its ranks have been killed.
-    pub crews: Cell<u16>,
+    pub restarts: Cell<u16>,
     /// How many of those losses it had heard of when it last took part in a commit.
     pub losses_before_commit: Cell<u16>,
     pub inbox: RefCell<Vec<Frame>>,
     is_paused: Cell<bool>,
     scheduler: AtomicWaker,
-    shift: RefCell<Option<Shift>>,
-    /// When a starting crew will be ready.
+    running: RefCell<Option<RunningRanks>>,
+    /// When starting ranks will be ready.
     ready: Cell<Option<Instant>>,
-    reports: UnboundedSender<Report>,
+    reports: UnboundedSender<RankEvent>,
     interrupts: UnboundedSender<Interrupt>,
 }
 
@@ -79,20 +79,20 @@ impl Machine {
             result: RefCell::default(),
             events: RefCell::default(),
             is_interrupted: Cell::new(false),
-            crews: Cell::new(0),
+            restarts: Cell::new(0),
             losses_before_commit: Cell::new(0),
             inbox: RefCell::default(),
             is_paused: Cell::new(false),
             scheduler: AtomicWaker::new(),
-            shift: RefCell::default(),
+            running: RefCell::default(),
             ready: Cell::new(Some(Instant::now())),
             reports,
             interrupts,
         });
         world.machines.borrow_mut().push(machine.clone());
-        let crew =
+        let local_ranks =
             Ranks { world: world.clone(), machine: machine.clone(), reports: inbound, losses_reported: 0 };
-        let (process, life) = (machine.clone(), live(crew, experiment, interrupted));
+        let (process, life) = (machine.clone(), live(local_ranks, experiment, interrupted));
         world.spawn(async move {
             let mut life = pin!(life);
             std::future::poll_fn(|context| {
@@ -128,14 +128,14 @@ impl Machine {
     }
 
     pub fn lose_a_rank(&self, restart: Duration) {
-        self.shift.take();
+        self.running.take();
         self.inbox.take();
-        self.crews.set(self.crews.get() + 1);
+        self.restarts.set(self.restarts.get() + 1);
         self.ready.set(Some(Instant::now() + restart));
-        self.report(Report::Lost { reason: "rank 0 was killed".into() });
+        self.report(RankEvent::Lost { reason: "rank 0 was killed".into() });
     }
 
-    pub fn report(&self, report: Report) {
+    pub fn report(&self, report: RankEvent) {
         _ = self.reports.unbounded_send(report);
     }
 
@@ -152,8 +152,8 @@ impl Machine {
     }
 }
 
-async fn live(mut crew: Ranks, experiment: Experiment, interrupts: UnboundedReceiver<Interrupt>) {
-    let (world, machine) = (crew.world.clone(), crew.machine.clone());
+async fn live(mut local_ranks: Ranks, experiment: Experiment, interrupts: UnboundedReceiver<Interrupt>) {
+    let (world, machine) = (local_ranks.world.clone(), local_ranks.machine.clone());
     let host = Host {
         process: machine.process.clone(),
         capacity: ranvier_plan::Machine {
@@ -179,10 +179,10 @@ async fn live(mut crew: Ranks, experiment: Experiment, interrupts: UnboundedRece
         loop {
             if machine.ready.get().is_some_and(|ready| ready <= Instant::now()) {
                 machine.ready.set(None);
-                machine.report(Report::Ready(listeners(&machine)));
+                machine.report(RankEvent::Ready(listeners(&machine)));
             }
-            if let Some(shift) = &mut *machine.shift.borrow_mut() {
-                shift.tick(&world, &machine);
+            if let Some(running) = &mut *machine.running.borrow_mut() {
+                running.tick(&world, &machine);
             }
             sleep(world.physics.tick).await;
         }
@@ -193,7 +193,7 @@ async fn live(mut crew: Ranks, experiment: Experiment, interrupts: UnboundedRece
         &experiment,
         &machine.settings,
         &host,
-        &mut crew,
+        &mut local_ranks,
         interrupts,
         on_event,
     );
@@ -206,30 +206,30 @@ async fn live(mut crew: Ranks, experiment: Experiment, interrupts: UnboundedRece
 struct Ranks {
     world: Rc<World>,
     machine: Rc<Machine>,
-    reports: UnboundedReceiver<Report>,
+    reports: UnboundedReceiver<RankEvent>,
     losses_reported: u16,
 }
 
-impl Crew for Ranks {
-    fn order(&mut self, order: Order) {
-        let mut shift = self.machine.shift.borrow_mut();
-        match order {
+impl LocalRanks for Ranks {
+    fn command(&mut self, command: Command) {
+        let mut running = self.machine.running.borrow_mut();
+        match command {
             // Meant for ranks that have since been lost.
-            Order::Begin(assignment)
+            Command::Begin(assignment)
                 if assignment.addresses[assignment.ranks.start as usize].port()
-                    != self.machine.crews.get() => {}
-            Order::Begin(assignment) => *shift = Some(Shift::begin(&self.world, *assignment)),
-            Order::Committed(step) => {
+                    != self.machine.restarts.get() => {}
+            Command::Begin(assignment) => *running = Some(RunningRanks::begin(&self.world, *assignment)),
+            Command::Committed(step) => {
                 self.machine.losses_before_commit.set(self.losses_reported);
-                shift.iter_mut().for_each(|shift| shift.committed = step);
+                running.iter_mut().for_each(|running| running.committed = step);
             }
-            Order::Halt => *shift = None,
+            Command::Halt => *running = None,
         }
     }
 
-    async fn report(&mut self) -> Report {
+    async fn next_event(&mut self) -> RankEvent {
         let report = self.reports.next().await.expect("the machine holds the sender");
-        self.losses_reported += u16::from(matches!(report, Report::Lost { .. }));
+        self.losses_reported += u16::from(matches!(report, RankEvent::Lost { .. }));
         report
     }
 

@@ -5,12 +5,12 @@
 //! `SCHEDULES=1000000` runs more of them.
 
 mod auditor;
-mod crew;
+mod local_ranks;
 mod machines;
 mod medium;
 mod neurons;
 mod recovery;
 mod schedule;
 mod seeded;
-mod solitary;
+mod standalone;
 mod world;

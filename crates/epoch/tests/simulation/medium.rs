@@ -26,7 +26,7 @@ pub struct Disk {
     synced: BTreeMap<String, Bytes>,
     power_cuts: u32,
     writes: u64,
-    /// Of notices and log records.
+    /// Of heartbeats and log records.
     pub small_writes: u64,
     /// How often a machine has read a checkpoint of the log.
     pub checkpoint_reads: u64,
@@ -95,7 +95,7 @@ impl Medium {
         Self::holding(0, left).store(0)
     }
 
-    /// Each change that was not synced is kept or undone by chance, and notices may be garbled.
+    /// Each change that was not synced is kept or undone by chance, and heartbeats may be garbled.
     pub fn cut_power(&self) {
         let Disk { rng, visible, synced, power_cuts, .. } = &mut *self.disk();
         synced.retain(|key, _| visible.contains_key(key) || rng.bool());

@@ -34,13 +34,13 @@ fn settings(machines: usize) -> Settings {
 async fn running(world: &Rc<World>, settings: &Settings) -> Vec<Rc<Machine>> {
     let mut machines: Vec<_> = (0..settings.machines).map(|_| world.launch(settings)).collect();
     world.pass(0).await;
-    let leader = world.terms().await[0].charter.leader.id;
+    let leader = world.epochs().await[0].metadata.leader.id;
     machines.sort_by_key(|machine| machine.process.id != leader);
     machines
 }
 
 async fn sizes(world: &World) -> Vec<usize> {
-    world.terms().await.iter().map(|epoch| epoch.members.len()).collect()
+    world.epochs().await.iter().map(|epoch| epoch.members.len()).collect()
 }
 
 /// The time to a commit that was not already on its way.
@@ -75,7 +75,7 @@ fn machines_that_stand_by_are_lost_for_nothing_and_replace_those_that_work() {
     scenario(Physics { until, ..CLUSTER }, async |world| {
         // The model is far too small to gain from a second machine.
         let machines = running(world, &Settings { until, plan: Default::default(), ..settings(4) }).await;
-        let first = world.terms().await.remove(0);
+        let first = world.epochs().await.remove(0);
         let is_worker = |machine: &&Rc<Machine>| first.workers().any(|it| it.process == machine.process);
         assert_eq!((first.members.len(), first.workers().count()), (4, 1));
 
@@ -98,7 +98,7 @@ fn machines_that_stand_by_are_lost_for_nothing_and_replace_those_that_work() {
 fn status_neither_gives_ranks_to_a_machine_that_stands_by_nor_waits_for_it() {
     scenario(CLUSTER, async |world| {
         let machines = running(world, &Settings { plan: Default::default(), ..settings(3) }).await;
-        let first = world.terms().await.remove(0);
+        let first = world.epochs().await.remove(0);
         let stands_by = |machine: &&Rc<Machine>| first.workers().all(|it| it.process != machine.process);
         machines[1..].iter().find(stands_by).unwrap().end(Fate::Vanished);
         sleep(20 * SECOND).await;
@@ -116,8 +116,8 @@ fn a_job_that_is_stopped_commits_the_window_in_progress_though_most_machines_sta
         scenario(CLUSTER, async |world| {
             let machines =
                 running(world, &Settings { min_machines, plan: Default::default(), ..settings(8) }).await;
-            let first = world.terms().await.remove(0);
-            assert!(first.workers().all(|worker| worker.process != first.charter.leader));
+            let first = world.epochs().await.remove(0);
+            assert!(first.workers().all(|worker| worker.process != first.metadata.leader));
 
             let before = world.committed();
             machines.iter().for_each(|machine| machine.interrupt(Interrupt::Stop));
@@ -132,7 +132,7 @@ fn a_job_that_is_stopped_commits_the_window_in_progress_though_most_machines_sta
 fn a_machine_that_stands_by_may_lose_its_ranks_again_and_again_while_the_run_commits() {
     scenario(CLUSTER, async |world| {
         let machines = running(world, &Settings { plan: Default::default(), ..settings(3) }).await;
-        let first = world.terms().await.remove(0);
+        let first = world.epochs().await.remove(0);
         let idle = machines.iter().find(|it| first.workers().all(|worker| worker.process != it.process));
         for _ in 0..10 {
             idle.unwrap().lose_a_rank(SECOND / 10);
@@ -147,7 +147,7 @@ fn a_machine_that_stands_by_may_lose_its_ranks_again_and_again_while_the_run_com
 fn no_machine_stands_by_if_the_model_needs_its_memory() {
     scenario(Physics { machines_for_memory: 3, ..CLUSTER }, async |world| {
         running(world, &Settings { plan: Default::default(), ..settings(3) }).await;
-        assert_eq!(world.terms().await[0].workers().count(), 3);
+        assert_eq!(world.epochs().await[0].workers().count(), 3);
     });
 }
 
@@ -190,7 +190,7 @@ fn a_leader_that_returns_from_a_long_pause_joins_as_a_follower() {
         machines[0].set_paused(false);
         world.settle().await;
         assert_eq!(sizes(world).await, [3, 2, 3]);
-        assert_ne!(world.terms().await[2].charter.leader, machines[0].process);
+        assert_ne!(world.epochs().await[2].metadata.leader, machines[0].process);
     });
 }
 
@@ -258,7 +258,7 @@ fn a_spare_takes_part_only_while_it_is_needed() {
         recovery(world).await;
         world.launch(&settings(2));
         world.settle().await;
-        let epochs = world.terms().await;
+        let epochs = world.epochs().await;
         let used =
             epochs.iter().map(|epoch| epoch.members.iter().any(|member| member.process == spare.process));
         assert_eq!(used.collect::<Vec<_>>(), [false, true, false]);
@@ -272,7 +272,7 @@ fn a_machine_that_stays_cut_off_is_tried_ever_more_rarely() {
         let cuts = machines[1..].iter().map(|other| (machines[0].index, other.index));
         world.cuts.borrow_mut().extend(cuts);
         world.pass(19_000).await;
-        let epochs = world.terms().await;
+        let epochs = world.epochs().await;
         assert!(epochs.len() < 20, "{} epochs", epochs.len());
         let at_work = epochs.iter().rfind(|epoch| epoch.members.len() < 4).unwrap();
         assert_eq!(at_work.members.len(), 3);
@@ -311,11 +311,11 @@ fn a_slow_machine_gets_less_work_once() {
         let before = sizes(world).await.len();
         machines[1].neuron_step_s.set(0.004);
         world.settle().await;
-        let epochs = world.terms().await;
+        let epochs = world.epochs().await;
         assert!((1..=2).contains(&(epochs.len() - before)), "{} epochs", epochs.len());
         let last = epochs.last().unwrap();
         let rank = last.members.iter().position(|member| member.process == machines[1].process).unwrap();
-        let owned = last.charter.plan.as_ref().unwrap().owned(&world.experiment.network, rank as u32);
+        let owned = last.metadata.plan.as_ref().unwrap().owned(&world.experiment.network, rank as u32);
         assert!(3 * owned.into_iter().flatten().count() < world.experiment.network.neuron_count() as usize);
     });
 }

@@ -94,7 +94,7 @@ pub fn play(seed: u64, bug: Option<Bug>) -> Aftermath<Option<Coverage>> {
 
 /// Whether it has lost its ranks six times without a commit.
 fn may_give_up(machine: &Machine) -> bool {
-    machine.crews.get() - machine.losses_before_commit.get() >= 6
+    machine.restarts.get() - machine.losses_before_commit.get() >= 6
 }
 
 struct Story {
@@ -177,7 +177,7 @@ impl Story {
                         machine.is_interrupted.get()
                     }
                 }
-                Some(Err(Error::Crew(_))) => may_give_up(machine),
+                Some(Err(Error::LocalRanks(_))) => may_give_up(machine),
                 Some(Err(Error::TooLarge(_))) => {
                     machine.settings.machines < world.physics.machines_for_memory
                 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use futures::FutureExt;
-use ranvier_epoch::{Experiment, Settings, Status, Term};
+use ranvier_epoch::{Epoch, Experiment, Settings, Status};
 use ranvier_model::Step;
 use ranvier_store::History;
 use tokio::task::{JoinHandle, LocalSet};
@@ -167,10 +167,10 @@ impl World {
     }
 
     /// The epochs that had members, oldest first.
-    pub async fn terms(&self) -> Vec<Term> {
+    pub async fn epochs(&self) -> Vec<Epoch> {
         let history = self.history().await;
-        let staffed = history.epochs().iter().filter(|epoch| !epoch.members.is_empty());
-        staffed.map(|epoch| Term::of(epoch).unwrap()).collect()
+        let with_members = history.epochs().iter().filter(|epoch| !epoch.members.is_empty());
+        with_members.map(|epoch| Epoch::of(epoch).unwrap()).collect()
     }
 
     pub async fn status(&self) -> Status {

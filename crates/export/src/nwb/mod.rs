@@ -5,7 +5,7 @@ mod transpose;
 mod units;
 
 use chrono::{DateTime, SecondsFormat, Utc};
-use ranvier_epoch::Term;
+use ranvier_epoch::Epoch;
 use rust_hdf5::H5Group;
 use uuid::Uuid;
 
@@ -26,8 +26,8 @@ pub async fn write(excerpt: &Excerpt, draft: &Draft) -> Result<u64> {
 
 async fn describe_session(root: &H5Group, excerpt: &Excerpt, model: &str) -> Result<()> {
     let genesis = excerpt.log().genesis();
-    let first_term = excerpt.first_epoch().await?.as_ref().map(Term::of).transpose()?;
-    let began = first_term.and_then(|term| DateTime::from_timestamp_millis(term.charter.unix_ms as i64));
+    let first_epoch = excerpt.first_epoch().await?.as_ref().map(Epoch::of).transpose()?;
+    let began = first_epoch.and_then(|epoch| DateTime::from_timestamp_millis(epoch.metadata.unix_ms as i64));
     let iso = |time: DateTime<Utc>| time.to_rfc3339_opts(SecondsFormat::Millis, false);
     let began = iso(began.unwrap_or_else(Utc::now));
     let text = |group: &H5Group, name, text: &str| group.write_vlen_strings_nd(name, &[text], &[]);

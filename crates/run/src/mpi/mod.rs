@@ -4,7 +4,7 @@
 //! local sockets as it would its children. So one thread makes all of MPI's calls, and a rank that builds, computes
 //! or hangs inside MPI is still watched from outside.
 
-mod roll_call;
+mod bootstrap;
 
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::{self, JoinHandle};
@@ -14,10 +14,10 @@ use ranvier_epoch::{Assignment, Listeners};
 use ranvier_exchange::mpi::{Endpoint, Waker};
 use ranvier_plan::{Rank, Routes};
 
-use self::roll_call::{Directory, Seat};
+use self::bootstrap::{Directory, Seat};
 use crate::control::Setup;
-use crate::crew::serve_as_recruit;
-use crate::rank::{Fabric, Links, Post, RankThreads};
+use crate::local_ranks::serve_as_external_rank;
+use crate::rank::{Fabric, Links, RankContext, RankThreads};
 use crate::{Error, Node};
 
 /// How long a rank that is done waits for the others, whose machines may still be committing or collecting.
@@ -37,21 +37,22 @@ impl MpiJob {
     /// a rank. The one that is given its [`Node`] must launch the machine.
     pub fn join(tasks: Option<u32>, purpose: &str) -> Result<(Self, Option<Node>), Error> {
         let (seated, seat) = mpsc::channel();
-        let (posted, post) = mpsc::channel();
+        let (posted, context) = mpsc::channel();
         let (finalise, finalised) = mpsc::channel();
         let purpose = purpose.to_owned();
         thread::Builder::new().name("rank".to_owned()).spawn(move || {
-            live(tasks, &purpose, &seated, &post).and_then(|()| finalise.send(()).ok());
+            live(tasks, &purpose, &seated, &context).and_then(|()| finalise.send(()).ok());
         })?;
         let (Seat { socket, node }, waker) = seat.recv().map_err(|_| crashed())??;
         let start = move |setup: Setup| {
             let listeners = Listeners { ip: setup.ip, ports: vec![setup.slots.start as u16] };
-            let (rank, post) = RankThreads::new(setup, listeners, Box::new(move || waker.wake()))?;
-            posted.send(post).ok();
+            let (rank, context) = RankThreads::new(setup, listeners, Box::new(move || waker.wake()))?;
+            posted.send(context).ok();
             Ok(rank)
         };
-        let control =
-            thread::Builder::new().name("control".to_owned()).spawn(|| serve_as_recruit(socket, start))?;
+        let control = thread::Builder::new()
+            .name("control".to_owned())
+            .spawn(|| serve_as_external_rank(socket, start))?;
         Ok((Self { control, finalised }, node))
     }
 
@@ -69,16 +70,16 @@ fn live(
     tasks: Option<u32>,
     purpose: &str,
     seated: &mpsc::Sender<Result<(Seat, Waker), Error>>,
-    post: &mpsc::Receiver<Post>,
+    context: &mpsc::Receiver<RankContext>,
 ) -> Option<()> {
-    let (universe, directory, seat) = match roll_call::attend(tasks, purpose) {
+    let (universe, directory, seat) = match bootstrap::attend(tasks, purpose) {
         Ok(attendance) => attendance,
         Err(error) => return seated.send(Err(error)).ok(),
     };
     let mut fabric = MpiFabric { endpoint: Endpoint::new(universe), directory };
     seated.send(Ok((seat, fabric.endpoint.waker()))).ok();
-    if let Ok(post) = post.recv() {
-        post.serve(&mut fabric);
+    if let Ok(context) = context.recv() {
+        context.serve(&mut fabric);
     }
     fabric.endpoint.close();
     Some(())

@@ -1,9 +1,9 @@
 //! One rank: a thread that simulates, a thread that encodes its windows, and a handle that beats for both.
 
-mod gauge;
-mod leash;
 mod progress;
+mod rank_progress;
 mod recorder;
+mod run_ahead;
 mod stepper;
 mod stopwatch;
 
@@ -12,7 +12,7 @@ use std::time::Duration;
 use std::{io, thread};
 
 use ranvier_engine::{Checkpoint, CpuEngine, NUMERICS_VERSION};
-use ranvier_epoch::{Assignment, Effort, Listeners, Order, Report};
+use ranvier_epoch::{Assignment, Command, Listeners, PhaseTimes, RankEvent};
 use ranvier_exchange::tcp::{Listener, Peer, Tcp, Waker};
 use ranvier_exchange::{Exchange, Transport};
 use ranvier_model::Step;
@@ -21,13 +21,13 @@ use ranvier_store::RankWindow;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::Interval;
 
-use self::gauge::{Gauge, PulseTaker};
 use self::progress::{Inline, Progress, ProgressThread};
+use self::rank_progress::{HeartbeatSampler, RankProgress};
 pub use self::recorder::Recorder;
 use self::stepper::{Interruption, Stepper};
-use crate::control::{News, Setup, Team};
+use crate::control::{Message, Setup, Worker};
+use crate::heartbeat::heartbeat_ticker;
 use crate::host;
-use crate::pulse::metronome;
 use crate::trace::RankTrace;
 
 /// What a rank keeps open beside its links.
@@ -92,11 +92,11 @@ impl Fabric for Listener {
 
 /// The handle. Its threads end by themselves, or with the process.
 pub struct RankThreads {
-    orders: mpsc::Sender<Order>,
+    commands: mpsc::Sender<Command>,
     /// Ends the rank's wait for frames.
     wake: Box<dyn Fn()>,
-    news: UnboundedReceiver<News>,
-    pulse: PulseTaker,
+    messages: UnboundedReceiver<Message>,
+    heartbeat: HeartbeatSampler,
     ticks: Interval,
 }
 
@@ -106,9 +106,9 @@ impl RankThreads {
             Listener::bind(setup.ip, setup.ports.clone())?.with_shared_memory(setup.shared_memory);
         let listeners = Listeners { ip: setup.ip, ports: vec![listener.port()] };
         let waker = listener.waker();
-        let (mut rank, post) = Self::new(setup, listeners, Box::new(|| ()))?;
+        let (mut rank, context) = Self::new(setup, listeners, Box::new(|| ()))?;
         let spawned =
-            thread::Builder::new().name("rank".to_owned()).spawn(move || post.serve(&mut listener))?;
+            thread::Builder::new().name("rank".to_owned()).spawn(move || context.serve(&mut listener))?;
         // The rank waits either in its transport or, parked, for its progress thread.
         rank.wake = Box::new(move || {
             waker.wake();
@@ -117,46 +117,47 @@ impl RankThreads {
         Ok(rank)
     }
 
-    /// The caller finds a thread to [serve](Post::serve) at the post.
-    pub fn new(setup: Setup, listeners: Listeners, wake: Box<dyn Fn()>) -> io::Result<(Self, Post)> {
+    /// The caller finds a thread to [serve](RankContext::serve) the context.
+    pub fn new(setup: Setup, listeners: Listeners, wake: Box<dyn Fn()>) -> io::Result<(Self, RankContext)> {
         if setup.numerics != NUMERICS_VERSION {
             return Err(io::Error::other(
                 "the program was replaced by one with other numerics during the run",
             ));
         }
-        let (orders, order_queue) = mpsc::channel();
+        let (commands, command_queue) = mpsc::channel();
         // No window waits to be encoded: that would hold it in its largest form, and save no time.
         let (finished, window_queue) = mpsc::sync_channel(0);
-        let (news_queue, news) = unbounded_channel();
-        news_queue.send(News::Report(Report::Ready(listeners))).ok();
+        let (message_queue, messages) = unbounded_channel();
+        message_queue.send(Message::Event(RankEvent::Ready(listeners))).ok();
 
-        let (network, encoded) = (setup.network.clone(), news_queue.clone());
+        let (network, encoded) = (setup.network.clone(), message_queue.clone());
         thread::Builder::new().name("encode".to_owned()).spawn(move || {
-            for Finished { epoch, end, window, effort, trace } in window_queue {
-                trace.into_iter().for_each(|trace| drop(encoded.send(News::Trace(trace))));
-                let (outputs, efforts) = (vec![window.encode(&network)], vec![effort]);
-                encoded.send(News::Report(Report::Window { epoch, end, outputs, efforts })).ok();
+            for Finished { epoch, end, window, phase_times, trace } in window_queue {
+                trace.into_iter().for_each(|trace| drop(encoded.send(Message::Trace(trace))));
+                let (outputs, phase_times) = (vec![window.encode(&network)], vec![phase_times]);
+                encoded.send(Message::Event(RankEvent::Window { epoch, end, outputs, phase_times })).ok();
             }
         })?;
-        let gauge = Arc::new(Gauge::default());
-        let pulse = PulseTaker::new(gauge.clone());
-        let post = Post { setup, orders: order_queue, finished, news: news_queue, gauge };
-        Ok((Self { orders, wake, news, pulse, ticks: metronome() }, post))
+        let rank_progress = Arc::new(RankProgress::default());
+        let heartbeat = HeartbeatSampler::new(rank_progress.clone());
+        let context =
+            RankContext { setup, commands: command_queue, finished, messages: message_queue, rank_progress };
+        Ok((Self { commands, wake, messages, heartbeat, ticks: heartbeat_ticker() }, context))
     }
 }
 
-impl Team for RankThreads {
-    fn order(&mut self, order: Order) {
-        self.orders.send(order).ok();
+impl Worker for RankThreads {
+    fn command(&mut self, command: Command) {
+        self.commands.send(command).ok();
         (self.wake)();
     }
 
-    async fn news(&mut self) -> News {
+    async fn next_message(&mut self) -> Message {
         tokio::select! {
-            Some(news) = self.news.recv() => news,
-            _ = self.ticks.tick() => match self.news.is_closed() {
-                true => News::Report(Report::Fatal { reason: "a rank crashed; please report this bug".to_owned() }),
-                false => News::Beat(self.pulse.take()),
+            Some(messages) = self.messages.recv() => messages,
+            _ = self.ticks.tick() => match self.messages.is_closed() {
+                true => Message::Event(RankEvent::Fatal { reason: "a rank crashed; please report this bug".to_owned() }),
+                false => Message::Heartbeat(self.heartbeat.take()),
             },
         }
     }
@@ -167,34 +168,34 @@ struct Finished {
     epoch: u64,
     end: Step,
     window: RankWindow,
-    effort: Effort,
+    phase_times: PhaseTimes,
     trace: Option<RankTrace>,
 }
 
 /// What the simulating thread keeps from one epoch to the next.
-pub struct Post {
+pub struct RankContext {
     setup: Setup,
-    orders: mpsc::Receiver<Order>,
+    commands: mpsc::Receiver<Command>,
     finished: mpsc::SyncSender<Finished>,
-    news: UnboundedSender<News>,
-    gauge: Arc<Gauge>,
+    messages: UnboundedSender<Message>,
+    rank_progress: Arc<RankProgress>,
 }
 
-impl Post {
+impl RankContext {
     /// Ends when the handle is dropped.
     pub fn serve(self, fabric: &mut impl Fabric) -> Option<()> {
         let mut pending = None;
         loop {
-            let first = pending.take().or_else(|| self.orders.recv().ok())?;
+            let first = pending.take().or_else(|| self.commands.recv().ok())?;
             // Building is slow, so assignments that were overtaken meanwhile are skipped.
-            let newer = self.orders.try_iter().filter(|order| !matches!(order, Order::Committed(_)));
-            let Order::Begin(assignment) = newer.last().unwrap_or(first) else { continue };
+            let newer = self.commands.try_iter().filter(|command| !matches!(command, Command::Committed(_)));
+            let Command::Begin(assignment) = newer.last().unwrap_or(first) else { continue };
             pending = Some(self.take_part(*assignment, fabric)?);
         }
     }
 
-    /// Gives the order that ends the epoch, or `None` if the rank is dismissed.
-    fn take_part(&self, mut assignment: Assignment, fabric: &mut impl Fabric) -> Option<Order> {
+    /// Gives the command that ends the epoch, or `None` if the rank is dismissed.
+    fn take_part(&self, mut assignment: Assignment, fabric: &mut impl Fabric) -> Option<Command> {
         let began = std::time::Instant::now();
         let Setup { network, seed, resources, .. } = &self.setup;
         let (rank, plan) = (assignment.ranks.start, &assignment.plan);
@@ -207,7 +208,7 @@ impl Post {
             let checkpoint = states.as_deref().map(|states| Checkpoint { step, states });
             CpuEngine::build(shared, seed, &owned, &config, checkpoint)
         };
-        let mut engine = match fabric.build(build, || self.news.is_closed())? {
+        let mut engine = match fabric.build(build, || self.messages.is_closed())? {
             Ok(engine) => engine,
             Err(error) => {
                 let reason = format!("rank {rank} cannot be built: {error}");
@@ -241,15 +242,15 @@ impl Post {
         self.sit_out(assignment.epoch, interruption)
     }
 
-    fn sit_out(&self, epoch: u64, interruption: Interruption) -> Option<Order> {
-        self.gauge.clear();
-        let report = match interruption {
-            Interruption::Order(order) => return Some(order),
+    fn sit_out(&self, epoch: u64, interruption: Interruption) -> Option<Command> {
+        self.rank_progress.clear();
+        let event = match interruption {
+            Interruption::Command(command) => return Some(command),
             Interruption::Dismissed => return None,
-            Interruption::LinkBroken(peer) => Report::LinkBroken { epoch, peer },
-            Interruption::Failed(reason) => Report::Fatal { reason },
+            Interruption::LinkBroken(peer) => RankEvent::LinkBroken { epoch, peer },
+            Interruption::Failed(reason) => RankEvent::Fatal { reason },
         };
-        self.news.send(News::Report(report)).ok()?;
-        self.orders.iter().find(|order| !matches!(order, Order::Committed(_)))
+        self.messages.send(Message::Event(event)).ok()?;
+        self.commands.iter().find(|command| !matches!(command, Command::Committed(_)))
     }
 }

@@ -33,7 +33,7 @@ pub trait Progress {
     /// Sees to it that the batches which are ready are sent.
     fn transmit(&mut self) -> Result<(), LinkBroken>;
 
-    /// Waits at most so long for frames or for an order. What came is in the exchange when this returns.
+    /// Waits at most so long for frames or for a command. What came is in the exchange when this returns.
     fn receive(&mut self, wait: Duration) -> Result<Option<Arrival>, LinkBroken>;
 
     /// As [`Transport::take_round_trips`].
@@ -88,7 +88,7 @@ pub struct ProgressThread<'a> {
 #[derive(Default)]
 struct Shared {
     /// The last frames that moved the rank's horizon, or else why none will come any more.
-    news: Mutex<Option<Result<Arrival, LinkBroken>>>,
+    latest: Mutex<Option<Result<Arrival, LinkBroken>>>,
     is_stopped: AtomicBool,
 }
 
@@ -116,13 +116,13 @@ impl Progress for ProgressThread<'_> {
     }
 
     fn receive(&mut self, wait: Duration) -> Result<Option<Arrival>, LinkBroken> {
-        if lock(&self.shared.news).is_none() && !wait.is_zero() {
+        if lock(&self.shared.latest).is_none() && !wait.is_zero() {
             thread::park_timeout(wait);
         }
         let has_ended = self.thread.is_finished();
-        let news = lock(&self.shared.news).take();
-        assert!(news.is_some() || !has_ended, "the progress thread panicked");
-        news.transpose()
+        let latest = lock(&self.shared.latest).take();
+        assert!(latest.is_some() || !has_ended, "the progress thread panicked");
+        latest.transpose()
     }
 
     fn take_round_trips(&mut self) -> Vec<(Rank, Duration)> {
@@ -154,7 +154,7 @@ fn serve(
         let before = std::mem::replace(&mut horizon, lock(links.exchange).horizon());
         let has_failed = matches!(received, Some(Err(_)));
         if has_failed || horizon > before {
-            *lock(&shared.news) = received;
+            *lock(&shared.latest) = received;
             rank_thread.unpark();
         }
         if has_failed {

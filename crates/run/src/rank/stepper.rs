@@ -6,31 +6,31 @@ use std::sync::mpsc::TryRecvError;
 use std::time::{Duration, Instant};
 
 use ranvier_engine::Engine;
-use ranvier_epoch::{Assignment, Order};
+use ranvier_epoch::{Assignment, Command};
 use ranvier_exchange::Exchange;
 use ranvier_model::{Spike, Step};
 use ranvier_plan::Rank;
 use ranvier_store::RankWindow;
 
-use super::leash::Leash;
 use super::progress::{LinkBroken, Progress, lock};
 use super::recorder::Recorder;
+use super::run_ahead::RunAheadLimit;
 use super::stopwatch::Stopwatch;
-use super::{Finished, Post};
+use super::{Finished, RankContext};
 use crate::trace::{Phase, RankTrace};
 
 /// How long the engine may keep a rank from its links when it forwards others' spikes without a progress thread.
 const FORWARDING_STRIDE: Duration = Duration::from_millis(1);
-/// The same when it has only orders to notice.
+/// The same when it has only commands to notice.
 const LONGEST_STRIDE: Duration = Duration::from_millis(40);
 /// While a rank prepares, it looks this often whether the spikes have come. Its other threads may be waiting.
 const LOOK_EVERY: Duration = Duration::from_micros(50);
-/// Only a transport that cannot be woken ever waits this long for an order.
+/// Only a transport that cannot be woken ever waits this long for a command.
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 
 /// Why a rank leaves an epoch. Reaching the end is no reason: it may still have to forward.
 pub enum Interruption {
-    Order(Order),
+    Command(Command),
     LinkBroken(Rank),
     Failed(String),
     Dismissed,
@@ -44,14 +44,14 @@ impl From<LinkBroken> for Interruption {
 
 /// One rank in one epoch.
 pub struct Stepper<'a> {
-    post: &'a Post,
+    context: &'a RankContext,
     engine: &'a mut dyn Engine,
     exchange: &'a Mutex<Exchange>,
     progress: &'a mut dyn Progress,
     epoch: u64,
     rank: Rank,
     recorder: Recorder,
-    leash: Leash,
+    run_ahead: RunAheadLimit,
     stopwatch: Stopwatch,
     /// The last step that may be taken on the spikes that the engine has been given.
     horizon: Step,
@@ -64,7 +64,7 @@ pub struct Stepper<'a> {
 impl<'a> Stepper<'a> {
     /// Set `forwards_inline` if the spikes of others wait for this loop to pass them on.
     pub(super) fn new(
-        post: &'a Post,
+        context: &'a RankContext,
         assignment: &Assignment,
         engine: &'a mut dyn Engine,
         exchange: &'a Mutex<Exchange>,
@@ -72,17 +72,17 @@ impl<'a> Stepper<'a> {
         forwards_inline: bool,
         began: Instant,
     ) -> Self {
-        let setup = &post.setup;
+        let setup = &context.setup;
         // No delay buffer was saved: sending the tail again fills them all, on any plan.
         engine.receive(&assignment.tail);
         lock(exchange).publish(assignment.start, &assignment.tail);
-        post.gauge.start(assignment);
+        context.rank_progress.start(assignment);
         Self {
-            post,
+            context,
             epoch: assignment.epoch,
             rank: assignment.ranks.start,
             recorder: Recorder::new(&setup.network, assignment.tail.clone()),
-            leash: Leash::new(
+            run_ahead: RunAheadLimit::new(
                 assignment.start..assignment.until,
                 assignment.window,
                 &setup.resources.machine,
@@ -113,12 +113,12 @@ impl<'a> Stepper<'a> {
     }
 
     fn may_advance(&self) -> bool {
-        self.engine.step() < self.horizon.min(self.leash.limit())
+        self.engine.step() < self.horizon.min(self.run_ahead.limit())
     }
 
     fn advance(&mut self) -> Result<(), Interruption> {
         let step = self.engine.step();
-        let limit = self.horizon.min(lock(self.exchange).next_send()).min(self.leash.limit());
+        let limit = self.horizon.min(lock(self.exchange).next_send()).min(self.run_ahead.limit());
         let until = limit.min(step.saturating_add(self.stride));
         let before = self.recorder.spikes.len();
         self.engine.advance(until, &mut self.recorder.spikes);
@@ -127,14 +127,14 @@ impl<'a> Stepper<'a> {
         lock(self.exchange).publish(until, &self.recorder.spikes[before..]);
         self.progress.transmit()?;
 
-        self.post.gauge.reach(until);
+        self.context.rank_progress.reach(until);
         if took > self.stride_time {
             // Two steps is the usual lookahead, and threads meet once for both.
             self.stride = (self.stride / 2).max(2);
         } else if took < self.stride_time / 2 && until - step == self.stride {
             self.stride = self.stride.saturating_mul(2);
         }
-        if until == self.leash.limit() { self.hand_over() } else { Ok(()) }
+        if until == self.run_ahead.limit() { self.hand_over() } else { Ok(()) }
     }
 
     /// While spikes are on their way, lets the engine work on what the older ones bring to the coming steps.
@@ -149,17 +149,17 @@ impl<'a> Stepper<'a> {
         is_interrupted
     }
 
-    /// Sleeps until there is a frame or an order.
+    /// Sleeps until there is a frame or a command.
     fn wait(&mut self) -> Result<(), Interruption> {
         let peer = lock(self.exchange).waiting_for().filter(|_| !self.awaits_commit());
-        self.post.gauge.begin_wait(peer, self.stopwatch.now());
+        self.context.rank_progress.begin_wait(peer, self.stopwatch.now());
         self.receive(LONGEST_WAIT)?;
-        self.post.gauge.end_wait(self.stopwatch.now());
+        self.context.rank_progress.end_wait(self.stopwatch.now());
         Ok(())
     }
 
     fn awaits_commit(&self) -> bool {
-        self.engine.step() == self.leash.limit()
+        self.engine.step() == self.run_ahead.limit()
     }
 
     /// Takes in what has arrived, or arrives within `wait`.
@@ -196,7 +196,7 @@ impl<'a> Stepper<'a> {
         let window = self.recorder.cut(self.engine);
         let RankWindow { spikes, samples, states, tail } = &window;
         let state_bytes: usize = states.iter().map(|states| states.records.len()).sum();
-        self.leash.finish(
+        self.run_ahead.finish(
             size_of_val(&spikes[..]) + size_of_val(&samples[..]) + size_of_val(&tail[..]) + state_bytes,
         );
         let round_trips = self.progress.take_round_trips();
@@ -207,19 +207,19 @@ impl<'a> Stepper<'a> {
             epoch,
             end: self.engine.step(),
             window,
-            effort: self.stopwatch.effort(self.engine.tally(), messages, &round_trips),
+            phase_times: self.stopwatch.phase_times(self.engine.tally(), messages, &round_trips),
             trace: self.stopwatch.take_spans().map(|spans| RankTrace { epoch, rank, spans }),
         };
-        self.post.finished.send(finished).map_err(|_| Interruption::Dismissed)?;
+        self.context.finished.send(finished).map_err(|_| Interruption::Dismissed)?;
         self.lap(Phase::Commit);
         Ok(())
     }
 
     fn obey(&mut self) -> Result<(), Interruption> {
         loop {
-            match self.post.orders.try_recv() {
-                Ok(Order::Committed(step)) => self.leash.commit(step),
-                Ok(order) => return Err(Interruption::Order(order)),
+            match self.context.commands.try_recv() {
+                Ok(Command::Committed(step)) => self.run_ahead.commit(step),
+                Ok(command) => return Err(Interruption::Command(command)),
                 Err(TryRecvError::Empty) => return Ok(()),
                 Err(TryRecvError::Disconnected) => return Err(Interruption::Dismissed),
             }

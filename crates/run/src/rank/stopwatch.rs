@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use nix::time::ClockId;
 use ranvier_engine::Tally;
-use ranvier_epoch::Effort;
+use ranvier_epoch::PhaseTimes;
 use ranvier_model::Step;
 use ranvier_plan::Rank;
 
@@ -109,7 +109,12 @@ impl Stopwatch {
     }
 
     /// What was spent since the last call, given the totals of the engine and the exchange.
-    pub fn effort(&mut self, tally: Tally, messages: u64, round_trips: &[(Rank, Duration)]) -> Effort {
+    pub fn phase_times(
+        &mut self,
+        tally: Tally,
+        messages: u64,
+        round_trips: &[(Rank, Duration)],
+    ) -> PhaseTimes {
         let Laps { compute, exchange, wait, commit, wait_by_peer } = mem::take(&mut self.laps);
         let since = |before: &mut Duration, now: Duration| now.saturating_sub(mem::replace(before, now));
         let (running_share, queued) = match &mut self.core {
@@ -129,7 +134,7 @@ impl Stopwatch {
         let in_seconds = |times: &[(Rank, Duration)]| {
             times.iter().map(|(peer, time)| (*peer, time.as_secs_f64())).collect()
         };
-        let effort = Effort {
+        let phase_times = PhaseTimes {
             build_s: mem::take(&mut self.build).as_secs_f64(),
             update_s: compute_s * updating_share,
             deliver_s: compute_s * (1.0 - updating_share),
@@ -145,7 +150,7 @@ impl Stopwatch {
             peak_rss_bytes: host::peak_rss_bytes(),
         };
         (self.tally, self.messages) = (tally, messages);
-        effort
+        phase_times
     }
 }
 

@@ -5,13 +5,13 @@ use std::ops::Deref;
 use ranvier_model::Step;
 
 use super::summary::check_recomputed;
-use super::{Activity, Commit, Epoch, Genesis, LogFold, LogSummary, Record, Violation};
+use super::{Activity, Commit, EpochRecord, Genesis, LogFold, LogSummary, Record, Violation};
 
 /// All that a durable prefix of the log says: its [`LogSummary`], and every epoch and window.
 #[derive(Clone, Debug, PartialEq)]
 pub struct History {
     summary: LogSummary,
-    epochs: Vec<Epoch>,
+    epochs: Vec<EpochRecord>,
     commits: Vec<Commit>,
 }
 
@@ -22,7 +22,7 @@ impl History {
     }
 
     /// All epochs, oldest first.
-    pub fn epochs(&self) -> &[Epoch] {
+    pub fn epochs(&self) -> &[EpochRecord] {
         &self.epochs
     }
 

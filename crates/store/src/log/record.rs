@@ -18,7 +18,7 @@ pub enum Record {
     /// Always and only the first.
     Genesis(Genesis),
     /// Ends the epoch before it.
-    Epoch(Epoch),
+    Epoch(EpochRecord),
     /// Makes one window visible.
     Commit(Commit),
     /// Replaces a committed window's parts.
@@ -110,7 +110,7 @@ pub struct Parent {
 
 /// Who computes, from the last commit on.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Epoch {
+pub struct EpochRecord {
     /// Counts from 1, without gaps.
     pub number: u64,
     /// The name of the machine that commits.
@@ -130,7 +130,7 @@ pub struct Epoch {
 /// A machine that takes part in an epoch.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Member {
-    /// The name of its notice.
+    /// The name of its heartbeat.
     pub name: String,
     /// The store does not interpret it.
     pub details: Value,

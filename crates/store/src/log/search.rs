@@ -8,7 +8,7 @@ use ranvier_model::Step;
 
 use super::access::{broken_rule, damaged};
 use super::summary::{RepairEntry, check_recomputed};
-use super::{Commit, Epoch, LogSummary, Record};
+use super::{Commit, EpochRecord, LogSummary, Record};
 use crate::store::CALLS_IN_FLIGHT;
 use crate::{Result, Store};
 
@@ -46,7 +46,7 @@ impl Store {
     }
 
     /// The epoch of `log` that has this number.
-    pub async fn epoch(&self, log: &LogSummary, number: u64) -> Result<Option<Epoch>> {
+    pub async fn epoch(&self, log: &LogSummary, number: u64) -> Result<Option<EpochRecord>> {
         let Some(latest) = log.epoch.as_ref().filter(|latest| (1..=latest.content.number).contains(&number))
         else {
             return Ok(None);

@@ -7,7 +7,7 @@ use ranvier_model::Step;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use super::{Activity, Commit, Epoch, Genesis, Parts, Record, Repair, Share};
+use super::{Activity, Commit, EpochRecord, Genesis, Parts, Record, Repair, Share};
 use crate::Author;
 
 /// A rule of the log that a record breaks.
@@ -42,8 +42,8 @@ pub trait LogFold {
 #[derive(Clone, Debug, PartialEq)]
 pub struct LogSummary {
     pub(super) genesis: Arc<Genesis>,
-    pub(super) epoch: Option<Numbered<Epoch>>,
-    pub(super) epoch_with_members: Option<Numbered<Epoch>>,
+    pub(super) epoch: Option<Numbered<EpochRecord>>,
+    pub(super) epoch_with_members: Option<Numbered<EpochRecord>>,
     /// With any repairs applied.
     pub(super) commit: Option<Numbered<Commit>>,
     pub(super) totals: Activity,
@@ -86,12 +86,12 @@ impl LogSummary {
     }
 
     /// The latest epoch, which is the only one that may commit.
-    pub fn epoch(&self) -> Option<&Epoch> {
+    pub fn epoch(&self) -> Option<&EpochRecord> {
         self.epoch.as_ref().map(|epoch| &*epoch.content)
     }
 
     /// The latest epoch that did more than name a new leader.
-    pub fn epoch_with_members(&self) -> Option<&Epoch> {
+    pub fn epoch_with_members(&self) -> Option<&EpochRecord> {
         self.epoch_with_members.as_ref().map(|epoch| &*epoch.content)
     }
 
@@ -159,8 +159,8 @@ impl LogSummary {
         }
     }
 
-    fn check_epoch(&self, epoch: &Epoch) -> Result<(), Violation> {
-        let (&Epoch { number, start, until, .. }, committed) = (epoch, self.committed());
+    fn check_epoch(&self, epoch: &EpochRecord) -> Result<(), Violation> {
+        let (&EpochRecord { number, start, until, .. }, committed) = (epoch, self.committed());
         let latest = self.epoch_count();
         require!(number == latest + 1, "epoch {number} cannot follow epoch {latest}");
         require!(start == committed, "epoch {number} starts at step {start}, but {committed} is committed");

@@ -11,7 +11,7 @@ async fn only_what_the_log_names_remains() {
     script.save(&store, &history, 1).await.unwrap();
     begin(&store, &mut history, 1).await;
     script.commit(&store, &mut history, 1, 1).await;
-    store.post_notice("m0", &1).await.unwrap();
+    store.write_heartbeat("m0", &1).await.unwrap();
     let drafts = ["log/0000000005.json~a", "spikes/epoch-2/0000003000-0.part~a", "notices/m2~a"];
     let others = [
         "log/0000000006.json~a",
@@ -26,7 +26,7 @@ async fn only_what_the_log_names_remains() {
     others.iter().for_each(|key| fs::remove_file(folder.path().join(key)).unwrap());
     assert_eq!(files(&folder.path().join("state")).len(), 1);
     assert_eq!(files(&folder.path().join("spikes")).len(), 3 + 3 + 1);
-    assert_eq!(store.notice_names().await.unwrap(), ["m0"]);
+    assert_eq!(store.heartbeat_names().await.unwrap(), ["m0"]);
     assert_eq!(store.verify().await.unwrap().damage, []);
 }
 

@@ -151,9 +151,9 @@ impl Script {
     }
 }
 
-pub fn epoch(history: &History, machines: usize) -> Epoch {
+pub fn epoch(history: &History, machines: usize) -> EpochRecord {
     let members = (0..machines).map(|index| Member { name: format!("m{index}"), details: Value::Null });
-    Epoch {
+    EpochRecord {
         number: history.epochs().len() as u64 + 1,
         leader: "m0".into(),
         members: members.collect(),

@@ -14,7 +14,9 @@ fn share(member: usize, end: Step) -> Share {
 /// A run whose first epoch has windows of 10 steps, and has committed windows with these `ends`.
 fn history(members: usize, until: Step, ends: &[Step]) -> History {
     let mut history = History::new(Script::new(&[1], 0, 0.5).genesis());
-    history.apply(Record::Epoch(Epoch { until, window_steps: 10, ..epoch(&history, members) })).unwrap();
+    history
+        .apply(Record::Epoch(EpochRecord { until, window_steps: 10, ..epoch(&history, members) }))
+        .unwrap();
     for &end in ends {
         let commit = history.next_commit(&[share(0, end)], Value::Null).unwrap();
         history.apply(Record::Commit(commit)).unwrap();
@@ -41,7 +43,7 @@ fn a_window_is_not_empty_and_passes_neither_a_multiple_of_its_length_nor_the_end
 #[test]
 fn an_epoch_may_end_where_it_starts_but_not_before() {
     let history = history(1, 35, &[10]);
-    let ending_at = |until| history.check(&Record::Epoch(Epoch { until, ..epoch(&history, 1) }));
+    let ending_at = |until| history.check(&Record::Epoch(EpochRecord { until, ..epoch(&history, 1) }));
     assert!(ending_at(10).is_ok() && ending_at(9).is_err());
 }
 

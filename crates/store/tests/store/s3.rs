@@ -50,9 +50,9 @@ async fn a_run_is_saved_read_damaged_repaired_and_collected() {
     store.probe().await.unwrap();
     assert_eq!(store.history().await, Ok(None));
     assert_eq!(store.secret([1; 32]).await, store.secret([2; 32]).await);
-    store.post_notice("m0", &7).await.unwrap();
-    assert_eq!(store.notice_names().await.unwrap(), ["m0"]);
-    assert_eq!(store.notice("m0").await, Ok(Some(7)));
+    store.write_heartbeat("m0", &7).await.unwrap();
+    assert_eq!(store.heartbeat_names().await.unwrap(), ["m0"]);
+    assert_eq!(store.heartbeat("m0").await, Ok(Some(7)));
 
     let mut history = script.run(&store, 3).await;
     assert_eq!(store.collect(&history).await, Ok(6));
@@ -108,7 +108,7 @@ async fn a_missing_bucket_is_not_an_empty_store() {
     variable("RANVIER_TEST_S3");
     let store = Store::open("s3://absent/run").unwrap();
     for error in
-        [store.probe().await.err(), store.history().await.err(), store.notice::<u8>("m0").await.err()]
+        [store.probe().await.err(), store.history().await.err(), store.heartbeat::<u8>("m0").await.err()]
     {
         let error = error.unwrap();
         assert!(

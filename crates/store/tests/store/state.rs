@@ -95,7 +95,7 @@ async fn a_parent_is_told_from_runs_that_differ_only_in_their_seed_or_their_end(
     let run = async |seed, until, windows| {
         let (folder, store) = temporary();
         let mut history = store.found(Genesis { seed, ..script.genesis() }).await.unwrap();
-        let first = Record::Epoch(Epoch { until, ..epoch(&history, 1) });
+        let first = Record::Epoch(EpochRecord { until, ..epoch(&history, 1) });
         assert_eq!(store.append(&mut history, first).await, Ok(Appended::Won));
         script.commit(&store, &mut history, windows, 1).await;
         (folder, store, history)

@@ -63,24 +63,24 @@ async fn the_secret_is_agreed_and_private() {
 #[tokio::test]
 async fn a_garbled_notice_is_no_notice() {
     let (folder, store) = temporary();
-    store.post_notice("m0", &1).await.unwrap();
-    store.post_notice("m0", &2).await.unwrap();
-    assert_eq!(store.notice("m0").await, Ok(Some(2)));
+    store.write_heartbeat("m0", &1).await.unwrap();
+    store.write_heartbeat("m0", &2).await.unwrap();
+    assert_eq!(store.heartbeat("m0").await, Ok(Some(2)));
     let path = folder.path().join("notices/m0");
     fs::write(&path, fs::read_to_string(&path).unwrap().replace(":2}", ":3}")).unwrap();
-    assert_eq!(store.notice::<u32>("m0").await, Ok(None));
+    assert_eq!(store.heartbeat::<u32>("m0").await, Ok(None));
 }
 
 #[tokio::test]
 async fn only_posted_notices_are_listed_until_they_are_removed() {
     let (folder, store) = temporary();
-    store.post_notice("m0", &1).await.unwrap();
-    store.post_notice("m1", &1).await.unwrap();
+    store.write_heartbeat("m0", &1).await.unwrap();
+    store.write_heartbeat("m1", &1).await.unwrap();
     for name in ["m2~draft", ".nfs0001"] {
         fs::write(folder.path().join("notices").join(name), "").unwrap();
     }
-    store.remove_notice("m0").await.unwrap();
-    assert_eq!(store.notice_names().await.unwrap(), ["m1"]);
+    store.remove_heartbeat("m0").await.unwrap();
+    assert_eq!(store.heartbeat_names().await.unwrap(), ["m1"]);
 }
 
 #[tokio::test]

@@ -1,4 +1,4 @@
-//! The processes below one process: orders are split among them, and their news is gathered into one.
+//! The processes below one process: commands are split among them, and their messages are gathered into one.
 
 use std::collections::VecDeque;
 use std::io;
@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ranvier_epoch::{Assignment, Effort, Listeners, Order, Report};
+use ranvier_epoch::{Assignment, Command, Listeners, PhaseTimes, RankEvent};
 use ranvier_model::{Network, Step};
 use ranvier_plan::Rank;
 use ranvier_store::{EncodedWindow, SavedState};
@@ -14,9 +14,9 @@ use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::time::Interval;
 
 use super::child::Child;
-use crate::control::{News, Setup, Team};
-use crate::node::Recruit;
-use crate::pulse::{BEAT, Pulse, metronome};
+use crate::control::{Message, Setup, Worker};
+use crate::heartbeat::{HEARTBEAT_INTERVAL, RankHeartbeat, heartbeat_ticker};
+use crate::node::ExternalRank;
 
 /// No process has more children than this.
 const FAN_OUT: u32 = 32;
@@ -30,7 +30,7 @@ pub struct Tree {
     network: Arc<Network>,
     timeout: Duration,
     branches: Vec<Branch>,
-    heard: UnboundedReceiver<(usize, Option<News>)>,
+    heard: UnboundedReceiver<(usize, Option<Message>)>,
     ticks: Interval,
     epoch: Option<u64>,
     /// The step through which every branch has given its windows.
@@ -43,8 +43,8 @@ struct Branch {
     ranks: Range<Rank>,
     listeners: Option<Listeners>,
     /// Finished here, but not yet in every other branch.
-    windows: VecDeque<(Vec<EncodedWindow>, Vec<Effort>)>,
-    pulse: Option<Pulse>,
+    windows: VecDeque<(Vec<EncodedWindow>, Vec<PhaseTimes>)>,
+    heartbeat: Option<RankHeartbeat>,
     silence: Duration,
 }
 
@@ -55,25 +55,28 @@ impl Tree {
     }
 
     /// Takes ranks that are running already, one for each slot. A node has few enough to need no relays.
-    pub fn adopt(setup: &Setup, recruits: Vec<Recruit>) -> io::Result<Self> {
-        Self::new(setup, setup.slots.clone().zip(recruits).map(|(slot, it)| (slot..slot + 1, Some(it))))
+    pub fn adopt(setup: &Setup, externals: Vec<ExternalRank>) -> io::Result<Self> {
+        Self::new(setup, setup.slots.clone().zip(externals).map(|(slot, it)| (slot..slot + 1, Some(it))))
     }
 
-    fn new(setup: &Setup, branches: impl Iterator<Item = (Range<u32>, Option<Recruit>)>) -> io::Result<Self> {
+    fn new(
+        setup: &Setup,
+        branches: impl Iterator<Item = (Range<u32>, Option<ExternalRank>)>,
+    ) -> io::Result<Self> {
         let (sender, heard) = unbounded_channel();
-        let branches = branches.enumerate().map(|(index, (slots, recruit))| {
+        let branches = branches.enumerate().map(|(index, (slots, external))| {
             let sender = sender.clone();
-            let hear = move |news| drop(sender.send((index, news)));
+            let hear = move |message| drop(sender.send((index, message)));
             let setup = Setup { slots: slots.clone(), ..setup.clone() };
             Ok(Branch {
-                child: match recruit {
-                    Some(recruit) => Child::adopt(recruit, setup, hear)?,
+                child: match external {
+                    Some(external) => Child::adopt(external, setup, hear)?,
                     None => Child::spawn(setup, hear)?,
                 },
                 ranks: slots,
                 listeners: None,
                 windows: VecDeque::new(),
-                pulse: None,
+                heartbeat: None,
                 silence: Duration::ZERO,
             })
         });
@@ -84,7 +87,7 @@ impl Tree {
             timeout: setup.timeout,
             branches,
             heard,
-            ticks: metronome(),
+            ticks: heartbeat_ticker(),
             epoch: None,
             gathered: 0,
         })
@@ -104,7 +107,7 @@ impl Tree {
                 let SavedState { states, tail, .. } = saved.slice(&owned.collect::<Vec<_>>());
                 (share.states, share.tail) = (Some(states), tail);
             }
-            branch.child.order(Order::Begin(Box::new(share)));
+            branch.child.command(Command::Begin(Box::new(share)));
         }
     }
 
@@ -112,86 +115,86 @@ impl Tree {
         self.epoch = epoch;
         for branch in &mut self.branches {
             branch.windows.clear();
-            branch.pulse = None;
+            branch.heartbeat = None;
         }
     }
 
-    /// Takes in one branch's news, and gives what that completes.
-    fn gather(&mut self, index: usize, news: Option<News>) -> Option<News> {
+    /// Takes in one branch's message, and gives what that completes.
+    fn gather(&mut self, index: usize, message: Option<Message>) -> Option<Message> {
         let branch = &mut self.branches[index];
         branch.silence = Duration::ZERO;
-        match news {
+        match message {
             None => {
                 let cause = branch.child.cause_of_death();
-                Some(News::Report(branch.lost(&cause)))
+                Some(Message::Event(branch.lost(&cause)))
             }
-            Some(News::Beat(pulse)) => {
-                branch.pulse = pulse.filter(|pulse| Some(pulse.epoch) == self.epoch);
+            Some(Message::Heartbeat(heartbeat)) => {
+                branch.heartbeat = heartbeat.filter(|heartbeat| Some(heartbeat.epoch) == self.epoch);
                 None
             }
-            Some(News::Report(Report::Ready(listeners))) => {
+            Some(Message::Event(RankEvent::Ready(listeners))) => {
                 let ip = branch.listeners.insert(listeners).ip;
                 let ports = self.branches.iter().map(|branch| Some(&branch.listeners.as_ref()?.ports[..]));
                 let ports = ports.collect::<Option<Vec<_>>>()?.concat();
-                Some(News::Report(Report::Ready(Listeners { ip, ports })))
+                Some(Message::Event(RankEvent::Ready(Listeners { ip, ports })))
             }
-            Some(News::Report(Report::Window { epoch, end, outputs, efforts })) => {
+            Some(Message::Event(RankEvent::Window { epoch, end, outputs, phase_times })) => {
                 if Some(epoch) != self.epoch {
                     return None;
                 }
-                branch.windows.push_back((outputs, efforts));
+                branch.windows.push_back((outputs, phase_times));
                 if self.branches.iter().any(|branch| branch.windows.is_empty()) {
                     return None;
                 }
                 self.gathered = end;
                 let shares = self.branches.iter_mut().filter_map(|branch| branch.windows.pop_front());
-                let (outputs, efforts) =
-                    shares.flat_map(|(outputs, efforts)| std::iter::zip(outputs, efforts)).unzip();
-                Some(News::Report(Report::Window { epoch, end, outputs, efforts }))
+                let (outputs, phase_times) =
+                    shares.flat_map(|(outputs, phase_times)| std::iter::zip(outputs, phase_times)).unzip();
+                Some(Message::Event(RankEvent::Window { epoch, end, outputs, phase_times }))
             }
             Some(failure_or_trace) => Some(failure_or_trace),
         }
     }
 
-    fn tick(&mut self) -> News {
+    fn tick(&mut self) -> Message {
         for branch in &mut self.branches {
             branch.child.beat();
-            branch.silence += BEAT;
+            branch.silence += HEARTBEAT_INTERVAL;
             let allowed =
                 if branch.listeners.is_some() { self.timeout } else { self.timeout.max(START_ALLOWANCE) };
-            if branch.silence > allowed + BEAT {
-                return News::Report(branch.lost(&format!("was silent for {allowed:.1?}")));
+            if branch.silence > allowed + HEARTBEAT_INTERVAL {
+                return Message::Event(branch.lost(&format!("was silent for {allowed:.1?}")));
             }
             if let Some(epoch) = self.epoch.filter(|_| branch.silence > SUSPECT_AFTER) {
-                let step = branch.pulse.map_or(self.gathered, |pulse| pulse.step);
-                branch.pulse = Some(Pulse::of_silence(epoch, step, branch.ranks.start));
+                let step = branch.heartbeat.map_or(self.gathered, |heartbeat| heartbeat.step);
+                branch.heartbeat = Some(RankHeartbeat::of_silence(epoch, step, branch.ranks.start));
             }
         }
         let ranks = self.branches[0].ranks.start..self.branches[self.branches.len() - 1].ranks.end;
-        let pulses: Option<Vec<_>> = self.branches.iter().map(|branch| branch.pulse).collect();
-        News::Beat(pulses.and_then(|pulses| Pulse::merge(pulses, &ranks)))
+        let heartbeats: Option<Vec<_>> = self.branches.iter().map(|branch| branch.heartbeat).collect();
+        Message::Heartbeat(heartbeats.and_then(|heartbeats| RankHeartbeat::merge(heartbeats, &ranks)))
     }
 }
 
-impl Team for Tree {
-    fn order(&mut self, order: Order) {
-        match order {
-            Order::Begin(assignment) => {
+impl Worker for Tree {
+    fn command(&mut self, command: Command) {
+        match command {
+            Command::Begin(assignment) => {
                 self.enter(Some(assignment.epoch));
                 return self.begin(*assignment);
             }
-            Order::Halt => self.enter(None),
-            Order::Committed(_) => {}
+            Command::Halt => self.enter(None),
+            Command::Committed(_) => {}
         }
-        self.branches.iter().for_each(|branch| branch.child.order(order.clone()));
+        self.branches.iter().for_each(|branch| branch.child.command(command.clone()));
     }
 
-    async fn news(&mut self) -> News {
+    async fn next_message(&mut self) -> Message {
         loop {
             tokio::select! {
-                Some((index, news)) = self.heard.recv() => {
-                    if let Some(news) = self.gather(index, news) {
-                        return news;
+                Some((index, message)) = self.heard.recv() => {
+                    if let Some(message) = self.gather(index, message) {
+                        return message;
                     }
                 }
                 _ = self.ticks.tick() => return self.tick(),
@@ -208,12 +211,12 @@ impl Drop for Tree {
 }
 
 impl Branch {
-    fn lost(&self, cause: &str) -> Report {
+    fn lost(&self, cause: &str) -> RankEvent {
         let who = match (self.ranks.start, self.ranks.end - 1) {
             (first, last) if first == last => format!("rank {first}"),
             (first, last) => format!("the relay of ranks {first} to {last}"),
         };
-        Report::Lost { reason: format!("{who} (pid {}) {cause}", self.child.pid()) }
+        RankEvent::Lost { reason: format!("{who} (pid {}) {cause}", self.child.pid()) }
     }
 }
 

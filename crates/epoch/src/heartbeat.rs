@@ -10,7 +10,7 @@ use crate::{Host, Listeners, Process, Settings, Timing};
 
 /// Overwritten at every beat. It is only a hint, except that a [`Saved`] is never in it before it is true.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Notice {
+pub(crate) struct Heartbeat {
     pub process: Process,
     /// Grows with each write.
     pub beat: u64,
@@ -21,9 +21,10 @@ pub(crate) struct Notice {
     pub until: Step,
     /// It has been asked to stop.
     pub leaving: bool,
-    /// How often its crew has started afresh.
-    pub crew: u32,
-    /// `None` while its crew starts.
+    /// How often its ranks have been restarted.
+    #[serde(rename = "crew")]
+    pub restarts: u32,
+    /// `None` while its ranks start.
     pub listeners: Option<Listeners>,
     /// The latest epoch that it has seen. The next four fields speak of that epoch.
     pub epoch: u64,
@@ -42,7 +43,8 @@ pub(crate) struct Notice {
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Role {
     /// Listens on loopback, and so can only run alone.
-    Solitary,
+    #[serde(rename = "solitary")]
+    Standalone,
     Regular,
     Spare,
 }
@@ -54,7 +56,7 @@ pub(crate) struct Saved {
     pub timing: Timing,
 }
 
-impl Notice {
+impl Heartbeat {
     pub fn new(host: &Host, settings: &Settings) -> Self {
         Self {
             process: host.process.clone(),
@@ -62,13 +64,13 @@ impl Notice {
             unix_ms: 0,
             role: match settings {
                 Settings { spare: true, .. } => Role::Spare,
-                Settings { machines: ..=1, .. } => Role::Solitary,
+                Settings { machines: ..=1, .. } => Role::Standalone,
                 _ => Role::Regular,
             },
             capacity: host.capacity,
             until: settings.until,
             leaving: false,
-            crew: 0,
+            restarts: 0,
             listeners: None,
             epoch: 0,
             step: None,
@@ -100,18 +102,18 @@ pub(crate) fn name_of(id: u64) -> String {
     format!("{id:016x}")
 }
 
-/// Reads the notices of `ids`, and if `everyone` is set also those of all other machines.
-pub(crate) async fn read_notices(
+/// Reads the heartbeats of `ids`, and if `everyone` is set also those of all other machines.
+pub(crate) async fn read_heartbeats(
     store: &Store,
     mut ids: Vec<u64>,
     everyone: bool,
-) -> Result<Vec<(u64, Option<Notice>)>, StoreError> {
+) -> Result<Vec<(u64, Option<Heartbeat>)>, StoreError> {
     if everyone {
-        let names = store.notice_names().await?;
+        let names = store.heartbeat_names().await?;
         ids.extend(names.iter().filter_map(|name| u64::from_str_radix(name, 16).ok()));
     }
     ids.sort_unstable();
     ids.dedup();
-    let read = |id| async move { Ok((id, store.notice(&name_of(id)).await?)) };
+    let read = |id| async move { Ok((id, store.heartbeat(&name_of(id)).await?)) };
     stream::iter(ids).map(read).buffered(64).try_collect().await
 }

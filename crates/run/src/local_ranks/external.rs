@@ -17,7 +17,7 @@ use crate::{Error, host};
 const WATCHER_SLOT: u32 = 1;
 
 /// Serves the machine at the other end of `socket`, until it lets go.
-pub fn serve_as_recruit(
+pub fn serve_as_external_rank(
     socket: UnixStream,
     start: impl FnOnce(Setup) -> io::Result<RankThreads>,
 ) -> Result<(), Error> {

@@ -9,23 +9,23 @@ use ranvier_model::Step;
 use ranvier_plan::Rank;
 
 use super::progress::lock;
-use crate::pulse::Pulse;
+use crate::heartbeat::RankHeartbeat;
 
 #[derive(Default)]
-pub struct Gauge(Mutex<Reading>);
+pub struct RankProgress(Mutex<Reading>);
 
 #[derive(Default)]
 struct Reading {
     /// The epoch, and this rank's number in it. `None` until the rank is built.
     role: Option<(u64, Rank)>,
     step: Step,
-    /// Since the last pulse.
+    /// Since the last heartbeat.
     waited: Duration,
     /// For which peer, if not for a commit, and since when.
     waiting: Option<(Option<Rank>, Instant)>,
 }
 
-impl Gauge {
+impl RankProgress {
     pub fn start(&self, assignment: &Assignment) {
         let role = Some((assignment.epoch, assignment.ranks.start));
         *self.reading() = Reading { role, step: assignment.start, ..Reading::default() };
@@ -55,24 +55,24 @@ impl Gauge {
     }
 }
 
-/// Turns readings into pulses, each about the time since the one before.
-pub struct PulseTaker {
-    gauge: Arc<Gauge>,
+/// Turns readings into heartbeats, each about the time since the one before.
+pub struct HeartbeatSampler {
+    rank_progress: Arc<RankProgress>,
     last: Instant,
 }
 
-impl PulseTaker {
-    pub fn new(gauge: Arc<Gauge>) -> Self {
-        Self { gauge, last: Instant::now() }
+impl HeartbeatSampler {
+    pub fn new(rank_progress: Arc<RankProgress>) -> Self {
+        Self { rank_progress, last: Instant::now() }
     }
 
-    pub fn take(&mut self) -> Option<Pulse> {
+    pub fn take(&mut self) -> Option<RankHeartbeat> {
         let now = Instant::now();
         let interval = now - mem::replace(&mut self.last, now);
-        let Reading { role, step, waited, waiting } = &mut *self.gauge.reading();
+        let Reading { role, step, waited, waiting } = &mut *self.rank_progress.reading();
         let ongoing = waiting.as_mut().map_or(Duration::ZERO, |(_, since)| now - mem::replace(since, now));
         let wait = (mem::take(waited) + ongoing).div_duration_f64(interval).min(1.0);
-        role.map(|(epoch, rank)| Pulse {
+        role.map(|(epoch, rank)| RankHeartbeat {
             epoch,
             step: *step,
             silent: None,
@@ -88,18 +88,20 @@ impl PulseTaker {
 mod tests {
     use super::*;
 
-    /// The pulse of a rank that has spent a whole beat computing, or in the wait that is given.
-    fn pulse(rank: Rank, wait: Option<Option<Rank>>) -> Pulse {
-        let (gauge, last) = (Arc::new(Gauge::default()), Instant::now() - crate::pulse::BEAT);
-        gauge.reading().role = Some((1, rank));
-        wait.into_iter().for_each(|peer| gauge.begin_wait(peer, last));
-        PulseTaker { gauge, last }.take().unwrap()
+    /// The heartbeat of a rank that has spent a whole beat computing, or in the wait that is given.
+    fn heartbeat(rank: Rank, wait: Option<Option<Rank>>) -> RankHeartbeat {
+        let (rank_progress, last) =
+            (Arc::new(RankProgress::default()), Instant::now() - crate::heartbeat::HEARTBEAT_INTERVAL);
+        rank_progress.reading().role = Some((1, rank));
+        wait.into_iter().for_each(|peer| rank_progress.begin_wait(peer, last));
+        HeartbeatSampler { rank_progress, last }.take().unwrap()
     }
 
     #[test]
     fn a_rank_that_waits_for_a_commit_is_not_taken_for_the_busy_one() {
-        let culprit =
-            |other| Pulse::merge([pulse(0, Some(None)), pulse(1, other)], &(0..2)).unwrap().culprit();
+        let culprit = |other| {
+            RankHeartbeat::merge([heartbeat(0, Some(None)), heartbeat(1, other)], &(0..2)).unwrap().culprit()
+        };
         assert_eq!(culprit(None), Some(1));
         assert_eq!(culprit(Some(Some(7))), Some(7));
         assert_eq!(culprit(Some(None)), None);

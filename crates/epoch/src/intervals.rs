@@ -4,16 +4,16 @@ use std::time::Duration;
 
 /// Intervals that keep the load on the store level as machines are added.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) struct Pace {
-    /// Between reads of the log, and the least between two notices.
+pub(crate) struct Intervals {
+    /// Between reads of the log, and the least between two heartbeats.
     pub poll: Duration,
-    /// The most between two notices.
+    /// The most between two heartbeats.
     pub beat: Duration,
     /// The silence after which a machine counts as lost.
     pub timeout: Duration,
 }
 
-impl Pace {
+impl Intervals {
     /// `barren_epochs` in a row have ended without a commit. Two are bad luck; more suggest that the
     /// machines are slow rather than dead, and so the timeout grows.
     pub fn new(timeout: Duration, machines: usize, barren_epochs: u32) -> Self {
@@ -35,17 +35,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn notices_never_exceed_125_writes_a_second() {
+    fn heartbeats_never_exceed_125_writes_a_second() {
         for machines in [1, 8, 128, 1000] {
-            let pace = Pace::new(Duration::from_secs(8), machines, 0);
-            assert!(machines as f64 / pace.poll.as_secs_f64() < 125.1);
-            assert!(pace.timeout >= 6 * pace.beat);
+            let intervals = Intervals::new(Duration::from_secs(8), machines, 0);
+            assert!(machines as f64 / intervals.poll.as_secs_f64() < 125.1);
+            assert!(intervals.timeout >= 6 * intervals.beat);
         }
     }
 
     #[test]
     fn the_timeout_grows_only_after_repeated_failure_and_not_for_ever() {
-        let timeouts = [0, 2, 3, 4, 99].map(|barren| Pace::new(Duration::from_secs(8), 128, barren).timeout);
+        let timeouts =
+            [0, 2, 3, 4, 99].map(|barren| Intervals::new(Duration::from_secs(8), 128, barren).timeout);
         assert_eq!(timeouts.map(|timeout| timeout.as_secs()), [8, 8, 16, 32, 64]);
     }
 }

@@ -18,7 +18,7 @@ use nix::sys::socket::{getsockopt, sockopt::PeerCredentials};
 use nix::unistd::{Pid, geteuid};
 use ranvier_exchange::mpi::WorldRank;
 
-use crate::node::Recruit;
+use crate::node::ExternalRank;
 use crate::{Error, Node, host};
 
 /// A process's place on its node.
@@ -63,7 +63,7 @@ pub fn attend(tasks: Option<u32>, purpose: &str) -> Result<(Universe, Directory,
         nodes.entry(pseudo_address(job, first)).or_default().push(process);
     }
 
-    let (socket, recruits) = meet(&local, &format!("ranvier-{job:x}-{first}"))?;
+    let (socket, externals) = meet(&local, &format!("ranvier-{job:x}-{first}"))?;
     let (cores, cores_a_rank) = cores(&local)?;
     let (ip, count) = (pseudo_address(job, first), nodes.len() as u32);
     let node = (local.rank() == 0).then_some(Node {
@@ -72,7 +72,7 @@ pub fn attend(tasks: Option<u32>, purpose: &str) -> Result<(Universe, Directory,
         cores,
         count,
         ip,
-        recruits,
+        externals,
     });
     Ok((ManuallyDrop::into_inner(universe), Directory(nodes), Seat { socket, node }))
 }
@@ -109,10 +109,10 @@ fn pseudo_address(job: u32, first: WorldRank) -> IpAddr {
 }
 
 /// Gives each process a socket to the first, and the first the other ends, in the order of their slots.
-fn meet(local: &SimpleCommunicator, name: &str) -> io::Result<(UnixStream, Vec<Recruit>)> {
+fn meet(local: &SimpleCommunicator, name: &str) -> io::Result<(UnixStream, Vec<ExternalRank>)> {
     let address = net::SocketAddr::from_abstract_name(name)?;
     let listener = (local.rank() == 0).then(|| UnixListener::bind_addr(&address)).transpose()?;
-    let (mut socket, mut recruits) = (None, Vec::new());
+    let (mut socket, mut externals) = (None, Vec::new());
     // One at a time, so that the order of connections tells who is who.
     for slot in 0..local.size() {
         if let Some(listener) = &listener {
@@ -120,22 +120,22 @@ fn meet(local: &SimpleCommunicator, name: &str) -> io::Result<(UnixStream, Vec<R
                 0 => socket = Some(UnixStream::connect_addr(&address)?),
                 _ => local.process_at_rank(slot).send(&0u8),
             }
-            recruits.push(accept_own(listener)?);
+            externals.push(accept_own(listener)?);
         } else if slot == local.rank() {
             local.process_at_rank(0).receive::<u8>();
             socket = Some(UnixStream::connect_addr(&address)?);
         }
     }
-    Ok((socket.expect("every process has a slot"), recruits))
+    Ok((socket.expect("every process has a slot"), externals))
 }
 
 /// Anybody on the node can call an abstract socket.
-fn accept_own(listener: &UnixListener) -> io::Result<Recruit> {
+fn accept_own(listener: &UnixListener) -> io::Result<ExternalRank> {
     loop {
         let (socket, _) = listener.accept()?;
         let caller = getsockopt(&socket, PeerCredentials)?;
         if caller.uid() == geteuid().as_raw() {
-            return Ok(Recruit { socket, pid: caller.pid() as u32 });
+            return Ok(ExternalRank { socket, pid: caller.pid() as u32 });
         }
     }
 }

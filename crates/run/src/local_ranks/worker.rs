@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use nix::sys::prctl;
 use nix::sys::signal::{SigSet, Signal};
-use ranvier_epoch::{Order, Report};
+use ranvier_epoch::{Command, RankEvent};
 use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::runtime::{Builder, Runtime};
 
 use super::tree::Tree;
-use crate::control::{Inbox, News, Outbox, Setup, Team};
-use crate::pulse::{BEAT, metronome};
+use crate::control::{Message, MessageReader, MessageWriter, Setup, Worker};
+use crate::heartbeat::{HEARTBEAT_INTERVAL, heartbeat_ticker};
 use crate::rank::RankThreads;
 use crate::{Error, host};
 
@@ -43,39 +43,39 @@ pub fn work() -> Result<(), Error> {
 }
 
 pub struct Parent {
-    inbox: Inbox<OwnedReadHalf>,
-    outbox: Outbox<OwnedWriteHalf>,
+    reader: MessageReader<OwnedReadHalf>,
+    writer: MessageWriter<OwnedWriteHalf>,
 }
 
 impl Parent {
     pub fn new(socket: UnixStream) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
         let (reader, writer) = tokio::net::UnixStream::from_std(socket)?.into_split();
-        Ok(Self { inbox: Inbox::new(reader), outbox: Outbox::new(writer) })
+        Ok(Self { reader: MessageReader::new(reader), writer: MessageWriter::new(writer) })
     }
 
     pub async fn setup(&mut self) -> Option<Setup> {
-        self.inbox.receive().await
+        self.reader.receive().await
     }
 
     /// Ends when the parent is gone, or has been silent for longer than `patience`.
-    pub async fn serve(&mut self, team: io::Result<impl Team>, patience: Duration) -> Option<Silent> {
-        let mut team = match team {
-            Ok(team) => team,
-            Err(error) => return self.outbox.send(News::Report(cannot_start(&error))).await.ok().and(None),
+    pub async fn serve(&mut self, worker: io::Result<impl Worker>, patience: Duration) -> Option<Silent> {
+        let mut worker = match worker {
+            Ok(worker) => worker,
+            Err(error) => return self.writer.send(Message::Event(cannot_start(&error))).await.ok().and(None),
         };
-        let (mut ticks, mut silence) = (metronome(), Duration::ZERO);
+        let (mut ticks, mut silence) = (heartbeat_ticker(), Duration::ZERO);
         while silence <= patience {
-            // A parent that hangs takes no news either, so a send must not keep us from counting.
-            let is_sending = !self.outbox.is_empty();
+            // A parent that hangs takes no messages either, so a send must not keep us from counting.
+            let is_sending = !self.writer.is_empty();
             tokio::select! {
-                order = self.inbox.receive::<Option<Order>>() => {
+                command = self.reader.receive::<Option<Command>>() => {
                     silence = Duration::ZERO;
-                    order?.into_iter().for_each(|order| team.order(order));
+                    command?.into_iter().for_each(|command| worker.command(command));
                 }
-                news = team.news(), if !is_sending => self.outbox.put(news).ok()?,
-                sent = self.outbox.flush(), if is_sending => sent.ok()?,
-                _ = ticks.tick(), if patience < Duration::MAX => silence += BEAT,
+                message = worker.next_message(), if !is_sending => self.writer.put(message).ok()?,
+                sent = self.writer.flush(), if is_sending => sent.ok()?,
+                _ = ticks.tick(), if patience < Duration::MAX => silence += HEARTBEAT_INTERVAL,
             }
         }
         Some(Silent)
@@ -89,8 +89,8 @@ pub fn runtime() -> io::Result<Runtime> {
     Builder::new_current_thread().enable_all().build()
 }
 
-pub fn cannot_start(error: &io::Error) -> Report {
-    Report::Fatal { reason: format!("cannot start a rank: {error}") }
+pub fn cannot_start(error: &io::Error) -> RankEvent {
+    RankEvent::Fatal { reason: format!("cannot start a rank: {error}") }
 }
 
 /// Terminals and schedulers signal every process of a job, but only the machine can commit before it leaves.

@@ -1,4 +1,4 @@
-//! How a machine commands its ranks: orders go down, reports come up.
+//! How a machine commands its ranks: commands go down, events come up.
 
 use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
@@ -16,12 +16,12 @@ use crate::Process;
 pub const WINDOWS_AHEAD: Step = 3;
 
 /// The ranks of one machine. They are already starting when the protocol is handed them, and it never ends them.
-pub trait Crew {
-    /// Never blocks. Orders that a lost crew cannot take are dropped.
-    fn order(&mut self, order: Order);
+pub trait LocalRanks {
+    /// Never blocks. Commands for ranks that were lost are dropped.
+    fn command(&mut self, command: Command);
 
-    /// Waits for the next report. Dropping the future must lose nothing.
-    fn report(&mut self) -> impl Future<Output = Report>;
+    /// Waits for the next event. Dropping the future must lose nothing.
+    fn next_event(&mut self) -> impl Future<Output = RankEvent>;
 
     /// Whether every rank of `plan` fits into the memory of its machine. If not, says what is lacking.
     fn fits(&self, plan: &Plan, machines: &[ranvier_plan::Machine]) -> Result<(), String>;
@@ -37,7 +37,7 @@ pub trait Crew {
 
 /// What a machine tells its ranks.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Order {
+pub enum Command {
     /// Drop whatever is being done, and take part in this epoch.
     Begin(Box<Assignment>),
     /// Everything up to this step is committed, so ranks may go on: see [`WINDOWS_AHEAD`].
@@ -49,7 +49,7 @@ pub enum Order {
 /// One machine's share of an epoch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Assignment {
-    /// Grows with each assignment. Reports name it.
+    /// Grows with each assignment. Events name it.
     pub epoch: u64,
     /// Who computes what.
     pub plan: Plan,
@@ -71,10 +71,10 @@ pub struct Assignment {
     pub tail: Vec<Spike>,
 }
 
-/// What ranks tell their machine. Reports from a past epoch are ignored.
+/// What ranks tell their machine. Events from a past epoch are ignored.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Report {
-    /// Every rank listens and waits for orders: the first report, and the next after [`Report::Lost`].
+pub enum RankEvent {
+    /// Every rank listens and waits for commands: the first event, and the next after [`RankEvent::Lost`].
     Ready(Listeners),
     /// Every rank of this machine has finished a window. Windows come in order.
     Window {
@@ -85,7 +85,7 @@ pub enum Report {
         /// What each rank produced, in the order of ranks.
         outputs: Vec<EncodedWindow>,
         /// What it cost each rank, in the same order.
-        efforts: Vec<Effort>,
+        phase_times: Vec<PhaseTimes>,
     },
     /// Where the rank that is furthest behind stands. Sent a few times a second once all ranks are built.
     Progress {
@@ -103,12 +103,12 @@ pub enum Report {
         /// The other end.
         peer: Rank,
     },
-    /// A rank died or fell silent. The crew starts afresh by itself, and reports [`Report::Ready`] again.
+    /// A rank died or fell silent. All ranks restart by themselves, and report [`RankEvent::Ready`] again.
     Lost {
         /// Names the rank and what happened to it.
         reason: String,
     },
-    /// Trying again cannot help: the model cannot be built, or a crew that cannot restart has lost a rank.
+    /// Trying again cannot help: the model cannot be built, or a rank is lost where none can be restarted.
     Fatal {
         /// For the user.
         reason: String,
@@ -126,8 +126,8 @@ pub struct Listeners {
 
 /// What one window cost one rank.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Effort {
-    /// From the order to begin to the first step. Zero except in an epoch's first window.
+pub struct PhaseTimes {
+    /// From the command to begin to the first step. Zero except in an epoch's first window.
     pub build_s: f64,
     /// Updating neurons.
     pub update_s: f64,

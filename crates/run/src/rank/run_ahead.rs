@@ -14,7 +14,7 @@ const SMALL_BACKLOG_BYTES: u64 = 64 << 20;
 /// On a machine with little memory they must also stay below this share of it.
 const SMALL_BACKLOG_SHARE: f64 = 0.1;
 
-pub struct Leash {
+pub struct RunAheadLimit {
     window: Step,
     until: Step,
     /// Where the last finished window ended.
@@ -25,13 +25,13 @@ pub struct Leash {
     limit: Step,
 }
 
-impl Leash {
+impl RunAheadLimit {
     /// For a rank of `machine` that is at step `start` and ends at step `until`.
     pub fn new(Range { start, end: until }: Range<Step>, window: Step, machine: &Machine) -> Self {
         let machine_bytes =
             SMALL_BACKLOG_BYTES.min((machine.memory_bytes as f64 * SMALL_BACKLOG_SHARE) as u64);
         let small_backlog_bytes = (machine_bytes / u64::from(machine.ranks)) as usize;
-        let mut leash = Self {
+        let mut run_ahead = Self {
             window,
             until,
             finished: start,
@@ -39,8 +39,8 @@ impl Leash {
             small_backlog_bytes,
             limit: start,
         };
-        leash.pay_out();
-        leash
+        run_ahead.extend();
+        run_ahead
     }
 
     /// The end of the window in progress or, while no new one may begin, of the last.
@@ -52,15 +52,15 @@ impl Leash {
     pub fn finish(&mut self, bytes: usize) {
         self.finished = self.limit;
         self.backlog.push_back((self.finished, bytes));
-        self.pay_out();
+        self.extend();
     }
 
     pub fn commit(&mut self, step: Step) {
         self.backlog.retain(|&(end, _)| end > step);
-        self.pay_out();
+        self.extend();
     }
 
-    fn pay_out(&mut self) {
+    fn extend(&mut self) {
         let bytes: usize = self.backlog.iter().map(|(_, bytes)| bytes).sum();
         let allowed =
             if bytes < self.small_backlog_bytes { SMALL_WINDOWS_AHEAD } else { WINDOWS_AHEAD as usize };
@@ -82,18 +82,19 @@ mod tests {
     }
 
     /// Finishes windows of this size for as long as the limit moves on, and gives their ends.
-    fn run_to_the_limit(leash: &mut Leash, bytes: usize) -> Vec<Step> {
+    fn run_to_the_limit(run_ahead: &mut RunAheadLimit, bytes: usize) -> Vec<Step> {
         let mut ends = Vec::new();
-        while leash.limit() > leash.finished {
-            ends.push(leash.limit());
-            leash.finish(bytes);
+        while run_ahead.limit() > run_ahead.finished {
+            ends.push(run_ahead.limit());
+            run_ahead.finish(bytes);
         }
         ends
     }
 
     #[test]
     fn without_commits_a_rank_finishes_3_large_windows_or_up_to_16_small_ones() {
-        let windows = |machine, bytes| run_to_the_limit(&mut Leash::new(0..1000, 10, &machine), bytes).len();
+        let windows =
+            |machine, bytes| run_to_the_limit(&mut RunAheadLimit::new(0..1000, 10, &machine), bytes).len();
         assert_eq!(windows(machine(1, 4096), 100 * MIB), 3);
         assert_eq!(windows(machine(1, 4096), 8 * MIB), 8);
         assert_eq!(windows(machine(1, 4096), MIB), 16);
@@ -103,11 +104,11 @@ mod tests {
 
     #[test]
     fn each_commit_allows_one_more_window_up_to_the_end() {
-        let mut leash = Leash::new(25..67, 10, &machine(1, 4096));
-        assert_eq!(run_to_the_limit(&mut leash, 100 * MIB), [30, 40, 50]);
+        let mut run_ahead = RunAheadLimit::new(25..67, 10, &machine(1, 4096));
+        assert_eq!(run_to_the_limit(&mut run_ahead, 100 * MIB), [30, 40, 50]);
         for (committed, ends) in [(25, &[][..]), (30, &[60]), (60, &[67]), (67, &[])] {
-            leash.commit(committed);
-            assert_eq!(run_to_the_limit(&mut leash, 100 * MIB), ends);
+            run_ahead.commit(committed);
+            assert_eq!(run_to_the_limit(&mut run_ahead, 100 * MIB), ends);
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use ranvier_epoch::{Ending, Experiment, Interrupt, Parent, Report, Settings, State};
+use ranvier_epoch::{Ending, Experiment, Interrupt, Parent, RankEvent, Settings, State};
 use ranvier_model::{Digest, Spike};
 use ranvier_store::Query;
 use tokio::time::sleep;
@@ -71,7 +71,7 @@ fn a_second_launch_stands_by_and_takes_over() {
         let second = launch(world, &world.experiment, 3000);
         world.pass(2000).await;
         assert!(second.has_waited("also runs in this store"));
-        assert_eq!(world.terms().await.len(), 1);
+        assert_eq!(world.epochs().await.len(), 1);
         first.end(Fate::Killed);
         world.settle().await;
         assert_eq!(second.outcome().log.committed(), 3000);
@@ -91,7 +91,7 @@ fn a_finished_run_is_left_alone_and_a_longer_one_extends_it() {
         launch(world, &world.experiment, 200);
         world.settle().await;
         assert_eq!(world.committed(), 200);
-        assert_eq!(world.terms().await[1].charter.reason, "the run was extended");
+        assert_eq!(world.epochs().await[1].metadata.reason, "the run was extended");
     });
 }
 
@@ -187,11 +187,11 @@ fn ranks_that_keep_dying_end_the_run_unless_it_commits_in_between() {
 }
 
 #[test]
-fn a_crew_that_cannot_restart_ends_the_run() {
+fn ranks_that_cannot_restart_end_the_run() {
     scenario(LAPTOP, async |world| {
         let machine = launch(world, &world.experiment, 3000);
         world.pass(0).await;
-        machine.report(Report::Fatal { reason: "rank 3 is silent".into() });
+        machine.report(RankEvent::Fatal { reason: "rank 3 is silent".into() });
         world.settle().await;
         assert_eq!(machine.error(), "rank 3 is silent");
     });

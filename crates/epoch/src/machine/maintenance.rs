@@ -4,18 +4,18 @@
 use std::time::Duration;
 
 use futures::future::{join, try_join_all};
-use ranvier_store::{EndedEpochs, Epoch, LogSummary, Store, StoreError};
+use ranvier_store::{EndedEpochs, EpochRecord, LogSummary, Store, StoreError};
 
-use super::errands::Lane;
+use super::calls::CallKind;
 use super::{Done, Machine};
-use crate::Crew;
-use crate::notice::name_of;
+use crate::LocalRanks;
+use crate::heartbeat::name_of;
 
 /// A change of leader takes two epochs: one that names it, and one with members.
 const EPOCHS_A_TAKEOVER: u64 = 2;
 
 /// What is left to do.
-pub(super) struct Upkeep {
+pub(super) struct Maintenance {
     has_old_state: bool,
     /// The epochs that may have left uncommitted parts: from shortly before the launch on, oldest first.
     ended: Vec<EndedEpochs>,
@@ -25,7 +25,7 @@ pub(super) struct Upkeep {
     checkpointed: u64,
 }
 
-impl Upkeep {
+impl Maintenance {
     /// An epoch's garbage is collected after a later epoch's first commit, and a launch cannot know if it was.
     pub fn new(log: &LogSummary) -> Self {
         let committing = log.last_commit().map_or(1, |commit| commit.epoch);
@@ -34,7 +34,7 @@ impl Upkeep {
         Self { has_old_state: false, ended, collected: 0, checkpointed: 0 }
     }
 
-    pub fn epoch_began(&mut self, epoch: &Epoch) {
+    pub fn epoch_began(&mut self, epoch: &EpochRecord) {
         self.ended.push(EndedEpochs::before(epoch, epoch.number - 1));
     }
 
@@ -62,28 +62,28 @@ impl Upkeep {
     }
 }
 
-impl<C: Crew> Machine<'_, C> {
+impl<C: LocalRanks> Machine<'_, C> {
     pub(super) fn collect(&mut self) {
-        let pace = self.pace();
+        let intervals = self.intervals();
         if self.leader.is_none()
-            || !self.upkeep.has_old_state
-            || !self.errands.is_due(Lane::Collect, 5 * pace.poll)
+            || !self.maintenance.has_old_state
+            || !self.calls.is_due(CallKind::Collect, 5 * intervals.poll)
         {
             return;
         }
-        let Upkeep { has_old_state, ended, collected, .. } = &mut self.upkeep;
-        let (store, log, newly_ended) = (self.store, self.ledger.log.clone(), ended[*collected..].to_vec());
+        let Maintenance { has_old_state, ended, collected, .. } = &mut self.maintenance;
+        let (store, log, newly_ended) = (self.store, self.log_view.log.clone(), ended[*collected..].to_vec());
         (*has_old_state, *collected) = (false, ended.len());
-        let long_gone: Vec<_> = self.watch.silent_for(4 * pace.timeout).map(name_of).collect();
+        let long_gone: Vec<_> = self.detector.silent_for(4 * intervals.timeout).map(name_of).collect();
         let collect = async move {
             if newly_ended.is_empty() {
                 store.collect_state(&log).await?
             } else {
                 store.collect_recent(&log, &newly_ended).await?
             };
-            try_join_all(long_gone.iter().map(|name| store.remove_notice(name))).await
+            try_join_all(long_gone.iter().map(|name| store.remove_heartbeat(name))).await
         };
-        self.errands.start(Lane::Collect, async move {
+        self.calls.start(CallKind::Collect, async move {
             let lasting = collect.await.err().filter(|error| !error.is_transient());
             Ok(Done::Collected(lasting.map(|error| format!("old state is not being deleted: {error}"))))
         });
@@ -92,13 +92,13 @@ impl<C: Crew> Machine<'_, C> {
     /// A new leader writes one at once, unless the log is short. That is how a store of an early release gets one.
     pub(super) fn checkpoint_log(&mut self) {
         if self.leader.is_none()
-            || !self.upkeep.is_checkpoint_due(&self.ledger.log, self.settings.log_checkpoint_interval)
-            || !self.errands.is_due(Lane::Checkpoint, Duration::ZERO)
+            || !self.maintenance.is_checkpoint_due(&self.log_view.log, self.settings.log_checkpoint_interval)
+            || !self.calls.is_due(CallKind::Checkpoint, Duration::ZERO)
         {
             return;
         }
-        let (store, log) = (self.store, self.ledger.log.clone());
-        self.errands.start(Lane::Checkpoint, async move {
+        let (store, log) = (self.store, self.log_view.log.clone());
+        self.calls.start(CallKind::Checkpoint, async move {
             let warn = |error: StoreError| {
                 format!("the log gets no checkpoint, so it will be slow to open: {error}")
             };

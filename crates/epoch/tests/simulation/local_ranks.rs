@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use ranvier_epoch::{Assignment, Effort, Listeners, Report, WINDOWS_AHEAD};
+use ranvier_epoch::{Assignment, Listeners, PhaseTimes, RankEvent, WINDOWS_AHEAD};
 use ranvier_exchange::Exchange;
 use ranvier_model::{NeuronId, Spike, Step};
 use ranvier_plan::Rank;
@@ -26,23 +26,23 @@ pub struct Frame {
     bytes: Bytes,
 }
 
-/// A machine's address is its index, and its ports tell how often its crew has started.
+/// A machine's address is its index, and its ports tell how often its ranks have restarted.
 pub fn listeners(machine: &Machine) -> Listeners {
     let ip = Ipv4Addr::from(machine.index as u32).into();
-    Listeners { ip, ports: vec![machine.crews.get(); machine.ranks as usize] }
+    Listeners { ip, ports: vec![machine.restarts.get(); machine.ranks as usize] }
 }
 
 /// One machine's ranks in one epoch.
-pub struct Shift {
+pub struct RunningRanks {
     assignment: Assignment,
-    ranks: Vec<Worker>,
+    ranks: Vec<SimulatedRank>,
     pub committed: Step,
     built: Instant,
     /// The end of the last window that was reported.
     reported: Step,
 }
 
-struct Worker {
+struct SimulatedRank {
     rank: Rank,
     owned: Vec<Range<NeuronId>>,
     neurons: Neurons,
@@ -57,7 +57,7 @@ struct Worker {
     idle_ticks: u32,
 }
 
-impl Shift {
+impl RunningRanks {
     pub fn begin(world: &World, assignment: Assignment) -> Self {
         let (network, Assignment { plan, start, .. }) = (&world.experiment.network, &assignment);
         let worker = |rank| {
@@ -71,7 +71,7 @@ impl Shift {
             exchange.publish(*start, &fired);
             let (finished, window_start) = (Vec::new(), *start);
             let (cut_since, is_broken, idle_ticks) = (None, false, 0);
-            Worker {
+            SimulatedRank {
                 rank,
                 owned,
                 neurons,
@@ -106,7 +106,7 @@ impl Shift {
         let host = world.machine(u32::from(ip) as usize);
         match host.fate.get() {
             Some(fate) => Err(fate),
-            None if host.crews.get() != address.port() => Err(Fate::Killed),
+            None if host.restarts.get() != address.port() => Err(Fate::Killed),
             None => Ok(host),
         }
     }
@@ -136,22 +136,22 @@ impl Shift {
         while self.ranks.iter().all(|worker| !worker.finished.is_empty()) {
             let is_first = self.reported == self.assignment.start;
             let (start, end) = (self.reported, self.window_end(self.reported, 1));
-            let effort = |worker: &Worker| Effort {
+            let phase_times = |worker: &SimulatedRank| PhaseTimes {
                 build_s: if is_first { world.physics.build.as_secs_f64() } else { 0.0 },
                 update_s: f64::from(end - start)
                     * worker.neurons.states.len() as f64
                     * machine.neuron_step_s.get(),
                 synapses: worker.neurons.states.len() as u64,
-                ..Effort::default()
+                ..PhaseTimes::default()
             };
-            let efforts = self.ranks.iter().map(effort).collect();
+            let phase_times = self.ranks.iter().map(phase_times).collect();
             let outputs = self.ranks.iter_mut().map(|worker| worker.finished.remove(0)).collect();
-            machine.report(Report::Window { epoch, end, outputs, efforts });
+            machine.report(RankEvent::Window { epoch, end, outputs, phase_times });
             self.reported = end;
         }
         let last = self.ranks.iter().min_by_key(|worker| worker.neurons.step).expect("a machine has ranks");
         if last.idle_ticks == 5 {
-            machine.report(Report::Progress {
+            machine.report(RankEvent::Progress {
                 epoch,
                 step: last.neurons.step,
                 waiting_for: last.exchange.waiting_for(),
@@ -159,7 +159,7 @@ impl Shift {
         }
     }
 
-    fn step(&self, world: &World, worker: &mut Worker) {
+    fn step(&self, world: &World, worker: &mut SimulatedRank) {
         let network = &world.experiment.network;
         let mut heard = Vec::new();
         worker.exchange.take_heard(&mut heard);
@@ -190,7 +190,7 @@ impl Shift {
 
     /// As with TCP: a process that died breaks its links at once, a cut or a dead host after a while, and a
     /// paused process never.
-    fn send(&self, world: &World, machine: &Machine, worker: &mut Worker) {
+    fn send(&self, world: &World, machine: &Machine, worker: &mut SimulatedRank) {
         let Assignment { epoch, secret, .. } = self.assignment;
         while let Some((to, bytes)) = worker.exchange.poll_transmit() {
             if let Ok(host) = self.host_of(world, to) {
@@ -207,7 +207,7 @@ impl Shift {
             || worker.cut_since.get_or_insert_with(Instant::now).elapsed() >= world.physics.link_timeout
         {
             worker.is_broken = true;
-            machine.report(Report::LinkBroken { epoch, peer });
+            machine.report(RankEvent::LinkBroken { epoch, peer });
         }
     }
 }

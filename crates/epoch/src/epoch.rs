@@ -6,15 +6,15 @@ use std::time::Duration;
 
 use ranvier_model::Step;
 use ranvier_plan::{Machine, Plan, Rank};
-use ranvier_store::{Epoch, Record, StoreError};
+use ranvier_store::{EpochRecord, Record, StoreError};
 use serde::{Deserialize, Serialize};
 
-use crate::notice::{Notice, name_of};
+use crate::heartbeat::{Heartbeat, name_of};
 use crate::{Listeners, Process};
 
-/// The terms of one epoch. One without members is a machine's claim to lead; all ranks halt until the next.
+/// An epoch. One without members is a machine's claim to lead; all ranks halt until the next.
 #[derive(Clone, Debug)]
-pub struct Term {
+pub struct Epoch {
     /// Counted from 1.
     pub number: u64,
     /// The committed step when it began.
@@ -26,12 +26,12 @@ pub struct Term {
     /// In the order of their ranks.
     pub members: Vec<Member>,
     /// Who leads, why, and with what plan.
-    pub charter: Charter,
+    pub metadata: EpochMetadata,
 }
 
 /// What an epoch's leader adds to the record.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Charter {
+pub struct EpochMetadata {
     /// It need not be a member.
     pub leader: Process,
     /// Why the epoch was needed, for people.
@@ -56,8 +56,9 @@ pub struct Member {
     pub capacity: Machine,
     /// Where its ranks listen.
     pub listeners: Listeners,
-    /// How often its crew had started afresh.
-    pub crew: u32,
+    /// How often its ranks had been restarted.
+    #[serde(rename = "crew")]
+    pub restarts: u32,
     /// Whether the plan does without it. Nobody then waits for it, and losing it costs nothing.
     #[serde(skip)]
     pub stands_by: bool,
@@ -68,36 +69,36 @@ pub struct Member {
 #[derive(Serialize, Deserialize)]
 struct Details {
     #[serde(flatten)]
-    charter: Charter,
+    metadata: EpochMetadata,
     /// Each after its place among all members.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     standing_by: Vec<(usize, Member)>,
 }
 
 impl Member {
-    /// `None` while the machine's crew starts.
-    pub(crate) fn of(notice: &Notice) -> Option<Self> {
-        let (process, capacity) = (notice.process.clone(), notice.capacity);
+    /// `None` while the machine's ranks start.
+    pub(crate) fn of(heartbeat: &Heartbeat) -> Option<Self> {
+        let (process, capacity) = (heartbeat.process.clone(), heartbeat.capacity);
         Some(Self {
             process,
             capacity,
-            listeners: notice.listeners.clone()?,
-            crew: notice.crew,
+            listeners: heartbeat.listeners.clone()?,
+            restarts: heartbeat.restarts,
             stands_by: false,
         })
     }
 }
 
-impl Term {
+impl Epoch {
     /// Interprets a record.
-    pub fn of(epoch: &Epoch) -> Result<Self, StoreError> {
+    pub fn of(epoch: &EpochRecord) -> Result<Self, StoreError> {
         let damaged = |error: serde_json::Error| StoreError::DamagedLog {
             key: format!("of epoch {}", epoch.number),
             why: format!("is not understood by this release: {error}"),
         };
         let members = epoch.members.iter().map(|member| Member::deserialize(&member.details));
         let mut members: Vec<Member> = members.collect::<Result<_, _>>().map_err(damaged)?;
-        let Details { charter, standing_by } = Details::deserialize(&epoch.plan).map_err(damaged)?;
+        let Details { metadata, standing_by } = Details::deserialize(&epoch.plan).map_err(damaged)?;
         for (place, member) in standing_by {
             members.insert(place.min(members.len()), Member { stands_by: true, ..member });
         }
@@ -107,7 +108,7 @@ impl Term {
             until: epoch.until,
             window: epoch.window_steps,
             members,
-            charter,
+            metadata,
         })
     }
 
@@ -118,14 +119,14 @@ impl Term {
             name: name_of(member.process.id),
             details: serde_json::json!(member),
         });
-        Record::Epoch(Epoch {
+        Record::Epoch(EpochRecord {
             number: self.number,
-            leader: name_of(self.charter.leader.id),
+            leader: name_of(self.metadata.leader.id),
             members: members.collect(),
             start: self.start,
             until: self.until,
             window_steps: self.window,
-            plan: serde_json::json!(Details { charter: self.charter.clone(), standing_by }),
+            plan: serde_json::json!(Details { metadata: self.metadata.clone(), standing_by }),
         })
     }
 
@@ -182,7 +183,7 @@ impl Term {
     }
 
     pub(crate) fn involves(&self, id: u64) -> bool {
-        self.charter.leader.id == id || self.place_of(id).is_some()
+        self.metadata.leader.id == id || self.place_of(id).is_some()
     }
 
     pub(crate) fn machines(&self) -> Vec<Machine> {

@@ -9,19 +9,19 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 
 /// The time between two signs of life.
-pub const BEAT: Duration = Duration::from_millis(250);
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 
-/// Ticks once a [`BEAT`] while this process runs. Silence is counted in ticks, so a parent that was itself
+/// Ticks once a [`HEARTBEAT_INTERVAL`] while this process runs. Silence is counted in ticks, so a parent that was itself
 /// paused does not blame its children.
-pub fn metronome() -> Interval {
-    let mut ticks = interval_at(Instant::now() + BEAT, BEAT);
+pub fn heartbeat_ticker() -> Interval {
+    let mut ticks = interval_at(Instant::now() + HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     ticks
 }
 
 /// The last beat of some ranks.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Pulse {
+pub struct RankHeartbeat {
     pub epoch: u64,
     /// The last step that all of them have taken.
     pub step: Step,
@@ -37,7 +37,7 @@ pub struct Pulse {
     pub most_wait: f64,
 }
 
-impl Pulse {
+impl RankHeartbeat {
     /// Stands in for the beats that `rank` has missed since it was known to be at `step`.
     pub fn of_silence(epoch: u64, step: Step, rank: Rank) -> Self {
         Self {
@@ -51,13 +51,13 @@ impl Pulse {
         }
     }
 
-    /// Sums up the pulses of the branches that together hold `ranks`.
-    pub fn merge(pulses: impl IntoIterator<Item = Self>, ranks: &Range<Rank>) -> Option<Self> {
-        let outward = |pulse: Self| Self {
-            awaited: pulse.awaited.filter(|(_, awaited)| !ranks.contains(awaited)),
-            ..pulse
+    /// Sums up the heartbeats of the branches that together hold `ranks`.
+    pub fn merge(heartbeats: impl IntoIterator<Item = Self>, ranks: &Range<Rank>) -> Option<Self> {
+        let outward = |heartbeat: Self| Self {
+            awaited: heartbeat.awaited.filter(|(_, awaited)| !ranks.contains(awaited)),
+            ..heartbeat
         };
-        pulses.into_iter().map(outward).reduce(|a, b| Self {
+        heartbeats.into_iter().map(outward).reduce(|a, b| Self {
             step: a.step.min(b.step),
             silent: a.silent.or(b.silent),
             awaited: a.awaited.into_iter().chain(b.awaited).min(),
@@ -80,7 +80,7 @@ mod tests {
 
     /// The culprit among ranks 0 and up, each given as its step, its share of waiting and whom it awaits.
     fn culprit(ranks: &[(Step, f64, Option<Rank>)]) -> Option<Rank> {
-        let pulses = (0..).zip(ranks).map(|(busiest, &(step, wait, awaited))| Pulse {
+        let heartbeats = (0..).zip(ranks).map(|(busiest, &(step, wait, awaited))| RankHeartbeat {
             epoch: 1,
             step,
             silent: None,
@@ -89,7 +89,7 @@ mod tests {
             least_wait: wait,
             most_wait: wait,
         });
-        Pulse::merge(pulses, &(0..ranks.len() as Rank)).unwrap().culprit()
+        RankHeartbeat::merge(heartbeats, &(0..ranks.len() as Rank)).unwrap().culprit()
     }
 
     #[test]

@@ -5,90 +5,90 @@ use std::net::Shutdown;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::ExitStatusExt;
-use std::process::{self, Command, Stdio};
+use std::process::{self, Stdio};
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use ranvier_epoch::Order;
+use ranvier_epoch::Command;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
 use crate::WORKER_COMMAND;
-use crate::control::{Inbox, News, Outbox, Setup};
-use crate::node::Recruit;
+use crate::control::{Message, MessageReader, MessageWriter, Setup};
+use crate::node::ExternalRank;
 
 /// A rank or a relay. Dropping it ends it, with all below it, and waits for that.
 pub struct Child {
-    /// `None` for a recruit, which is its launcher's to reap.
+    /// `None` for an external rank, which is its launcher's to reap.
     process: Option<process::Child>,
     pid: u32,
     socket: UnixStream,
-    orders: UnboundedSender<Option<Order>>,
+    commands: UnboundedSender<Option<Command>>,
     is_relay: bool,
 }
 
 impl Child {
     /// Starts the process, with the socket as its standard input.
-    /// `hear` is given all its news, and `None` when it is gone.
-    pub fn spawn(setup: Setup, hear: impl Fn(Option<News>) + Send + 'static) -> io::Result<Self> {
+    /// `hear` is given all its messages, and `None` when it is gone.
+    pub fn spawn(setup: Setup, hear: impl Fn(Option<Message>) + Send + 'static) -> io::Result<Self> {
         let (program, arguments) = setup.command.split_first().ok_or(io::ErrorKind::InvalidInput)?;
         let (socket, theirs) = UnixStream::pair()?;
-        let process = Command::new(program)
+        let process = process::Command::new(program)
             .args(arguments)
             .arg(WORKER_COMMAND)
             .stdin(OwnedFd::from(theirs))
             .stdout(Stdio::null())
             .spawn()?;
-        let mut child = Self::adopt(Recruit { socket, pid: process.id() }, setup, hear)?;
+        let mut child = Self::adopt(ExternalRank { socket, pid: process.id() }, setup, hear)?;
         child.process = Some(process);
         Ok(child)
     }
 
     /// The same for a process that is running already.
     pub fn adopt(
-        Recruit { socket, pid }: Recruit,
+        ExternalRank { socket, pid }: ExternalRank,
         setup: Setup,
-        hear: impl Fn(Option<News>) + Send + 'static,
+        hear: impl Fn(Option<Message>) + Send + 'static,
     ) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
         let (reader, writer) = tokio::net::UnixStream::from_std(socket.try_clone()?)?.into_split();
         let is_relay = setup.slots.len() > 1;
-        let (orders, mut queue) = unbounded_channel();
+        let (commands, mut queue) = unbounded_channel();
         tokio::spawn(async move {
-            let mut outbox = Outbox::new(writer);
-            outbox.send(setup).await?;
-            while let Some(order) = queue.recv().await {
-                outbox.send(order).await?;
+            let mut writer = MessageWriter::new(writer);
+            writer.send(setup).await?;
+            while let Some(command) = queue.recv().await {
+                writer.send(command).await?;
             }
             io::Result::Ok(())
         });
         tokio::spawn(async move {
-            let mut inbox = Inbox::new(reader);
-            while let Some(news) = inbox.receive().await {
-                hear(Some(news));
+            let mut reader = MessageReader::new(reader);
+            while let Some(message) = reader.receive().await {
+                hear(Some(message));
             }
             hear(None);
         });
-        Ok(Self { process: None, pid, socket, orders, is_relay })
+        Ok(Self { process: None, pid, socket, commands, is_relay })
     }
 
     pub fn pid(&self) -> u32 {
         self.pid
     }
 
-    /// Never blocks. A child that cannot take the order is about to be reported gone.
-    pub fn order(&self, order: Order) {
-        self.orders.send(Some(order)).ok();
+    /// Never blocks. A child that cannot take the command is about to be reported gone.
+    pub fn command(&self, command: Command) {
+        self.commands.send(Some(command)).ok();
     }
 
-    /// Only a recruit needs to know that we live: nobody else would end a job whose machine hangs.
+    /// Only an external rank needs to know that we live: nobody else would end a job whose machine hangs.
     pub fn beat(&self) {
         if self.process.is_none() {
-            self.orders.send(None).ok();
+            self.commands.send(None).ok();
         }
     }
 
     /// Makes the child end, even if it is stopped. A relay is let go gently, so that it reaps its own children,
-    /// and so is a recruit, which must take leave of MPI.
+    /// and so is an external rank, which must take leave of MPI.
     pub fn dismiss(&mut self) {
         self.socket.shutdown(Shutdown::Both).ok();
         let signal = match self.process.as_mut().map(process::Child::try_wait) {
@@ -97,7 +97,7 @@ impl Child {
             // Once it has been reaped, its pid may be someone else's.
             Some(_) => return,
         };
-        // A recruit in another namespace has the pid 0.
+        // An external rank in another namespace has the pid 0.
         if self.pid > 0 {
             kill(Pid::from_raw(self.pid.cast_signed()), signal).ok();
         }

@@ -1,0 +1,67 @@
+//! Whom the next epoch should have.
+
+use super::View;
+use super::quarantine::Eligibility;
+use crate::heartbeat::{Heartbeat, Role};
+
+/// The machines in sight, sorted by what can be done with them.
+#[derive(Debug, Default)]
+pub(super) struct MemberSelection<'a> {
+    /// Those to go on with, if they can hold the model.
+    pub chosen: Vec<&'a Heartbeat>,
+    /// Those to add if they cannot, the best first.
+    pub reserve: Vec<&'a Heartbeat>,
+    /// Those that may yet turn out ready, or dead.
+    pub undecided: Vec<&'a Heartbeat>,
+    /// Those that are alive but kept out.
+    pub quarantined: Vec<&'a Heartbeat>,
+}
+
+impl<'a> MemberSelection<'a> {
+    /// A heartbeat may be a leftover, so a machine counts as alive only once it has seen epoch `since`.
+    pub fn of(view: &View<'a>, since: u64, eligibility: impl Fn(u64) -> Eligibility) -> Self {
+        let mut selection = Self::default();
+        let mut last_resorts = Vec::new();
+        let others = view.detector.heartbeats().filter(|heartbeat| {
+            heartbeat.id() != view.me.id()
+                && heartbeat.role != Role::Standalone
+                && view.me.role != Role::Standalone
+        });
+        for heartbeat in others.chain([view.me]) {
+            let silence = view.silence(heartbeat.id());
+            if heartbeat.leaving || heartbeat.until <= view.committed || silence >= view.intervals.timeout {
+                continue;
+            }
+            let ready = heartbeat.listeners.is_some()
+                && heartbeat.epoch >= since
+                && silence < view.intervals.timeout / 2;
+            match (eligibility(heartbeat.id()), ready, heartbeat.role) {
+                (Eligibility::Quarantined, ..) | (Eligibility::LastResort, false, _) => {
+                    selection.quarantined.push(heartbeat)
+                }
+                (Eligibility::LastResort, true, _) => last_resorts.push(heartbeat),
+                (Eligibility::Eligible, false, _) => selection.undecided.push(heartbeat),
+                (Eligibility::Eligible, true, Role::Spare) => selection.reserve.push(heartbeat),
+                (Eligibility::Eligible, true, _) => selection.chosen.push(heartbeat),
+            }
+        }
+        selection.reserve.sort_by_key(|spare| !view.is_member(spare.id()));
+        selection.add_from_reserve(view.settings.machines);
+        selection.reserve.extend(last_resorts);
+        selection.add_from_reserve(view.settings.min_machines.max(1));
+        selection
+    }
+
+    /// Draws on the reserve until `wanted` are chosen, and tells whether there were enough.
+    pub fn add_from_reserve(&mut self, wanted: usize) -> bool {
+        let called = wanted.saturating_sub(self.chosen.len()).min(self.reserve.len());
+        self.chosen.extend(self.reserve.drain(..called));
+        // Neighbours in a cluster tend to have neighbouring names, and a machine keeps its place across epochs.
+        self.chosen.sort_by_key(|&heartbeat| (&heartbeat.process.host, heartbeat.id()));
+        self.chosen.len() >= wanted
+    }
+
+    pub fn regulars(&self) -> usize {
+        self.chosen.iter().filter(|heartbeat| heartbeat.role != Role::Spare).count()
+    }
+}

@@ -1,0 +1,196 @@
+//! Calls on the store that run side by side, so that a slow one holds up nothing else.
+
+use std::collections::BTreeMap;
+use std::task::Poll;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{LocalBoxFuture, poll_fn};
+use ranvier_model::Step;
+use ranvier_store::{BackendError, StoreError};
+use tokio::time::Instant;
+
+use crate::intervals::Intervals;
+
+/// Each has at most one call under way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum CallKind {
+    /// Reading or appending to the log.
+    Log,
+    /// Writing our heartbeat.
+    WriteHeartbeat,
+    /// Reading others' heartbeats.
+    ReadHeartbeats,
+    /// Loading state.
+    Load,
+    /// Saving the window that ends at this step.
+    Save(Step),
+    /// Collecting garbage.
+    Collect,
+    /// Writing a checkpoint of the log.
+    Checkpoint,
+}
+
+impl CallKind {
+    /// How long a call is given at first, and at most. One hung connection says little about the next, so it
+    /// is dropped soon; a store that is merely slow is given twice as long each time.
+    fn patience(self, intervals: Intervals) -> (Duration, Duration) {
+        match self {
+            Self::WriteHeartbeat => (intervals.timeout / 4, 2 * intervals.timeout),
+            Self::Log | Self::ReadHeartbeats | Self::Checkpoint => {
+                (intervals.timeout / 2, 4 * intervals.timeout)
+            }
+            Self::Load | Self::Save(_) | Self::Collect => (2 * intervals.timeout, 128 * intervals.timeout),
+        }
+    }
+}
+
+pub(super) struct PendingStoreCalls<'a, T> {
+    by_kind: BTreeMap<CallKind, PendingCall<'a, T>>,
+    /// The soonest moment at which a lane that was asked about becomes due.
+    wake: Option<Instant>,
+    /// Until then, other machines may still be stuck in calls from an outage that is over.
+    unsettled_until: Instant,
+}
+
+struct PendingCall<'a, T> {
+    running: Option<LocalBoxFuture<'a, Result<T, StoreError>>>,
+    started: Instant,
+    /// What past calls suggest that this one needs.
+    allowance: Duration,
+    failure: Option<Failure>,
+}
+
+struct Failure {
+    in_a_row: u32,
+    since: Instant,
+    retry: Instant,
+    why: String,
+}
+
+impl<T> PendingCall<'_, T> {
+    fn deadline(&self, kind: CallKind, intervals: Intervals) -> Option<Instant> {
+        let (least, most) = kind.patience(intervals);
+        self.running.as_ref().map(|_| self.started + self.allowance.clamp(least, most))
+    }
+
+    fn failed(&mut self, error: &StoreError, intervals: Intervals) {
+        let last = self.failure.take();
+        let (in_a_row, since) = last.map_or((1, self.started), |last| (last.in_a_row + 1, last.since));
+        let retry = Instant::now() + (intervals.poll * (1 << (in_a_row - 1).min(8))).min(intervals.beat);
+        self.failure = Some(Failure { in_a_row, since, retry, why: error.to_string() });
+        self.running = None;
+    }
+}
+
+impl<'a, T> PendingStoreCalls<'a, T> {
+    pub fn new() -> Self {
+        Self { by_kind: BTreeMap::new(), wake: None, unsettled_until: Instant::now() }
+    }
+
+    /// Whether `kind` is idle, and its last call began at least `gap` ago. If only time is lacking,
+    /// [`PendingStoreCalls::next`] returns when it has passed.
+    pub fn is_due(&mut self, kind: CallKind, gap: Duration) -> bool {
+        let Some(call) = self.by_kind.get(&kind) else { return true };
+        if call.running.is_some() {
+            return false;
+        }
+        let due = call.failure.as_ref().map_or(call.started + gap, |failure| failure.retry);
+        let is_due = due <= Instant::now();
+        if !is_due {
+            self.wake = Some(self.wake.map_or(due, |wake| wake.min(due)));
+        }
+        is_due
+    }
+
+    pub fn start(&mut self, kind: CallKind, call: impl Future<Output = Result<T, StoreError>> + 'a) {
+        let last = self.by_kind.remove(&kind);
+        let (allowance, failure) = last.map(|last| (last.allowance, last.failure)).unwrap_or_default();
+        let running = Some(call.boxed_local());
+        self.by_kind.insert(kind, PendingCall { running, started: Instant::now(), allowance, failure });
+    }
+
+    /// Drops these lanes with their calls, which may still take effect.
+    pub fn cancel(&mut self, chosen: impl Fn(CallKind) -> bool) {
+        self.by_kind.retain(|&kind, _| !chosen(kind));
+    }
+
+    /// Ends all calls, but lets the one in `kind` finish.
+    pub async fn finish(mut self, kind: CallKind) {
+        let last = self.by_kind.remove(&kind).and_then(|call| call.running);
+        drop(self);
+        if let Some(last) = last {
+            _ = last.await;
+        }
+    }
+
+    /// Waits for a call to end, for a lane to become due, or for a beat. A transient failure gives `None`,
+    /// and leaves its lane due again after a pause.
+    pub async fn next(&mut self, intervals: Intervals) -> Result<Option<T>, StoreError> {
+        let deadlines = self.by_kind.iter().filter_map(|(&kind, call)| call.deadline(kind, intervals));
+        let wake = deadlines.chain(self.wake.take()).fold(Instant::now() + intervals.beat, Ord::min);
+        let ended = poll_fn(|context| {
+            let ended = self.by_kind.iter_mut().find_map(|(&kind, call)| {
+                let Poll::Ready(result) = call.running.as_mut()?.poll_unpin(context) else { return None };
+                Some((kind, result))
+            });
+            ended.map_or(Poll::Pending, Poll::Ready)
+        });
+        match tokio::time::timeout_at(wake, ended).await {
+            Ok((kind, Ok(done))) => {
+                self.succeeded(kind, intervals);
+                return Ok(Some(done));
+            }
+            Ok((kind, Err(error))) if is_passing(&error) => {
+                self.by_kind.entry(kind).and_modify(|call| call.failed(&error, intervals));
+            }
+            Ok((_, Err(error))) => return Err(error),
+            Err(_) => {
+                for (&kind, call) in &mut self.by_kind {
+                    if let Some(deadline) = call.deadline(kind, intervals).filter(|&at| at <= Instant::now())
+                    {
+                        call.allowance = 2 * (deadline - call.started);
+                        call.failed(&too_slow(), intervals);
+                    }
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    fn succeeded(&mut self, kind: CallKind, intervals: Intervals) {
+        let Some(call) = self.by_kind.get_mut(&kind) else { return };
+        (call.running, call.allowance) = (None, 4 * call.started.elapsed());
+        // Heartbeats are small and regular, so they tell best when the store was away.
+        let Some(failure) = call.failure.take().filter(|_| kind == CallKind::WriteHeartbeat) else { return };
+        let (outage, (_, longest_call)) = (call.started - failure.since, kind.patience(intervals));
+        self.unsettled_until = Instant::now() + outage.min(longest_call);
+        if outage >= intervals.timeout {
+            // What was given up on was not slow but lost, and so is what is under way.
+            let others = self.by_kind.iter_mut().filter(|(other, _)| **other != kind);
+            others.for_each(|(_, call)| call.allowance = Duration::ZERO);
+        }
+    }
+
+    /// Whether the store has worked for long enough that others' heartbeats must be getting through as well.
+    pub fn is_settled(&self) -> bool {
+        Instant::now() >= self.unsettled_until
+    }
+
+    /// What is wrong with the store, once a lane that the run needs has failed for longer than a hiccup.
+    pub fn trouble(&self, intervals: Intervals) -> Option<String> {
+        let needed =
+            self.by_kind.iter().filter(|(kind, _)| !matches!(kind, CallKind::Collect | CallKind::Checkpoint));
+        let mut failures = needed.filter_map(|(_, call)| call.failure.as_ref());
+        failures.find(|failure| failure.since.elapsed() >= intervals.beat).map(|failure| failure.why.clone())
+    }
+}
+
+/// Superseded state means that the log has moved on, which the next look at it will show.
+pub(super) fn is_passing(error: &StoreError) -> bool {
+    error.is_transient() || matches!(error, StoreError::Superseded(_))
+}
+
+pub(super) fn too_slow() -> StoreError {
+    BackendError::Transient("it is slow to answer, or does not".into()).into()
+}

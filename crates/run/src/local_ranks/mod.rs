@@ -1,0 +1,167 @@
+//! A machine's ranks as child processes, under a tree of relays when there are many.
+//! Under MPI they are external ranks instead: processes that the launcher started.
+
+mod child;
+#[cfg(feature = "mpi")]
+mod external;
+mod latency;
+mod probe;
+mod tree;
+mod worker;
+
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{future, io, thread};
+
+use ranvier_epoch::{Command, Listeners, LocalRanks, Process, RankEvent};
+use ranvier_model::Network;
+use ranvier_plan::{Machine, Plan};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+
+#[cfg(feature = "mpi")]
+pub use self::external::serve_as_external_rank;
+use self::probe::ReachabilityProbe;
+use self::tree::Tree;
+pub use self::worker::{WORKER_COMMAND, work};
+use crate::control::{Message, Setup, Worker};
+use crate::node::ExternalRank;
+use crate::resources::Resources;
+use crate::trace::TraceFile;
+use crate::{Error, host};
+
+/// Dropping this ends all the processes, and waits for that.
+pub struct RankProcesses {
+    network: Arc<Network>,
+    resources: Resources,
+    /// Where the ranks listen, unless MPI carries their spikes.
+    ip: Option<IpAddr>,
+    commands: UnboundedSender<Command>,
+    events: UnboundedReceiver<RankEvent>,
+    /// Last, so that it is joined after `commands` has closed.
+    _supervisor: Joined,
+}
+
+struct Joined(Option<thread::JoinHandle<()>>);
+
+impl Drop for Joined {
+    fn drop(&mut self) {
+        self.0.take().map(thread::JoinHandle::join);
+    }
+}
+
+impl RankProcesses {
+    /// Returns at once, while the processes start. Given `externals`, it starts none, now or later.
+    pub fn start(
+        setup: Setup,
+        externals: Option<Vec<ExternalRank>>,
+        trace: Option<TraceFile>,
+    ) -> io::Result<Self> {
+        let (commands, command_queue) = unbounded_channel();
+        let (event_queue, events) = unbounded_channel();
+        let (network, resources) = (setup.network.clone(), setup.resources.clone());
+        let ip = externals.is_none().then_some(setup.ip);
+        let runtime = worker::runtime()?;
+        // The kernel ties children's lives to the thread that started them, so they get one that lasts.
+        let supervisor = thread::Builder::new().name("supervisor".to_owned()).spawn(move || {
+            worker::leave_signals_to_the_machine();
+            runtime.block_on(supervise(setup, externals, trace, command_queue, &event_queue));
+        })?;
+        Ok(Self { network, resources, ip, commands, events, _supervisor: Joined(Some(supervisor)) })
+    }
+}
+
+/// Keeps a tree of processes running until either channel closes or nothing more can be done.
+async fn supervise(
+    mut setup: Setup,
+    mut externals: Option<Vec<ExternalRank>>,
+    mut trace: Option<TraceFile>,
+    mut commands: UnboundedReceiver<Command>,
+    events: &UnboundedSender<RankEvent>,
+) -> Option<()> {
+    let may_restart = externals.is_none();
+    loop {
+        let tree =
+            externals.take().map_or_else(|| Tree::spawn(&setup), |externals| Tree::adopt(&setup, externals));
+        let mut tree = match tree {
+            Ok(tree) => tree,
+            Err(error) => return events.send(worker::cannot_start(&error)).ok(),
+        };
+        let (mut ready, mut probe) = (false, None);
+        loop {
+            let message = tokio::select! {
+                command = commands.recv() => {
+                    let command = command?;
+                    if let Command::Begin(assignment) = &command && may_restart {
+                        probe = Some(ReachabilityProbe::of(assignment));
+                    }
+                    // Until the new ports are known, a command can only be meant for the processes that were lost.
+                    Some(command).filter(|_| ready).into_iter().for_each(|command| tree.command(command));
+                    continue;
+                }
+                message = tree.next_message() => message,
+            };
+            let event = match message {
+                Message::Event(RankEvent::Lost { reason }) if !may_restart => {
+                    let reason = Error::Job(format!("on {}, {reason}", host::name())).to_string();
+                    return events.send(RankEvent::Fatal { reason }).ok();
+                }
+                Message::Event(event) => event,
+                Message::Trace(spans) => {
+                    // A full disk ends the trace, and is no reason to end the run.
+                    trace.take_if(|file| file.append(&spans).is_err());
+                    continue;
+                }
+                Message::Heartbeat(None) => continue,
+                Message::Heartbeat(Some(heartbeat)) => RankEvent::Progress {
+                    epoch: heartbeat.epoch,
+                    step: heartbeat.step,
+                    waiting_for: heartbeat.culprit(),
+                },
+            };
+            if let Some(probe) = probe.take_if(|probe| probe.is_called_for(&event)) {
+                // Half a beat, since the leader waits for one before it lays blame.
+                let (found, events) = (probe.run(setup.timeout / 16), events.clone());
+                tokio::spawn(
+                    async move { found.await.into_iter().try_for_each(|event| events.send(event).ok()) },
+                );
+            }
+            ready |= matches!(event, RankEvent::Ready(_));
+            let lost = matches!(event, RankEvent::Lost { .. });
+            events.send(event).ok()?;
+            if lost {
+                break;
+            }
+        }
+        // If the host is only overloaded, starting afresh at the same pace would never end.
+        setup.timeout += setup.timeout / 4;
+    }
+}
+
+impl LocalRanks for RankProcesses {
+    fn command(&mut self, command: Command) {
+        self.commands.send(command).ok();
+    }
+
+    async fn next_event(&mut self) -> RankEvent {
+        match self.events.recv().await {
+            Some(event) => event,
+            None => future::pending().await,
+        }
+    }
+
+    fn fits(&self, plan: &Plan, _: &[Machine]) -> Result<(), String> {
+        self.resources.check_fit(&self.network, plan)
+    }
+
+    fn has_outlived(&self, other: &Process) -> bool {
+        host::has_ended(other)
+    }
+
+    fn latency(&self, machines: &[&Listeners]) -> Option<Duration> {
+        let own_ip = self.ip?;
+        let others = machines.iter().filter(|listeners| listeners.ip != own_ip);
+        let addresses = others.filter_map(|it| Some(SocketAddr::new(it.ip, *it.ports.first()?)));
+        latency::one_way(&addresses.collect::<Vec<_>>())
+    }
+}

@@ -1,0 +1,39 @@
+//! What each machine says of itself. Heartbeats are hints: one may be old, lost or deleted at any time,
+//! so its machine must keep posting it.
+
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::layout::{DRAFT_MARK, HEARTBEATS, heartbeat_key};
+use crate::seal::{seal, unseal};
+use crate::{Result, Store};
+
+impl Store {
+    /// Replaces a machine's heartbeat, without a sync. Its name may hold letters, digits, `.`, `_` and `-`.
+    pub async fn write_heartbeat(&self, machine: &str, heartbeat: &impl Serialize) -> Result<()> {
+        Ok(self.backend.overwrite(&heartbeat_key(machine), seal(heartbeat)).await?)
+    }
+
+    /// A machine's heartbeat. One that a power cut garbled is as good as none.
+    pub async fn heartbeat<T: DeserializeOwned>(&self, machine: &str) -> Result<Option<T>> {
+        Ok(self.backend.get(&heartbeat_key(machine)).await?.and_then(|bytes| unseal(&bytes).ok()))
+    }
+
+    /// The machines that have a heartbeat, in order.
+    pub async fn heartbeat_names(&self) -> Result<Vec<String>> {
+        let mut names = self.backend.list(HEARTBEATS).await?;
+        // NFS gives a hidden name to a replaced file that is still open.
+        names.retain(|name| !name.contains(DRAFT_MARK) && !name.starts_with('.'));
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    /// The time on the store's own clock, if it has one. Machines whose clocks disagree can date their heartbeats by it.
+    pub fn unix_ms(&self) -> Option<u64> {
+        self.backend.unix_ms()
+    }
+
+    /// Takes a machine's heartbeat down.
+    pub async fn remove_heartbeat(&self, machine: &str) -> Result<()> {
+        Ok(self.backend.delete(&heartbeat_key(machine)).await?)
+    }
+}
