@@ -65,10 +65,11 @@ class Options(Layout, total=False):
 
     Attributes:
         seed: With the model, this decides every synapse and every spike. The default is 1.
+        trial: Repeats the same network with other drives, sources and noise. The default is 0.
         window: The simulated time between commits, in ms. The default is 100, or 500 for a small model,
             and less if voltage traces need the memory.
-        start_from: Begin where this other run has come to. Only stimulus and recording may differ.
-            A store that began from another run is refused.
+        start_from: Begin where this other run has come to. Only the trial, stimulus and recording may
+            differ. A store that began from another run is refused.
         launcher: What starts the command on each machine, such as `["srun", "--ntasks-per-node=1"]`.
         transport: What carries the spikes.
         no_shared_memory: Use the transport even between the ranks of one machine.
@@ -83,6 +84,7 @@ class Options(Layout, total=False):
     """
 
     seed: int
+    trial: int
     window: float
     start_from: Run | Place
     launcher: Sequence[str]

@@ -31,7 +31,8 @@ class Run:
 
     Attributes:
         store: Its directory or URL.
-        seed: With the model, this decides every spike.
+        seed: With the model and the trial, this decides every spike.
+        trial: Which repetition of the network it is. Trials differ in drives, sources and noise.
         version: The release of Ranvier that began it.
         dt: The length of a step.
         start: The time at which it began: 0, unless it has a parent.
@@ -46,6 +47,7 @@ class Run:
         self._log = _native.Log(self.store)
         origin = self._log.origin()
         self.seed: int = origin["seed"]
+        self.trial: int = origin["trial"]
         self.version: str = origin["version"]
         self.dt: float = origin["dt_ms"]
         self._clock, self._first = Clock(self.dt), origin["start"]

@@ -29,6 +29,16 @@ def processes_with(text: str) -> list[Path]:
     return found
 
 
+def test_trials_differ_and_are_recorded(tmp_path: Path) -> None:
+    model = rv.Model()
+    model.add_poisson_source("P", 100, 50)
+    runs = [rv.run(model, tmp_path / str(trial), 50, trial=trial, progress=False) for trial in (0, 1)]
+    assert [run.trial for run in runs] == [0, 1]
+    assert runs[0].digest != runs[1].digest
+    with pytest.raises(rv.DifferentRunError, match="its trial is 1, not 0"):
+        rv.run(model, runs[1].store, 60, progress=False)
+
+
 def test_the_command_and_its_ranks_import_nothing_heavy(model: rv.Model) -> None:
     model.save("model.json")
     command = [

@@ -32,8 +32,12 @@ pub fn results_table(results: &Results) -> Vec<(&'static str, String)> {
         "rates"
     };
     let rates: Vec<_> = rates.iter().map(|(name, rate_hz)| format!("{name} {rate_hz:.2}")).collect();
+    let trial = if results.trial == 0 { String::new() } else { format!(", trial {}", results.trial) };
     vec![
-        ("network", format!("{} neurons, {} synapses, seed {seed}", count(*neurons), count(*synapses))),
+        (
+            "network",
+            format!("{} neurons, {} synapses, seed {seed}{trial}", count(*neurons), count(*synapses)),
+        ),
         ("committed", format!("{committed_ms} ms")),
         ("spikes", format!("{}, a mean of {mean_rate_hz:.2} Hz", count(*spikes))),
         (label, format!("{} Hz", rates.join(", "))),

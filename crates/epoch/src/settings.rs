@@ -22,6 +22,8 @@ pub struct Experiment {
     pub network: Arc<Network>,
     /// Keys every random number.
     pub seed: u64,
+    /// Also keys drives, sources and noise. It need not be that of the parent.
+    pub trial: u32,
     /// The engine's numerics version.
     pub numerics: u32,
     /// A run whose last commit this one starts from. If the store holds a run, it must be its parent.

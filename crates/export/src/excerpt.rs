@@ -133,6 +133,7 @@ impl Excerpt {
             "version": genesis.version,
             "model": genesis.model["name"],
             "seed": genesis.seed,
+            "trial": genesis.trial,
             "dt_ms": genesis.dt_ms,
             "from_ms": self.ms(self.span.start),
             "to_ms": self.ms(self.span.end),

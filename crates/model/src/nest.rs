@@ -106,6 +106,7 @@ const SOURCE_PARAMS: &[Advice] = &[
 const TOP_KEYS: &[Advice] = &[
     advice("resolution", "is the name in NEST", "give \"dt\""),
     advice("rng_seed seed", "belongs to a run, not to its model", "give --seed (seed= in Python)"),
+    advice("trial", "belongs to a run, not to its model", "give --trial (trial= in Python)"),
 ];
 
 const PROJECTION_KEYS: &[Advice] = &[

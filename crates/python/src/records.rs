@@ -8,6 +8,7 @@ use serde::Serialize;
 #[derive(Serialize)]
 pub struct Origin<'a> {
     seed: u64,
+    trial: u32,
     version: &'a str,
     dt_ms: f64,
     start: Step,
@@ -17,9 +18,17 @@ pub struct Origin<'a> {
 
 impl<'a> Origin<'a> {
     pub fn of(genesis: &'a Genesis) -> Self {
-        let Genesis { seed, version, dt_ms, populations, parent, .. } = genesis;
+        let Genesis { seed, trial, version, dt_ms, populations, parent, .. } = genesis;
         let parent = parent.as_ref().map(|parent| parent.location.as_str());
-        Self { seed: *seed, version, dt_ms: *dt_ms, start: genesis.start(), parent, populations }
+        Self {
+            seed: *seed,
+            trial: *trial,
+            version,
+            dt_ms: *dt_ms,
+            start: genesis.start(),
+            parent,
+            populations,
+        }
     }
 }
 

@@ -34,7 +34,7 @@ function showSummary(header, run, epochs) {
   });
   list("facts", {
     "spike digest": run.spike_digest,
-    seed: run.seed,
+    seed: run.trial ? `${run.seed}, trial ${run.trial}` : run.seed,
     step: `${run.dt_ms} ms`,
     populations: exact(run.populations),
     "synaptic events": amount(run.synaptic_events),

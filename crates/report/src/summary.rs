@@ -11,6 +11,7 @@ pub struct Summary {
     model: String,
     /// As text, since a script's numbers have only 53 bits.
     seed: String,
+    trial: u32,
     version: String,
     numerics: u32,
     spike_digest: Digest,
@@ -36,6 +37,7 @@ impl Summary {
         let mut summary = Self {
             model: network.name.clone(),
             seed: genesis.seed.to_string(),
+            trial: genesis.trial,
             version: genesis.version.clone(),
             numerics: genesis.numerics,
             spike_digest: history.totals().digest,

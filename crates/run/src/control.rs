@@ -12,6 +12,7 @@ use bytes::Bytes;
 use futures::{SinkExt, StreamExt};
 use ranvier_epoch::{Command, RankEvent};
 use ranvier_model::Network;
+use ranvier_model::Seeds;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -25,7 +26,7 @@ use crate::trace::RankTrace;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Setup {
     pub network: Arc<Network>,
-    pub seed: u64,
+    pub seeds: Seeds,
     /// The program may be replaced on disk while a run lasts, and a rank started later must not mix in other bits.
     pub numerics: u32,
     pub resources: Resources,

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use futures::Stream;
 use ranvier_engine::NUMERICS_VERSION;
 use ranvier_epoch::{Event, Experiment, Host, Interrupt, Outcome, Parent, Settings, take_part};
-use ranvier_model::{Model, Network, Step};
+use ranvier_model::{Model, Network, Seeds, Step};
 use ranvier_plan::Carrier;
 use ranvier_store::Store;
 use tokio::sync::watch;
@@ -31,8 +31,8 @@ pub const LAST_STEP: Step = 4_000_000_000;
 /// Everything that `ranvier run` is told, except the model.
 #[derive(Clone, Debug)]
 pub struct Launch {
-    /// Keys every random number.
-    pub seed: u64,
+    /// The seed and the trial.
+    pub seeds: Seeds,
     /// A directory or an `s3://` URL.
     pub store: String,
     /// The store of a run whose last commit this one starts from.
@@ -106,7 +106,7 @@ impl Launch {
 
         let mut setup = Setup {
             network: with_lists_in(&store, &network),
-            seed: self.seed,
+            seeds: self.seeds,
             numerics: NUMERICS_VERSION,
             resources,
             ip: addresses[0],
@@ -118,7 +118,8 @@ impl Launch {
             slots: 0..self.layout.ranks,
         };
         let mut externals = node.map(|node| node.externals);
-        let experiment = Experiment { model, network, seed: self.seed, numerics: NUMERICS_VERSION, parent };
+        let Seeds { seed, trial } = self.seeds;
+        let experiment = Experiment { model, network, seed, trial, numerics: NUMERICS_VERSION, parent };
         let (lacking, lack) = watch::channel(None);
         let mut on_event = |event: Event| {
             if matches!(event, Event::Waiting(_) | Event::Resumed) {

@@ -51,7 +51,7 @@ pub async fn repair(store: &Store, verdict: &Verdict, mut on_window: impl FnMut(
     let SavedState { step, states, tail } = store.load_first_state(history, &all).await?;
     let config = resources.engine_config(&network, &plan, 0, last_damaged - step);
     let checkpoint = (step > 0).then_some(Checkpoint { step, states: &states });
-    let mut engine = CpuEngine::build(network.clone(), genesis.seed, &all, &config, checkpoint)?;
+    let mut engine = CpuEngine::build(network.clone(), genesis.seeds(), &all, &config, checkpoint)?;
     engine.receive(&tail);
 
     let mut recorder = Recorder::new(&network, tail);

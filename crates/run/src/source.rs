@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use ranvier_model::{ErrorKind, Model, Network};
+use ranvier_model::{ErrorKind, Model, Network, Seeds};
 use ranvier_store::{Genesis, Store};
 use serde::Deserialize;
 use tempfile::TempDir;
@@ -13,8 +13,8 @@ use crate::Error;
 pub struct ModelSource {
     /// Its lists bear the names of their original files, which may be gone.
     pub model: Model,
-    /// The seed of the run, if the model is that of a store.
-    pub seed: Option<u64>,
+    /// The seed and the trial of the run, if the model is that of a store.
+    pub seeds: Option<Seeds>,
     /// The store to take the lists from, unless all were read from their own files.
     pub lists_in: Option<Store>,
 }
@@ -35,7 +35,7 @@ impl ModelSource {
             return Self::of_store(store).await;
         }
         let error = match Model::load(location) {
-            Ok(model) => return Ok(Self { model, seed: None, lists_in: None }),
+            Ok(model) => return Ok(Self { model, seeds: None, lists_in: None }),
             Err(error) => error,
         };
         if error.kind == ErrorKind::File && location.is_file() {
@@ -44,7 +44,7 @@ impl ModelSource {
                 if let Ok(earlier) = Self::of_store(store).await
                     && let Ok(model) = Model::load_again(location, &earlier.model)
                 {
-                    return Ok(Self { model, seed: None, lists_in: earlier.lists_in });
+                    return Ok(Self { model, seeds: None, lists_in: earlier.lists_in });
                 }
             }
         }
@@ -62,7 +62,7 @@ impl ModelSource {
 
     pub(crate) fn of_run(store: &Store, genesis: &Genesis) -> Result<Self, Error> {
         let model = Model::deserialize(&genesis.model).map_err(std::io::Error::from)?;
-        Ok(Self { model, seed: Some(genesis.seed), lists_in: Some(store.clone()) })
+        Ok(Self { model, seeds: Some(genesis.seeds()), lists_in: Some(store.clone()) })
     }
 
     /// Checks the model. The network's lists can be read on this machine for as long as the downloads are kept.

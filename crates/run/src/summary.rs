@@ -6,7 +6,7 @@ use ranvier_model::Digest;
 use ranvier_store::LogSummary;
 use serde::Serialize;
 
-/// What is committed. All but `epochs` depends only on the model, the seed and the time.
+/// What is committed. All but `epochs` depends only on the model, the seed, the trial and the time.
 #[derive(Clone, Debug, Serialize)]
 pub struct Results {
     /// The time through which all is saved.
@@ -25,6 +25,8 @@ pub struct Results {
     pub mean_rate_hz: f64,
     /// Keys every random number.
     pub seed: u64,
+    /// Also keys drives, sources and noise.
+    pub trial: u32,
     /// The length of a step.
     pub dt_ms: f64,
     /// How many times the run has been planned: at each launch, recovery and rebalancing.
@@ -49,6 +51,7 @@ impl Results {
                 .collect(),
             mean_rate_hz: rate_hz(totals.spikes(), genesis.neuron_count() as usize),
             seed: genesis.seed,
+            trial: genesis.trial,
             dt_ms: genesis.dt_ms,
             epochs: log.epoch_count(),
         }

@@ -60,7 +60,7 @@ pub struct ModelArgs {
     /// Override part of the model; names may hold wildcards. Can be repeated
     #[arg(long, value_name = "PATH=VALUE")]
     pub set: Vec<String>,
-    /// Multiply the model's size by this, for a trial
+    /// Multiply the model's size by this, for a quick test
     #[arg(long, value_name = "FACTOR", value_parser = positive)]
     pub scale: Option<f64>,
 }
@@ -107,7 +107,10 @@ pub struct Run {
     /// Simulated time between commits [default: 100; 500 for a small model; less if its voltages need the memory]
     #[arg(long, value_name = "MS", value_parser = positive, allow_negative_numbers = true)]
     pub window: Option<f64>,
-    /// Begin where another run has come to; only stimulus and recording may differ
+    /// Repeat the same network with other drives, sources and noise [default: 0, or that of the store given as MODEL]
+    #[arg(long, value_name = "N")]
+    pub trial: Option<u32>,
+    /// Begin where another run has come to; only the trial, stimulus and recording may differ
     #[arg(long, value_name = "STORE")]
     pub from: Option<String>,
     /// Print the summary as one JSON object, last on stdout

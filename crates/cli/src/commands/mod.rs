@@ -37,7 +37,7 @@ impl ModelArgs {
     }
 
     fn seed(&self, source: &ModelSource) -> u64 {
-        self.seed.or(source.seed).unwrap_or(1)
+        self.seed.or(source.seeds.map(|seeds| seeds.seed)).unwrap_or(1)
     }
 }
 

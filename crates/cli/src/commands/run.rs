@@ -9,6 +9,7 @@ use std::time::Instant;
 use anyhow::Result;
 use futures::{Stream, stream};
 use ranvier_epoch::{Ending, Interrupt};
+use ranvier_model::Seeds;
 use ranvier_run::{Launch, Launcher, MpiJob, Node, Summary};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -25,7 +26,7 @@ pub async fn run(args: Run, command: Vec<OsString>, launched: Instant) -> Result
     if args.transport.map_or(!is_mpirun, |transport| transport == Transport::Tcp) {
         return machine(args, Company::Tcp(launcher), interrupts, command, launched).await;
     }
-    let purpose = format!("{:?}", (&args.model, &args.from, &args.out, args.duration));
+    let purpose = format!("{:?}", (&args.model, args.trial, &args.from, &args.out, args.duration));
     let (job, node) = MpiJob::join(launcher.and_then(|launcher| launcher.tasks), &purpose)?;
     let exit = match node {
         Some(node) => machine(args, Company::Mpi(node), interrupts, command, launched).await?,
@@ -72,8 +73,9 @@ async fn machine(
         note(format_args!("a connection list of the model is gone, so the copy in {store} is used"));
     }
     let Cluster { min_machines, spare, timeout, interface, address, ports } = args.cluster;
+    let trial = args.trial.or(source.seeds.map(|seeds| seeds.trial)).unwrap_or(0);
     let launch = Launch {
-        seed: args.model.seed(&source),
+        seeds: Seeds { seed: args.model.seed(&source), trial },
         store: args.out,
         parent: args.from,
         duration_ms: args.duration,

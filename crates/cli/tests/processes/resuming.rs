@@ -40,6 +40,44 @@ fn a_new_run_starts_from_a_warm_one() {
 }
 
 #[test]
+fn trials_branch_from_one_warm_up() {
+    let lab = Lab::new();
+    let warm = lab.run("warm", 50.0, "");
+    assert_eq!(results(&lab.run("zero", 50.0, "--trial 0")), results(&warm));
+    let digests = [0, 1, 2].map(|trial| {
+        let summary = lab.run(&format!("trial-{trial}"), 120.0, &format!("--from warm --trial {trial}"));
+        assert_eq!((&summary["trial"], &summary["synapses"]), (&trial.into(), &warm["synapses"]));
+        summary["spike_digest"].clone()
+    });
+    assert!(digests[0] != digests[1] && digests[0] != digests[2] && digests[1] != digests[2]);
+
+    // A store that is given as the model tells its trial, and so does one that is repaired.
+    lab.run("again", 80.0, "--from warm --trial 2 --ranks 3");
+    assert_eq!(lab.json("run again --out again --duration 120 --threads 2")["spike_digest"], digests[2]);
+    fs::remove_dir_all(lab.path("again/spikes")).unwrap();
+    lab.stdout("verify again --repair");
+    assert_eq!(lab.stdout("spikes again"), lab.stdout("spikes trial-2"));
+}
+
+#[test]
+fn another_trial_is_another_run() {
+    let lab = Lab::new();
+    let _first = lab.start_run("store", "--trial 4");
+    lab.await_commit("store");
+    for (options, ours) in [("--trial 5 --machines 2 --spare", 5), ("", 0)] {
+        let refusal = lab.refusal(&format!("run model --out store --duration 1e8 {options}"));
+        assert!(refusal.contains(&format!("its trial is 4, not {ours}")), "{refusal}");
+    }
+
+    // Before the first spike, only the recorded trial tells two warm-ups apart.
+    lab.run("warm-1", 0.1, "--trial 1");
+    lab.run("warm-2", 0.1, "--trial 2");
+    lab.run("fork", 10.0, "--from warm-1");
+    let refusal = lab.refusal("run model --out fork --duration 20 --from warm-2");
+    assert!(refusal.contains("is not the run that it began from"), "{refusal}");
+}
+
+#[test]
 fn machines_meet_through_the_store_and_outlive_one_of_them() {
     let lab = Lab::new();
     let options = "--machines 3 --ranks 2 --address 127.0.0.1 --placement area --timeout 3 --window 20";

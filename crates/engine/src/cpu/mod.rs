@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use ranvier_model::{Network, NeuronId, NeuronStates, Sample, Spike, Step};
+use ranvier_model::{Network, NeuronId, NeuronStates, Sample, Seeds, Spike, Step};
 
 use self::block::{Block, Counters, Part, Scratch};
 use self::scheduler::{Scheduler, Worker};
@@ -36,11 +36,12 @@ impl CpuEngine {
     /// Wires the `owned` neurons, and puts them in the state of a checkpoint, or else in their initial one.
     pub fn build(
         network: Arc<Network>,
-        seed: u64,
+        seeds: impl Into<Seeds>,
         owned: &[Range<NeuronId>],
         config: &Config,
         checkpoint: Option<Checkpoint>,
     ) -> Result<Self, BuildError> {
+        let seeds = seeds.into();
         let (layout, step) =
             (Layout::new(&network, owned, config), checkpoint.map_or(0, |checkpoint| checkpoint.step));
         let (sources, level) = (Sources::new(&network, &layout, step), config.instructions.level());
@@ -51,14 +52,14 @@ impl CpuEngine {
             let builder = InputsBuilder {
                 level,
                 network: &network,
-                seed,
+                seed: seeds.seed,
                 start: step,
                 population,
                 scale,
                 buffers,
                 histories: &histories,
             };
-            let parts = Neurons::build(level, &network, seed, population, blocks)
+            let parts = Neurons::build(level, &network, seeds, population, blocks)
                 .into_iter()
                 .zip(builder.build(specs, blocks, weights)?);
             let part = |(nth, (mut neurons, inputs)): (usize, (Neurons, _))| {

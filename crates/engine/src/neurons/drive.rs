@@ -6,6 +6,7 @@ use std::sync::Arc;
 use fearless_simd::prelude::*;
 use ranvier_model::{Receptor, Step, Value};
 
+use super::keys::PopulationKeys;
 use super::state::{Column, STRIP};
 use super::stimulus::Stimulus;
 use crate::random::{Alias, Key, Pmf, Purpose, Words};
@@ -14,7 +15,7 @@ use crate::simd::LANES;
 /// Draws the Poisson drives of some neurons. It holds only tables, which follow from the step: no state.
 pub struct DriveSampler {
     stimulus: Arc<Stimulus>,
-    key: Key,
+    keys: PopulationKeys,
     dt_ms: f64,
     /// Counted from the start of their population.
     neurons: Range<u32>,
@@ -47,9 +48,8 @@ impl ActiveDrive {
 }
 
 impl DriveSampler {
-    /// `key` is that of the population.
-    pub fn new(stimulus: Arc<Stimulus>, key: Key, dt_ms: f64, neurons: Range<u32>) -> Self {
-        Self { stimulus, key, dt_ms, neurons, steps: 0..0, current_pa: 0.0, active: Vec::new() }
+    pub fn new(stimulus: Arc<Stimulus>, keys: PopulationKeys, dt_ms: f64, neurons: Range<u32>) -> Self {
+        Self { stimulus, keys, dt_ms, neurons, steps: 0..0, current_pa: 0.0, active: Vec::new() }
     }
 
     /// Makes the tables for `step`, and gives its current in pA. Drives that were on before keep what has
@@ -68,10 +68,10 @@ impl DriveSampler {
                 Some(drive) if drive.rate_hz == rate_hz => drive,
                 Some(drive) => ActiveDrive { rate_hz, counts: counts(), ..drive },
                 None => {
-                    let key = self.key.child(Purpose::Drive, index as u32);
+                    let keys = self.keys.child(Purpose::Drive, index);
                     let (weight, receptor) = self.stimulus.drives[index];
-                    let weights = self.weights(key.child(Purpose::Parameter, 0), weight);
-                    ActiveDrive { index, key, rate_hz, counts: counts(), weights, receptor }
+                    let weights = self.weights(keys.fixed.child(Purpose::Parameter, 0), weight);
+                    ActiveDrive { index, key: keys.noise, rate_hz, counts: counts(), weights, receptor }
                 }
             };
             self.active.push(drive);

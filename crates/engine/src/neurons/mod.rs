@@ -2,6 +2,7 @@
 
 mod drive;
 mod iaf;
+mod keys;
 mod model;
 mod propagators;
 mod sources;
@@ -12,10 +13,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use fearless_simd::{Level, dispatch};
-use ranvier_model::{Dynamics, Network, NeuronId, NeuronStates, Population, Sample, Spike, Step};
+use ranvier_model::{Dynamics, Network, NeuronId, NeuronStates, Population, Sample, Seeds, Spike, Step};
 
 use self::drive::DriveSampler;
 use self::iaf::IafNeurons;
+use self::keys::PopulationKeys;
 use self::model::{Input, NeuronModel};
 use self::sources::{PoissonSource, SpikeSource};
 use self::state::{Column, STRIP, State};
@@ -58,11 +60,11 @@ impl Neurons {
     pub fn build(
         level: Level,
         network: &Network,
-        seed: u64,
+        seeds: Seeds,
         population: usize,
         blocks: &[Range<NeuronId>],
     ) -> Vec<Self> {
-        let key = Key::root(seed).child(Purpose::Population, population as u32);
+        let keys = PopulationKeys::new(seeds, population);
         let (population, dt_ms) = (&network.populations[population], network.dt_ms);
         let local =
             |ids: &Range<NeuronId>| ids.start - population.neurons.start..ids.end - population.neurons.start;
@@ -71,13 +73,17 @@ impl Neurons {
             Dynamics::Iaf(iaf) => {
                 let stimulus = Arc::new(Stimulus::new(iaf));
                 let neurons = blocks.iter().map(|ids| {
-                    let drive = DriveSampler::new(Arc::clone(&stimulus), key, dt_ms, local(ids));
-                    make(ids, Box::new(IafNeurons::new(level, network, key, iaf, local(ids))), Some(drive))
+                    let drive = DriveSampler::new(Arc::clone(&stimulus), keys, dt_ms, local(ids));
+                    make(
+                        ids,
+                        Box::new(IafNeurons::new(level, network, keys.fixed, iaf, local(ids))),
+                        Some(drive),
+                    )
                 });
                 neurons.collect()
             }
             Dynamics::PoissonSource(rates) => {
-                let (key, rates) = (key.child(Purpose::Firing, 0), Arc::from(&rates[..]));
+                let (key, rates) = (keys.noise.child(Purpose::Firing, 0), Arc::from(&rates[..]));
                 let source = |first| PoissonSource { level, key, first, rates: Arc::clone(&rates), dt_ms };
                 blocks.iter().map(|ids| make(ids, Box::new(source(local(ids).start)), None)).collect()
             }

@@ -28,6 +28,7 @@ pub enum Purpose {
     Half = 14,
     Replacement = 16,
     Member = 17,
+    Trial = 32,
 }
 
 /// What Threefry asks of a number, or of a row of numbers.

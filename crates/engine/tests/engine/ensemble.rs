@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ranvier_engine::{Checkpoint, Config, CpuEngine, Engine};
-use ranvier_model::{Network, NeuronId, NeuronStates, Sample, Spike, Step};
+use ranvier_model::{Network, NeuronId, NeuronStates, Sample, Seeds, Spike, Step};
 
 /// One engine's neurons, and its habits.
 #[derive(Clone, Debug)]
@@ -47,19 +47,26 @@ pub struct Record {
     pub synaptic_events: u64,
 }
 
-pub fn run_alone(network: &Arc<Network>, seed: u64, until: Step) -> Record {
-    Record::default().continued(network, seed, &[Member::sole(network, Config::default())], until)
+pub fn run_alone(network: &Arc<Network>, seeds: impl Into<Seeds>, until: Step) -> Record {
+    Record::default().continued(network, seeds, &[Member::sole(network, Config::default())], until)
 }
 
 impl Record {
     /// Goes on with new engines, which get only the saved states and the spikes still on their way.
-    pub fn continued(mut self, network: &Arc<Network>, seed: u64, members: &[Member], until: Step) -> Self {
+    pub fn continued(
+        mut self,
+        network: &Arc<Network>,
+        seeds: impl Into<Seeds>,
+        members: &[Member],
+        until: Step,
+    ) -> Self {
+        let seeds = seeds.into();
         let tail =
             &self.spikes[self.spikes.partition_point(|it| it.step + network.memory_steps() <= self.step)..];
         let start = |member: &Member| {
             let checkpoint = (self.step > 0).then_some(Checkpoint { step: self.step, states: &self.states });
             let mut engine =
-                CpuEngine::build(Arc::clone(network), seed, &member.owned, &member.config, checkpoint)
+                CpuEngine::build(Arc::clone(network), seeds, &member.owned, &member.config, checkpoint)
                     .unwrap();
             engine.receive(tail);
             engine

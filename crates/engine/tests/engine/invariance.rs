@@ -8,7 +8,7 @@ use proptest::sample::{Index, select};
 use proptest::strategy::ValueTree;
 use proptest::test_runner::TestRunner;
 use ranvier_engine::{Config, Instructions, SynapseMode, footprint, synapse_digest};
-use ranvier_model::{Digest, Network, Step, arbitrary};
+use ranvier_model::{Digest, Network, Seeds, Step, arbitrary};
 use serde_json::json;
 
 use crate::ensemble::{Member, Record, run_alone};
@@ -73,12 +73,18 @@ fn leave_room_for_half(network: &Network, member: &mut Member) {
 }
 
 /// Stops at each of `stops`, and resumes under the next split.
-pub fn run_in_legs(network: &Arc<Network>, seed: u64, legs: &[(Index, Split)], steps: Step) -> Record {
+pub fn run_in_legs(
+    network: &Arc<Network>,
+    seeds: impl Into<Seeds>,
+    legs: &[(Index, Split)],
+    steps: Step,
+) -> Record {
+    let seeds = seeds.into();
     let mut stops: Vec<Step> = legs.iter().map(|(stop, _)| stop.index(steps as usize) as Step).collect();
     stops[0] = steps;
     stops.sort_unstable();
     let leg = |record: Record, ((_, split), stop): (&(Index, Split), Step)| {
-        record.continued(network, seed, &split.of(network), stop)
+        record.continued(network, seeds, &split.of(network), stop)
     };
     legs.iter().zip(stops).fold(Record::default(), leg)
 }
@@ -88,11 +94,13 @@ proptest! {
     fn any_split_and_any_restart_give_the_same_run(
         model in arbitrary::model(),
         seed: u64,
+        trial in 0..3u32,
         legs in vec((any::<Index>(), split()), 1..4),
     ) {
         let network = Arc::new(model.check().unwrap());
         let steps = network.round_to_steps(120.0);
-        let (alone, shared) = (run_alone(&network, seed, steps), run_in_legs(&network, seed, &legs, steps));
+        let seeds = Seeds { seed, trial };
+        let (alone, shared) = (run_alone(&network, seeds, steps), run_in_legs(&network, seeds, &legs, steps));
         prop_assert!(!alone.spikes.is_empty());
         shared.assert_same(&alone, "shared");
 

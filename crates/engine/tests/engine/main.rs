@@ -12,6 +12,7 @@ mod rules;
 mod specimen;
 mod statistics;
 mod stimulus;
+mod trials;
 mod values;
 
 use std::ops::Range;

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use futures::future::{join, try_join};
-use ranvier_model::Model;
+use ranvier_model::{Model, Seeds};
 use ranvier_store::{Commit, Genesis, LogSummary, ParentMatch, Store, StoreError};
 use tokio::sync::Notify;
 use tokio::time::timeout;
@@ -20,7 +20,7 @@ const QUIET_OPENING: Duration = Duration::from_millis(250);
 impl Experiment {
     pub(super) fn genesis(&self) -> Genesis {
         let model = serde_json::from_str(&self.model.to_json()).expect("a model's JSON is valid");
-        Genesis::new(model, &self.network, self.seed, self.numerics)
+        Genesis::new(model, &self.network, Seeds { seed: self.seed, trial: self.trial }, self.numerics)
     }
 
     /// `of_models` lists what stands in the way between the recorded model and ours.
@@ -43,9 +43,18 @@ impl Experiment {
         found
     }
 
+    /// All that tells the run of `theirs` from ours, but for its parent.
+    fn differences_from_run(&self, theirs: &Genesis) -> Vec<String> {
+        let mut found = self.differences(theirs, |model| model.differences(&self.model));
+        if theirs.trial != self.trial {
+            found.push(format!("its trial is {}, not {}", theirs.trial, self.trial));
+        }
+        found
+    }
+
     /// Refuses a store that holds another run. A fork may be accepted with a warning for the user.
     async fn accept(&self, theirs: &Genesis) -> Result<Option<String>, Error> {
-        let mut differences = self.differences(theirs, |model| model.differences(&self.model));
+        let mut differences = self.differences_from_run(theirs);
         if let (Some(parent), None) = (&self.parent, &theirs.parent) {
             differences.push(format!("it began at time 0, not from {}", parent.location));
         }
@@ -128,8 +137,7 @@ async fn announce(
     host: &Host,
     heartbeat: &mut Heartbeat,
 ) -> Result<(), StoreError> {
-    let is_ours =
-        |it: Genesis| experiment.differences(&it, |model| model.differences(&experiment.model)).is_empty();
+    let is_ours = |it: Genesis| experiment.differences_from_run(&it).is_empty();
     if heartbeat.beat > 0 || store.genesis().await?.is_some_and(is_ours) {
         heartbeat.beat += 1;
         heartbeat.unix_ms = store.unix_ms().unwrap_or(host.unix_ms());

@@ -28,7 +28,14 @@ pub fn experiment(rng: &mut Rng) -> Experiment {
     }
     let file = json!({"name": "hashes", "dt": 0.1, "populations": populations, "projections": projections});
     let model = Model::from_json(&file.to_string()).unwrap();
-    Experiment { network: Arc::new(model.check().unwrap()), model, seed: 1, numerics: 1, parent: None }
+    Experiment {
+        network: Arc::new(model.check().unwrap()),
+        model,
+        seed: 1,
+        trial: 0,
+        numerics: 1,
+        parent: None,
+    }
 }
 
 pub struct Neurons {

@@ -1,4 +1,4 @@
-//! A smaller or larger model for a trial.
+//! A smaller or larger model for a quick test.
 
 use serde_json::Value as Json;
 

@@ -197,16 +197,16 @@ impl RankContext {
     /// Gives the command that ends the epoch, or `None` if the rank is dismissed.
     fn take_part(&self, mut assignment: Assignment, fabric: &mut impl Fabric) -> Option<Command> {
         let began = std::time::Instant::now();
-        let Setup { network, seed, resources, .. } = &self.setup;
+        let Setup { network, seeds, resources, .. } = &self.setup;
         let (rank, plan) = (assignment.ranks.start, &assignment.plan);
 
         let owned = plan.owned(network, rank);
         let config = resources.engine_config(network, plan, rank, assignment.until - assignment.start);
-        let (shared, seed, step, states) =
-            (network.clone(), *seed, assignment.start, assignment.states.take());
+        let (shared, seeds, step, states) =
+            (network.clone(), *seeds, assignment.start, assignment.states.take());
         let build = move || {
             let checkpoint = states.as_deref().map(|states| Checkpoint { step, states });
-            CpuEngine::build(shared, seed, &owned, &config, checkpoint)
+            CpuEngine::build(shared, seeds, &owned, &config, checkpoint)
         };
         let mut engine = match fabric.build(build, || self.messages.is_closed())? {
             Ok(engine) => engine,

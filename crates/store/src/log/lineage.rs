@@ -60,8 +60,11 @@ impl Genesis {
     /// A digest of all that decides the results. Stores hold it, so its definition must not change.
     fn fingerprint(&self) -> Digest {
         let parent = self.parent.as_ref().map(|parent| (parent.fingerprint, parent.digest, parent.state.end));
-        let text =
+        let mut text =
             json!([without_list_files(self.model.clone()), self.seed, self.numerics, parent]).to_string();
+        if self.trial != 0 {
+            text += &self.trial.to_string();
+        }
         text.bytes().zip(0..).map(|(byte, position)| Digest::of(&[position, byte.into()])).sum()
     }
 }

@@ -2,7 +2,7 @@
 
 use std::ops::{AddAssign, Range};
 
-use ranvier_model::{Digest, ListId, Network, NeuronId, Step, TimeGrid};
+use ranvier_model::{Digest, ListId, Network, NeuronId, Seeds, Step, TimeGrid};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -32,6 +32,9 @@ pub struct Genesis {
     pub model: Value,
     /// Keys every random number.
     pub seed: u64,
+    /// Also keys drives, sources and noise. It is left out if it is 0.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub trial: u32,
     /// The engine's numerics version.
     pub numerics: u32,
     /// The release that began the run.
@@ -47,9 +50,14 @@ pub struct Genesis {
     pub parent: Option<Parent>,
 }
 
+fn is_zero(trial: &u32) -> bool {
+    *trial == 0
+}
+
 impl Genesis {
     /// A run from time 0, begun by this release. Its lists must be [kept](crate::Store::keep_lists) first.
-    pub fn new(model: Value, network: &Network, seed: u64, numerics: u32) -> Self {
+    pub fn new(model: Value, network: &Network, seeds: impl Into<Seeds>, numerics: u32) -> Self {
+        let Seeds { seed, trial } = seeds.into();
         let populations = network.populations.iter().map(|population| Roster {
             name: population.name.clone(),
             neurons: population.neurons.clone(),
@@ -58,7 +66,12 @@ impl Genesis {
         let version = env!("CARGO_PKG_VERSION").into();
         let populations = populations.collect();
         let lists = network.lists().map(|list| list.id).collect();
-        Self { model, seed, numerics, version, dt_ms: network.dt_ms, populations, lists, parent: None }
+        Self { model, seed, trial, numerics, version, dt_ms: network.dt_ms, populations, lists, parent: None }
+    }
+
+    /// Its seed and trial.
+    pub fn seeds(&self) -> Seeds {
+        Seeds { seed: self.seed, trial: self.trial }
     }
 
     /// Gives the times of its steps.
@@ -100,7 +113,7 @@ pub struct Parent {
     pub location: String,
     /// The digest of its spikes up to the fork.
     pub digest: Digest,
-    /// The digest of its model, seed, numerics version and own parent. Older stores lack it.
+    /// The digest of its model, seed, trial, numerics version and own parent. Older stores lack it.
     pub fingerprint: Option<Digest>,
     /// The step at which it was to end. Older stores lack it, as do forks of a run without a commit.
     pub until: Option<Step>,
