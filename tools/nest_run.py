@@ -5,6 +5,7 @@ Where NEST departs from docs/model-format.md:
   shortest delay late. Later starts are exact.
 - A poisson_source is a parrot neuron, which can fire twice in a step.
 - fixed_total_number cannot ban multapses.
+- There is no gamma distribution, and a list takes no distribution.
 - All spikes are kept in memory, and nothing is saved: the times include no writes to disk.
 """
 
@@ -45,9 +46,16 @@ def parameter(value: Json | float) -> Any:
     low, high = float(keys.get("min", -math.inf)), float(keys.get("max", math.inf))
     if kind == "uniform":
         return nest.random.uniform(low, high)
-    drawn = getattr(nest.random, kind)(float(keys["mean"]), float(keys["std"]))
-    signed = drawn * -1.0 if keys.get("negative") else drawn
-    return nest.math.redraw(signed, low, high) if keys.keys() & {"min", "max"} else signed
+    arguments = [float(keys[key]) for key in ("mean", "std") if key in keys]
+    drawn = getattr(nest.random, kind)(*arguments)
+    scale = float(keys.get("scale", 1)) * (-1 if keys.get("negative") else 1)
+    if scale != 1:
+        drawn = drawn * scale
+    if "offset" in keys:
+        drawn = drawn + float(keys["offset"])
+    if keys.get("clip"):
+        return nest.math.min(nest.math.max(drawn, low), high)
+    return nest.math.redraw(drawn, low, high) if keys.keys() & {"min", "max"} else drawn
 
 
 def list_columns(projection: Json) -> dict[str, Any]:

@@ -33,7 +33,7 @@ from ranvier.rules import (
     PairwiseBernoulli,
     Rule,
 )
-from ranvier.values import Current, LogNormal, Normal, Poisson, Schedule, Uniform, Value
+from ranvier.values import Current, Exponential, Gamma, LogNormal, Normal, Poisson, Schedule, Uniform, Value
 
 __all__ = [
     "AllToAll",
@@ -43,11 +43,13 @@ __all__ = [
     "DifferentRunError",
     "Epoch",
     "Events",
+    "Exponential",
     "FixedIndegree",
     "FixedOutdegree",
     "FixedTotalNumber",
     "FromArrays",
     "FromParquet",
+    "Gamma",
     "Job",
     "Layout",
     "LogNormal",

@@ -82,7 +82,8 @@ class FromParquet(Rule):
 class FromArrays(Rule):
     """A synapse for each entry. Neurons count from 0 within their populations.
 
-    Without a `weight` or a `delay` here, the projection's own holds for all. Giving both is an error.
+    Without a `weight` or a `delay` here, the projection's own holds, which may be a distribution. Giving both
+    is an error.
     """
 
     source: ArrayLike

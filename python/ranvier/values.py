@@ -1,6 +1,6 @@
 """Distributions, and input from outside the network. Names and units are NEST's."""
 
-from dataclasses import dataclass
+from dataclasses import KW_ONLY, dataclass
 from typing import Any, ClassVar, TypeAlias
 
 from numpy.typing import ArrayLike
@@ -28,20 +28,28 @@ class Uniform(Part):
 
 @dataclass(frozen=True)
 class Normal(Part):
-    """Draws from a Gaussian. Bounds cut it off, like NEST's `redraw`: no draws pile up on them."""
+    """Draws `offset + scale * x`, where x is Gaussian.
+
+    The bounds are on the final number. They cut the distribution off, like NEST's `redraw`, so no draws pile up
+    on them. With `clip`, a draw beyond a bound is moved onto it.
+    """
 
     key = "normal"
     mean: float
     std: float
     min: float | None = None
     max: float | None = None
+    _: KW_ONLY
+    clip: bool | None = None
+    scale: float | None = None
+    offset: float | None = None
 
 
 @dataclass(frozen=True)
 class LogNormal(Part):
     """Draws exp(x), where x is Gaussian with this `mean` and `std`; or -exp(x), if `negative`.
 
-    The bounds are on the final, signed number.
+    The other arguments are those of `Normal`. The bounds are on the final, signed number.
     """
 
     key = "lognormal"
@@ -50,9 +58,43 @@ class LogNormal(Part):
     min: float | None = None
     max: float | None = None
     negative: bool = False
+    _: KW_ONLY
+    clip: bool | None = None
+    scale: float | None = None
+    offset: float | None = None
 
 
-Value: TypeAlias = float | Uniform | Normal | LogNormal
+@dataclass(frozen=True)
+class Exponential(Part):
+    """Draws from the exponential distribution with this `mean`. The other arguments are those of `LogNormal`."""
+
+    key = "exponential"
+    mean: float
+    min: float | None = None
+    max: float | None = None
+    _: KW_ONLY
+    negative: bool | None = None
+    clip: bool | None = None
+    scale: float | None = None
+    offset: float | None = None
+
+
+@dataclass(frozen=True)
+class Gamma(Part):
+    """Draws from the gamma distribution, whose mean is `shape * scale`. The rest is as for `LogNormal`."""
+
+    key = "gamma"
+    shape: float
+    scale: float | None = None
+    min: float | None = None
+    max: float | None = None
+    _: KW_ONLY
+    negative: bool | None = None
+    clip: bool | None = None
+    offset: float | None = None
+
+
+Value: TypeAlias = float | Uniform | Normal | LogNormal | Exponential | Gamma
 """A number, or a distribution that is drawn once for each neuron or synapse."""
 
 

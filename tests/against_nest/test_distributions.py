@@ -65,6 +65,9 @@ def test_rules_wire_alike(tmp_path: Path, rule: Json, multapses: bool, autapses:
         (lognormal(3, 1.2), lognormal(1, 0.7, min=0.3)),
         (lognormal(5, 0.8, negative=True), lognormal(0, 1, min=0.1, max=2)),
         (lognormal(5, 0.8, negative=True, min=-300), normal(50, 5)),
+        (normal(1, 2, min=0, clip=True), normal(0.75, 0.75, min=0.1, max=2, clip=True)),
+        ({"exponential": {"mean": 3, "scale": -2}}, {"exponential": {"mean": 1.5, "offset": 0.5, "max": 6}}),
+        (lognormal(0, 1, scale=5, offset=-3), lognormal(0, 0.5, offset=0.1)),
     ],
     ids=str,
 )

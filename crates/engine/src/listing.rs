@@ -47,7 +47,7 @@ pub fn synapses_by(
             if let Some(list) = projection.rule.list() {
                 for start in targets.clone().step_by(2 * MOST_NEURONS as usize) {
                     let part = start..targets.end.min(start.saturating_add(2 * MOST_NEURONS));
-                    for synapse in list.read(network, projection, part)? {
+                    for synapse in wiring::listed_synapses(network, seed, index, list, part, scale)? {
                         emit(Synapse {
                             weight: scale.count(synapse.weight) as f64 * scale.quantum(),
                             ..synapse

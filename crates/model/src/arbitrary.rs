@@ -52,11 +52,15 @@ enum Spread {
     Uniform,
     Normal,
     Lognormal,
+    Clipped,
+    Gamma,
 }
 
 impl Spread {
     fn any() -> impl Strategy<Value = Self> {
-        select(&[Self::Constant, Self::Uniform, Self::Normal, Self::Lognormal][..])
+        select(
+            &[Self::Constant, Self::Uniform, Self::Normal, Self::Lognormal, Self::Clipped, Self::Gamma][..],
+        )
     }
 
     fn seldom() -> impl Strategy<Value = Self> {
@@ -72,6 +76,11 @@ impl Spread {
             Self::Uniform => json!({"uniform": {"min": min, "max": max}}),
             Self::Lognormal if min * max > 0.0 => json!({"lognormal":
                 {"mean": libm::log(mean.abs()), "std": 0.6, "min": min, "max": max, "negative": mean < 0.0}}),
+            Self::Clipped => {
+                json!({"normal": {"mean": mean, "std": max - min, "min": min, "max": max, "clip": true}})
+            }
+            Self::Gamma => json!({"gamma":
+                {"shape": 0.7, "scale": (far - near) / 2.0, "offset": near, "min": min, "max": max}}),
             _ => json!({"normal": {"mean": mean, "std": (max - min) / 3.0, "min": min, "max": max}}),
         }
     }

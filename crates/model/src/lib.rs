@@ -34,4 +34,4 @@ pub use network::*;
 pub use rule::Rule;
 pub use seeds::Seeds;
 pub use time_grid::TimeGrid;
-pub use value::Value;
+pub use value::{Distribution, Family, Value};

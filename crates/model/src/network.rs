@@ -162,9 +162,9 @@ pub struct Projection {
     pub allow_autapses: bool,
     /// Whether the `Fixed*` rules may connect a pair twice. True for the other rules.
     pub allow_multapses: bool,
-    /// In pA, or mV onto delta neurons. For a list: uniform between its extremes.
+    /// In pA, or mV onto delta neurons. For a list's column: uniform between its extremes.
     pub weight: Value,
-    /// Rounds to between 1 and [`MAX_DELAY_STEPS`] steps. For a list: uniform between its extremes.
+    /// Rounds to between 1 and [`MAX_DELAY_STEPS`] steps. For a list's column: uniform between its extremes.
     pub delay_ms: Value,
     /// Which of the target's inputs the weights are added to.
     pub receptor: Receptor,
@@ -200,6 +200,10 @@ pub struct ConnectionList {
     pub path: PathBuf,
     /// Its number of rows.
     pub synapses: u64,
+    /// Whether it has a column of weights. If not, they are drawn from the projection's.
+    pub has_weights: bool,
+    /// The same for delays.
+    pub has_delays: bool,
     /// What the file holds.
     pub id: ListId,
 }

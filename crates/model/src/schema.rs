@@ -17,10 +17,19 @@ pub(crate) const TRACE: Keys = &["neurons", "interval"];
 pub(crate) const PROJECTION: Keys =
     &["source", "target", "rule", "weight", "delay", "allow_autapses", "allow_multapses"];
 
-pub(crate) const DISTRIBUTIONS: Keys = &["uniform", "normal", "lognormal"];
-pub(crate) const UNIFORM: Keys = &["min", "max"];
-pub(crate) const NORMAL: Keys = &["mean", "std", "min", "max"];
-pub(crate) const LOGNORMAL: Keys = &["mean", "std", "min", "max", "negative"];
+pub(crate) const DISTRIBUTIONS: Keys = &["uniform", "normal", "lognormal", "exponential", "gamma"];
+
+/// The keys of one of the [`DISTRIBUTIONS`].
+pub(crate) fn distribution(name: &str) -> Keys {
+    match name {
+        "uniform" => &["min", "max"],
+        "normal" => &["mean", "std", "min", "max", "clip", "scale", "offset"],
+        "lognormal" => &["mean", "std", "min", "max", "negative", "clip", "scale", "offset"],
+        "exponential" => &["mean", "min", "max", "negative", "clip", "scale", "offset"],
+        "gamma" => &["shape", "scale", "min", "max", "negative", "clip", "offset"],
+        _ => &[],
+    }
+}
 
 pub(crate) const RULES: Keys = &[
     "fixed_total_number",
@@ -66,10 +75,7 @@ pub(crate) fn keys_at(path: &[&str], model: &str) -> Keys {
         ["populations", "record"] => RECORD,
         ["populations", "record", "V_m"] => TRACE,
         ["projections"] => PROJECTION,
-        [.., "uniform"] => UNIFORM,
-        [.., "normal"] => NORMAL,
-        [.., "lognormal"] => LOGNORMAL,
-        _ => &[],
+        [.., name] => distribution(name),
     }
 }
 

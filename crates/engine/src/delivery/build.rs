@@ -203,7 +203,14 @@ impl InputsBuilder<'_> {
     ) -> Result<(), BuildError> {
         let projection = self.projection(spec);
         let first_source = self.network.populations[projection.source].neurons.start;
-        let mut listed = list.read(self.network, projection, block.clone())?;
+        let mut listed = wiring::listed_synapses(
+            self.network,
+            self.seed,
+            spec.projection,
+            list,
+            block.clone(),
+            self.scale,
+        )?;
         listed.sort_unstable_by_key(|synapse| (synapse.source, synapse.delay_steps));
         let has_one_weight = matches!(**weights, Weights::Constant(_));
         let lines = listed

@@ -14,7 +14,7 @@
 
 use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, i32x16, u32x16};
-use ranvier_model::Value;
+use ranvier_model::{Distribution, Family, Value};
 
 use crate::simd::{Aligned, LANES, Table};
 
@@ -24,13 +24,20 @@ const FLOOR: f32 = 1.0 / 32768.0;
 const STRETCH: f32 = (2.0 - FLOOR - 1.0 / 4_194_304.0) / 2_147_483_648.0;
 /// Where each cubic meets the true function: the Chebyshev nodes of -0.5..0.5.
 const NODES: [f64; 4] = [-0.461_939_766, -0.191_341_716, 0.191_341_716, 0.461_939_766];
-/// Above this deviation a lognormal is too steep for cubics, which then follow its logarithm.
-const STEEPEST_LOGNORMAL: f64 = 0.5;
 /// Taylor's series of 2^x around x = 0.5, from the constant up. It errs by less than 4e-6 from 0 to 1.
 const EXP2: [f32; 6] =
     [std::f32::consts::SQRT_2, 0.980_258_1, 0.339_731_6, 0.078_494_66, 0.013_602_09, 0.001_885_65];
 /// Smaller powers of two come out as this one. They round to 0 anyway.
 const LEAST_EXPONENT: f32 = -32.0;
+
+/// Whether a family's quantiles are too steep for cubics, which then follow their logarithm.
+fn is_steep(family: Family) -> bool {
+    match family {
+        Family::Lognormal { std, .. } => std > 0.5,
+        Family::Gamma { shape, .. } => shape < 1.0,
+        Family::Uniform | Family::Normal { .. } => false,
+    }
+}
 
 /// A quantile function, in some unit and from some origin.
 pub struct InverseCdf {
@@ -50,17 +57,20 @@ impl InverseCdf {
 
     /// Approximates `value` in multiples of `unit`.
     pub fn new(value: &Value, unit: f64) -> Self {
-        let quantile = |p| value.quantile(p) / unit;
-        let exponential = match *value {
-            Value::Lognormal { std, negative, .. } if std > STEEPEST_LOGNORMAL => {
-                Some(if negative { -1.0 } else { 1.0 })
+        // Cubics cannot follow the corner that clipping makes. They ignore it, and their results are clamped.
+        let (smooth, quantile) = (value.unclipped(), |p| value.quantile(p) / unit);
+        let extremes = [Self::RAREST, 1.0 - Self::RAREST].map(quantile);
+        let (exponential, origin) = match *value {
+            Value::Drawn(Distribution { family, negative, offset, .. }) if is_steep(family) => {
+                (Some(if negative { -1.0 } else { 1.0 }), (offset / unit).round())
             }
-            _ => None,
+            // Weights that are clipped at 0 have to come out as exactly that.
+            _ if *value != smooth && extremes.contains(&0.0) => (None, 0.0),
+            _ => (None, quantile(0.5).round()),
         };
-        let origin = if exponential.is_some() { 0.0 } else { quantile(0.5).round() };
         let height = |p| match exponential {
-            Some(_) => libm::log2(quantile(p).abs().max(1e-30)),
-            None => quantile(p) - origin,
+            Some(_) => libm::log2((smooth.quantile(p) / unit - origin).abs().max(1e-30)),
+            None => smooth.quantile(p) / unit - origin,
         };
         let cubics = std::array::from_fn(|segment| {
             let heights = NODES.map(|t| {
@@ -71,7 +81,7 @@ impl InverseCdf {
             cubic_through(heights).map(|coefficient| coefficient as f32)
         });
         // Rounded inward, so that no result passes a bound of the distribution.
-        let [least, most] = [Self::RAREST, 1.0 - Self::RAREST].map(|p| (quantile(p) - origin) as f32);
+        let [least, most] = extremes.map(|extreme| (extreme - origin) as f32);
         let (least, most) = if least < most { (least.next_up(), most.next_down()) } else { (least, most) };
         Self { cubics: Table::new(cubics), exponential, least, most, origin: origin as i64 }
     }
@@ -90,6 +100,11 @@ impl InverseCdf {
             height = f32::from_bits(rest.to_bits().wrapping_add_signed(whole << 23)) * sign;
         }
         height.max(self.least).min(self.most)
+    }
+
+    /// The same, counted from 0 and rounded to a whole unit.
+    pub fn draw_whole(&self, word: u32) -> i64 {
+        self.origin + self.draw(word).round_ties_even() as i64
     }
 
     /// [`Self::draw`] for the first `len` words of `draws`. Hands `take` each vector of results, and where it starts.

@@ -1,6 +1,6 @@
 //! The fixed-point scale of a population's sums, and whether it is fine enough for a projection's weights.
 
-use ranvier_model::{Network, Projection, Value};
+use ranvier_model::{Distribution, Family, Network, Projection, Value};
 
 use super::rule::RuleDescriptor;
 use crate::random::InverseCdf;
@@ -36,9 +36,9 @@ pub fn coarsest_quantum(projection: &Projection) -> f64 {
     let for_constant = heaviest(projection) / 5e6;
     let for_spread = (weight.quantile(0.75) - weight.quantile(0.25)) / 1e3;
     match weight {
-        _ if projection.rule.list().is_some() => for_constant,
+        _ if projection.rule.list().is_some_and(|list| list.has_weights) => for_constant,
         // Its lightest weights lie far below its spread. All but 2% of them are kept to within 1%.
-        Value::Lognormal { .. } => {
+        Value::Drawn(Distribution { family: Family::Lognormal { .. }, offset: 0.0, .. }) => {
             let light = weight.quantile(0.02).abs().min(weight.quantile(0.98).abs());
             (light / 50.0).min(for_spread.max(light / 5e6))
         }

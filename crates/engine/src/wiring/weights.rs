@@ -82,8 +82,7 @@ impl Weights {
         match self {
             Self::Constant(count) => (entry & TARGET_MASK, *count),
             Self::Drawn(inverse_cdf) => {
-                let draw = inverse_cdf.draw((entry & !TARGET_MASK) | (MOST_NEURONS / 2));
-                (entry & TARGET_MASK, inverse_cdf.origin + draw.round_ties_even() as i64)
+                (entry & TARGET_MASK, inverse_cdf.draw_whole((entry & !TARGET_MASK) | (MOST_NEURONS / 2)))
             }
             Self::Listed(lines) => {
                 let line = lines[entry as usize];

@@ -1,13 +1,13 @@
 //! Weights, delays and parameters follow their distributions, tails included.
 
-use ranvier_engine::{BuildError, check};
-use ranvier_model::Synapse;
+use ranvier_engine::{BuildError, check, synapse_digest};
+use ranvier_model::{Digest, ListColumns, Synapse};
 use serde_json::{Value as Json, json};
-use statrs::distribution::{ContinuousCDF, Normal};
+use statrs::distribution::{ContinuousCDF, Gamma, Normal};
 
 use crate::ensemble::run_alone;
-use crate::statistics::{assert_follows, assert_independent};
-use crate::{meters, network, projection, synapses, with};
+use crate::statistics::{assert_count, assert_follows, assert_independent};
+use crate::{meters, network, projection, synapses, synapses_onto, with};
 
 /// The distribution function of a value as a model file writes it.
 fn cdf(value: &Json) -> impl Fn(f64) -> f64 {
@@ -15,14 +15,24 @@ fn cdf(value: &Json) -> impl Fn(f64) -> f64 {
     let [min, max] = [("min", -1e300), ("max", 1e300)].map(|(key, far)| keys[key].as_f64().unwrap_or(far));
     let normal =
         Normal::new(keys["mean"].as_f64().unwrap_or(0.0), keys["std"].as_f64().unwrap_or(1.0)).unwrap();
-    let (kind, is_negative) = (kind.as_str(), keys["negative"] == true);
-    let whole = move |x: f64| match kind {
-        "uniform" => x,
-        "normal" => normal.cdf(x),
-        _ if is_negative => normal.sf((-x).max(0.0).ln()),
-        _ => normal.cdf(x.max(0.0).ln()),
+    let scale = keys["scale"].as_f64().unwrap_or(1.0) * if keys["negative"] == true { -1.0 } else { 1.0 };
+    let (offset, is_clipped) = (keys["offset"].as_f64().unwrap_or(0.0), keys["clip"] == true);
+    let whole = move |draw: f64| {
+        let x = (draw - offset) / scale;
+        let share = match kind.as_str() {
+            "uniform" => x,
+            "normal" => normal.cdf(x),
+            "lognormal" => normal.cdf(x.max(0.0).ln()),
+            "exponential" => -(-x.max(0.0) / keys["mean"].as_f64().unwrap()).exp_m1(),
+            _ => Gamma::new(keys["shape"].as_f64().unwrap(), 1.0).unwrap().cdf(x.min(1e6)),
+        };
+        if scale < 0.0 { 1.0 - share } else { share }
     };
-    move |x| (whole(x.clamp(min, max)) - whole(min)) / (whole(max) - whole(min))
+    move |x| match is_clipped {
+        true if x < min || x >= max => f64::from(x >= max),
+        true => whole(x),
+        false => (whole(x.clamp(min, max)) - whole(min)) / (whole(max) - whole(min)),
+    }
 }
 
 fn drawn(count: u32, keys: Json) -> Vec<Synapse> {
@@ -44,10 +54,67 @@ fn weights_follow_their_distributions() {
         json!({"lognormal": {"mean": 2, "std": 1, "max": 20}}),
         json!({"lognormal": {"mean": 5, "std": 1, "negative": true}}),
         json!({"lognormal": {"mean": 5, "std": 1, "negative": true, "min": -400, "max": -50}}),
+        json!({"normal": {"mean": 1, "std": 2, "scale": -3, "offset": 10, "max": 12}}),
+        json!({"lognormal": {"mean": 0, "std": 1.2, "scale": 4, "offset": -10}}),
+        json!({"exponential": {"mean": 30}}),
+        json!({"exponential": {"mean": 30, "negative": true, "offset": 5, "min": -100}}),
+        json!({"gamma": {"shape": 0.5, "scale": 8}}),
+        json!({"gamma": {"shape": 1.5, "scale": -8, "max": -1}}),
+        json!({"gamma": {"shape": 400, "scale": 0.1, "offset": 3}}),
     ] {
         let weights = drawn(3_000_000, json!({"weight": weight})).into_iter().map(|synapse| synapse.weight);
         assert_follows(&weight.to_string(), weights, cdf(&weight));
     }
+}
+
+#[test]
+fn clipped_weights_pile_up_on_their_bounds() {
+    for weight in [
+        json!({"normal": {"mean": 1, "std": 2, "min": 0, "max": 4, "clip": true}}),
+        json!({"normal": {"mean": 1, "std": 2, "min": -4, "max": 0, "clip": true}}),
+        json!({"lognormal": {"mean": 0, "std": 1.5, "min": 0.25, "max": 4, "clip": true}}),
+    ] {
+        // A bound other than 0 is met to seven digits.
+        let bounds =
+            ["min", "max"].map(|key| weight.as_object().unwrap().values().next().unwrap()[key].as_f64());
+        let bounds = bounds.map(Option::unwrap);
+        let snap =
+            |x: f64| bounds.into_iter().find(|bound| (x - bound).abs() <= 3e-7 * bound.abs()).unwrap_or(x);
+        let weights = drawn(1_000_000, json!({"weight": weight})).into_iter().map(|it| snap(it.weight));
+        assert_follows(&weight.to_string(), weights, cdf(&weight));
+    }
+}
+
+#[test]
+fn a_list_draws_what_it_has_no_column_for_whatever_the_order_of_its_rows() {
+    let (weight, delay) = (json!({"gamma": {"shape": 2}}), json!({"exponential": {"mean": 3, "offset": 1}}));
+    let folder = tempfile::tempdir().unwrap();
+    // Each pair is listed ten times.
+    let mut rows: Vec<u32> = (0..200_000).collect();
+    let mut listed = |has_delays: bool, seed| {
+        rows.reverse();
+        let [source, target] =
+            [(1, 200), (200, 100)].map(|(run, size)| Vec::from_iter(rows.iter().map(|row| row / run % size)));
+        let delays = Vec::from_iter(rows.iter().map(|row| f64::from(1 + row / 40_000)));
+        let path = folder.path().join("list.parquet");
+        let delay_ms = has_delays.then_some(&delays[..]);
+        ListColumns { source: &source, target: &target, weight: None, delay_ms }.write(&path).unwrap();
+        let network =
+            projection(200, Some(100), json!({"rule": {"list": path}, "weight": weight, "delay": delay}));
+        [200..233, 233..300].map(|targets| synapses_onto(&network, seed, targets)).concat()
+    };
+    let all = listed(false, 1);
+    let in_ms = cdf(&delay);
+    assert_follows("weights", all.iter().map(|it| it.weight), cdf(&weight));
+    assert_follows("delays", all.iter().map(|it| it.delay_steps.into()), |steps| {
+        in_ms((steps.floor() + 0.5) * 0.1)
+    });
+    assert_independent("weights and delays", all.iter().map(|it| (it.weight, it.delay_steps.into())));
+    assert_independent("successive weights", all.chunks_exact(2).map(|two| (two[0].weight, two[1].weight)));
+
+    let digest = |all: Vec<Synapse>| all.iter().map(synapse_digest).sum::<Digest>();
+    assert_eq!(digest(listed(true, 1)), digest(listed(true, 1)));
+    assert_ne!(digest(listed(false, 2)), digest(all));
 }
 
 #[test]
@@ -106,10 +173,23 @@ fn delays_follow_their_distributions_to_the_nearest_step() {
         json!({"uniform": {"min": 1, "max": 6400}}),
         json!({"lognormal": {"mean": 1.5, "std": 0.8, "min": 0.5}}),
         json!({"lognormal": {"mean": 1, "std": 5, "min": 0.05, "max": 6400}}),
+        json!({"normal": {"mean": 0.75, "std": 0.75, "min": 0.1, "clip": true}}),
+        json!({"normal": {"mean": 2, "std": 3, "min": 0.5, "max": 4, "clip": true}}),
+        json!({"exponential": {"mean": 2, "offset": 0.5}}),
+        json!({"gamma": {"shape": 0.6, "scale": 3, "offset": 0.1, "max": 20, "clip": true}}),
     ] {
         let steps = drawn(3_000_000, json!({"delay": delay})).into_iter().map(|it| f64::from(it.delay_steps));
         let in_ms = cdf(&delay);
         assert_follows(&delay.to_string(), steps, |steps| in_ms((steps.floor() + 0.5) * 0.1));
+    }
+}
+
+#[test]
+fn clipped_delays_round_halves_up() {
+    let delay = json!({"normal": {"mean": 0.25, "std": 100, "min": 0.15, "max": 0.35, "clip": true}});
+    let all = drawn(100_000, json!({"delay": delay}));
+    for steps in [2, 4] {
+        assert_count("on a bound", all.iter().filter(|it| it.delay_steps == steps).count(), all.len(), 0.5);
     }
 }
 

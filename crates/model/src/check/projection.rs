@@ -7,7 +7,9 @@ use crate::error::{ModelError, Result};
 use crate::list::Summary;
 use crate::node::Node;
 use crate::rule::Candidates;
-use crate::{ConnectionList, Dynamics, MAX_DELAY_STEPS, Network, Projection, Rule, Value, schema};
+use crate::{
+    ConnectionList, Distribution, Dynamics, MAX_DELAY_STEPS, Network, Projection, Rule, Value, schema,
+};
 
 /// Whole numbers are exact in JSON up to here.
 const MOST_SYNAPSES: u64 = 1 << 53;
@@ -115,9 +117,18 @@ fn check_room(rule: Node, projection: &Projection, draws: Option<(u64, u64)>) ->
 }
 
 fn delay(node: Node, network: &Network) -> Result<Value> {
-    let delay = value(node)?;
+    let mut delay = value(node)?;
     check_delays(node, &delay, delay.extremes(), network)?;
+    // Many draws lie on a clipping bound. If that were halfway between two steps, the last bit of a division
+    // would decide where they all go.
+    if let Value::Drawn(Distribution { clip, .. }) = &mut delay {
+        *clip = clip.map(|ms| if ms.is_finite() { on_grid(ms, network) } else { ms });
+    }
     Ok(delay)
+}
+
+fn on_grid(delay_ms: f64, network: &Network) -> f64 {
+    f64::from(network.round_to_steps(delay_ms)) * network.dt_ms
 }
 
 fn check_delays(node: Node, delay: &Value, (shortest, longest): (f64, f64), network: &Network) -> Result<()> {
@@ -136,29 +147,32 @@ fn check_delays(node: Node, delay: &Value, (shortest, longest): (f64, f64), netw
     Ok(())
 }
 
-/// The ranges of a list's weights and delays: from its columns, or else the projection's constants.
+/// A list's weights and delays: the ranges of its columns, or else the projection's values.
 fn listed_values(node: Node, list: &Summary, network: &Network) -> Result<(Value, Value)> {
     let rule = node.require("rule")?;
-    let between = |min, max| if min < max { Value::Uniform { min, max } } else { Value::Constant(min) };
-    let constant = |key, if_empty| match node.get(key) {
-        Some(given) => {
-            given.number_that(|_| true, "a number, or a column in the list").map(|x| (given, [x, x]))
-        }
-        None if list.rows == 0 => Ok((node, [if_empty; 2])),
+    let given = |key, read: &dyn Fn(Node) -> Result<Value>, if_empty| match node.get(key) {
+        Some(given) => read(given),
+        None if list.rows == 0 => Ok(Value::Constant(if_empty)),
         None => node.refuse(format!("{key:?} is missing"), "add it here, or as a column of the list"),
     };
 
-    let (place, [min, max]) =
-        list.weight.map_or_else(|| constant("weight", 0.0), |range| Ok((rule, range)))?;
-    if min < -LARGEST || max > LARGEST {
-        return place.refuse(format!("a weight is larger than {LARGEST:e}"), "give weights in pA or mV");
-    }
-    let weight = between(min, max);
-
-    let (place, [min, max]) =
-        list.delay.map_or_else(|| constant("delay", network.dt_ms), |range| Ok((rule, range)))?;
-    check_delays(place, &between(min, max), (min, max), network)?;
+    let weight = match list.weight {
+        Some([min, max]) if min < -LARGEST || max > LARGEST => {
+            return rule.refuse(format!("a weight is larger than {LARGEST:e}"), "give weights in pA or mV");
+        }
+        Some([min, max]) => Value::uniform(min, max),
+        None => given("weight", &value, 0.0)?,
+    };
+    let [min, max] = match list.delay {
+        Some([min, max]) => {
+            check_delays(rule, &Value::uniform(min, max), (min, max), network)?;
+            [min, max]
+        }
+        None => match given("delay", &|node| delay(node, network), network.dt_ms)? {
+            Value::Constant(ms) => [ms, ms],
+            drawn => return Ok((weight, drawn)),
+        },
+    };
     // On the grid, so that the extremes of the range, which lie a hair inside it, round to the same steps.
-    let [min, max] = [min, max].map(|ms| f64::from(network.round_to_steps(ms)) * network.dt_ms);
-    Ok((weight, between(min, max)))
+    Ok((weight, Value::uniform(on_grid(min, network), on_grid(max, network))))
 }

@@ -2,33 +2,27 @@
 
 use crate::error::Result;
 use crate::node::Node;
-use crate::{Value, schema};
+use crate::{Distribution, Family, Value, schema};
 
 /// Far beyond any physiology, and far from overflow in the products that are made of it.
 pub(super) const LARGEST: f64 = 1e15;
 
-/// Drawing again would take 10^15 tries to pass a bound this many standard deviations out.
-const FARTHEST_BOUND_STDS: f64 = 8.0;
-
 pub(crate) fn value(node: Node) -> Result<Value> {
     let value = if node.json.is_object() {
-        match node.choice("distribution", schema::DISTRIBUTIONS)? {
-            ("uniform", table) => uniform(table.table(schema::UNIFORM)?)?,
-            ("normal", table) => gaussian(table.table(schema::NORMAL)?, false)?,
-            (_, table) => gaussian(table.table(schema::LOGNORMAL)?, true)?,
-        }
+        let (name, table) = node.choice("distribution", schema::DISTRIBUTIONS)?;
+        distribution(name, table.table(schema::distribution(name))?)?
     } else {
         Value::Constant(node.number_that(|_| true, "a number or a distribution")?)
     };
     let (least, greatest) = value.extremes();
     if !(least >= -LARGEST && greatest <= LARGEST) {
-        let fix = match value {
-            Value::Lognormal { .. } => "note that \"mean\" and \"std\" are those of the logarithm",
-            _ => "check the units, which are ms, mV, pA and pF",
+        let fix = match node.get("lognormal") {
+            Some(_) => "note that \"mean\" and \"std\" are those of the logarithm",
+            None => "check the units, which are ms, mV, pA and pF",
         };
         return node.refuse(format!("this can be larger than {LARGEST:e}"), fix);
     }
-    Ok(value)
+    Ok(if least == greatest { Value::Constant(least) } else { value })
 }
 
 /// "is 3" or "can be 3", for a message about a value's `extreme`.
@@ -39,43 +33,79 @@ pub(super) fn reaches(value: &Value, extreme: f64) -> String {
     }
 }
 
-fn uniform(table: Node) -> Result<Value> {
-    let (min, max) = (table.require("min")?.number()?, table.require("max")?.number()?);
-    if min > max {
-        return table.refuse(format!("min ({min}) is above max ({max})"), "swap them");
-    }
-    Ok(if min == max { Value::Constant(min) } else { Value::Uniform { min, max } })
+/// The shape of a gamma distribution. Beyond this range its quantiles would be slow or inexact.
+pub(super) fn gamma_shape(node: Node) -> Result<f64> {
+    node.number_that(|shape| (0.05..=1e4).contains(&shape), "a number from 0.05 to 10000")
 }
 
-fn gaussian(table: Node, logarithmic: bool) -> Result<Value> {
-    let mean = table.require("mean")?.number()?;
-    let std = table.require("std")?.number_that(|std| std >= 0.0, "a standard deviation of 0 or more")?;
-    let min = table.optional("min", Node::number)?.unwrap_or(f64::NEG_INFINITY);
-    let max = table.optional("max", Node::number)?.unwrap_or(f64::INFINITY);
-    let negative = table.optional("negative", Node::flag)?.unwrap_or(false);
+fn distribution(name: &str, table: Node) -> Result<Value> {
+    let bound = |key, default| match name {
+        "uniform" => table.require(key)?.number(),
+        _ => Ok(table.optional(key, Node::number)?.unwrap_or(default)),
+    };
+    let (min, max) = (bound("min", f64::NEG_INFINITY)?, bound("max", f64::INFINITY)?);
     if min > max {
         return table.refuse(format!("min ({min}) is above max ({max})"), "swap them");
     }
+    if name == "uniform" {
+        return Ok(Value::uniform(min, max));
+    }
 
-    let drawn_at = |stds: f64| match (logarithmic, negative) {
-        (false, _) => mean + stds * std,
-        (true, false) => libm::exp(mean + stds * std),
-        (true, true) => -libm::exp(mean - stds * std),
+    let clip = table.optional("clip", Node::flag)?.unwrap_or(false);
+    if clip && [min, max] == Distribution::UNBOUNDED {
+        return table.refuse("there is no bound to clip at", "give a \"min\" or a \"max\"");
+    }
+    let (value, misses) = match unbounded(name, table)? {
+        Value::Constant(x) if clip => (Value::Constant(x.clamp(min, max)), false),
+        Value::Constant(x) => (Value::Constant(x), !(min..=max).contains(&x)),
+        Value::Drawn(whole) if clip => (Value::Drawn(Distribution { clip: [min, max], ..whole }), false),
+        Value::Drawn(whole) => {
+            let cut = Distribution { bounds: [min, max], ..whole };
+            (Value::Drawn(cut), min == max || cut.is_out_of_reach())
+        }
     };
-    let misses = drawn_at(FARTHEST_BOUND_STDS) < min || drawn_at(-FARTHEST_BOUND_STDS) > max;
-    if misses || (min == max && std > 0.0) {
-        let fix = match logarithmic && (negative != (max <= 0.0)) {
+    if misses {
+        let is_negative = table.optional("negative", Node::flag)?.unwrap_or(false);
+        let fix = match name != "normal" && is_negative != (max <= 0.0) {
             true => "the bounds apply to the signed value, and \"negative\": true makes it negative",
             false => "widen the bounds, or check the sign of the mean",
         };
         return table.refuse(format!("nothing can be drawn between min ({min}) and max ({max})"), fix);
     }
+    Ok(value)
+}
 
-    Ok(if std == 0.0 {
-        Value::Constant(drawn_at(0.0))
-    } else if logarithmic {
-        Value::Lognormal { mean, std, min, max, negative }
-    } else {
-        Value::Normal { mean, std, min, max }
+/// A distribution with its `scale` and `offset`, before any bounds.
+fn unbounded(name: &str, table: Node) -> Result<Value> {
+    let factor =
+        |node: Node| node.number_that(|x| x.abs() <= LARGEST, &format!("a number within ±{LARGEST:e}"));
+    let offset = table.optional("offset", factor)?.unwrap_or(0.0);
+    let sign = if table.optional("negative", Node::flag)? == Some(true) { -1.0 } else { 1.0 };
+    let scale = sign * table.optional("scale", factor)?.unwrap_or(1.0);
+    let std = || table.require("std")?.number_that(|std| std >= 0.0, "a standard deviation of 0 or more");
+    let moved =
+        |family| Value::Drawn(Distribution { negative: scale < 0.0, offset, ..Distribution::of(family) });
+    let gamma = |shape, scale| match scale {
+        0.0 => Value::Constant(offset),
+        _ => moved(Family::Gamma { shape, scale }),
+    };
+    Ok(match name {
+        "normal" => match (offset + scale * table.require("mean")?.number()?, scale.abs() * std()?) {
+            (mean, 0.0) => Value::Constant(mean),
+            (mean, std) if !(mean + std).is_finite() => Value::Constant(f64::INFINITY),
+            (mean, std) => Value::Drawn(Distribution::of(Family::Normal { mean, std })),
+        },
+        "lognormal" => match (table.require("mean")?.number()?, std()?) {
+            (mean, std) if std == 0.0 || scale == 0.0 => Value::Constant(offset + scale * libm::exp(mean)),
+            (mean, std) => moved(Family::Lognormal { mean: mean + libm::log(scale.abs()), std }),
+        },
+        "exponential" => {
+            let wanted = "a mean of 0 or more, and \"negative\": true for negative draws";
+            gamma(
+                1.0,
+                scale.abs() * table.require("mean")?.number_that(|x| (0.0..=LARGEST).contains(&x), wanted)?,
+            )
+        }
+        _ => gamma(gamma_shape(table.require("shape")?)?, scale.abs()),
     })
 }

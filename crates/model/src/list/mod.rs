@@ -44,7 +44,8 @@ impl ListId {
 
 impl ConnectionList {
     /// The synapses onto `targets` (network-wide numbers), in the file's order.
-    /// Row groups whose statistics rule these targets out are not read.
+    /// Row groups whose statistics rule these targets out are not read. A weight or a delay that is to be
+    /// drawn is the least possible for now.
     pub fn read(
         &self,
         network: &Network,
@@ -69,8 +70,8 @@ impl ConnectionList {
             return Err(changed());
         }
         let (lightest, heaviest) = match projection.weight {
-            Value::Uniform { min, max } => (min, max),
-            constant => constant.extremes(),
+            Value::Drawn(column) if self.has_weights => column.bounds.into(),
+            other => other.extremes(),
         };
         let delays = network.delay_steps(projection);
         file.for_each_row(Some(&wanted), |row| {

@@ -63,8 +63,9 @@ impl Summary {
 }
 
 impl From<&Summary> for ConnectionList {
-    fn from(&Summary { ref file, rows, digest, layout, .. }: &Summary) -> Self {
-        Self { path: file.clone(), synapses: rows, id: ListId { digest, layout } }
+    fn from(&Summary { ref file, rows, digest, layout, weight, delay, .. }: &Summary) -> Self {
+        let (has_weights, has_delays) = (weight.is_some(), delay.is_some());
+        Self { path: file.clone(), synapses: rows, has_weights, has_delays, id: ListId { digest, layout } }
     }
 }
 

@@ -23,7 +23,7 @@ pub struct ListColumns<'a> {
     pub source: &'a [u32],
     /// The postsynaptic neurons.
     pub target: &'a [u32],
-    /// Without it, the projection's constant holds.
+    /// Without it, the projection's value holds.
     pub weight: Option<&'a [f64]>,
     /// Likewise.
     pub delay_ms: Option<&'a [f64]>,

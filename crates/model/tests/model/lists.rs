@@ -113,7 +113,7 @@ fn bad_lists_are_refused() {
         (ListColumns { weight: Some(&[f64::NAN]), ..one }, "", "has a weight of NaN"),
         (ListColumns { delay_ms: Some(&[0.04]), ..one }, "weight = 1", "rounds to 0 steps"),
         (one, "weight = 1", "\"delay\" is missing; add it here, or as a column"),
-        (one, "delay = 1\nweight.uniform = { min = 0, max = 1 }", "give a number, or a column"),
+        (one, "delay = 1\nweight = 'heavy'", "give a number or a distribution"),
         (one, "delay = 1\nweight = 1\nallow_multapses = false", "a list is taken as it is"),
     ];
     for (list, keys, expected) in table {

@@ -65,6 +65,8 @@ fn a_distribution_without_width_is_a_constant() {
         (r#"{"normal": {"mean": 3, "std": 0, "min": 3}}"#, 3.0),
         (r#"{"uniform": {"min": 2, "max": 2}}"#, 2.0),
         (r#"{"lognormal": {"mean": 0, "std": 0, "negative": true}}"#, -1.0),
+        (r#"{"gamma": {"shape": 2, "scale": 0, "offset": 4}}"#, 4.0),
+        (r#"{"normal": {"mean": -9, "std": 1, "min": 0, "clip": true}}"#, 0.0),
     ];
     for (weight, constant) in table {
         let network = network(&format!("projections.0.weight={weight}"));

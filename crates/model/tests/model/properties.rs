@@ -27,6 +27,8 @@ fn hostile_value() -> impl Strategy<Value = Json> {
         {"list": 1}, {"list": "absent.parquet"}, {"list": {"file": "a", "rows": 1}}, {"times": [], "values": []},
         {"normal": {"mean": 1e308, "std": 1e308}}, {"normal": {"mean": 1, "std": 1e-320, "min": 0}},
         {"lognormal": {"mean": -1e308, "std": 1}}, {"uniform": {"min": -1e308, "max": 1e308}},
+        {"gamma": {"shape": 0.05, "scale": 1e-320, "min": 1e-320}}, {"gamma": {"shape": 1e4, "scale": -1e15, "max": -1}},
+        {"lognormal": {"mean": 1e308, "std": 1, "scale": 0}}, {"normal": {"mean": 1e308, "std": 1, "scale": 1e15}},
     ]) else {
         unreachable!()
     };

@@ -1,0 +1,51 @@
+//! The synapses of a connection list, with the weights and delays that it leaves to be drawn.
+
+use std::ops::Range;
+
+use ranvier_model::{ConnectionList, ModelError, Network, NeuronId, Synapse, Value};
+
+use super::bands::DelaySampler;
+use crate::random::{InverseCdf, Key, Purpose};
+use crate::sums::FixedPointScale;
+
+/// The synapses onto `targets` of the projection with this `index`, which has this `list`, in no order.
+///
+/// A list means the same in any order of its rows. So a synapse's random words are keyed by its source, its target
+/// and, if that pair is listed several times, its place among those rows when they are sorted.
+pub fn listed_synapses(
+    network: &Network,
+    seed: u64,
+    index: usize,
+    list: &ConnectionList,
+    targets: Range<NeuronId>,
+    scale: FixedPointScale,
+) -> Result<Vec<Synapse>, ModelError> {
+    let projection = &network.projections[index];
+    let mut synapses = list.read(network, projection, targets)?;
+    let is_drawn = |value: Value, has_column: bool| !has_column && !matches!(value, Value::Constant(_));
+    let weights = is_drawn(projection.weight, list.has_weights)
+        .then(|| InverseCdf::new(&projection.weight, scale.quantum()));
+    let delays = is_drawn(projection.delay_ms, list.has_delays)
+        .then(|| DelaySampler::new(projection.delay_ms, network.dt_ms, network.delay_steps(projection)));
+    if weights.is_none() && delays.is_none() {
+        return Ok(synapses);
+    }
+
+    let key = Key::root(seed).child(Purpose::Projection, index as u32);
+    let [first_source, first_target] =
+        [projection.source, projection.target].map(|end| network.populations[end].neurons.start);
+    synapses.sort_unstable_by_key(|it| (it.target, it.source, it.delay_steps, it.weight.to_bits()));
+    for pair in synapses.chunk_by_mut(|a, b| (a.target, a.source) == (b.target, b.source)) {
+        let key = key.child(Purpose::Synapses, pair[0].target - first_target);
+        for (repeat, synapse) in (0..).zip(pair) {
+            let [weight_word, delay_word] = key.words([repeat, synapse.source - first_source]);
+            if let Some(weights) = &weights {
+                synapse.weight = weights.draw_whole(weight_word) as f64 * scale.quantum();
+            }
+            if let Some(delays) = &delays {
+                synapse.delay_steps = delays.draw(delay_word);
+            }
+        }
+    }
+    Ok(synapses)
+}
