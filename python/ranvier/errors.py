@@ -59,7 +59,7 @@ class RunError(RanvierError):
 
 
 class DifferentRunError(RunError):
-    """The store, or the run to start from, has another model, seed or trial. The message says what differs."""
+    """The store, or the run to start from, has another model, seed or trial. The message says which."""
 
 
 class RunawayError(RunError):

@@ -30,8 +30,8 @@ class Uniform(Part):
 class Normal(Part):
     """Draws `offset + scale * x`, where x is Gaussian.
 
-    The bounds are on the final number. They cut the distribution off, like NEST's `redraw`, so no draws pile up
-    on them. With `clip`, a draw beyond a bound is moved onto it.
+    The bounds are on the final number. They cut the distribution off, like NEST's `redraw`, so no draws
+    pile up on them. With `clip`, a draw beyond a bound is moved onto it.
     """
 
     key = "normal"
@@ -66,7 +66,7 @@ class LogNormal(Part):
 
 @dataclass(frozen=True)
 class Exponential(Part):
-    """Draws from the exponential distribution with this `mean`. The other arguments are those of `LogNormal`."""
+    """Draws from the exponential distribution with this `mean`. The rest is as for `LogNormal`."""
 
     key = "exponential"
     mean: float
