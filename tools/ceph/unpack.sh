@@ -5,10 +5,10 @@
 set -euo pipefail
 
 dir=${1:?usage: unpack.sh DIR}
-[[ -e $dir/unpacked ]] && exit
+[[ -e $dir/unpacked && -e $dir/usr/bin/ceph-fuse ]] && exit
 
 packages=(
-  ceph-{mon,osd,base,common} radosgw librados2 librgw2
+  ceph-{mon,osd,mds,fuse,base,common} radosgw librados2 librgw2
   python3-{rados,ceph-argparse,prettytable,wcwidth}
   libboost-{thread,context,filesystem,iostreams}1.74.0 libnl-{3,route-3}-200
   lib{aio1,daxctl1,fmt9,fuse2,google-perftools4,ibverbs1,kmod2,leveldb1d,lua5.3-0}
