@@ -61,6 +61,7 @@ One entry for each decision: the problem, what was tried, the numbers, and the w
 - [Finding an address that other machines can reach](finding-an-address.md)
 - [Timeouts, and whom to blame](timeouts.md)
 - [Telling a lost peer from a busy one](lost-or-busy.md)
+- [A thread that hangs in a process that lives](hung-threads.md)
 - [Everyone rolls back, rather than replaying the lost part](rollback.md)
 - [What the simulation found](simulating-faults.md)
 - [Mutation testing: can the tests fail?](mutation-testing.md)

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
 
-use crate::heartbeat::RankHeartbeat;
+use crate::heartbeat::{RankHeartbeat, Stall};
 use crate::resources::Resources;
 use crate::trace::RankTrace;
 
@@ -35,6 +35,8 @@ pub struct Setup {
     pub shared_memory: bool,
     /// How long a process or a link may be silent.
     pub timeout: Duration,
+    /// How often the machine had started its ranks afresh since the last commit, when this process was started.
+    pub restarts: u32,
     /// Whether ranks keep a timeline of their rounds.
     pub is_traced: bool,
     /// The program and its first arguments, for starting more processes.
@@ -50,6 +52,8 @@ pub enum Message {
     Event(RankEvent),
     /// That it lives, and how its ranks fare once they are all built.
     Heartbeat(Option<RankHeartbeat>),
+    /// Sent after each heartbeat for as long as the stall lasts.
+    Stall(Stall),
     /// What one of its ranks did in a window, if ranks are traced.
     Trace(RankTrace),
 }

@@ -19,6 +19,18 @@ pub fn heartbeat_ticker() -> Interval {
     ticks
 }
 
+/// A thread of a rank has not come round its loop for a while, though its process lives.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Stall {
+    pub pid: u32,
+    /// What the thread does, for messages.
+    pub thread: String,
+    pub is_building: bool,
+    pub duration: Duration,
+    /// By how much the time in which all the rank's threads slept or were stopped exceeds that in which one worked.
+    pub blocked: Duration,
+}
+
 /// The last beat of some ranks.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RankHeartbeat {

@@ -54,6 +54,14 @@ fn tightest_limit(root: &Path, group: &str, file: &str) -> Option<u64> {
     Path::new(group).ancestors().filter_map(limit).min()
 }
 
+/// Whether a thread of this process, other than the caller, runs, waits for a core or waits for a disk.
+/// If that cannot be found out, it is assumed.
+pub fn is_another_thread_working() -> bool {
+    let Ok(threads) = Process::myself().and_then(|process| process.tasks()) else { return true };
+    let mut others = threads.filter(|thread| !thread.as_ref().is_ok_and(|it| it.tid == gettid().as_raw()));
+    others.any(|thread| thread.and_then(|it| it.stat()).ok().is_none_or(|it| matches!(it.state, 'R' | 'D')))
+}
+
 /// The most memory that this process has held since it began to run this program.
 pub fn peak_rss_bytes() -> u64 {
     Process::myself().and_then(|process| process.status()).ok().and_then(|status| status.vmhwm).unwrap_or(0)

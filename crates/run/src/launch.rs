@@ -113,6 +113,7 @@ impl Launch {
             ports: self.cluster.ports.clone(),
             shared_memory: self.shared_memory,
             timeout: settings.timeout,
+            restarts: 0,
             is_traced: self.trace.is_some(),
             command: self.command.clone(),
             slots: 0..self.layout.ranks,

@@ -1,6 +1,7 @@
 //! The command as its users meet it: real processes, sockets and files.
 
 mod faults;
+mod hangs;
 mod lab;
 mod launchers;
 mod lists;

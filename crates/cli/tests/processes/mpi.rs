@@ -10,6 +10,7 @@ use nix::sys::stat::Mode;
 use nix::unistd::{Pid, mkfifo};
 use procfs::process::all_processes;
 
+use crate::hangs::{is_opening_a_pipe, stop_until_killed, thread_named};
 use crate::lab::{Job, Lab, eventually, results};
 use crate::lists::{first_file, lab_with_list};
 
@@ -127,12 +128,6 @@ fn a_signal_does_not_wait_for_a_build() {
     lab.finish_and_compare("store", "");
 }
 
-fn is_opening_a_pipe(pid: Pid) -> bool {
-    let threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
-    let mut waits = threads.filter_map(|thread| fs::read_to_string(thread.path().join("wchan")).ok());
-    waits.any(|function| ["wait_for_partner", "fifo_open"].contains(&function.as_str()))
-}
-
 #[test]
 fn a_library_that_allows_no_threads_is_refused() {
     const NO_THREADS: &str = "#include <mpi.h>
@@ -161,6 +156,17 @@ fn a_rank_that_hangs_is_named_and_ends_the_job() {
         let (pid, words) = last_words(&mpirun(&Lab::new(), "-n 3"), rank, Signal::SIGSTOP);
         assert!(words.contains(&format!("{name} (pid {pid}) was silent")), "{words}");
     }
+}
+
+#[test]
+fn a_thread_that_stays_blocked_is_named_and_ends_the_job() {
+    let lab = mpirun(&Lab::new(), "-n 3");
+    let mut job = under_way(&lab, "--timeout 2");
+    let victim = ranks(&lab)[2];
+    stop_until_killed(thread_named(victim, "encode").unwrap());
+    assert_ne!(job.exit_code(), Some(0));
+    let words = fs::read_to_string(lab.path("complaints")).unwrap();
+    assert!(words.contains(&format!("(pid {victim}) was blocked for 32.2s")), "{words}");
 }
 
 #[test]

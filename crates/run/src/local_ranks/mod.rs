@@ -4,6 +4,7 @@
 mod child;
 #[cfg(feature = "mpi")]
 mod external;
+mod hangs;
 mod latency;
 mod probe;
 mod tree;
@@ -21,6 +22,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 #[cfg(feature = "mpi")]
 pub use self::external::serve_as_external_rank;
+use self::hangs::HangDetector;
 use self::probe::ReachabilityProbe;
 use self::tree::Tree;
 pub use self::worker::{WORKER_COMMAND, work};
@@ -80,6 +82,7 @@ async fn supervise(
     events: &UnboundedSender<RankEvent>,
 ) -> Option<()> {
     let may_restart = externals.is_none();
+    let mut hangs = HangDetector::new(setup.timeout, may_restart);
     loop {
         let tree =
             externals.take().map_or_else(|| Tree::spawn(&setup), |externals| Tree::adopt(&setup, externals));
@@ -95,6 +98,10 @@ async fn supervise(
                     if let Command::Begin(assignment) = &command && may_restart {
                         probe = Some(ReachabilityProbe::of(assignment));
                     }
+                    if ready && matches!(command, Command::Committed(_)) {
+                        setup.restarts = 0;
+                        hangs.note_commit();
+                    }
                     // Until the new ports are known, a command can only be meant for the processes that were lost.
                     Some(command).filter(|_| ready).into_iter().for_each(|command| tree.command(command));
                     continue;
@@ -102,11 +109,11 @@ async fn supervise(
                 message = tree.next_message() => message,
             };
             let event = match message {
-                Message::Event(RankEvent::Lost { reason }) if !may_restart => {
-                    let reason = Error::Job(format!("on {}, {reason}", host::name())).to_string();
-                    return events.send(RankEvent::Fatal { reason }).ok();
-                }
                 Message::Event(event) => event,
+                Message::Stall(stall) => match hangs.judge(&stall) {
+                    Some(reason) => RankEvent::Lost { reason },
+                    None => continue,
+                },
                 Message::Trace(spans) => {
                     // A full disk ends the trace, and is no reason to end the run.
                     trace.take_if(|file| file.append(&spans).is_err());
@@ -119,6 +126,12 @@ async fn supervise(
                     waiting_for: heartbeat.culprit(),
                 },
             };
+            if let RankEvent::Lost { reason } = &event
+                && !may_restart
+            {
+                let reason = Error::Job(format!("on {}, {reason}", host::name())).to_string();
+                return events.send(RankEvent::Fatal { reason }).ok();
+            }
             if let Some(probe) = probe.take_if(|probe| probe.is_called_for(&event)) {
                 // Half a beat, since the leader waits for one before it lays blame.
                 let (found, events) = (probe.run(setup.timeout / 16), events.clone());
@@ -133,8 +146,8 @@ async fn supervise(
                 break;
             }
         }
-        // If the host is only overloaded, starting afresh at the same pace would never end.
-        setup.timeout += setup.timeout / 4;
+        setup.restarts += 1;
+        hangs.note_restart();
     }
 }
 

@@ -29,6 +29,8 @@ const START_ALLOWANCE: Duration = Duration::from_secs(120);
 pub struct Tree {
     network: Arc<Network>,
     timeout: Duration,
+    /// Since the last commit.
+    restarts: u32,
     branches: Vec<Branch>,
     heard: UnboundedReceiver<(usize, Option<Message>)>,
     ticks: Interval,
@@ -85,6 +87,7 @@ impl Tree {
         Ok(Self {
             network,
             timeout: setup.timeout,
+            restarts: setup.restarts,
             branches,
             heard,
             ticks: heartbeat_ticker(),
@@ -152,16 +155,17 @@ impl Tree {
                     shares.flat_map(|(outputs, phase_times)| std::iter::zip(outputs, phase_times)).unzip();
                 Some(Message::Event(RankEvent::Window { epoch, end, outputs, phase_times }))
             }
-            Some(failure_or_trace) => Some(failure_or_trace),
+            Some(other) => Some(other),
         }
     }
 
     fn tick(&mut self) -> Message {
+        // If the host is only overloaded, starting afresh at the same pace would never end.
+        let timeout = (0..self.restarts).fold(self.timeout, |timeout, _| timeout.saturating_add(timeout / 4));
         for branch in &mut self.branches {
             branch.child.beat();
             branch.silence += HEARTBEAT_INTERVAL;
-            let allowed =
-                if branch.listeners.is_some() { self.timeout } else { self.timeout.max(START_ALLOWANCE) };
+            let allowed = if branch.listeners.is_some() { timeout } else { timeout.max(START_ALLOWANCE) };
             if branch.silence > allowed + HEARTBEAT_INTERVAL {
                 return Message::Event(branch.lost(&format!("was silent for {allowed:.1?}")));
             }
@@ -184,7 +188,7 @@ impl Worker for Tree {
                 return self.begin(*assignment);
             }
             Command::Halt => self.enter(None),
-            Command::Committed(_) => {}
+            Command::Committed(_) => self.restarts = 0,
         }
         self.branches.iter().for_each(|branch| branch.child.command(command.clone()));
     }

@@ -6,10 +6,11 @@ mod recorder;
 mod run_ahead;
 mod stepper;
 mod stopwatch;
+mod watchdog;
 
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::Duration;
-use std::{io, thread};
+use std::{io, iter, thread};
 
 use ranvier_engine::{Checkpoint, CpuEngine, NUMERICS_VERSION};
 use ranvier_epoch::{Assignment, Command, Listeners, PhaseTimes, RankEvent};
@@ -25,8 +26,9 @@ use self::progress::{Inline, Progress, ProgressThread};
 use self::rank_progress::{HeartbeatSampler, RankProgress};
 pub use self::recorder::Recorder;
 use self::stepper::{Interruption, Stepper};
+use self::watchdog::{WatchHandle, Watchdog};
 use crate::control::{Message, Setup, Worker};
-use crate::heartbeat::heartbeat_ticker;
+use crate::heartbeat::{Stall, heartbeat_ticker};
 use crate::host;
 use crate::trace::RankTrace;
 
@@ -97,6 +99,9 @@ pub struct RankThreads {
     wake: Box<dyn Fn()>,
     messages: UnboundedReceiver<Message>,
     heartbeat: HeartbeatSampler,
+    watchdog: Watchdog,
+    /// Found at the last heartbeat, and not yet sent.
+    stall: Option<Stall>,
     ticks: Interval,
 }
 
@@ -130,9 +135,12 @@ impl RankThreads {
         let (message_queue, messages) = unbounded_channel();
         message_queue.send(Message::Event(RankEvent::Ready(listeners))).ok();
 
+        let watchdog = Watchdog::default();
+        let watch = watchdog.watch("encoding");
         let (network, encoded) = (setup.network.clone(), message_queue.clone());
         thread::Builder::new().name("encode".to_owned()).spawn(move || {
-            for Finished { epoch, end, window, phase_times, trace } in window_queue {
+            while let Some(Finished { epoch, end, window, phase_times, trace }) = watch.receive(&window_queue)
+            {
                 trace.into_iter().for_each(|trace| drop(encoded.send(Message::Trace(trace))));
                 let (outputs, phase_times) = (vec![window.encode(&network)], vec![phase_times]);
                 encoded.send(Message::Event(RankEvent::Window { epoch, end, outputs, phase_times })).ok();
@@ -140,9 +148,19 @@ impl RankThreads {
         })?;
         let rank_progress = Arc::new(RankProgress::default());
         let heartbeat = HeartbeatSampler::new(rank_progress.clone());
-        let context =
-            RankContext { setup, commands: command_queue, finished, messages: message_queue, rank_progress };
-        Ok((Self { commands, wake, messages, heartbeat, ticks: heartbeat_ticker() }, context))
+        let context = RankContext {
+            setup,
+            commands: command_queue,
+            finished,
+            messages: message_queue,
+            rank_progress,
+            watch: watchdog.watch("simulating"),
+            watchdog: watchdog.clone(),
+        };
+        Ok((
+            Self { commands, wake, messages, heartbeat, watchdog, stall: None, ticks: heartbeat_ticker() },
+            context,
+        ))
     }
 }
 
@@ -153,11 +171,17 @@ impl Worker for RankThreads {
     }
 
     async fn next_message(&mut self) -> Message {
+        if let Some(stall) = self.stall.take() {
+            return Message::Stall(stall);
+        }
         tokio::select! {
             Some(messages) = self.messages.recv() => messages,
             _ = self.ticks.tick() => match self.messages.is_closed() {
                 true => Message::Event(RankEvent::Fatal { reason: "a rank crashed; please report this bug".to_owned() }),
-                false => Message::Heartbeat(self.heartbeat.take()),
+                false => {
+                    self.stall = self.watchdog.tick(host::is_another_thread_working);
+                    Message::Heartbeat(self.heartbeat.take())
+                }
             },
         }
     }
@@ -179,6 +203,9 @@ pub struct RankContext {
     finished: mpsc::SyncSender<Finished>,
     messages: UnboundedSender<Message>,
     rank_progress: Arc<RankProgress>,
+    watchdog: Watchdog,
+    /// The simulating thread's own.
+    watch: WatchHandle,
 }
 
 impl RankContext {
@@ -186,7 +213,7 @@ impl RankContext {
     pub fn serve(self, fabric: &mut impl Fabric) -> Option<()> {
         let mut pending = None;
         loop {
-            let first = pending.take().or_else(|| self.commands.recv().ok())?;
+            let first = pending.take().or_else(|| self.watch.receive(&self.commands))?;
             // Building is slow, so assignments that were overtaken meanwhile are skipped.
             let newer = self.commands.try_iter().filter(|command| !matches!(command, Command::Committed(_)));
             let Command::Begin(assignment) = newer.last().unwrap_or(first) else { continue };
@@ -197,6 +224,7 @@ impl RankContext {
     /// Gives the command that ends the epoch, or `None` if the rank is dismissed.
     fn take_part(&self, mut assignment: Assignment, fabric: &mut impl Fabric) -> Option<Command> {
         let began = std::time::Instant::now();
+        self.watch.set_building(true);
         let Setup { network, seeds, resources, .. } = &self.setup;
         let (rank, plan) = (assignment.ranks.start, &assignment.plan);
 
@@ -232,7 +260,8 @@ impl RankContext {
             Links::Inline(transport) => rank_loop(&mut Inline { exchange, transport: &mut **transport }),
             Links::Threaded(transport, waker) => {
                 let links = Inline { exchange, transport: &mut **transport };
-                let ended = ProgressThread::during(links, &|| waker.wake(), rank_loop);
+                let watch = self.watchdog.watch("progress");
+                let ended = ProgressThread::during(links, &|| waker.wake(), watch, rank_loop);
                 ended.unwrap_or_else(|error| {
                     Interruption::Failed(format!("rank {rank} cannot start a thread: {error}"))
                 })
@@ -251,6 +280,7 @@ impl RankContext {
             Interruption::Failed(reason) => RankEvent::Fatal { reason },
         };
         self.messages.send(Message::Event(event)).ok()?;
-        self.commands.iter().find(|command| !matches!(command, Command::Committed(_)))
+        iter::from_fn(|| self.watch.receive(&self.commands))
+            .find(|command| !matches!(command, Command::Committed(_)))
     }
 }

@@ -13,8 +13,7 @@ use std::time::{Duration, Instant};
 use ranvier_exchange::{Exchange, Transport};
 use ranvier_plan::Rank;
 
-/// A progress thread is woken whenever it is needed, so this only bounds the harm of a bug.
-const LONGEST_WAIT: Duration = Duration::from_millis(500);
+use super::watchdog::{LONGEST_WAIT, WatchHandle};
 
 /// The peer whose link broke, or who sent a frame that was refused.
 pub struct LinkBroken(pub Rank);
@@ -97,12 +96,13 @@ impl ProgressThread<'_> {
     pub fn during<R>(
         links: Inline<dyn Transport + Send + '_>,
         wake: &(dyn Fn() + Sync),
+        watch: WatchHandle,
         rank_loop: impl FnOnce(&mut dyn Progress) -> R,
     ) -> std::io::Result<R> {
         let (shared, rank_thread) = (&Shared::default(), thread::current());
         let (requests, request_queue) = mpsc::channel();
         thread::scope(|scope| {
-            let serve = move || serve(links, shared, &request_queue, &rank_thread);
+            let serve = move || serve(links, shared, &request_queue, &rank_thread, &watch);
             let thread = thread::Builder::new().name("progress".to_owned()).spawn_scoped(scope, serve)?;
             Ok(rank_loop(&mut ProgressThread { shared, thread, wake, requests }))
         })
@@ -146,9 +146,11 @@ fn serve(
     shared: &Shared,
     requests: &mpsc::Receiver<mpsc::Sender<Vec<(Rank, Duration)>>>,
     rank_thread: &Thread,
+    watch: &WatchHandle,
 ) {
     let mut horizon = lock(links.exchange).horizon();
     while !shared.is_stopped.load(Acquire) {
+        watch.check_in();
         let received = links.receive(LONGEST_WAIT).transpose();
         requests.try_iter().for_each(|answer| drop(answer.send(links.take_round_trips())));
         let before = std::mem::replace(&mut horizon, lock(links.exchange).horizon());

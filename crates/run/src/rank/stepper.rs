@@ -16,6 +16,7 @@ use super::progress::{LinkBroken, Progress, lock};
 use super::recorder::Recorder;
 use super::run_ahead::RunAheadLimit;
 use super::stopwatch::Stopwatch;
+use super::watchdog::LONGEST_WAIT;
 use super::{Finished, RankContext};
 use crate::trace::{Phase, RankTrace};
 
@@ -25,8 +26,6 @@ const FORWARDING_STRIDE: Duration = Duration::from_millis(1);
 const LONGEST_STRIDE: Duration = Duration::from_millis(40);
 /// While a rank prepares, it looks this often whether the spikes have come. Its other threads may be waiting.
 const LOOK_EVERY: Duration = Duration::from_micros(50);
-/// Only a transport that cannot be woken ever waits this long for a command.
-const LONGEST_WAIT: Duration = Duration::from_millis(500);
 
 /// Why a rank leaves an epoch. Reaching the end is no reason: it may still have to forward.
 pub enum Interruption {
@@ -101,7 +100,9 @@ impl<'a> Stepper<'a> {
     pub fn run(&mut self) -> Result<Infallible, Interruption> {
         self.progress.transmit()?;
         self.feed_engine();
+        self.context.watch.set_building(false);
         loop {
+            self.context.watch.check_in();
             self.obey()?;
             self.receive(Duration::ZERO)?;
             if self.may_advance() {

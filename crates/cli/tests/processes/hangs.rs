@@ -1,0 +1,189 @@
+//! Single threads of a rank that hang, while its process lives and sends heartbeats.
+
+use std::fs::{self, File};
+use std::process::Stdio;
+
+use nix::sys::ptrace;
+use nix::sys::signal::{Signal, kill};
+use nix::sys::stat::Mode;
+use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
+use nix::unistd::{Pid, mkfifo};
+use procfs::process::Process;
+
+use crate::lab::{Job, Lab, eventually};
+use crate::lists::{first_file, lab_with_list};
+
+/// Starts a run whose stderr goes to the file `complaints`.
+fn start(lab: &Lab, options: &str) -> Job {
+    let mut command = lab.command(&format!("run model --out store --duration 1e8 --timeout 2 {options}"));
+    Job::of(command.stdout(Stdio::null()).stderr(File::create(lab.path("complaints")).unwrap()))
+}
+
+/// Waits until the run has said why it gave up the rank with this process id.
+fn verdict_on(lab: &Lab, rank: Pid) -> String {
+    let find = || {
+        let complaints = fs::read_to_string(lab.path("complaints")).unwrap();
+        let (_, rest) = complaints.split_once(&format!("(pid {rank}) "))?;
+        Some(rest.split_once(';')?.0.to_owned())
+    };
+    await_some("a verdict", find)
+}
+
+fn await_some<T>(what: &str, mut find: impl FnMut() -> Option<T>) -> T {
+    let mut found = None;
+    eventually(what, || {
+        found = find();
+        found.is_some()
+    });
+    found.unwrap()
+}
+
+pub fn thread_named(process: Pid, name: &str) -> Option<Pid> {
+    let mut threads = Process::new(process.as_raw()).ok()?.tasks().ok()?.flatten();
+    threads.find(|it| it.stat().is_ok_and(|stat| stat.comm == name)).map(|it| Pid::from_raw(it.tid))
+}
+
+pub fn is_opening_a_pipe(pid: Pid) -> bool {
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let mut waits = threads.filter_map(|thread| fs::read_to_string(thread.path().join("wchan")).ok());
+    waits.any(|function| ["wait_for_partner", "fifo_open"].contains(&function.as_str()))
+}
+
+/// Stops one thread, as a debugger does.
+fn stop(thread: Pid) {
+    ptrace::seize(thread, ptrace::Options::empty()).and_then(|()| ptrace::interrupt(thread)).unwrap();
+    waitpid(thread, Some(WaitPidFlag::__WALL)).unwrap();
+}
+
+/// Stops one thread, and waits for its death. Nobody can reap a process before its debugger has seen that.
+pub fn stop_until_killed(thread: Pid) {
+    stop(thread);
+    let status = || waitpid(thread, Some(WaitPidFlag::__WALL | WaitPidFlag::WNOHANG)).unwrap();
+    eventually("the thread's death", || status() != WaitStatus::StillAlive);
+}
+
+/// Sends one thread into an endless loop, which is written over the program's entry point, since that has had its turn.
+#[cfg(target_arch = "x86_64")]
+fn make_spin(thread: Pid) {
+    const JUMP_TO_ITSELF: i64 = 0xfe_eb;
+    stop(thread);
+    let entry = Process::new(thread.as_raw()).unwrap().auxv().unwrap()[&nix::libc::AT_ENTRY];
+    ptrace::write(thread, entry as ptrace::AddressType, JUMP_TO_ITSELF).unwrap();
+    let mut registers = ptrace::getregs(thread).unwrap();
+    // The second keeps the kernel from restarting a system call that the thread was in.
+    (registers.rip, registers.orig_rax) = (entry, u64::MAX);
+    ptrace::setregs(thread, registers).and_then(|()| ptrace::detach(thread, None)).unwrap();
+}
+
+/// Gives a run whose builds block on a pipe that nobody writes to, and a way to put the connection list back.
+fn start_with_endless_builds(lab: &Lab) -> (Job, impl FnOnce()) {
+    // The run checks its connection list, and then waits for its turn behind another launch.
+    let earlier = lab.start_run("store", "");
+    lab.await_commit("store");
+    let job = start(lab, "--threads 1");
+    eventually("the second launch", || lab.status("store")["machines"].as_array().unwrap().len() == 2);
+    let (list, aside) = (first_file(lab, "store/connection-lists"), lab.path("aside"));
+    fs::rename(&list, &aside).unwrap();
+    mkfifo(&list, Mode::S_IRWXU).unwrap();
+    drop(earlier);
+    (job, move || fs::rename(aside, list).unwrap())
+}
+
+fn await_blocked_build(job: &Job) -> Pid {
+    await_some("a build", || job.workers().into_iter().find(|&rank| is_opening_a_pipe(rank)))
+}
+
+#[test]
+fn a_rank_is_replaced_whichever_of_its_threads_is_stopped() {
+    let lab = Lab::new();
+    // A hub forwards spikes, and so has a progress thread.
+    let job = start(
+        &lab,
+        "--ranks 4 --threads 1 --exchange group --pattern hub --placement interleaved --no-replan",
+    );
+    for name in ["rank", "progress", "encode"] {
+        lab.await_commit("store");
+        let find = || job.workers().into_iter().find_map(|rank| Some((rank, thread_named(rank, name)?)));
+        let (rank, thread) = await_some(name, find);
+        stop_until_killed(thread);
+        // If the thread held a lock, the whole process may have fallen silent.
+        assert!(verdict_on(&lab, rank).starts_with("was "));
+    }
+    lab.await_commit("store");
+    drop(job);
+    lab.finish_and_compare("store", "");
+}
+
+/// If the thread is stopped while it is idle, the others take over its work, and nothing is lost.
+#[test]
+fn a_rank_is_replaced_when_a_thread_of_its_engine_is_stopped_at_work() {
+    const RUN_AHEAD_MS: f64 = 17.0 * 2.0;
+    let lab = Lab::with_model(include_str!("hot-spot.toml"));
+    let job = start(&lab, "--threads 2 --window 2");
+    lab.await_commit("store");
+    let rank = job.workers()[0];
+    let thread = thread_named(rank, "engine").unwrap();
+    // Sooner or later it is caught holding a block, and then nothing is committed until it has been killed.
+    eventually("the thread to be missed", || {
+        stop(thread);
+        let (before, mut is_killed) = (lab.committed_ms("store"), false);
+        eventually("its death, or more windows than were finished", || {
+            is_killed = waitpid(thread, Some(WaitPidFlag::__WALL | WaitPidFlag::WNOHANG)).unwrap()
+                != WaitStatus::StillAlive;
+            is_killed || lab.committed_ms("store") > before + RUN_AHEAD_MS
+        });
+        is_killed || ptrace::detach(thread, None).is_err()
+    });
+    assert!(verdict_on(&lab, rank).starts_with("was "));
+    lab.await_commit("store");
+}
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn a_rank_that_spins_in_a_step_is_replaced() {
+    let lab = Lab::new();
+    let job = start(&lab, "--ranks 2 --threads 1");
+    lab.await_commit("store");
+    let rank = job.workers()[1];
+    make_spin(thread_named(rank, "rank").unwrap());
+    let verdict = verdict_on(&lab, rank);
+    assert!(verdict.starts_with("did not finish one piece of work") || verdict.starts_with("was silent"));
+    lab.await_commit("store");
+    drop(job);
+    lab.finish_and_compare("store", "");
+}
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn a_rank_that_spins_in_its_build_is_replaced() {
+    let lab = lab_with_list();
+    let (job, restore_list) = start_with_endless_builds(&lab);
+    let rank = await_blocked_build(&job);
+    make_spin(thread_named(rank, "rank").unwrap());
+    restore_list();
+    assert!(verdict_on(&lab, rank).starts_with("did not finish its build"));
+    lab.await_commit("store");
+    drop(job);
+    lab.finish_and_compare("store", "");
+}
+
+/// The times in the verdicts are counted in heartbeats, so they do not depend on how fast this test runs.
+#[test]
+fn allowances_grow_with_each_restart_and_return_after_a_commit() {
+    let lab = lab_with_list();
+    let (job, restore_list) = start_with_endless_builds(&lab);
+    assert_eq!(verdict_on(&lab, await_blocked_build(&job)), "was blocked for 2.2s");
+    let second = await_blocked_build(&job);
+    restore_list();
+    assert_eq!(verdict_on(&lab, second), "was blocked for 8.2s");
+
+    lab.await_commit("store");
+    // By the second commit, the machine has certainly told its ranks of the first.
+    lab.await_commit("store");
+    let third = job.workers()[0];
+    kill(third, Signal::SIGSTOP).unwrap();
+    assert_eq!(verdict_on(&lab, third), "was silent for 2.0s");
+    lab.await_commit("store");
+    drop(job);
+    lab.finish_and_compare("store", "");
+}
