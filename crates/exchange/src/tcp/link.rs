@@ -16,7 +16,7 @@ use super::call::{Call, tune};
 use super::framing::{Inbox, Kind, Outbox};
 use super::handshake::{Credentials, Proof};
 use super::round_trips::RoundTrips;
-use super::{Peer, Slot};
+use super::{Peer, Slot, retransmission};
 use crate::shared_memory::{Flushed, LARGEST_RING_BYTES, Rings};
 
 /// A peer in another epoch hangs up. It is called again after this long, doubled each time up to the longest.
@@ -201,6 +201,10 @@ impl Link {
 
     fn open(&mut self, mut stream: TcpStream, context: &Context) -> io::Result<()> {
         tune(&stream, context.timeout, None)?;
+        let is_remote = self.round_trips.is_some();
+        if is_remote {
+            retransmission::shorten_timeout(&stream);
+        }
         let interest = Interest::READABLE | Interest::WRITABLE;
         // Registering anew also reports the frames that came on the heels of the handshake.
         context.registry.reregister(&mut stream, Slot::Stream(self.index).into(), interest)?;

@@ -10,6 +10,7 @@ mod handshake;
 mod link;
 mod listener;
 mod lobby;
+mod retransmission;
 mod round_trips;
 mod slot;
 

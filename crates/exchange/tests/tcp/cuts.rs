@@ -125,6 +125,36 @@ fn a_cut_shorter_than_the_timeout_is_ridden_out() {
     });
 }
 
+/// The retransmission timeouts of the open connections, as the kernel has them now.
+fn retransmission_timeouts_ms() -> Vec<f64> {
+    let sockets = Command::new("ss").args(["--tcp", "--info", "state", "established"]).output().unwrap();
+    let sockets = String::from_utf8(sockets.stdout).unwrap();
+    sockets.split_whitespace().filter_map(|word| word.strip_prefix("rto:")?.parse().ok()).collect()
+}
+
+fn kernel_version() -> Vec<u32> {
+    let release = std::fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+    release.split('.').map_while(|number| number.parse().ok()).collect()
+}
+
+/// Left to itself, Linux never waits less than 200 ms. Before 6.15 it cannot be told otherwise.
+#[test]
+fn lost_packets_lose_no_frame_and_are_not_waited_for_long() {
+    in_namespace(|| {
+        let ([mut a, mut b], addresses) = listeners();
+        let (mut zero, mut one) = (End::new(&mut a, 0, &addresses), End::new(&mut b, 1, &addresses));
+        assert_linked(&mut zero, &mut one);
+        // Only packets with data, so that the probes of a quiet link get through.
+        nft("add chain ip cut input { type filter hook input priority 0; }");
+        nft("add rule ip cut input tcp flags & psh == psh numgen inc mod 20 == 0 drop");
+        until(|| {
+            (0..100).for_each(|_| assert_linked(&mut zero, &mut one));
+            let are_short = matches!(retransmission_timeouts_ms()[..], [a, b] if a.max(b) < 200.0);
+            are_short || kernel_version() < vec![6, 15]
+        });
+    });
+}
+
 /// Fixed ports are safe only in a namespace.
 #[test]
 fn a_small_range_of_ports_can_be_bound_again_at_once() {
