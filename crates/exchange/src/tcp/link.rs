@@ -15,7 +15,6 @@ use ranvier_plan::Rank;
 use super::call::{Call, tune};
 use super::framing::{Inbox, Kind, Outbox};
 use super::handshake::{Credentials, Proof};
-use super::retransmission::{PACKETS_A_PROBE, TailProbes};
 use super::round_trips::RoundTrips;
 use super::{Peer, Slot, retransmission};
 use crate::shared_memory::{Flushed, LARGEST_RING_BYTES, Rings};
@@ -55,7 +54,6 @@ pub struct Link {
     rings: Option<Rings>,
     /// Only a link to another machine is timed.
     round_trips: Option<RoundTrips>,
-    pub tail_probes: TailProbes,
     call: Option<Call>,
     next_call: Instant,
     pause: Duration,
@@ -82,7 +80,6 @@ impl Link {
             outbox: Outbox::default(),
             rings,
             round_trips: (!is_local).then(RoundTrips::default),
-            tail_probes: TailProbes::default(),
             call: None,
             next_call: if calls { context.now } else { next_probe(context) },
             pause: FIRST_PAUSE,
@@ -143,24 +140,7 @@ impl Link {
         }
         self.outbox.push(Kind::Frame, frame);
         self.ping_if_due();
-        if self.round_trips.is_some() {
-            self.tail_probes.note_frame(Instant::now());
-        }
         self.flush()
-    }
-
-    pub fn probe_tail_if_due(&mut self, now: Instant) -> io::Result<()> {
-        let State::Open(stream, _) = &self.state else {
-            self.tail_probes.due = None;
-            return Ok(());
-        };
-        if self.tail_probes.start(stream, now) {
-            for _ in 0..PACKETS_A_PROBE {
-                self.outbox.push(Kind::WakeUp, &[]);
-                self.flush()?;
-            }
-        }
-        Ok(())
     }
 
     pub fn wake_if_asleep(&mut self, flushed: &Flushed) -> io::Result<()> {

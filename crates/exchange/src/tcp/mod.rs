@@ -267,12 +267,6 @@ impl Transport for Tcp<'_> {
             if self.backlog {
                 self.accept();
             }
-            let mut next_due = self.next_tick;
-            for link in &mut self.links {
-                let outcome = link.probe_tail_if_due(now);
-                self.unreported.extend(settle(link, outcome).err());
-                next_due = next_due.min(link.tail_probes.due.unwrap_or(next_due));
-            }
             let waited = now - began;
             let is_drowsy = (self.spinner.limit..wait).contains(&waited) && !self.backlog && !is_woken;
             if is_drowsy {
@@ -285,7 +279,7 @@ impl Transport for Tcp<'_> {
                 self.spinner.run_out(now);
             }
             if polls {
-                self.poll(if sleeps { (wait - waited).min(next_due - now) } else { Duration::ZERO });
+                self.poll(if sleeps { (wait - waited).min(self.next_tick - now) } else { Duration::ZERO });
                 now = Instant::now();
             }
             if is_drowsy {
