@@ -1,14 +1,16 @@
 //! Carries frames between the ranks of one machine without system calls.
 //!
 //! It only adds to a transport. The link's socket, or MPI, is the *fallback*: it carries the offer of a ring, and the
-//! frames that shared memory cannot. Finding dead peers and waking sleeping ones stay with the transport too.
+//! frames that shared memory cannot. Finding dead peers stays with the transport too.
 
 mod ring;
 mod segment;
+mod sleep_flag;
 
 use self::ring::{RingReader, RingWriter};
-pub use self::segment::{Flushed, LARGEST_RING_BYTES, Segment};
-use self::segment::{Offer, SleepFlag};
+use self::segment::Offer;
+pub use self::segment::{LARGEST_RING_BYTES, Segment};
+pub use self::sleep_flag::{Flushed, Sleep, SleepFlag};
 
 /// The rings of one link, one for each direction.
 pub struct Rings {
@@ -50,9 +52,9 @@ impl Rings {
         false
     }
 
-    /// Whether the peer sleeps, and no other writer is about to wake it.
-    pub fn must_wake_peer(&self, flushed: &Flushed) -> bool {
-        self.writer.as_ref().is_some_and(|(_, sleep_flag)| sleep_flag.take(flushed))
+    /// As [`SleepFlag::wake`].
+    pub fn wake_peer(&self, flushed: &Flushed) -> Option<Sleep> {
+        self.writer.as_ref().and_then(|(_, sleep_flag)| sleep_flag.wake(flushed))
     }
 }
 
@@ -83,14 +85,14 @@ mod tests {
             scope.spawn(|| {
                 for round in (1..).take_while(|round| meet(2 * round - 1)) {
                     assert!(writing.try_send(b"frame"));
-                    wakes.store(writing.must_wake_peer(&Flushed::wait()), Ordering::Relaxed);
+                    wakes.store(writing.wake_peer(&Flushed::wait()).is_some(), Ordering::Relaxed);
                     meet(2 * round);
                 }
             });
             for round in (1..).take_while(|round| meet(2 * round - 1)) {
                 (0..round % 16).for_each(|_| hint::spin_loop());
                 let mut is_seen = false;
-                near.sleep_flag.raise();
+                near.sleep_flag.raise(Sleep::InPoller);
                 reading.reader.drain(&mut [0; 8], &mut |_| is_seen = true).unwrap();
                 meet(2 * round);
                 missed += u32::from(!is_seen && !wakes.load(Ordering::Relaxed));

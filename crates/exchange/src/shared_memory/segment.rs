@@ -14,15 +14,15 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering, fence};
 
 use bytes::{Buf, BufMut};
 use rustix::fs::{MemfdFlags, SealFlags};
 use rustix::param::page_size;
 use rustix::process::{Resource, getrlimit};
-use vm_memory::{FileOffset, MmapRegion, VolatileMemory};
+use vm_memory::{FileOffset, MmapRegion};
 
 use super::ring::{RingReader, RingWriter};
+use super::sleep_flag::SleepFlag;
 
 /// A rank's rings share this much, but each has at least a page.
 const ALL_RINGS_BYTES: usize = 512 << 10;
@@ -36,7 +36,7 @@ pub struct Segment {
     /// Random, and part of the file's name.
     id: u128,
     ring_bytes: usize,
-    pub sleep_flag: SleepFlag,
+    pub sleep_flag: Arc<SleepFlag>,
 }
 
 impl Segment {
@@ -58,7 +58,7 @@ impl Segment {
         file.set_len((page_size() + rings * ring_bytes) as u64)?;
         // Touching a page that was cut off the file would kill whoever has it mapped.
         rustix::fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
-        Ok(Self { sleep_flag: SleepFlag(map(&file, 0, page_size())?), file, id, ring_bytes })
+        Ok(Self { sleep_flag: Arc::new(SleepFlag::new(map(&file, 0, page_size())?)), file, id, ring_bytes })
     }
 
     /// The reading end of a ring, and what to tell the peer that is to write to it.
@@ -116,49 +116,12 @@ impl Offer {
         if !(cannot_shrink && is_inside && bytes.is_multiple_of(page_size())) {
             return Err(ErrorKind::InvalidData.into());
         }
-        Ok((RingWriter::new(map(&file, self.start, bytes)?), SleepFlag(map(&file, 0, page_size())?)))
+        Ok((RingWriter::new(map(&file, self.start, bytes)?), SleepFlag::new(map(&file, 0, page_size())?)))
     }
 
     fn check_name(&self, link: &str) -> io::Result<()> {
         let is_segment = fs::read_link(link)?.as_os_str() == &*format!("/memfd:{} (deleted)", name(self.id));
         if is_segment { Ok(()) } else { Err(ErrorKind::NotFound.into()) }
-    }
-}
-
-/// Tells writers that the owner of a segment sleeps, and has to be woken through a socket.
-///
-/// The owner raises it and then looks at its rings. A writer fills a ring and then looks at the flag. Each has a
-/// fence in between, so at least one of them sees what the other did, and no wake-up is lost.
-pub struct SleepFlag(MmapRegion);
-
-impl SleepFlag {
-    pub fn raise(&self) {
-        self.word().store(1, Ordering::Relaxed);
-        fence(Ordering::SeqCst);
-    }
-
-    pub fn lower(&self) {
-        self.word().store(0, Ordering::Relaxed);
-    }
-
-    /// Lowers the flag, and says whether it was raised. So only the first of many writers wakes the owner.
-    pub fn take(&self, _: &Flushed) -> bool {
-        self.word().load(Ordering::Relaxed) != 0 && self.word().swap(0, Ordering::Relaxed) != 0
-    }
-
-    fn word(&self) -> &AtomicU32 {
-        self.0.get_atomic_ref(0).expect("a page holds a word")
-    }
-}
-
-/// Shows that a writer has passed its fence, which it needs only once for any number of rings.
-pub struct Flushed(());
-
-impl Flushed {
-    /// Waits until all that this thread has written can be seen from other cores.
-    pub fn wait() -> Self {
-        fence(Ordering::SeqCst);
-        Self(())
     }
 }
 
@@ -172,6 +135,7 @@ fn map(file: &Arc<File>, start: u64, bytes: usize) -> io::Result<MmapRegion> {
 
 #[cfg(test)]
 mod tests {
+    use super::super::{Flushed, Sleep};
     use super::*;
 
     #[test]
@@ -203,9 +167,11 @@ mod tests {
     fn one_writer_wakes_a_sleeper() {
         let segment = Segment::create(2).unwrap();
         let [first, second] = [0, 1].map(|index| segment.ring(index).unwrap().1.accept().unwrap().1);
-        let wakes = |flag: &SleepFlag| flag.take(&Flushed::wait());
-        assert!(!wakes(&first));
-        segment.sleep_flag.raise();
-        assert!(wakes(&second) && !wakes(&first) && !wakes(&second));
+        let wakes = |flag: &SleepFlag| flag.wake(&Flushed::wait());
+        assert_eq!(wakes(&first), None);
+        for sleep in [Sleep::InPoller, Sleep::OnFutex] {
+            segment.sleep_flag.raise(sleep);
+            assert_eq!([&second, &first, &second].map(wakes), [Some(sleep), None, None]);
+        }
     }
 }

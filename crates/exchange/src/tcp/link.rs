@@ -17,7 +17,7 @@ use super::framing::{Inbox, Kind, Outbox};
 use super::handshake::{Credentials, Proof};
 use super::round_trips::RoundTrips;
 use super::{Peer, Slot, retransmission};
-use crate::shared_memory::{Flushed, LARGEST_RING_BYTES, Rings};
+use crate::shared_memory::{Flushed, LARGEST_RING_BYTES, Rings, Sleep};
 
 /// A peer in another epoch hangs up. It is called again after this long, doubled each time up to the longest.
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
@@ -144,7 +144,7 @@ impl Link {
     }
 
     pub fn wake_if_asleep(&mut self, flushed: &Flushed) -> io::Result<()> {
-        if !self.rings.as_ref().is_some_and(|rings| rings.must_wake_peer(flushed)) {
+        if self.rings.as_ref().and_then(|rings| rings.wake_peer(flushed)) != Some(Sleep::InPoller) {
             return Ok(());
         }
         self.outbox.push(Kind::WakeUp, &[]);

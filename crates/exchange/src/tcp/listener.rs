@@ -3,14 +3,15 @@
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, PoisonError, Weak};
 
 use mio::net::TcpListener;
 use mio::{Interest, Poll};
 use socket2::{Domain, Socket, Type};
 
 use super::Slot;
+use crate::shared_memory::{Flushed, Sleep, SleepFlag};
 
 /// Callers wait in the backlog for as long as this rank builds. The kernel cuts this to its own limit.
 const BACKLOG: i32 = 65_535;
@@ -27,8 +28,9 @@ pub struct Listener {
 /// Interrupts a wait for frames from another thread.
 #[derive(Clone, Debug)]
 pub struct Waker {
-    /// A wait that only watches shared memory sees this, and one that sleeps is ended by the poller.
+    /// A wait that spins sees this. One that sleeps is ended through the flag of this epoch, or else the poller.
     is_woken: Arc<AtomicBool>,
+    sleep_flag: Arc<Mutex<Weak<SleepFlag>>>,
     poller: Arc<mio::Waker>,
 }
 
@@ -45,7 +47,7 @@ impl Listener {
         let poll = Poll::new()?;
         poll.registry().register(&mut socket, Slot::Listener.into(), Interest::READABLE)?;
         let poller = Arc::new(mio::Waker::new(poll.registry(), Slot::Waker.into())?);
-        let waker = Waker { is_woken: Arc::default(), poller };
+        let waker = Waker { is_woken: Arc::default(), sleep_flag: Arc::default(), poller };
         Ok(Self { port: socket.local_addr()?.port(), socket, poll, waker, shares_memory: true })
     }
 
@@ -69,13 +71,25 @@ impl Waker {
     /// Ends the present wait, or else the next.
     pub fn wake(&self) {
         self.is_woken.store(true, Ordering::Release);
-        // Only a closed descriptor could refuse, and this one is owned.
-        let _ = self.poller.wake();
+        let sleep_flag = self.sleep_flag.lock().unwrap_or_else(PoisonError::into_inner).upgrade();
+        if sleep_flag.is_none_or(|flag| flag.wake(&Flushed::wait()) == Some(Sleep::InPoller)) {
+            // Only a closed descriptor could refuse, and this one is owned.
+            let _ = self.poller.wake();
+        }
+    }
+
+    /// From now on, and for as long as it exists, every sleep raises this flag first.
+    pub(super) fn watch(&self, sleep_flag: &Arc<SleepFlag>) {
+        *self.sleep_flag.lock().unwrap_or_else(PoisonError::into_inner) = Arc::downgrade(sleep_flag);
+    }
+
+    pub(super) fn is_woken(&self) -> bool {
+        self.is_woken.load(Ordering::Relaxed)
     }
 
     /// Whether it was woken since the last call.
     pub(super) fn take(&self) -> bool {
-        self.is_woken.load(Ordering::Relaxed) && self.is_woken.swap(false, Ordering::Acquire)
+        self.is_woken() && self.is_woken.swap(false, Ordering::Acquire)
     }
 }
 

@@ -29,7 +29,7 @@ use self::link::{Context, Link, Scratch};
 pub use self::listener::{Listener, Waker};
 use self::lobby::Lobby;
 use self::slot::Slot;
-use crate::shared_memory::{Flushed, Rings, Segment};
+use crate::shared_memory::{Flushed, Rings, Segment, Sleep};
 use crate::spinner::Spinner;
 use crate::{LinkError, Transport};
 
@@ -40,7 +40,7 @@ const PROBES_AT_ONCE: usize = 64;
 /// The links are looked over at least this often.
 const TICK: Duration = Duration::from_millis(100);
 /// While all frames come through shared memory, the sockets are only looked at this often, for a peer's death.
-const POLL_INTERVAL: Duration = Duration::from_millis(1);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A rank to link with.
 #[derive(Clone, Copy, Debug)]
@@ -64,6 +64,8 @@ pub struct Tcp<'a> {
     /// The indices of those that have rings in `segment`.
     shared_links: Vec<usize>,
     segment: Option<Segment>,
+    /// Whether the last look at the rings found a link whose socket has to be watched.
+    needs_sockets: bool,
     /// The indices of the links that are being sent to.
     written: Vec<usize>,
     lobby: Lobby,
@@ -98,6 +100,7 @@ impl<'a> Tcp<'a> {
         peers.sort_unstable_by_key(|peer| peer.rank);
         let local = peers.iter().filter(|peer| peer.is_local).count();
         let segment = listener.shares_memory.then(|| Segment::if_possible(local, peers.len())).flatten();
+        segment.iter().for_each(|segment| listener.waker.watch(&segment.sleep_flag));
         let (mut links, mut shared_links) = (Vec::new(), Vec::new());
         for (index, peer) in peers.iter().enumerate() {
             let segment = segment.as_ref().filter(|_| peer.is_local);
@@ -109,6 +112,7 @@ impl<'a> Tcp<'a> {
             links,
             shared_links,
             segment,
+            needs_sockets: true,
             written: Vec::new(),
             listener,
             credentials,
@@ -161,19 +165,40 @@ impl<'a> Tcp<'a> {
         }
     }
 
-    /// Hands over the frames in shared memory, and says whether any link needs its socket to be watched.
-    fn read_rings(&mut self, now: Instant, each: &mut dyn FnMut(Rank, &[u8])) -> bool {
+    /// Hands over the frames in shared memory.
+    fn read_rings(&mut self, now: Instant, each: &mut dyn FnMut(Rank, &[u8])) {
         let registry = self.listener.poll.registry();
         let context = Context { credentials: &self.credentials, registry, timeout: self.timeout, now };
-        let mut needs_sockets = self.shared_links.len() < self.links.len();
+        self.needs_sockets = self.segment.is_none() || self.shared_links.len() < self.links.len();
         for &index in &self.shared_links {
             let link = &mut self.links[index];
             match link.read_ring(&mut self.scratch, each, &context) {
-                Ok(needs_socket) => needs_sockets |= needs_socket,
+                Ok(needs_socket) => self.needs_sockets |= needs_socket,
                 Err(cause) => self.unreported.extend(settle(link, Err(cause)).err()),
             }
         }
-        needs_sockets
+    }
+
+    /// Sleeps for at most so long, unless there `is_news` once the peers know that they have to wake this rank.
+    fn sleep(
+        &mut self,
+        now: Instant,
+        longest: Duration,
+        each: &mut dyn FnMut(Rank, &[u8]),
+        is_news: impl Fn(&Self) -> bool,
+    ) {
+        let sleep = if self.needs_sockets { Sleep::InPoller } else { Sleep::OnFutex };
+        self.segment.iter().for_each(|segment| segment.sleep_flag.raise(sleep));
+        self.read_rings(now, each);
+        if !is_news(self) {
+            self.spinner.run_out(now);
+            match (sleep, &self.segment) {
+                (Sleep::OnFutex, Some(_)) if self.needs_sockets => {}
+                (Sleep::OnFutex, Some(segment)) => segment.sleep_flag.sleep(longest.min(POLL_INTERVAL)),
+                _ => self.poll(longest),
+            }
+        }
+        self.segment.iter().for_each(|segment| segment.sleep_flag.lower());
     }
 
     /// Finds the sockets that are ready.
@@ -185,7 +210,6 @@ impl<'a> Tcp<'a> {
 
     /// Serves the sockets that were found ready.
     fn serve(&mut self, now: Instant, each: &mut dyn FnMut(Rank, &[u8])) {
-        self.next_poll = now + POLL_INTERVAL;
         let registry = self.listener.poll.registry();
         let context = Context { credentials: &self.credentials, registry, timeout: self.timeout, now };
         for event in &self.events {
@@ -221,6 +245,7 @@ impl<'a> Tcp<'a> {
             };
             self.unreported.extend(settle(&mut self.links[index], outcome).err());
         }
+        self.events.clear();
     }
 
     fn index_of(&self, peer: Rank) -> Option<usize> {
@@ -258,7 +283,8 @@ impl Transport for Tcp<'_> {
         };
         let began = Instant::now();
         let mut now = began;
-        let mut is_woken = self.listener.waker.take();
+        let is_news =
+            |tcp: &Self| has_frames.get() || !tcp.unreported.is_empty() || tcp.listener.waker.is_woken();
         loop {
             if now >= self.next_tick {
                 self.tick(now);
@@ -268,32 +294,24 @@ impl Transport for Tcp<'_> {
                 self.accept();
             }
             let waited = now - began;
-            let is_drowsy = (self.spinner.limit..wait).contains(&waited) && !self.backlog && !is_woken;
+            let is_drowsy = (self.spinner.limit..wait).contains(&waited) && !self.backlog;
             if is_drowsy {
-                self.segment.iter().for_each(|segment| segment.sleep_flag.raise());
-            }
-            let needs_sockets = self.read_rings(now, each);
-            let sleeps = is_drowsy && !has_frames.get() && self.unreported.is_empty();
-            let polls = sleeps || needs_sockets || now >= self.next_poll;
-            if sleeps {
-                self.spinner.run_out(now);
-            }
-            if polls {
-                self.poll(if sleeps { (wait - waited).min(self.next_tick - now) } else { Duration::ZERO });
+                self.sleep(now, (wait - waited).min(self.next_tick - now), each, is_news);
                 now = Instant::now();
             }
-            if is_drowsy {
-                self.segment.iter().for_each(|segment| segment.sleep_flag.lower());
+            self.read_rings(now, each);
+            if self.events.is_empty() && (self.needs_sockets || now >= self.next_poll) {
+                self.next_poll = now + POLL_INTERVAL;
+                self.poll(Duration::ZERO);
             }
-            if polls {
+            if !self.events.is_empty() {
                 self.serve(now, each);
                 self.read_rings(now, each);
             }
             if let Some(error) = self.unreported.pop_front() {
                 return Err(error);
             }
-            is_woken = is_woken || self.listener.waker.take();
-            if has_frames.get() || is_woken || now - began >= wait {
+            if self.listener.waker.take() || has_frames.get() || now - began >= wait {
                 return Ok(());
             }
             self.spinner.pause(now);
