@@ -15,6 +15,9 @@ const MOST_POINTS: usize = 2000;
 /// The time line shows no more of a wait for the next epoch: a run may be extended weeks later.
 const LONGEST_IDLE_MS: u64 = 120_000;
 
+/// Those of an epoch's windows, decoded one at a time.
+type Timings<'a> = Box<dyn Iterator<Item = Timing> + 'a>;
+
 /// An epoch that had members, with its commits.
 pub struct EpochSpan<'a> {
     pub epoch: &'a Epoch,
@@ -57,14 +60,21 @@ impl<'a> EpochSpan<'a> {
         spans
     }
 
-    /// The few that simulated most, in their order, each with whether it is the very longest.
-    pub fn longest(spans: &[Self]) -> Vec<(&Self, bool)> {
+    /// Describes the few that simulated most, in their order. `describe` is also told whether it has the very longest.
+    pub fn describe_longest<'s, T>(
+        spans: &'s [Self],
+        describe: impl Fn(&'s Epoch, Timings<'s>, bool) -> T,
+    ) -> Vec<T> {
         let mut spans: Vec<_> = spans.iter().filter(|span| !span.commits.is_empty()).collect();
         spans.sort_by_key(|span| Reverse(span.end() - span.epoch.start));
         let longest = spans.into_iter().take(MOST_EPOCHS_IN_DETAIL).enumerate();
         let mut longest: Vec<_> = longest.map(|(place, span)| (span, place == 0)).collect();
         longest.sort_by_key(|(span, _)| span.epoch.number);
+        let timings = |span: &'s Self| Box::new(span.commits.iter().map(Timing::of));
         longest
+            .into_iter()
+            .map(|(span, is_longest)| describe(span.epoch, timings(span), is_longest))
+            .collect()
     }
 
     fn end(&self) -> Step {

@@ -55,8 +55,8 @@ pub async fn page(excerpt: &Excerpt, history: &History) -> Result<String, Report
         "raster": raster::Raster::of(excerpt).await?,
         "rates": rates::Rates::of(excerpt).await?,
         "wiring": wiring::Wiring::of(excerpt, &network),
-        "ranks": ranks::Ranks::of_longest(&spans),
-        "waits": waits::Waits::of_longest(&spans),
+        "ranks": epochs::EpochSpan::describe_longest(&spans, ranks::Ranks::of),
+        "waits": epochs::EpochSpan::describe_longest(&spans, waits::Waits::of),
         "epochs": epochs::Epochs::of(&spans, excerpt),
     });
     Ok(format!(

@@ -3,7 +3,6 @@
 use ranvier_epoch::{Epoch, Timing};
 use serde::Serialize;
 
-use crate::epochs::EpochSpan;
 use crate::{name_of, rounded};
 
 const MOST_NAMES: usize = 4;
@@ -33,14 +32,6 @@ struct Bar {
 }
 
 impl Ranks {
-    /// For the epochs that simulated most, in their order.
-    pub fn of_longest(spans: &[EpochSpan]) -> Vec<Self> {
-        let of = |(span, longest): (&EpochSpan, bool)| {
-            Self::of(span.epoch, span.commits.iter().map(Timing::of), longest)
-        };
-        EpochSpan::longest(spans).into_iter().map(of).collect()
-    }
-
     pub fn of(epoch: &Epoch, timings: impl Iterator<Item = Timing>, longest: bool) -> Self {
         let mut times_s = vec![[0.0; 5]; epoch.ranks() as usize];
         for Timing { update_us, deliver_us, exchange_us, wait_us, commit_us, .. } in timings {

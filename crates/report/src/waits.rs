@@ -8,7 +8,6 @@ use ranvier_epoch::{Epoch, Timing};
 use ranvier_plan::Rank;
 use serde::Serialize;
 
-use crate::epochs::EpochSpan;
 use crate::{name_of, rounded};
 
 /// The matrix merges neighbours beyond this many rows. The tables never do, so they name the very party.
@@ -66,14 +65,6 @@ struct Link {
 }
 
 impl Waits {
-    /// For the epochs that simulated most, in their order.
-    pub fn of_longest(spans: &[EpochSpan]) -> Vec<Self> {
-        let of = |(span, longest): (&EpochSpan, bool)| {
-            Self::of(span.epoch, span.commits.iter().map(Timing::of), longest)
-        };
-        EpochSpan::longest(spans).into_iter().map(of).collect()
-    }
-
     pub fn of(epoch: &Epoch, timings: impl Iterator<Item = Timing>, longest: bool) -> Self {
         let mut totals = Totals::new(epoch);
         timings.for_each(|timing| totals.add(&timing));

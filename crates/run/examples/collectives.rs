@@ -19,7 +19,7 @@ use ranvier_exchange::{Exchange, Transport};
 use ranvier_model::{Model, Network, Spike, Step};
 use ranvier_plan::{Carrier, Costs, Machine, Options, Plan, Routes};
 
-const WAYS: [&str; 7] = ["auto", "hub", "mesh", "butterfly", "allgather", "allgatherv", "iallgather"];
+const WAYS: [&str; 6] = ["auto", "hub", "mesh", "allgather", "allgatherv", "iallgather"];
 
 fn main() -> Result<(), Box<dyn Error>> {
     let args: Vec<String> = std::env::args().skip(1).collect();
