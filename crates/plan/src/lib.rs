@@ -30,7 +30,7 @@ pub use balance::{Balancer, Measured};
 pub use cost::{Carrier, Costs};
 pub use machine::Machine;
 pub use options::{ExchangeMode, Options, Pattern, Placement, UnknownChoice};
-pub use plan::{Plan, Summary};
+pub use plan::{Fits, Plan, Summary};
 pub use population_set::PopulationSet;
 pub use routes::{ChannelId, Inbound, Outbound, Routes};
 

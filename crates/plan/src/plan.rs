@@ -32,6 +32,9 @@ pub struct Plan {
     pub(crate) patience: usize,
 }
 
+/// Says whether the ranks of a plan fit in the memory of their machines.
+pub type Fits<'a> = &'a dyn Fn(&Plan) -> bool;
+
 /// A plan in figures, for people.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Summary {
@@ -57,18 +60,35 @@ impl Plan {
     /// # Panics
     /// If there is no rank, a speed is not positive, or `costs` are for another network.
     pub fn new(network: &Network, machines: &[Machine], costs: &Costs, options: &Options) -> Self {
-        Self::search(
-            &Forecaster::new(&Wiring::new(network), &CostModel::new(network), machines, costs),
-            options,
-        )
+        Self::fitting(network, machines, costs, options, &|_| true)
     }
 
-    pub(crate) fn search(forecaster: &Forecaster, options: &Options) -> Self {
+    /// The same, but machines stand by only in a plan that `fits`.
+    pub fn fitting(
+        network: &Network,
+        machines: &[Machine],
+        costs: &Costs,
+        options: &Options,
+        fits: Fits,
+    ) -> Self {
+        let (wiring, model) = (Wiring::new(network), CostModel::new(network));
+        Self::search(&Forecaster::new(&wiring, &model, machines, costs), options, fits)
+    }
+
+    pub(crate) fn search(forecaster: &Forecaster, options: &Options, fits: Fits) -> Self {
         let Forecaster { machines, costs, hosts, .. } = forecaster;
         assert!(!hosts.is_empty(), "a plan needs a rank");
         assert!(machines.iter().all(|machine| machine.speed > 0.0), "a machine needs a speed");
-        let (layout, scheme) = Search { forecaster, options }.best();
-        Self { machines: machines.to_vec(), costs: (*costs).clone(), layout, scheme, patience: 0 }
+        let plan = |layout, scheme| Self {
+            machines: machines.to_vec(),
+            costs: (*costs).clone(),
+            layout,
+            scheme,
+            patience: 0,
+        };
+        let (layout, scheme) =
+            Search { forecaster, options }.best(|layout, scheme| fits(&plan(layout.clone(), scheme)));
+        plan(layout, scheme)
     }
 
     /// How many ranks there are, idle ones included.
@@ -103,7 +123,7 @@ impl Plan {
     }
 
     pub(crate) fn working_machine_count(&self) -> usize {
-        self.working_machines().into_iter().filter(|&works| works).count()
+        self.layout.working_machine_count(&self.machines)
     }
 
     /// Whether it uses several machines, and a message between them takes longer than a thread should spin.

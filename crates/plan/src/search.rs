@@ -1,11 +1,10 @@
 //! Tries layouts and schemes, and keeps the pair with the best forecast.
 
-use crate::cost::neuron_bytes;
 use crate::forecast::Forecaster;
+use crate::placement::Layout;
 use crate::placement::cutting::{Bin, Cutter};
 use crate::placement::grouping::{self, Grouping};
 use crate::placement::packing::{Packer, Unit};
-use crate::placement::{Layout, Ownership};
 use crate::routes::Scheme;
 use crate::{ExchangeMode, Options, Pattern, Placement};
 
@@ -31,11 +30,24 @@ pub(crate) struct Search<'a> {
 }
 
 impl Search<'_> {
-    pub fn best(&self) -> (Layout, Scheme) {
-        let schemes = self.schemes();
+    /// A layout that leaves machines idle must be one that `fits` the memory of the others. If it does not, only
+    /// layouts on more machines are looked at. On all of them there is nothing left to try, so `fits` is not asked.
+    pub fn best(&self, fits: impl Fn(&Layout, Scheme) -> bool) -> (Layout, Scheme) {
+        let (schemes, machines) = (self.schemes(), self.forecaster.machines);
         let scored = self.layouts().into_iter().map(|layout| (self.best_scheme(&layout, &schemes), layout));
-        let ((_, scheme), layout) = scored.min_by(|a, b| a.0.0.total_cmp(&b.0.0)).expect("one always fits");
-        (layout, scheme)
+        let mut scored: Vec<_> = scored.collect();
+        scored.sort_by(|((a, _), _), ((b, _), _)| a.total_cmp(b));
+
+        let most = scored.iter().map(|(_, layout)| layout.working_machine_count(machines)).max();
+        let mut too_few = None;
+        for ((_, scheme), layout) in scored {
+            let working = Some(layout.working_machine_count(machines));
+            if working == most || working > too_few && fits(&layout, scheme) {
+                return (layout, scheme);
+            }
+            too_few = too_few.max(working);
+        }
+        unreachable!("one of the layouts has the most machines")
     }
 
     /// The best of `schemes` for this layout, after its score.
@@ -89,8 +101,10 @@ impl Search<'_> {
             let mut is_used = vec![false; machines.len()];
             best_first[..count].iter().for_each(|&machine| is_used[machine] = true);
             for layout in self.layouts_on(&is_used, &groupings) {
-                // The first is plain balance over all machines, which is all that can be done if none fits.
-                if layouts.is_empty() || (!layouts.contains(&layout) && self.is_admissible(&layout)) {
+                let is_allowed = self.options.placement == Placement::Auto
+                    || !layout.working_machines(machines).contains(&false);
+                // The first is plain balance, which leaves a machine idle only if there are too few neurons.
+                if layouts.is_empty() || is_allowed && !layouts.contains(&layout) {
                     layouts.push(layout);
                 }
             }
@@ -167,24 +181,5 @@ impl Search<'_> {
             layouts.push(cutter.interleaved());
         }
         layouts
-    }
-
-    /// A layout that is not plain balance may crowd a machine, whose memory must then be sure to suffice.
-    fn is_admissible(&self, layout: &Layout) -> bool {
-        let Forecaster { wiring, machines, hosts, .. } = self.forecaster;
-        let is_working = layout.working_machines(machines);
-        if self.options.placement != Placement::Auto && is_working.contains(&false) {
-            return false;
-        }
-        let (ownership, neuron_bytes) =
-            (Ownership::new(wiring.network, layout), neuron_bytes(wiring.network));
-        let mut bytes = vec![0.0; machines.len()];
-        for (rank, &host) in (0..).zip(hosts) {
-            for (population, neurons) in ownership.offsets(rank) {
-                bytes[host] += neuron_bytes[population] * neurons.len() as f64;
-            }
-        }
-        let fits = machines.iter().zip(&bytes).all(|(machine, &bytes)| bytes <= machine.memory_bytes as f64);
-        fits || !is_working.contains(&false)
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ranvier_engine::{Config, SynapseMode, footprint};
 use ranvier_model::{Network, Step};
-use ranvier_plan::{Costs, Machine, Options, Placement, Plan, Rank};
+use ranvier_plan::{Costs, Machine, Options, Plan, Rank};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -106,20 +106,7 @@ impl Resources {
         let machines = vec![self.machine; layout.machines as usize];
         let mut costs = Costs::estimate(network);
         costs.latency_s = round_trip_ms.map_or(costs.latency_s, |ms| ms / 2000.0);
-        let plan = Plan::new(network, &machines, &costs, &layout.plan);
-        if plan.working_machines().contains(&false)
-            && layout.plan.placement == Placement::Auto
-            && self.check_fit(network, &plan).is_err()
-        {
-            // As the leader of a run does, use the machines that would have stood by for their memory.
-            return Plan::new(
-                network,
-                &machines,
-                &costs,
-                &Options { placement: Placement::Area, ..layout.plan },
-            );
-        }
-        plan
+        Plan::fitting(network, &machines, &costs, &layout.plan, &|plan| self.check_fit(network, plan).is_ok())
     }
 
     /// How to build a rank of this machine.

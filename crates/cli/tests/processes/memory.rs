@@ -187,3 +187,21 @@ fn a_dry_run_leaves_out_the_reading_of_the_model() {
     });
     assert!(padded_mib < plain_mib + 4.0, "{padded_mib} MiB against {plain_mib}");
 }
+
+#[test]
+fn plan_keeps_as_many_machines_at_work_as_the_memory_takes() {
+    let projection = json!({
+        "source": "all", "target": "all", "rule": {"fixed_indegree": 10_000}, "weight": 0, "delay": 0.1,
+    });
+    let lab = Lab::with_model(
+        &json!({"populations": [neurons("all", 20_000)], "projections": [projection]}).to_string(),
+    );
+    let options = "--machines 8 --threads 1 --synapses stored --round-trip 100";
+    let roomy = plan(&lab, &format!("{options} --memory 16GiB"));
+    assert_eq!(roomy["working_machines"], 1);
+
+    let memory_mib = 0.4 * number(&roomy, "memory_per_rank_mib");
+    let tight = plan(&lab, &format!("{options} --memory {memory_mib:.0}MiB"));
+    assert_eq!(tight["lack"], Value::Null);
+    assert!((3.0..8.0).contains(&number(&tight, "working_machines")), "{tight}");
+}

@@ -199,9 +199,8 @@ impl<C: LocalRanks> Machine<'_, C> {
         self.log_view.has_been_reached |= self.member.is_some() && commit.spikes.shares.len() > 1;
         self.release();
         if let (Some(leader), Some(epoch)) = (&mut self.leader, &self.log_view.epoch) {
-            let proposal =
-                self.settings.replan.then(|| self.planner.observe(epoch, &commit, &timing)).flatten();
-            leader.committed(proposal.filter(|plan| self.local_ranks.fits(plan, &epoch.machines()).is_ok()));
+            let observe = || self.planner.observe(epoch, &commit, &timing, self.local_ranks);
+            leader.committed(self.settings.replan.then(observe).flatten());
             self.maintenance.committed();
         }
         Ok(())

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use ranvier_model::Network;
-use ranvier_plan::{Balancer, Carrier, Measured, Options, Placement, Plan};
+use ranvier_plan::{Balancer, Carrier, Measured, Options, Plan};
 use ranvier_store::Commit;
 use tokio::time::Instant;
 
@@ -16,8 +16,6 @@ const REST: u32 = 20;
 
 pub(super) struct Planner<'a> {
     balancer: Balancer<'a>,
-    /// Lets no machine stand by, for a model that does not fit in the memory of fewer.
-    on_all_machines: Balancer<'a>,
     /// Sets of machines found too small. A waiting leader asks at every poll, and planning is not free.
     refused: BTreeMap<Vec<u64>, String>,
     /// What the last change of epoch cost.
@@ -31,11 +29,6 @@ impl<'a> Planner<'a> {
     pub fn new(network: &'a Network, options: Options, carrier: Carrier) -> Self {
         Self {
             balancer: Balancer::new(network, options, carrier),
-            on_all_machines: Balancer::new(
-                network,
-                Options { placement: Placement::Area, ..options },
-                carrier,
-            ),
             refused: BTreeMap::new(),
             rebuild_s: 0.0,
             rests_until: Instant::now(),
@@ -60,17 +53,20 @@ impl<'a> Planner<'a> {
         let known: Vec<_> = members.iter().map(|heartbeat| (heartbeat.capacity, place(heartbeat))).collect();
         let last_plan = last.and_then(|last| last.metadata.plan.as_ref());
         let machines: Vec<_> = members.iter().map(|heartbeat| heartbeat.capacity).collect();
-        let mut plan = self.balancer.plan_for(&known, last_plan, latency_s);
-        let mut fit = local_ranks.fits(&plan, &machines);
-        if fit.is_err() && plan.working_machines().contains(&false) {
-            plan = self.on_all_machines.plan_for(&known, last_plan, latency_s);
-            fit = local_ranks.fits(&plan, &machines);
-        }
+        let fits = |plan: &Plan| local_ranks.fits(plan, &machines).is_ok();
+        let plan = self.balancer.plan_for(&known, last_plan, latency_s, &fits);
+        let fit = local_ranks.fits(&plan, &machines);
         fit.map(|()| plan).inspect_err(|lack| _ = self.refused.insert(ids, lack.clone()))
     }
 
-    /// Takes in a window, and proposes a plan if one would repay the rebuild.
-    pub fn observe(&mut self, epoch: &Epoch, commit: &Commit, timing: &Timing) -> Option<Plan> {
+    /// Takes in a window, and proposes a plan if one would repay the rebuild and fits in memory.
+    pub fn observe(
+        &mut self,
+        epoch: &Epoch,
+        commit: &Commit,
+        timing: &Timing,
+        local_ranks: &impl LocalRanks,
+    ) -> Option<Plan> {
         if commit.start == epoch.start {
             // A new epoch costs more than building: polls, loading, and the windows computed past the commit.
             let to_first_commit_s = timing.unix_ms.saturating_sub(epoch.metadata.unix_ms) as f64 / 1e3;
@@ -106,8 +102,10 @@ impl<'a> Planner<'a> {
             self.unweighed = Some(measured);
             return None;
         }
-        let proposal = self.balancer.observe(plan, &measured, epoch.until.saturating_sub(commit.end()));
+        let fits = |plan: &Plan| local_ranks.fits(plan, &epoch.machines()).is_ok();
+        let proposal =
+            self.balancer.observe(plan, &measured, epoch.until.saturating_sub(commit.end()), &fits);
         self.rests_until = began + REST * began.elapsed();
-        proposal
+        proposal.filter(fits)
     }
 }

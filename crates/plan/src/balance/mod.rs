@@ -15,7 +15,7 @@ use self::conditions::Conditions;
 pub use self::conditions::Measured;
 use self::evidence::{Evidence, MEMORY};
 use crate::wiring::Wiring;
-use crate::{Carrier, Costs, Machine, Options, Plan};
+use crate::{Carrier, Costs, Fits, Machine, Options, Plan};
 
 /// A new plan must save this share of the time, in every window that counts as evidence for it.
 const LEAST_GAIN: f64 = 0.12;
@@ -64,6 +64,7 @@ impl<'a> Balancer<'a> {
         machines: &[(Machine, Option<usize>)],
         last: Option<&Plan>,
         latency_s: Option<f64>,
+        fits: Fits,
     ) -> Plan {
         let known = last.map(|last| match self.evidence.as_ref().filter(|evidence| evidence.plan == *last) {
             Some(evidence) => evidence.consensus(patience(evidence)),
@@ -85,13 +86,19 @@ impl<'a> Balancer<'a> {
             costs = Costs::at_rates(costs.rates_hz).over(self.planner.carrier);
         }
         costs.latency_s = costs.latency_s.max(latency_s.unwrap_or(0.0));
-        let mut plan = self.planner.search(&Conditions { machines, costs });
+        let mut plan = self.planner.search(&Conditions { machines, costs }, fits);
         plan.patience = last.filter(|_| is_same_launch).map_or(0, |last| last.patience);
         plan
     }
 
     /// Takes note of a window that ran under `plan`, and gives a better plan if the gain repays a rebuild.
-    pub fn observe(&mut self, plan: &Plan, measured: &Measured, steps_left: Step) -> Option<Plan> {
+    pub fn observe(
+        &mut self,
+        plan: &Plan,
+        measured: &Measured,
+        steps_left: Step,
+        fits: Fits,
+    ) -> Option<Plan> {
         let Self { planner, evidence } = self;
         let is_whole = measured.busy_s.len() == plan.ranks() as usize
             && measured.spikes.len() == planner.wiring.populations()
@@ -110,9 +117,9 @@ impl<'a> Balancer<'a> {
         let (patience, steps_left) = (patience(evidence), f64::from(steps_left));
         let needed = if planner.has_crippling_links(evidence) { 1 } else { patience };
         let (mut better, is_doubtful) =
-            match planner.improvement(evidence, needed, steps_left, measured.rebuild_s) {
+            match planner.improvement(evidence, needed, steps_left, measured.rebuild_s, fits) {
                 Some(better) => (better, plan.patience > 0 && evidence.age <= SHORT_LIFE * patience),
-                None => (planner.second_chance(evidence, steps_left, measured.rebuild_s)?, true),
+                None => (planner.second_chance(evidence, steps_left, measured.rebuild_s, fits)?, true),
             };
         better.patience = if is_doubtful { (2 * patience.max(plan.patience)).min(MEMORY) } else { patience };
         Some(better)
@@ -136,12 +143,13 @@ impl Planner<'_> {
         needed: usize,
         steps_left: f64,
         rebuild_s: f64,
+        fits: Fits,
     ) -> Option<Plan> {
         if evidence.windows.len() < needed {
             return None;
         }
         let mut conditions = evidence.consensus(needed);
-        let candidate = self.search(&conditions);
+        let candidate = self.search(&conditions, fits);
         let (mut windows, mut steps, mut saved_s) = (0, 0.0, 0.0);
         for (window, length) in &evidence.windows {
             conditions.costs.rates_hz.clone_from(&window.costs.rates_hz);
@@ -157,7 +165,13 @@ impl Planner<'_> {
     }
 
     /// Now and then, a plan that trusts again the machines and the network that an earlier one gave up on.
-    fn second_chance(&self, evidence: &Evidence, steps_left: f64, rebuild_s: f64) -> Option<Plan> {
+    fn second_chance(
+        &self,
+        evidence: &Evidence,
+        steps_left: f64,
+        rebuild_s: f64,
+        fits: Fits,
+    ) -> Option<Plan> {
         let plan = &evidence.plan;
         if plan.patience == 0 || !evidence.age.is_multiple_of(PROBATION * plan.patience) {
             return None;
@@ -178,7 +192,7 @@ impl Planner<'_> {
         {
             return None;
         }
-        let candidate = self.search(&hoped);
+        let candidate = self.search(&hoped, fits);
         let [now_s, then_s] = self.steps_s(&hoped, [plan, &candidate]);
         let saved_s = now_s - then_s;
         (saved_s > LEAST_GAIN_OF_RETURN * now_s && saved_s * steps_left > rebuild_s).then_some(candidate)
@@ -199,8 +213,8 @@ impl Planner<'_> {
         self.model.get_or_init(|| CostModel::new(self.wiring.network))
     }
 
-    fn search(&self, conditions: &Conditions) -> Plan {
-        Plan::search(&conditions.forecaster(&self.wiring, self.model()), &self.options)
+    fn search(&self, conditions: &Conditions, fits: Fits) -> Plan {
+        Plan::search(&conditions.forecaster(&self.wiring, self.model()), &self.options, fits)
     }
 
     /// The time that a step of each plan would take under `conditions`.

@@ -5,7 +5,7 @@ mod workload;
 use ranvier_model::{Network, Step, stationary_rates_hz};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::workload::{ALIGNMENT, WORTH_ALIGNING, Workload, neuron_bytes};
+pub(crate) use self::workload::{ALIGNMENT, WORTH_ALIGNING, Workload};
 
 /// One message between machines over TCP, both ends together.
 const MESSAGE_S: f64 = 15e-6;

@@ -13,10 +13,6 @@ pub(crate) const ALIGNMENT: u32 = 64;
 pub(crate) const WORTH_ALIGNING: u32 = 32 * ALIGNMENT;
 /// Ranks are expected to store synapses where that is faster, if all of them would take this share of the memory.
 const STORABLE_SHARE: f64 = 0.5;
-/// A generous bound on a neuron's state, buffers and index when its synapses are procedural.
-const NEURON_BYTES: f64 = 2048.0;
-/// A listed synapse, which is always stored.
-const LISTED_SYNAPSE_BYTES: f64 = 16.0;
 
 /// Ranges are counted from the start of their population here.
 pub(crate) struct Workload {
@@ -87,16 +83,4 @@ impl Workload {
             cost.cut_tile_ns
         }
     }
-}
-
-/// For each population, the memory in which one of its neurons surely fits.
-pub(crate) fn neuron_bytes(network: &Network) -> Vec<f64> {
-    let mut bytes = vec![NEURON_BYTES; network.populations.len()];
-    for projection in &network.projections {
-        if let Some(list) = projection.rule.list() {
-            let targets = network.populations[projection.target].neurons.len() as f64;
-            bytes[projection.target] += LISTED_SYNAPSE_BYTES * list.synapses as f64 / targets;
-        }
-    }
-    bytes
 }

@@ -142,6 +142,10 @@ impl Layout {
         is_working.collect()
     }
 
+    pub fn working_machine_count(&self, machines: &[Machine]) -> usize {
+        self.working_machines(machines).into_iter().filter(|&works| works).count()
+    }
+
     fn ranks_over(&self, span: &Range<u32>) -> Range<Rank> {
         let first = self.cuts.partition_point(|&cut| cut <= span.start) - 1;
         first as Rank..self.cuts.partition_point(|&cut| cut < span.end) as Rank

@@ -3,7 +3,7 @@
 use ranvier_model::{Network, Step};
 use ranvier_plan::{Balancer, Carrier, Costs, Machine, Measured, Options, Plan};
 
-use crate::fixtures::{example, machines, wired};
+use crate::fixtures::{example, machines, wired, working};
 
 const WINDOW: Step = 1000;
 
@@ -22,6 +22,8 @@ struct World<'a> {
     scatter: f64,
     rebuild_s: f64,
     steps_left: Step,
+    /// Fewer would not have the memory.
+    least_machines: usize,
     random: u64,
 }
 
@@ -39,6 +41,7 @@ impl<'a> World<'a> {
             scatter: 0.05,
             rebuild_s: 1.0,
             steps_left: 1000 * WINDOW,
+            least_machines: 1,
             random: 1,
         }
     }
@@ -115,7 +118,9 @@ impl<'a> World<'a> {
         });
         let round_trips_s = round_trips_s.collect();
         let measured = Measured { steps: WINDOW, spikes, busy_s, round_trips_s, rebuild_s: self.rebuild_s };
-        let better = self.balancer.observe(&self.plan, &measured, self.steps_left);
+        let better = self
+            .balancer
+            .observe(&self.plan, &measured, self.steps_left, &|plan| self.least_machines <= working(plan));
         better.map(|better| self.plan = better).is_some()
     }
 
@@ -124,7 +129,7 @@ impl<'a> World<'a> {
         let logged: Plan = serde_json::from_str(&serde_json::to_string(&self.plan).unwrap()).unwrap();
         let members: Vec<_> = self.machines.iter().copied().zip((0..).map(Some)).collect();
         self.balancer = Balancer::new(self.network, Options::default(), Carrier::Tcp);
-        self.plan = self.balancer.plan_for(&members, Some(&logged), None);
+        self.plan = self.balancer.plan_for(&members, Some(&logged), None, &|_| true);
     }
 }
 
@@ -280,4 +285,12 @@ fn retreats_to_one_machine_while_the_network_is_slow() {
     assert!((2..=9).contains(&world.run(1000)) && world.machines_used().len() == 1);
     world.round_trip_s = 300e-6;
     assert_eq!((world.run(2000), world.machines_used().len()), (1, 4));
+}
+
+#[test]
+fn retreats_only_as_far_as_memory_allows() {
+    let network = wired("iaf_psc_exp", &[200_000], &[(0, 0, 5000, 1)]);
+    let mut world = World { least_machines: 2, ..World::new(&network, machines(8, 1, 2, 2), vec![3.0]) };
+    world.round_trip_s = 6e-3;
+    assert_eq!((world.run(30), world.machines_used().len()), (1, 2));
 }

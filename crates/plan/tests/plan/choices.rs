@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use ranvier_model::Network;
 use ranvier_plan::{Costs, ExchangeMode, Machine, Options, Pattern, Placement, Plan};
 
-use crate::fixtures::{example, machines, ring, wired};
+use crate::fixtures::{example, machines, ring, wired, working};
 
 fn plan_at(network: &Network, machines: &[Machine], latency_s: f64, options: Options) -> Plan {
     let costs = Costs { latency_s, ..Costs::at_rates(vec![3.0; network.populations.len()]) };
@@ -131,7 +131,13 @@ fn leaves_machines_idle_only_if_that_is_faster_allowed_and_fits() {
     assert_eq!(used(&roomy, 1e-3, Placement::Auto), 1);
     assert_eq!(used(&roomy, 1e-6, Placement::Auto), 4);
     assert_eq!(used(&roomy, 1e-3, Placement::Area), 4);
-    assert_eq!(used(&[Machine { memory_bytes: 20 << 20, ..roomy[0] }; 4], 1e-3, Placement::Auto), 4);
+
+    let costs = Costs { latency_s: 1e-3, ..Costs::at_rates(vec![3.0]) };
+    for (needed, expected) in [(1, 1), (2, 2), (4, 4), (5, 4)] {
+        let plan =
+            Plan::fitting(&network, &roomy, &costs, &Options::default(), &|plan| working(plan) >= needed);
+        assert_eq!(working(&plan), expected, "if the memory of {needed} is needed");
+    }
 }
 
 #[test]

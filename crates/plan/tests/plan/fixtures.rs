@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use ranvier_model::{Model, Network};
-use ranvier_plan::Machine;
+use ranvier_plan::{Machine, Plan};
 use serde_json::{Value, json};
 
 pub fn example(name: &str) -> Network {
@@ -45,4 +45,9 @@ pub fn ring(areas: usize, area_size: u32, delay_between: u32) -> Network {
 
 pub fn machines(count: usize, ranks: u32, threads: u32, cores: u32) -> Vec<Machine> {
     vec![Machine::new(ranks, threads, cores, u64::from(cores) << 32); count]
+}
+
+/// How many machines own any neurons.
+pub fn working(plan: &Plan) -> usize {
+    plan.working_machines().into_iter().filter(|&works| works).count()
 }
