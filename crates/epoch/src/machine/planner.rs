@@ -1,6 +1,7 @@
 //! The leader's use of plans: new ones for new members, better ones from measured costs.
 
 use std::collections::BTreeMap;
+use std::ops::AddAssign;
 
 use ranvier_model::Network;
 use ranvier_plan::{Balancer, Carrier, Measured, Options, Plan};
@@ -74,12 +75,13 @@ impl<'a> Planner<'a> {
             self.unweighed = None;
         }
         let plan = epoch.metadata.plan.as_ref()?;
-        let mut busy_s = timing.busy_s();
-        busy_s
-            .iter_mut()
-            .zip(&timing.queued_us)
-            .for_each(|(busy_s, &queued_us)| *busy_s += queued_us as f64 / 1e6);
-        busy_s.resize(plan.ranks() as usize, 0.0);
+        let by_rank = |mut times_s: Vec<f64>| {
+            times_s.resize(plan.ranks() as usize, 0.0);
+            times_s
+        };
+        let queued_s = by_rank(timing.queued_us.iter().map(|&time_us| time_us as f64 / 1e6).collect());
+        let mut busy_s = by_rank(timing.busy_s());
+        add(&mut busy_s, &queued_s);
         let links = timing.round_trips_us.iter().filter(|&&(rank, peer, _)| rank.max(peer) < plan.ranks());
         let links = links.map(|&(rank, peer, time_us)| {
             ([rank, peer].map(|end| plan.machine_of(end)), time_us as f64 / 1e6)
@@ -88,14 +90,16 @@ impl<'a> Planner<'a> {
             steps: commit.end() - commit.start,
             spikes: commit.activity.counts.clone(),
             busy_s,
+            queued_s,
             round_trips_s: links.collect(),
             // The window that is being computed when the plan changes is lost.
             rebuild_s: self.rebuild_s + timing.wall_s() - timing.mean_s(&timing.commit_us),
         };
         if let Some(earlier) = self.unweighed.take() {
             measured.steps += earlier.steps;
-            measured.spikes.iter_mut().zip(earlier.spikes).for_each(|(sum, more)| *sum += more);
-            measured.busy_s.iter_mut().zip(earlier.busy_s).for_each(|(sum, more)| *sum += more);
+            add(&mut measured.spikes, &earlier.spikes);
+            add(&mut measured.busy_s, &earlier.busy_s);
+            add(&mut measured.queued_s, &earlier.queued_s);
         }
         let began = Instant::now();
         if began < self.rests_until {
@@ -108,4 +112,8 @@ impl<'a> Planner<'a> {
         self.rests_until = began + REST * began.elapsed();
         proposal.filter(fits)
     }
+}
+
+fn add<T: AddAssign + Copy>(sums: &mut [T], more: &[T]) {
+    sums.iter_mut().zip(more).for_each(|(sum, &more)| *sum += more);
 }

@@ -17,6 +17,9 @@ const ROUND_TRIP_OVER_LATENCY: f64 = 3.3;
 const POOR_LINK: f64 = 4.0;
 /// Quicker round trips than this are mostly the time that threads take to wake, which varies a lot.
 const QUICK_ROUND_TRIP_S: f64 = 200e-6;
+/// A machine shares its cores with another program if its ranks spend this much more of their time in the queue for a
+/// core than those of the median machine do. On calm machines the shares differ by under 0.1.
+const CONTENDED_SHARE: f64 = 0.2;
 /// No measurement, however wild, may take a factor out of this range.
 const FACTORS: RangeInclusive<f64> = 1e-3..=1e3;
 
@@ -29,10 +32,26 @@ pub struct Measured {
     pub spikes: Vec<u64>,
     /// By rank: computing, and waiting for a core that another program had taken. Not messages, or waiting for peers.
     pub busy_s: Vec<f64>,
+    /// By rank: the part of that time in which it waited for a core.
+    pub queued_s: Vec<f64>,
     /// Pairs of machines that exchanged spikes, by their places in the plan, each with its median round trip.
     pub round_trips_s: Vec<([usize; 2], f64)>,
     /// What a new plan would cost, in building and in lost work.
     pub rebuild_s: f64,
+}
+
+impl Measured {
+    /// For each machine of `plan`, whether another program took much of its cores.
+    pub(super) fn contended_machines(&self, plan: &Plan) -> Vec<bool> {
+        let queued_share = |machine: usize| {
+            let total_s =
+                |times_s: &[f64]| plan.ranks_of(machine).map(|rank| times_s[rank as usize]).sum::<f64>();
+            total_s(&self.queued_s) / total_s(&self.busy_s)
+        };
+        let shares: Vec<f64> = (0..plan.machines().len()).map(queued_share).collect();
+        let usual = lower_median(shares.iter().copied().filter(|share| share.is_finite())).unwrap_or(0.0);
+        shares.iter().map(|&share| share > usual + CONTENDED_SHARE).collect()
+    }
 }
 
 /// All that decides how fast a plan runs.

@@ -13,7 +13,7 @@ use ranvier_model::{Network, Step};
 
 use self::conditions::Conditions;
 pub use self::conditions::Measured;
-use self::evidence::{Evidence, MEMORY};
+use self::evidence::{Evidence, MEMORY, Window};
 use crate::wiring::Wiring;
 use crate::{Carrier, Costs, Fits, Machine, Options, Plan};
 
@@ -21,14 +21,10 @@ use crate::{Carrier, Costs, Fits, Machine, Options, Plan};
 const LEAST_GAIN: f64 = 0.12;
 /// The same for giving a machine that was unloaded or dropped its full share again.
 const LEAST_GAIN_OF_RETURN: f64 = 0.03;
-/// One window can be a burst or a pause.
-const LEAST_PATIENCE: usize = 2;
 /// Conditions are expected to last this many times as long again as they have lasted.
 const PERSISTENCE: f64 = 6.0;
 /// A plan that is replaced within this many times its patience was a mistake, and the patience doubles.
 const SHORT_LIFE: usize = 4;
-/// One that lasts this many times its patience halves it.
-const LONG_LIFE: usize = 16;
 /// Nothing is measured of an idle machine, so it is given another chance after this many times the patience.
 const PROBATION: usize = 50;
 /// Links that make a run this many times slower are acted on after one window. A pause rarely moves the median
@@ -67,7 +63,7 @@ impl<'a> Balancer<'a> {
         fits: Fits,
     ) -> Plan {
         let known = last.map(|last| match self.evidence.as_ref().filter(|evidence| evidence.plan == *last) {
-            Some(evidence) => evidence.consensus(patience(evidence)),
+            Some(evidence) => evidence.consensus(evidence.patience()),
             None => Conditions::assumed_by(last),
         });
         let as_known = |&(machine, place): &(Machine, Option<usize>)| match known.as_ref().zip(place) {
@@ -101,6 +97,7 @@ impl<'a> Balancer<'a> {
     ) -> Option<Plan> {
         let Self { planner, evidence } = self;
         let is_whole = measured.busy_s.len() == plan.ranks() as usize
+            && measured.queued_s.len() == measured.busy_s.len()
             && measured.spikes.len() == planner.wiring.populations()
             && measured
                 .round_trips_s
@@ -112,10 +109,20 @@ impl<'a> Balancer<'a> {
         }
         evidence.take_if(|evidence| evidence.plan != *plan);
         let evidence = evidence.get_or_insert_with(|| Evidence::new(plan.clone()));
-        evidence.add(Conditions::of(&planner.wiring, planner.model(), plan, measured), measured.steps);
+        evidence.add(Window {
+            conditions: Conditions::of(&planner.wiring, planner.model(), plan, measured),
+            steps: measured.steps,
+            is_contended: measured.contended_machines(plan),
+        });
 
-        let (patience, steps_left) = (patience(evidence), f64::from(steps_left));
-        let needed = if planner.has_crippling_links(evidence) { 1 } else { patience };
+        let (patience, steps_left) = (evidence.patience(), f64::from(steps_left));
+        let needed = if planner.has_crippling_links(evidence) {
+            1
+        } else if evidence.shows_contention() {
+            patience / 2
+        } else {
+            patience
+        };
         let (mut better, is_doubtful) =
             match planner.improvement(evidence, needed, steps_left, measured.rebuild_s, fits) {
                 Some(better) => (better, plan.patience > 0 && evidence.age <= SHORT_LIFE * patience),
@@ -124,15 +131,6 @@ impl<'a> Balancer<'a> {
         better.patience = if is_doubtful { (2 * patience.max(plan.patience)).min(MEMORY) } else { patience };
         Some(better)
     }
-}
-
-/// How many windows in a row must speak against the plan by now.
-fn patience(Evidence { plan, age, .. }: &Evidence) -> usize {
-    let (mut patience, mut age) = (plan.patience.max(LEAST_PATIENCE), *age);
-    while patience > LEAST_PATIENCE && age > LONG_LIFE * patience {
-        (patience, age) = (patience / 2, age - LONG_LIFE * patience);
-    }
-    patience
 }
 
 impl Planner<'_> {
@@ -151,13 +149,13 @@ impl Planner<'_> {
         let mut conditions = evidence.consensus(needed);
         let candidate = self.search(&conditions, fits);
         let (mut windows, mut steps, mut saved_s) = (0, 0.0, 0.0);
-        for (window, length) in &evidence.windows {
-            conditions.costs.rates_hz.clone_from(&window.costs.rates_hz);
+        for window in &evidence.windows {
+            conditions.costs.rates_hz.clone_from(&window.conditions.costs.rates_hz);
             let [now_s, then_s] = self.steps_s(&conditions, [&evidence.plan, &candidate]);
             if now_s - then_s <= LEAST_GAIN * now_s {
                 break;
             }
-            let length = f64::from(*length);
+            let length = f64::from(window.steps);
             (windows, steps, saved_s) = (windows + 1, steps + length, saved_s + length * (now_s - then_s));
         }
         let steps_to_come = if windows == MEMORY { steps_left } else { steps_left.min(PERSISTENCE * steps) };
@@ -202,7 +200,7 @@ impl Planner<'_> {
     fn has_crippling_links(&self, Evidence { plan, windows, .. }: &Evidence) -> bool {
         let assumed = Conditions::assumed_by(plan);
         let mut linked = assumed.clone();
-        for (machine, measured) in linked.machines.iter_mut().zip(&windows[0].0.machines) {
+        for (machine, measured) in linked.machines.iter_mut().zip(&windows[0].conditions.machines) {
             machine.extra_latency_s = measured.extra_latency_s;
         }
         linked.machines != assumed.machines

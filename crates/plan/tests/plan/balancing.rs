@@ -14,6 +14,8 @@ struct World<'a> {
     plan: Plan,
     rates_hz: Vec<f64>,
     speeds: Vec<f64>,
+    /// The share of each machine's cores that other programs leave to it.
+    free_shares: Vec<f64>,
     /// Between any two machines...
     round_trip_s: f64,
     /// ...and what each of them adds to that.
@@ -35,6 +37,7 @@ impl<'a> World<'a> {
             plan: Plan::new(network, &machines, &Costs::at_rates(rates_hz.clone()), &Options::default()),
             rates_hz,
             speeds: vec![1.0; machines.len()],
+            free_shares: vec![0.9; machines.len()],
             round_trip_s: 300e-6,
             poor_links_s: vec![0.0; machines.len()],
             machines,
@@ -72,7 +75,7 @@ impl<'a> World<'a> {
         };
         let busy_s = (0..plan.ranks()).map(|rank| {
             let host = plan.machine_of(rank);
-            let power = self.speeds[host] * f64::from(self.machines[host].threads);
+            let power = self.speeds[host] * self.free_shares[host] * f64::from(self.machines[host].threads);
             plan.owned(network, rank).into_iter().map(piece_s).sum::<f64>() * f64::from(WINDOW) / power
         });
         busy_s.collect()
@@ -117,7 +120,10 @@ impl<'a> World<'a> {
             ([a, b], mean_s * self.noise(0.4))
         });
         let round_trips_s = round_trips_s.collect();
-        let measured = Measured { steps: WINDOW, spikes, busy_s, round_trips_s, rebuild_s: self.rebuild_s };
+        let queued = |(rank, busy_s)| busy_s * (1.0 - self.free_shares[self.plan.machine_of(rank)]);
+        let queued_s = (0..).zip(&busy_s).map(queued).collect();
+        let measured =
+            Measured { steps: WINDOW, spikes, busy_s, queued_s, round_trips_s, rebuild_s: self.rebuild_s };
         let better = self
             .balancer
             .observe(&self.plan, &measured, self.steps_left, &|plan| self.least_machines <= working(plan));
@@ -207,6 +213,57 @@ fn relieves_a_slow_machine_under_any_leader_and_loads_it_again() {
     let relieved_s = world.busiest_s();
     world.speeds[2] = 1.0;
     assert!(world.run(100) == 1 && world.busiest_s() < relieved_s);
+}
+
+#[test]
+fn relieves_a_machine_that_shares_its_cores_after_one_window() {
+    let network = example("halvard-medium");
+    for calm_windows in [0, 30] {
+        let mut world = World::lab(&network, machines(8, 4, 1, 4));
+        world.run(calm_windows);
+        let healthy_s = world.busiest_s();
+        world.free_shares[2] = 0.45;
+        assert_eq!(world.run(1), 1);
+        assert!(world.busiest_s() <= 1.25 * healthy_s, "{}", world.busiest_s() / healthy_s);
+        assert_eq!(world.run(40), 0);
+    }
+}
+
+#[test]
+fn stops_chasing_a_program_that_comes_and_goes() {
+    let network = example("halvard-medium");
+    let mut world = World::lab(&network, machines(8, 4, 1, 4));
+    let replans = (0..40).map(|visit| {
+        world.free_shares[visit % 8] = 0.45;
+        let replans = world.run(1);
+        world.free_shares.fill(0.9);
+        replans + world.run(2)
+    });
+    assert!(replans.sum::<usize>() <= 4);
+}
+
+/// Virtual machines differ for good, and each has spells of some seconds in which it is up to a third slower still.
+#[test]
+fn spells_of_slowness_rarely_cause_a_second_plan() {
+    let network = example("halvard-medium");
+    let replans = (1..=16).map(|seed| {
+        let mut world = World { random: seed, ..World::lab(&network, machines(8, 1, 8, 8)) };
+        let usual: Vec<f64> = (0..8).map(|_| world.noise(0.25)).collect();
+        world.speeds.clone_from(&usual);
+        let replans = (0..30).map(|_| {
+            for (machine, &usual) in usual.iter().enumerate() {
+                let is_slow = world.speeds[machine] < usual;
+                let chance_of_change = if is_slow { 1.0 / 8.0 } else { 1.0 / 24.0 };
+                if world.noise(1.0) / 2.0 < chance_of_change {
+                    world.speeds[machine] = if is_slow { usual } else { usual * 0.75 * world.noise(0.12) };
+                }
+            }
+            world.run(1)
+        });
+        replans.sum::<usize>()
+    });
+    let replans: Vec<usize> = replans.collect();
+    assert!(replans.iter().filter(|&&count| count > 1).count() <= 2, "{replans:?}");
 }
 
 #[test]
