@@ -83,7 +83,9 @@ impl Fabric for Listener {
         let peer =
             |&rank: &Rank| Peer { rank, address: addresses[rank as usize], is_local: local.contains(&rank) };
         let peers: Vec<_> = peers.iter().map(peer).collect();
-        let needs_thread = routes.forwards() || peers.iter().any(|peer| !peer.is_local);
+        // Where ranks take turns on the cores, a second thread would wait for one just as long as the rank does.
+        let forwards_promptly = routes.forwards() && setup.resources.own_cores;
+        let needs_thread = forwards_promptly || peers.iter().any(|peer| !peer.is_local);
         // A progress thread has no core of its own to spin on.
         let spin = if needs_thread { Duration::ZERO } else { setup.resources.spin_for_frames(plan) };
         let waker = self.waker();
