@@ -113,15 +113,18 @@ impl<'a> Forecaster<'a> {
         even_s.max(greatest(costs_s().map(on_its_threads_s))) * threads / machine.rank_power()
     }
 
-    /// Each rank's time for computing and messages. Ranks that share cores also pay for each other's messages.
-    fn busy_s(&self, computing_s: &[f64], mut handling_s: &[f64]) -> Vec<f64> {
-        let mut busy_s = Vec::with_capacity(computing_s.len());
+    /// Each rank's time for computing and messages. Ranks that take turns on a core also wait for each other's.
+    fn busy_s(&self, computing_s: &[f64], handling_s: &[f64]) -> Vec<f64> {
+        let (mut busy_s, mut ranks) =
+            (Vec::with_capacity(computing_s.len()), computing_s.iter().zip(handling_s));
         for machine in self.machines {
-            let own_s = handling_s.split_off(..machine.ranks as usize).unwrap_or_default();
+            let own_s = |(computing_s, handling_s): (&f64, &f64)| {
+                computing_s / machine.turns() + handling_s / machine.speed
+            };
+            let own_s: Vec<f64> = ranks.by_ref().take(machine.ranks as usize).map(own_s).collect();
             let others_s = own_s.iter().sum::<f64>() / own_s.len().max(1) as f64 * (machine.turns() - 1.0);
-            busy_s.extend(own_s.iter().map(|own_s| (own_s + others_s) / machine.speed));
+            busy_s.extend(own_s.iter().map(|own_s| own_s + others_s));
         }
-        busy_s.iter_mut().zip(computing_s).for_each(|(busy_s, computing_s)| *busy_s += computing_s);
         busy_s
     }
 

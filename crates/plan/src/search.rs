@@ -164,6 +164,11 @@ impl Search<'_> {
         let mut layouts = Vec::new();
         for grouping in groupings {
             layouts.push(cutter.cut(vec![Bin { groups: grouping.clone(), ranks: hosts.len() }]));
+            // Ranks that take turns on the cores need not be even. A busy group then costs less on fewer of them,
+            // since each has to look up all its spikes.
+            if machines.iter().any(|machine| machine.turns() > 1.0) {
+                layouts.push(cutter.by_neurons(grouping.clone()));
+            }
             let pack = |units| Packer::new(wiring, workload, grouping, units, costs);
             if grouping.len() > 1 && working_machines > 1 {
                 let packings = pack(&whole_machines).packings(placement == Placement::Area);

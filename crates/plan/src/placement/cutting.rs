@@ -26,6 +26,12 @@ pub(crate) struct Cutter<'a> {
 impl Cutter<'_> {
     /// Gives each rank its share of every population.
     pub fn interleaved(&self) -> Layout {
+        let everything: Vec<usize> = (0..self.wiring.populations()).collect();
+        Layout { interleaved: true, ..self.by_neurons(vec![everything]) }
+    }
+
+    /// Gives each rank its share of the neurons, however busy they are.
+    pub fn by_neurons(&self, groups: Grouping) -> Layout {
         let (total, neurons) = (self.powers.iter().sum::<f64>(), self.wiring.network.neuron_count());
         let mut cuts = vec![0];
         let mut so_far = 0.0;
@@ -33,8 +39,7 @@ impl Cutter<'_> {
             so_far += power;
             cuts.push((so_far / total * f64::from(neurons)).round() as u32);
         }
-        let everything: Vec<usize> = (0..self.wiring.populations()).collect();
-        Layout { groups: vec![everything], cuts, interleaved: true }
+        Layout { groups, cuts, interleaved: false }.fuse_groups_within_ranks(self.wiring.network)
     }
 
     /// Balances the ranks of each bin. The bins follow each other, and cover all ranks.
