@@ -119,7 +119,7 @@ impl<'a> Forecaster<'a> {
             (Vec::with_capacity(computing_s.len()), computing_s.iter().zip(handling_s));
         for machine in self.machines {
             let own_s = |(computing_s, handling_s): (&f64, &f64)| {
-                computing_s / machine.turns() + handling_s / machine.speed
+                computing_s * cost::slowdown_by_ranks(machine) / machine.turns() + handling_s / machine.speed
             };
             let own_s: Vec<f64> = ranks.by_ref().take(machine.ranks as usize).map(own_s).collect();
             let others_s = own_s.iter().sum::<f64>() / own_s.len().max(1) as f64 * (machine.turns() - 1.0);
@@ -149,7 +149,8 @@ impl<'a> Forecaster<'a> {
         let jitter = cost::jitter(machines().map(|machine| machine.threads).sum(), *lookahead);
         // Ranks that take turns on a core fill each other's gaps.
         let jitter = jitter / greatest(machines().map(Machine::turns)).sqrt();
-        let working_s = greatest(ranks.iter().map(|&rank| busy_s[rank as usize])) * (1.0 + jitter);
+        let meeting_s = greatest(machines().map(|machine| cost::meeting_s(machine.threads, *lookahead)));
+        let working_s = greatest(ranks.iter().map(|&rank| busy_s[rank as usize])) * (1.0 + jitter) + meeting_s;
         // If two batches fit into the lookahead, one travels while the next is computed.
         let under_way = f64::from((lookahead / period).max(1)) * f64::from(*period);
         working_s.max((path_s + f64::from(*period) * working_s) / under_way)

@@ -6,6 +6,7 @@ use ranvier_model::{Network, Step, stationary_rates_hz};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::workload::{ALIGNMENT, WORTH_ALIGNING, Workload};
+use crate::Machine;
 
 /// One message between machines over TCP, both ends together.
 const MESSAGE_S: f64 = 15e-6;
@@ -15,11 +16,16 @@ const LATENCY_S: f64 = 100e-6;
 const MPI_MESSAGE_S: f64 = 1e-6;
 const MPI_LATENCY_S: f64 = 5e-6;
 /// One message through shared memory, both ends together, if the receiver has a core to itself and is looking.
-const LOCAL_MESSAGE_S: f64 = 0.3e-6;
+/// By itself it takes half as long, but between two steps the engine has had the cache.
+const LOCAL_MESSAGE_S: f64 = 0.6e-6;
 /// The same if it has to be woken.
 const WAKING_MESSAGE_S: f64 = 15e-6;
-/// Decoding one spike of a message. Senders only copy bytes that were encoded once.
-pub(crate) const SPIKE_IN_MESSAGE_S: f64 = 10e-9;
+/// Decoding one spike of a message, and handing it to the engine. Senders only copy bytes that were encoded once.
+pub(crate) const SPIKE_IN_MESSAGE_S: f64 = 30e-9;
+/// For each other thread of a rank: fetching its spikes of a step from its core's cache...
+const THREAD_IN_STEP_S: f64 = 0.17e-6;
+/// ...and, once in every lookahead, finding out that it has caught up.
+const THREAD_IN_ROUND_S: f64 = 0.25e-6;
 /// From this latency on, a spin rarely sees the answer, and waiting is what a step mostly consists of.
 const SLOW_NETWORK_S: f64 = 200e-6;
 /// Machines in lock step all wait for the slowest message, which takes this share of the usual latency more each
@@ -29,6 +35,10 @@ const SLOWER_FOR_EACH_DOUBLING: f64 = 0.55;
 const SLOWER_FOR_EACH_PEER: f64 = 0.12;
 /// The deviation of a core's work in one step, over its mean. Spikes come in clumps, and so do interrupts.
 const JITTER: f64 = 0.3;
+/// The deviation of the speeds of one machine's cores, over their mean, which does not average out in a run.
+const UNEVEN_CORES: f64 = 0.1;
+/// Ranks that take turns on a core find its cache cold. Their work takes this share more each time that their number doubles.
+const COLDER_FOR_EACH_DOUBLING: f64 = 0.2;
 
 /// What carries the messages.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -92,6 +102,21 @@ impl Costs {
 /// One message between two ranks of a machine, both ends together.
 pub(crate) fn local_message_s(ranks_share_cores: bool) -> f64 {
     if ranks_share_cores { WAKING_MESSAGE_S } else { LOCAL_MESSAGE_S }
+}
+
+/// What it adds to a step that so many threads of one rank must stay within a lookahead of each other.
+pub(crate) fn meeting_s(threads: u32, lookahead: Step) -> f64 {
+    f64::from(threads.saturating_sub(1)) * (THREAD_IN_STEP_S + THREAD_IN_ROUND_S / f64::from(lookahead))
+}
+
+/// How many times as long work takes for being divided among the ranks of `machine`. Unlike threads they cannot take
+/// over each other's work, so the slowest core sets the pace. If they take turns, the kernel evens that out.
+pub(crate) fn slowdown_by_ranks(machine: &Machine) -> f64 {
+    if machine.turns() > 1.0 {
+        1.0 + COLDER_FOR_EACH_DOUBLING * machine.turns().log2()
+    } else {
+        1.0 + UNEVEN_CORES * (2.0 * f64::from(machine.ranks.max(1)).ln()).sqrt()
+    }
 }
 
 /// How much longer than its mean a step takes, as a share, if so many threads must stay within a lookahead of each
