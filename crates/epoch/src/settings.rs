@@ -58,6 +58,8 @@ pub struct Settings {
     pub grace: Duration,
     /// How plans are made. The leader's options hold.
     pub plan: ranvier_plan::Options,
+    /// A plan that the launch has already made and found to fit. It saves the search if a new run has just its machines.
+    pub first_plan: Option<ranvier_plan::Plan>,
     /// What the first plan takes a message to cost.
     pub carrier: ranvier_plan::Carrier,
     /// Whether to make a new plan when the measured costs call for one.
@@ -80,6 +82,7 @@ impl Settings {
             timeout: DEFAULT_TIMEOUT,
             grace: Duration::from_secs(25),
             plan: ranvier_plan::Options::default(),
+            first_plan: None,
             carrier: ranvier_plan::Carrier::default(),
             replan: true,
             max_rate_hz: None,

@@ -150,7 +150,8 @@ impl<'a> Forecaster<'a> {
         // Ranks that take turns on a core fill each other's gaps.
         let jitter = jitter / greatest(machines().map(Machine::turns)).sqrt();
         let meeting_s = greatest(machines().map(|machine| cost::meeting_s(machine.threads, *lookahead)));
-        let working_s = greatest(ranks.iter().map(|&rank| busy_s[rank as usize])) * (1.0 + jitter) + meeting_s;
+        let working_s =
+            greatest(ranks.iter().map(|&rank| busy_s[rank as usize])) * (1.0 + jitter) + meeting_s;
         // If two batches fit into the lookahead, one travels while the next is computed.
         let under_way = f64::from((lookahead / period).max(1)) * f64::from(*period);
         working_s.max((path_s + f64::from(*period) * working_s) / under_way)

@@ -90,7 +90,7 @@ impl Launch {
     ) -> Result<Outcome, Error> {
         node.iter().try_for_each(|node| node.shape(&mut self))?;
         let carrier = if node.is_some() { Carrier::Mpi } else { Carrier::Tcp };
-        let settings = Settings { carrier, ..self.settings(&network)? };
+        let mut settings = Settings { carrier, ..self.settings(&network)? };
         let resources = Resources::new(&network, &self.layout, settings.window.min(settings.until))?;
         let store = Store::open(&self.store)?;
         let parent = self
@@ -102,6 +102,7 @@ impl Launch {
         if self.is_alone() {
             let plan = resources.first_plan(&network, &self.layout, None);
             resources.check_fit(&network, &plan).map_err(Error::Refused)?;
+            settings.first_plan = Some(plan);
         }
 
         let mut setup = Setup {

@@ -83,7 +83,7 @@ pub async fn take_part(
         member: None,
         rank_failures: 0,
         leader: None,
-        planner: Planner::new(&experiment.network, settings.plan, settings.carrier),
+        planner: Planner::new(&experiment.network, settings),
         maintenance,
         held_up: None,
         stop: None,

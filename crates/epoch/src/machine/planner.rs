@@ -4,19 +4,20 @@ use std::collections::BTreeMap;
 use std::ops::AddAssign;
 
 use ranvier_model::Network;
-use ranvier_plan::{Balancer, Carrier, Measured, Options, Plan};
+use ranvier_plan::{Balancer, Measured, Plan};
 use ranvier_store::Commit;
 use tokio::time::Instant;
 
 use crate::epoch::Epoch;
 use crate::heartbeat::Heartbeat;
-use crate::{LocalRanks, Timing};
+use crate::{LocalRanks, Settings, Timing};
 
 /// The balancer holds up commits while it thinks, so it gets no more than one part in this many of the time.
 const REST: u32 = 20;
 
 pub(super) struct Planner<'a> {
     balancer: Balancer<'a>,
+    first_plan: Option<&'a Plan>,
     /// Sets of machines found too small. A waiting leader asks at every poll, and planning is not free.
     refused: BTreeMap<Vec<u64>, String>,
     /// What the last change of epoch cost.
@@ -27,9 +28,10 @@ pub(super) struct Planner<'a> {
 }
 
 impl<'a> Planner<'a> {
-    pub fn new(network: &'a Network, options: Options, carrier: Carrier) -> Self {
+    pub fn new(network: &'a Network, settings: &'a Settings) -> Self {
         Self {
-            balancer: Balancer::new(network, options, carrier),
+            balancer: Balancer::new(network, settings.plan, settings.carrier),
+            first_plan: settings.first_plan.as_ref(),
             refused: BTreeMap::new(),
             rebuild_s: 0.0,
             rests_until: Instant::now(),
@@ -54,6 +56,10 @@ impl<'a> Planner<'a> {
         let known: Vec<_> = members.iter().map(|heartbeat| (heartbeat.capacity, place(heartbeat))).collect();
         let last_plan = last.and_then(|last| last.metadata.plan.as_ref());
         let machines: Vec<_> = members.iter().map(|heartbeat| heartbeat.capacity).collect();
+        if let Some(plan) = self.first_plan.filter(|plan| last_plan.is_none() && plan.machines() == machines)
+        {
+            return Ok(plan.clone());
+        }
         let fits = |plan: &Plan| local_ranks.fits(plan, &machines).is_ok();
         let plan = self.balancer.plan_for(&known, last_plan, latency_s, &fits);
         let fit = local_ranks.fits(&plan, &machines);
