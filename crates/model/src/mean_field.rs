@@ -6,8 +6,11 @@ use std::ops::Range;
 
 use crate::{Dynamics, Iaf, Network, PscShape, RateSpan, Step, Value};
 
-/// Input that changes with time is averaged over this much of the run's beginning.
+/// The spikes of sources are averaged over this much of the run's beginning.
 const HORIZON_MS: f64 = 2000.0;
+/// Currents and drives are averaged only over the time that it takes to count the true rates. Neurons are far from
+/// linear, so the mean of a longer protocol gives rates that they never have.
+const STIMULUS_HORIZON_MS: f64 = 200.0;
 /// Few, because a model can have ten thousand projections.
 const WEIGHT_QUANTILES: u32 = 12;
 const ITERATIONS: u32 = 600;
@@ -18,13 +21,14 @@ const FILTERED_NOISE_SHIFT: f64 = 1.0326;
 
 /// The mean rate of each population, relaxed from silence. Where the rates do not settle, it gives their mean over the last iterations.
 pub fn stationary_rates_hz(network: &Network) -> Vec<f64> {
-    let horizon = Horizon(network.ceil_to_steps(HORIZON_MS).clamp(1, Step::MAX - 1));
+    let [horizon, stimulus_horizon] = [HORIZON_MS, STIMULUS_HORIZON_MS]
+        .map(|ms| Horizon(network.ceil_to_steps(ms).clamp(1, Step::MAX - 1)));
     let max_hz = 1000.0 / network.dt_ms;
     let mut rates_hz = vec![0.0; network.populations.len()];
     let mut cells = Vec::new();
     for (index, population) in network.populations.iter().enumerate() {
         match &population.dynamics {
-            Dynamics::Iaf(iaf) => cells.push(Cell::new(index, iaf, horizon)),
+            Dynamics::Iaf(iaf) => cells.push(Cell::new(index, iaf, stimulus_horizon)),
             Dynamics::PoissonSource(spans) => rates_hz[index] = horizon.mean_hz(spans).min(max_hz),
             Dynamics::SpikeSource(trains) => {
                 let spikes = trains.iter().flatten().filter(|&&step| step <= horizon.0).count();
