@@ -16,6 +16,15 @@ const MOST_RANKS: u32 = 1 << 20;
 const PROCESS_BYTES: u64 = 3 << 20;
 /// The program's own pages. They show in every process's resident size, but a machine holds them once.
 const PROGRAM_BYTES: u64 = 8 << 20;
+/// Ranks that take turns on a core lose their address translations at every turn, and finding them again takes a tenth of
+/// their time. This has the GNU C library keep all of a process's small allocations together, in huge pages.
+const HUGE_PAGE_HEAP: &str = "glibc.malloc.hugetlb=1:glibc.malloc.arena_max=1:glibc.malloc.top_pad=2097152:glibc.malloc.mmap_threshold=2097152";
+/// What that adds to a rank's memory...
+const HUGE_PAGE_HEAP_BYTES: u64 = 4 << 20;
+/// ...and the share of the machine's that it may take.
+const HUGE_PAGE_HEAP_SHARE: f64 = 0.05;
+/// With fewer ranks on a core, it still has a rank's translations at the next turn.
+const HUGE_PAGE_HEAP_TURNS: u32 = 4;
 /// The share of the memory that `auto` may fill with synapses. The rest is for bursts and for saving.
 const AUTO_SHARE: f64 = 0.8;
 /// A thread with fewer has less to do than it costs to meet the others.
@@ -122,6 +131,18 @@ impl Resources {
         config
     }
 
+    /// The value of `GLIBC_TUNABLES` for the ranks' processes, if they need one.
+    pub fn allocator_settings(&self) -> Option<&'static str> {
+        let Machine { ranks, cores, memory_bytes, .. } = self.machine;
+        let added_bytes = u64::from(ranks) * HUGE_PAGE_HEAP_BYTES;
+        let is_affordable = added_bytes as f64 <= HUGE_PAGE_HEAP_SHARE * memory_bytes as f64;
+        (ranks >= HUGE_PAGE_HEAP_TURNS * cores && is_affordable).then_some(HUGE_PAGE_HEAP)
+    }
+
+    fn process_bytes(&self) -> u64 {
+        PROCESS_BYTES + self.allocator_settings().map_or(0, |_| HUGE_PAGE_HEAP_BYTES)
+    }
+
     /// How long a rank looks for frames before it sleeps.
     pub fn spin_for_frames(&self, plan: &Plan) -> Duration {
         match (self.own_cores, plan.has_slow_network()) {
@@ -143,9 +164,9 @@ impl Resources {
         };
         let window_bytes = windows.total_bytes();
         Need {
-            least_bytes: least.saturating_add(PROCESS_BYTES).saturating_add(window_bytes),
+            least_bytes: least.saturating_add(self.process_bytes()).saturating_add(window_bytes),
             expected_bytes: expected
-                .saturating_add(PROCESS_BYTES + PROGRAM_BYTES)
+                .saturating_add(self.process_bytes() + PROGRAM_BYTES)
                 .saturating_add(windows.rank_bytes),
             window_bytes,
             synapses: engine.synapses,
@@ -203,7 +224,7 @@ impl Resources {
             threads: machine.threads as usize,
             synapses: self.synapses,
             memory_bytes: (even_share as u64)
-                .saturating_sub(PROCESS_BYTES)
+                .saturating_sub(self.process_bytes())
                 .saturating_sub(windows.total_bytes()),
             rates_hz: plan.rates_hz().to_vec(),
             steps_left,
