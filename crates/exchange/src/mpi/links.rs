@@ -96,8 +96,11 @@ impl<'a> Mpi<'a> {
             each(peer, frame);
         };
         let mut needs_mpi = self.shared_links.len() < self.links.len() || !self.endpoint.outbox.is_settled();
-        for &index in &self.shared_links {
-            needs_mpi |= self.links[index].read_ring(&mut self.scratch, each)?;
+        // Counting has no branch, so the cache lines that peers have written are all fetched at once.
+        if self.shared_links.iter().filter(|&&index| !self.links[index].is_idle()).count() > 0 {
+            for &index in &self.shared_links {
+                needs_mpi |= self.links[index].read_ring(&mut self.scratch, each)?;
+            }
         }
         if needs_mpi || now >= self.next_poll {
             self.next_poll = now + POLL_INTERVAL;
@@ -129,6 +132,11 @@ impl<'a> Mpi<'a> {
 }
 
 impl Link {
+    /// Whether [`read_ring`](Self::read_ring) would find no frame, and no work for MPI.
+    fn is_idle(&self) -> bool {
+        self.rings.as_ref().is_some_and(|rings| rings.reader.is_idle()) & (self.state == State::Open)
+    }
+
     /// Hands over the frames in shared memory, and says whether others are on their way through MPI, or may be.
     fn read_ring(
         &mut self,

@@ -37,6 +37,17 @@ enum Content {
     },
 }
 
+impl Header {
+    fn encode(self) -> u64 {
+        let code = match self.content {
+            Content::NoWriter => 0,
+            Content::NoFrame => 1,
+            Content::Frame { bytes } => bytes as u64 + 2,
+        };
+        u64::from(self.fallback_frames) << 32 | code
+    }
+}
+
 /// What both ends do with the memory. A *place* is an offset into the part after the counter.
 struct Ring {
     memory: MmapRegion,
@@ -63,13 +74,7 @@ impl Ring {
     }
 
     fn set_header(&self, place: usize, header: Header) {
-        let code = match header.content {
-            Content::NoWriter => 0,
-            Content::NoFrame => 1,
-            Content::Frame { bytes } => bytes as u64 + 2,
-        };
-        self.word(COUNTER_BYTES + place)
-            .store(u64::from(header.fallback_frames) << 32 | code, Ordering::Release);
+        self.word(COUNTER_BYTES + place).store(header.encode(), Ordering::Release);
     }
 
     /// The memory of the frame whose header is at `place`. The second part is empty unless the frame wraps round.
@@ -84,6 +89,7 @@ impl Ring {
         if place + bytes < self.capacity { place + bytes } else { place + bytes - self.capacity }
     }
 
+    #[inline]
     fn word(&self, offset: usize) -> &AtomicU64 {
         self.memory.get_atomic_ref(offset).expect("places are aligned and inside the ring")
     }
@@ -157,6 +163,13 @@ pub struct RingReader {
 impl RingReader {
     pub fn new(memory: MmapRegion) -> Self {
         Self { ring: Ring::new(memory), place: 0, bytes_read: 0, fallback_frames: 0 }
+    }
+
+    /// Whether nothing has come since the last [`drain`](Self::drain), nor is on its way by the fallback.
+    #[inline]
+    pub fn is_idle(&self) -> bool {
+        self.ring.word(COUNTER_BYTES + self.place).load(Ordering::Relaxed)
+            == Header { fallback_frames: self.fallback_frames, content: Content::NoFrame }.encode()
     }
 
     /// Hands over a `frame` that came by the fallback, after those in the ring that were sent before it.

@@ -151,6 +151,14 @@ impl Link {
         self.flush()
     }
 
+    /// Whether [`read_ring`](Self::read_ring) would find no frame, and no work for the socket.
+    #[inline]
+    pub fn is_idle(&self) -> bool {
+        self.rings.as_ref().is_some_and(|rings| rings.reader.is_idle())
+            & matches!(self.state, State::Open(..))
+            & self.outbox.is_empty()
+    }
+
     /// Hands over the frames in shared memory, and says whether there is or may be work on the socket.
     pub fn read_ring(
         &mut self,

@@ -170,8 +170,15 @@ impl<'a> Tcp<'a> {
         let registry = self.listener.poll.registry();
         let context = Context { credentials: &self.credentials, registry, timeout: self.timeout, now };
         self.needs_sockets = self.segment.is_none() || self.shared_links.len() < self.links.len();
+        // Counting has no branch, so the cache lines that peers have written are all fetched at once.
+        if self.shared_links.iter().filter(|&&index| !self.links[index].is_idle()).count() == 0 {
+            return;
+        }
         for &index in &self.shared_links {
             let link = &mut self.links[index];
+            if link.is_idle() {
+                continue;
+            }
             match link.read_ring(&mut self.scratch, each, &context) {
                 Ok(needs_socket) => self.needs_sockets |= needs_socket,
                 Err(cause) => self.unreported.extend(settle(link, Err(cause)).err()),
