@@ -11,6 +11,8 @@ use std::{hint, thread};
 const SUSPICIOUS_LIMITS: u32 = 4;
 /// The rank then yields while it spins, for this many limits.
 const YIELDING_LIMITS: u32 = 40;
+/// Looking at many rings keeps a core busy, and so slows the thread that shares it. These make about half a microsecond.
+const PAUSES_IN_A_TURN: u32 = 16;
 
 pub struct Spinner {
     /// How long a wait spins.
@@ -26,7 +28,11 @@ impl Spinner {
 
     /// One turn of a spin.
     pub fn pause(&self, now: Instant) {
-        if self.yields(now) { thread::yield_now() } else { hint::spin_loop() }
+        if self.yields(now) {
+            thread::yield_now()
+        } else {
+            (0..PAUSES_IN_A_TURN).for_each(|_| hint::spin_loop())
+        }
     }
 
     /// Notes that a wait has outlasted its spin.
