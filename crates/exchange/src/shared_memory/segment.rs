@@ -135,6 +135,10 @@ fn map(file: &Arc<File>, start: u64, bytes: usize) -> io::Result<MmapRegion> {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::mpsc;
+    use std::thread;
+    use std::time::Duration;
+
     use super::super::{Flushed, Sleep};
     use super::*;
 
@@ -161,6 +165,21 @@ mod tests {
         ] {
             assert!(wrong.accept().is_err());
         }
+    }
+
+    #[test]
+    fn a_sleep_on_the_futex_is_ended_through_another_mapping() {
+        let segment = Segment::create(1).unwrap();
+        let writers_flag = segment.ring(0).unwrap().1.accept().unwrap().1;
+        segment.sleep_flag.raise(Sleep::OnFutex);
+        let (woke, waking) = mpsc::channel();
+        thread::spawn(move || {
+            segment.sleep_flag.sleep(Duration::from_secs(3600));
+            woke.send(()).ok();
+        });
+        assert!(waking.recv_timeout(Duration::from_millis(100)).is_err(), "nobody has woken it");
+        writers_flag.wake(&Flushed::wait());
+        waking.recv_timeout(Duration::from_secs(60)).unwrap();
     }
 
     #[test]

@@ -54,6 +54,19 @@ fn where_waiting_costs_nothing_the_ranks_are_even() {
 }
 
 #[test]
+fn where_ranks_take_turns_the_busy_area_gets_no_more_of_them_than_its_size_asks() {
+    let network = example("halvard-medium");
+    let ranks_of_busy_area = |cores| {
+        let machine = Machine::new(1000, 1, cores, 128 << 30);
+        let plan = Plan::new(&network, &[machine], &Costs::estimate(&network), &Options::default());
+        assert_eq!(plan.summary(&network).working_ranks, 1000);
+        let first_area = |rank| network.population_of(plan.owned(&network, rank)[0].start) / 2;
+        (0..1000).filter(|&rank| first_area(rank) == 7).count()
+    };
+    assert!(ranks_of_busy_area(32) < 40 && ranks_of_busy_area(1000) > 100);
+}
+
+#[test]
 fn on_a_slow_network_the_busy_area_has_a_few_machines_and_each_other_area_one() {
     let network = example("halvard-full");
     for (count, ranks) in [(16, 1), (32, 1), (32, 8), (128, 8)] {

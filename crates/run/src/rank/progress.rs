@@ -1,7 +1,8 @@
 //! Keeps frames moving between a rank's [`Exchange`] and its [`Transport`].
 //!
 //! A rank that only sends its own spikes does that itself, between its steps. One that forwards the spikes of others
-//! has a *progress thread* for it, so that nobody waits for this rank's step. So has one that talks to other machines.
+//! has a *progress thread* for it, so that nobody waits for this rank's step, unless ranks take turns on the cores
+//! anyway. So has one that talks to other machines.
 
 use std::iter;
 use std::sync::atomic::AtomicBool;
