@@ -37,8 +37,8 @@ const SLOWER_FOR_EACH_PEER: f64 = 0.12;
 const JITTER: f64 = 0.3;
 /// The deviation of the speeds of one machine's cores, over their mean, which does not average out in a run.
 const UNEVEN_CORES: f64 = 0.1;
-/// Ranks that take turns on a core find its cache cold. Their work takes this share more each time that their number doubles.
-const COLDER_FOR_EACH_DOUBLING: f64 = 0.2;
+/// With so many ranks taking turns on a core, each finds the cache cold, and its work takes twice as long.
+const COLD_TURNS: f64 = 30.0;
 
 /// What carries the messages.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -113,7 +113,7 @@ pub(crate) fn meeting_s(threads: u32, lookahead: Step) -> f64 {
 /// over each other's work, so the slowest core sets the pace. If they take turns, the kernel evens that out.
 pub(crate) fn slowdown_by_ranks(machine: &Machine) -> f64 {
     if machine.turns() > 1.0 {
-        1.0 + COLDER_FOR_EACH_DOUBLING * machine.turns().log2()
+        1.0 + (machine.turns() / COLD_TURNS).min(1.0)
     } else {
         1.0 + UNEVEN_CORES * (2.0 * f64::from(machine.ranks.max(1)).ln()).sqrt()
     }

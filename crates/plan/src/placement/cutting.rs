@@ -33,12 +33,12 @@ impl Cutter<'_> {
     /// Gives each rank its share of the neurons, however busy they are.
     pub fn by_neurons(&self, groups: Grouping) -> Layout {
         let (total, neurons) = (self.powers.iter().sum::<f64>(), self.wiring.network.neuron_count());
-        let mut cuts = vec![0];
         let mut so_far = 0.0;
-        for power in self.powers {
+        let ends = self.powers.iter().map(|power| {
             so_far += power;
-            cuts.push((so_far / total * f64::from(neurons)).round() as u32);
-        }
+            (so_far / total * f64::from(neurons)).round() as u32
+        });
+        let cuts = [vec![0], employ_all(ends.collect(), self.powers)].concat();
         Layout { groups, cuts, interleaved: false }.fuse_groups_within_ranks(self.wiring.network)
     }
 

@@ -230,7 +230,7 @@ fn gateways_that_lie_in_several_groups_pass_each_spike_once() {
         |source, target| if source == target { (source, target, 900, 1) } else { (source, target, 3, 90) };
     let projections: Vec<_> = (0..40 * 40).map(|pair| projection(pair / 40, pair % 40)).collect();
     let network = wired("iaf_psc_exp", &sizes, &projections);
-    let costs = Costs { message_s: 1e-7, latency_s: 1e-6, ..Costs::at_rates(vec![20.0; 40]) };
+    let costs = Costs { message_s: 1e-7, latency_s: 1e-6, ..Costs::at_rates(vec![5.0; 40]) };
     let options =
         Options { exchange: ExchangeMode::Group, placement: Placement::Area, pattern: Pattern::Auto };
     for count in 16..32 {
