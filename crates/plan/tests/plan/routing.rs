@@ -230,12 +230,20 @@ fn gateways_that_lie_in_several_groups_pass_each_spike_once() {
         |source, target| if source == target { (source, target, 900, 1) } else { (source, target, 3, 90) };
     let projections: Vec<_> = (0..40 * 40).map(|pair| projection(pair / 40, pair % 40)).collect();
     let network = wired("iaf_psc_exp", &sizes, &projections);
-    let costs = Costs { message_s: 1e-7, latency_s: 1e-6, ..Costs::at_rates(vec![5.0; 40]) };
+    let costs = Costs { message_s: 1e-6, latency_s: 1e-6, ..Costs::at_rates(vec![20.0; 40]) };
     let options =
         Options { exchange: ExchangeMode::Group, placement: Placement::Area, pattern: Pattern::Auto };
     for count in 16..32 {
         let plan = Plan::new(&network, &machines(count, 2, 1, 2), &costs, &options);
         assert!(plan.groups().len() > 14, "too few for a second gateway: {:?}", plan.summary(&network));
+        let spans_groups = |rank| {
+            let group_of =
+                |neuron| plan.groups().iter().position(|it| it.contains(&network.population_of(neuron)));
+            plan.owned(&network, rank)
+                .windows(2)
+                .any(|pair| group_of(pair[0].start) != group_of(pair[1].start))
+        };
+        assert!((0..plan.ranks()).any(spans_groups), "no rank is on a border");
         assert_sound(&network, &plan, 0);
     }
 }
