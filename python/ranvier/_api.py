@@ -33,7 +33,17 @@ from ranvier.rules import (
     PairwiseBernoulli,
     Rule,
 )
-from ranvier.values import Current, Exponential, Gamma, LogNormal, Normal, Poisson, Schedule, Uniform, Value
+from ranvier.stimulus import (
+    Current,
+    GaussianNoise,
+    OrnsteinUhlenbeck,
+    Poisson,
+    Sampled,
+    Schedule,
+    Signal,
+    Sine,
+)
+from ranvier.values import Exponential, Gamma, LogNormal, NeuronValue, Normal, Uniform, Value
 
 __all__ = [
     "AllToAll",
@@ -50,15 +60,18 @@ __all__ = [
     "FromArrays",
     "FromParquet",
     "Gamma",
+    "GaussianNoise",
     "Job",
     "Layout",
     "LogNormal",
     "Model",
     "ModelError",
+    "NeuronValue",
     "NoRunError",
     "Normal",
     "OneToOne",
     "Options",
+    "OrnsteinUhlenbeck",
     "PairwiseBernoulli",
     "Poisson",
     "Population",
@@ -68,8 +81,11 @@ __all__ = [
     "Run",
     "RunError",
     "RunawayError",
+    "Sampled",
     "Schedule",
     "Selection",
+    "Signal",
+    "Sine",
     "Spikes",
     "StoppedError",
     "StoreError",

@@ -17,7 +17,8 @@ from ranvier._tree import Tree, checked, given, parse, to_json
 from ranvier.errors import ModelError
 from ranvier.population import Population, Selection, bounds, name_of, select, unknown
 from ranvier.rules import FromArrays, Rule
-from ranvier.values import Current, Poisson, Schedule, Value
+from ranvier.stimulus import Current, Poisson, Signal
+from ranvier.values import NeuronValue, Value
 
 
 class Synapses(NamedTuple):
@@ -101,9 +102,9 @@ class Model:
         name: str,
         size: int,
         model: str = "iaf_psc_exp",
-        params: Mapping[str, Value] | None = None,
+        params: Mapping[str, NeuronValue] | None = None,
         *,
-        V_m: Value | None = None,
+        V_m: NeuronValue | None = None,
         poisson: Poisson | Sequence[Poisson] | None = None,
         currents: Current | Sequence[Current] | None = None,
         record_spikes: bool = True,
@@ -116,10 +117,10 @@ class Model:
             name: Unique. In `"V1/E"`, `V1` is an area, by which plots group populations.
             size: How many neurons.
             model: `iaf_psc_exp`, `iaf_psc_alpha` or `iaf_psc_delta`.
-            params: With NEST's names, units and defaults. Each may be a distribution.
+            params: With NEST's names, units and defaults. Each may be a distribution, or an array by neuron.
             V_m: The voltage at time 0, in mV. The default is -70, whatever `E_L` is.
             poisson: Background input.
-            currents: Step currents.
+            currents: Injected currents.
             record_spikes: Whether spikes are kept. They are counted either way.
             record_V_m: Whose voltage is kept: indices within the population, or n for the first n.
             record_interval: The time between voltage samples, in ms. The default is `dt`.
@@ -139,15 +140,35 @@ class Model:
         self,
         name: str,
         size: int,
-        rate: float | Schedule,
+        rate: Signal,
+        *,
+        dead_time: NeuronValue | None = None,
+        start: float | None = None,
+        stop: float | None = None,
+        record_spikes: bool = True,
+    ) -> Population:
+        """Add neurons that fire at random, at `rate` Hz. All targets of one neuron see the same train.
+
+        With a `dead_time` (ms), a neuron is silent for that long after each spike, and still has that mean rate.
+        """
+        model = "poisson_source" if dead_time is None else "refractory_source"
+        params = given(rate=rate, dead_time=dead_time, start=start, stop=stop)
+        return self._add(name=name, size=size, model=model, params=params, record=_record(record_spikes))
+
+    def add_gamma_source(
+        self,
+        name: str,
+        size: int,
+        rate: Signal,
+        order: NeuronValue,
         *,
         start: float | None = None,
         stop: float | None = None,
         record_spikes: bool = True,
     ) -> Population:
-        """Add neurons that fire at random, at `rate` Hz. All targets of one neuron see the same train."""
-        params, record = given(rate=rate, start=start, stop=stop), _record(record_spikes)
-        return self._add(name=name, size=size, model="poisson_source", params=params, record=record)
+        """Add neurons whose intervals have a gamma distribution, with a CV of `1 / sqrt(order)`."""
+        params, record = given(rate=rate, order=order, start=start, stop=stop), _record(record_spikes)
+        return self._add(name=name, size=size, model="gamma_source", params=params, record=record)
 
     def add_spike_source(
         self, name: str, times: Iterable[ArrayLike], *, record_spikes: bool = True

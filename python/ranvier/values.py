@@ -1,4 +1,4 @@
-"""Distributions, and input from outside the network. Names and units are NEST's."""
+"""Numbers that may be drawn from a distribution."""
 
 from dataclasses import KW_ONLY, dataclass
 from typing import Any, ClassVar, TypeAlias
@@ -97,29 +97,5 @@ class Gamma(Part):
 Value: TypeAlias = float | Uniform | Normal | LogNormal | Exponential | Gamma
 """A number, or a distribution that is drawn once for each neuron or synapse."""
 
-
-@dataclass(frozen=True)
-class Schedule(Part):
-    """A rate that changes. Each of `values` (Hz) holds from its entry in `times` (ms), and 0 before."""
-
-    times: ArrayLike
-    values: ArrayLike
-
-
-@dataclass(frozen=True)
-class Poisson(Part):
-    """Gives each neuron its own Poisson train at `rate` (Hz), from `start` to `stop` (ms)."""
-
-    rate: float | Schedule
-    weight: Value
-    start: float | None = None
-    stop: float | None = None
-
-
-@dataclass(frozen=True)
-class Current(Part):
-    """Adds `amplitude` (pA) to `I_e`, from `start` to `stop` (ms)."""
-
-    amplitude: float
-    start: float | None = None
-    stop: float | None = None
+NeuronValue: TypeAlias = Value | ArrayLike
+"""The same, or an array with a number for each neuron."""

@@ -10,13 +10,13 @@ pub const MOST_NEURONS: u32 = 1 << 13;
 pub struct FixedPointScale(f64);
 
 impl FixedPointScale {
-    /// The finest scale on which no sum overflows, for inputs with these greatest in-degrees and weights.
+    /// The finest scale on which no sum overflows, for inputs with these greatest numbers of events and weights.
     ///
-    /// A synapse adds to a given sum at most once, since its source fires at most once in a step. So a sum
-    /// is at most the in-degrees times the weights, and the quantum makes that less than 2⁶². The spare bit
+    /// The events that one neuron gets in a step are at most its in-degree times the spikes of a source in a step.
+    /// A sum is at most the events times the weights, and the quantum makes that less than 2⁶². The spare bit
     /// covers the rounding. A single weight stays under 2⁵⁰, so that floats convert to counts quickly.
     pub fn new(inputs: impl Iterator<Item = (f64, f64)>) -> Self {
-        let bound: f64 = inputs.map(|(indegree, weight)| indegree.max(4096.0) * weight).sum();
+        let bound: f64 = inputs.map(|(events, weight)| events.max(4096.0) * weight).sum();
         Self(libm::scalbn(1.0, libm::frexp(bound.max(1e-100)).1 - 62))
     }
 

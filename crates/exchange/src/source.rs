@@ -39,13 +39,15 @@ impl Source {
             return;
         }
         self.gathered.sort_unstable_by_key(|spike| u64::from(spike.step) << 32 | u64::from(spike.neuron));
-        self.gathered.dedup();
         let mut rest = self.gathered.as_slice();
         while let Some(&Spike { step, neuron }) = rest.first() {
             let population = populations.partition_point(|neurons| neurons.end <= neuron);
             let neurons = &populations[population];
-            let alike = |spike: &&Spike| spike.step == step && spike.neuron < neurons.end;
-            let count = rest.iter().take(MAX_VOLLEY_SPIKES).take_while(alike).count();
+            // A volley names a neuron at most once, so a second spike of one in this step begins another.
+            let goes_on = |pair: &&[Spike]| {
+                pair[1].step == step && (pair[0].neuron + 1..neurons.end).contains(&pair[1].neuron)
+            };
+            let count = 1 + rest.windows(2).take(MAX_VOLLEY_SPIKES - 1).take_while(goes_on).count();
             let start = self.gaps.len();
             wire::write_gaps(&mut self.gaps, neurons.start, &rest[..count]);
             let volley = Volley { step, population: population as u32, spikes: count as u32 };

@@ -4,7 +4,10 @@ use std::fmt::Display;
 use std::ops::Range;
 
 use crate::error::{ModelError, Result};
-use crate::{Digest, Dynamics, Iaf, Model, Network, Population, PscShape, RateSpan, Rule, Step};
+use crate::{
+    Current, Digest, Drive, Dynamics, Iaf, Intervals, Model, Network, Noise, NoiseProcess, Population,
+    PscShape, Rule, Span, SpikeTrains, Step, View,
+};
 
 impl Model {
     /// One line for each thing that would make a run of this model differ from a run of `other`, as in
@@ -127,9 +130,23 @@ impl Section {
             Dynamics::Iaf(iaf) => self.iaf(iaf, network),
             Dynamics::PoissonSource(rates) => {
                 self.circuit("model", "poisson_source");
-                self.experiment("params.rate", rates_text(rates, network));
+                self.experiment("params.rate", spans_text(rates, "Hz", network));
             }
-            Dynamics::SpikeSource(trains) => {
+            Dynamics::RenewalSource(process) => {
+                match &process.intervals {
+                    Intervals::Gamma { order } => {
+                        self.circuit("model", "gamma_source");
+                        // The saved state holds intervals that were drawn with it.
+                        self.circuit("params.order", order);
+                    }
+                    Intervals::Refractory { dead_time_ms } => {
+                        self.circuit("model", "refractory_source");
+                        self.experiment("params.dead_time", dead_time_ms);
+                    }
+                }
+                self.experiment("params.rate", spans_text(&process.rate_hz, "Hz", network));
+            }
+            Dynamics::SpikeSource(SpikeTrains { steps: trains, .. }) => {
                 self.circuit("model", "spike_source");
                 let count: usize = trains.iter().map(Vec::len).sum();
                 let spikes = (0..).zip(trains).flat_map(|(neuron, train): (u64, _)| {
@@ -149,24 +166,31 @@ impl Section {
         };
         self.circuit("model", model);
         self.circuit("params.refractory_input", *shape == PscShape::Delta { refractory_input: true });
-        self.circuit("params.C_m", params.c_m_pf);
-        self.circuit("params.tau_m", params.tau_m_ms);
-        self.circuit("params.tau_syn_ex", params.tau_syn_ex_ms);
-        self.circuit("params.tau_syn_in", params.tau_syn_in_ms);
-        self.circuit("params.t_ref", params.t_ref_ms);
-        self.circuit("params.E_L", params.e_l_mv);
-        self.circuit("params.V_reset", params.v_reset_mv);
-        self.circuit("params.V_th", params.v_th_mv);
-        self.circuit("params.V_min", params.v_min_mv);
-        self.experiment("params.I_e", params.i_e_pa);
+        self.circuit("params.C_m", &params.c_m_pf);
+        self.circuit("params.tau_m", &params.tau_m_ms);
+        self.circuit("params.tau_syn_ex", &params.tau_syn_ex_ms);
+        self.circuit("params.tau_syn_in", &params.tau_syn_in_ms);
+        self.circuit("params.t_ref", &params.t_ref_ms);
+        self.circuit("params.E_L", &params.e_l_mv);
+        self.circuit("params.V_reset", &params.v_reset_mv);
+        self.circuit("params.V_th", &params.v_th_mv);
+        self.circuit("params.V_min", &params.v_min_mv);
+        self.experiment("params.I_e", &params.i_e_pa);
         self.experiment("initial.V_m", initial_v_m_mv);
-        let drives = drives
-            .iter()
-            .map(|drive| format!("{} with weight {}", rates_text(&drive.rates, network), drive.weight));
+        self.stimulus(drives, currents, network);
+    }
+
+    fn stimulus(&mut self, drives: &[Drive], currents: &[Current], network: &Network) {
+        let whose =
+            |neurons: &Option<View>| neurons.as_ref().map_or(String::new(), |view| format!(" for {view}"));
+        let drives = drives.iter().map(|Drive { neurons, rate_hz, weight, .. }| {
+            format!("{} with weight {weight}{}", spans_text(rate_hz, "Hz", network), whose(neurons))
+        });
         self.experiment("poisson", joined(drives, " and "));
-        let currents = currents
-            .iter()
-            .map(|current| format!("{} pA{}", current.amplitude_pa, during(&current.steps, network)));
+        let currents = currents.iter().map(|Current { neurons, amplitude_pa, noise }| {
+            let noise = noise.as_ref().map_or(String::new(), |noise| noise_text(noise, network));
+            format!("{}{noise}{}", spans_text(amplitude_pa, "pA", network), whose(neurons))
+        });
         self.experiment("currents", joined(currents, " and "));
     }
 }
@@ -178,8 +202,17 @@ fn rule_text(rule: &Rule, list_digest: impl Display) -> String {
     }
 }
 
-fn rates_text(rates: &[RateSpan], network: &Network) -> String {
-    joined(rates.iter().map(|span| format!("{} Hz{}", span.rate_hz, during(&span.steps, network))), " then ")
+fn spans_text(spans: &[Span], unit: &str, network: &Network) -> String {
+    let texts = spans.iter().map(|span| format!("{} {unit}{}", span.waveform, during(&span.steps, network)));
+    texts.reduce(|all, next| all + " then " + &next).unwrap_or_else(|| format!("0 {unit}"))
+}
+
+fn noise_text(Noise { std_pa, process, steps }: &Noise, network: &Network) -> String {
+    let process = match *process {
+        NoiseProcess::Held { interval_steps } => format!("interval {} ms", network.time_ms(interval_steps)),
+        NoiseProcess::OrnsteinUhlenbeck { tau_ms } => format!("tau {tau_ms} ms"),
+    };
+    format!(" with noise (std {std_pa} pA, {process}){}", during(steps, network))
 }
 
 fn during(steps: &Range<Step>, network: &Network) -> String {

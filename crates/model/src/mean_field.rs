@@ -4,7 +4,7 @@
 use std::f64::consts::{E, PI};
 use std::ops::Range;
 
-use crate::{Dynamics, Iaf, Network, PscShape, RateSpan, Step, Value};
+use crate::{Dynamics, Iaf, Network, NeuronValue, NoiseProcess, PscShape, Span, Step, Value, View, Waveform};
 
 /// The spikes of sources are averaged over this much of the run's beginning.
 const HORIZON_MS: f64 = 2000.0;
@@ -28,11 +28,14 @@ pub fn stationary_rates_hz(network: &Network) -> Vec<f64> {
     let mut cells = Vec::new();
     for (index, population) in network.populations.iter().enumerate() {
         match &population.dynamics {
-            Dynamics::Iaf(iaf) => cells.push(Cell::new(index, iaf, stimulus_horizon)),
+            Dynamics::Iaf(iaf) => cells.push(Cell::new(network, index, iaf, stimulus_horizon)),
             Dynamics::PoissonSource(spans) => rates_hz[index] = horizon.mean_hz(spans).min(max_hz),
+            Dynamics::RenewalSource(process) => {
+                rates_hz[index] = horizon.mean_hz(&process.rate_hz).min(max_hz)
+            }
             Dynamics::SpikeSource(trains) => {
-                let spikes = trains.iter().flatten().filter(|&&step| step <= horizon.0).count();
-                rates_hz[index] = max_hz * spikes as f64 / trains.len() as f64 / f64::from(horizon.0);
+                let spikes = trains.steps.iter().flatten().filter(|&&step| step <= horizon.0).count();
+                rates_hz[index] = max_hz * spikes as f64 / trains.steps.len() as f64 / f64::from(horizon.0);
             }
         }
     }
@@ -73,8 +76,24 @@ impl Horizon {
         (steps.start.max(1)..steps.end.min(self.0 + 1)).len() as f64 / f64::from(self.0)
     }
 
-    fn mean_hz(self, spans: &[RateSpan]) -> f64 {
-        spans.iter().map(|span| span.rate_hz * self.share(&span.steps)).sum()
+    fn mean_hz(self, spans: &[Span]) -> f64 {
+        self.mean(spans, |hz| hz.max(0.0))
+    }
+
+    /// The mean of `f` over time and neurons. A sine counts with whole periods.
+    fn mean(self, spans: &[Span], f: impl Fn(f64) -> f64) -> f64 {
+        const PHASES: u32 = 32;
+        let mean = |waveform: &Waveform| match waveform {
+            Waveform::Steady(value) => value.expectation(&f),
+            Waveform::Sine(sine) => {
+                let (offset, amplitude) = (sine.offset.mean(), sine.amplitude.expectation(f64::abs));
+                let at =
+                    |phase| f(offset + amplitude * (2.0 * PI * f64::from(phase) / f64::from(PHASES)).sin());
+                (0..PHASES).map(at).sum::<f64>() / f64::from(PHASES)
+            }
+        };
+        let early = spans.iter().take_while(|span| span.steps.start <= self.0);
+        early.map(|span| mean(&span.waveform) * self.share(&span.steps)).sum()
     }
 }
 
@@ -118,34 +137,52 @@ struct Cell {
 }
 
 impl Cell {
-    fn new(population: usize, iaf: &Iaf, horizon: Horizon) -> Self {
-        let mean = |value: Value| value.expectation(|x| x);
-        let params = &iaf.params;
-        let (c_m_pf, tau_m_ms, e_l_mv) = (mean(params.c_m_pf), mean(params.tau_m_ms), mean(params.e_l_mv));
-        let taus_ms = [params.tau_syn_ex_ms, params.tau_syn_in_ms].map(mean);
+    fn new(network: &Network, population: usize, iaf: &Iaf, horizon: Horizon) -> Self {
+        let params = iaf.params.map(NeuronValue::mean);
+        let (c_m_pf, tau_m_ms, e_l_mv) = (params.c_m_pf, params.tau_m_ms, params.e_l_mv);
+        let taus_ms = [params.tau_syn_ex_ms, params.tau_syn_in_ms];
         let (jumps_mv, filter_ms) = match iaf.shape {
             PscShape::Exp => (taus_ms.map(|tau| tau / c_m_pf), taus_ms[0]),
             PscShape::Alpha => (taus_ms.map(|tau| E * tau / c_m_pf), 2.0 * taus_ms[0]),
             PscShape::Delta { .. } => ([1.0; 2], 0.0),
         };
-        let currents =
-            iaf.currents.iter().map(|current| current.amplitude_pa * horizon.share(&current.steps));
-        let current_pa = mean(params.i_e_pa) + currents.sum::<f64>();
+        let mv_per_pa = tau_m_ms / c_m_pf;
         let mut cell = Self {
             population,
             tau_m_ms,
-            t_ref_ms: mean(params.t_ref_ms),
-            reset_mv: mean(params.v_reset_mv) - e_l_mv,
-            threshold_mv: mean(params.v_th_mv) - e_l_mv,
+            t_ref_ms: params.t_ref_ms,
+            reset_mv: params.v_reset_mv - e_l_mv,
+            threshold_mv: params.v_th_mv - e_l_mv,
             shift: FILTERED_NOISE_SHIFT * (filter_ms / tau_m_ms).sqrt(),
             jumps_mv,
-            external: Input { mean_mv: current_pa * tau_m_ms / c_m_pf, variance_mv2: 0.0 },
+            external: Input { mean_mv: params.i_e_pa * mv_per_pa, variance_mv2: 0.0 },
             recurrent: Vec::new(),
             stride: MAX_STRIDE / 100.0,
             last_error_hz: 0.0,
         };
+        let size = network.populations[population].neurons.len() as f64;
+        let share =
+            |neurons: &Option<View>| neurons.as_ref().map_or(1.0, |view| f64::from(view.size()) / size);
         for drive in &iaf.drives {
-            cell.external += cell.input(&drive.weight) * horizon.mean_hz(&drive.rates);
+            let per_hz = match &drive.weight {
+                NeuronValue::Common(weight) => cell.input(weight),
+                each => cell.input(&Value::Constant(each.mean())),
+            };
+            cell.external += per_hz * (horizon.mean_hz(&drive.rate_hz) * share(&drive.neurons));
+        }
+        for current in &iaf.currents {
+            let variance_pa2 = current.noise.as_ref().map_or(0.0, |noise| {
+                // Half the time over which it is correlated. The membrane passes the more of it, the longer that is.
+                let memory_ms = match noise.process {
+                    NoiseProcess::Held { interval_steps } => network.time_ms(interval_steps) / 2.0,
+                    NoiseProcess::OrnsteinUhlenbeck { tau_ms } => tau_ms,
+                };
+                noise.std_pa.expectation(|std| std * std) * memory_ms / (memory_ms + tau_m_ms)
+                    * horizon.share(&noise.steps)
+            });
+            let mean_mv = horizon.mean(&current.amplitude_pa, |pa| pa) * mv_per_pa;
+            cell.external += Input { mean_mv, variance_mv2: 2.0 * variance_pa2 * mv_per_pa.powi(2) }
+                * share(&current.neurons);
         }
         cell
     }

@@ -26,16 +26,23 @@ const MODELS: &[Advice] = &[
         "is a device of NEST",
         "give the target population \"poisson\" input, or use a poisson_source if targets are to share spikes",
     ),
+    advice(
+        "sinusoidal_poisson_generator",
+        "is a device of NEST",
+        "give \"poisson\" input or a poisson_source a \"sine\" as its rate",
+    ),
+    advice("sinusoidal_gamma_generator gamma_sup_generator", "is a device of NEST", "use a gamma_source"),
+    advice("ppd_sup_generator", "is a device of NEST", "use a refractory_source"),
     advice("spike_generator spike_train_injector", "is a device of NEST", "use a spike_source"),
     advice(
-        "dc_generator step_current_generator",
+        "dc_generator step_current_generator ac_generator noise_generator",
         "is a device of NEST",
         "give the target population \"currents\"",
     ),
     advice(
         "*_generator",
         "is a device of NEST that Ranvier does not have",
-        "input can be \"poisson\", \"currents\", a poisson_source or a spike_source",
+        "input can be \"poisson\", \"currents\", or a population of sources",
     ),
     advice(
         "spike_recorder spike_detector",
@@ -95,6 +102,8 @@ const SOURCE_PARAMS: &[Advice] = &[
         "is the name in NEST",
         "make \"rate\" a table of \"times\" and \"values\"",
     ),
+    advice("gamma_shape", "is the name in NEST", "give a gamma_source an \"order\""),
+    advice("amplitude frequency phase", "belongs inside the rate", "make \"rate\" a table with a \"sine\""),
     advice("origin", "shifts a device of NEST in time", "add it to the times themselves"),
     advice(
         "precise_times allow_offgrid_times",

@@ -6,7 +6,9 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 
 use crate::rule::Candidates;
-use crate::{Digest, NeuronId, Rule, Step, Value};
+use crate::{
+    Current, Digest, Drive, NeuronId, NeuronValue, RenewalProcess, Rule, Span, SpikeTrains, Step, Value,
+};
 
 /// Populations and the projections between them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -52,10 +54,12 @@ pub struct Trace {
 pub enum Dynamics {
     /// Leaky integrate-and-fire neurons.
     Iaf(Box<Iaf>),
-    /// Each neuron fires in a step with probability `rate * dt`. The spans are in order, and do not overlap.
-    PoissonSource(Vec<RateSpan>),
-    /// Each neuron fires at its own ascending steps, all of them 1 or later.
-    SpikeSource(Vec<Vec<Step>>),
+    /// Each neuron fires in a step with probability `rate * dt`.
+    PoissonSource(Vec<Span>),
+    /// Each neuron fires at random intervals.
+    RenewalSource(Box<RenewalProcess>),
+    /// Each neuron fires at its own given steps.
+    SpikeSource(SpikeTrains),
 }
 
 /// NEST's `iaf_psc_*` family, with its input from outside the network.
@@ -63,10 +67,10 @@ pub enum Dynamics {
 pub struct Iaf {
     /// The form of a synaptic current.
     pub shape: PscShape,
-    /// Drawn once for each neuron. Every combination that can be drawn is valid.
-    pub params: IafParams<Value>,
+    /// Every combination that a neuron can have is valid.
+    pub params: IafParams<NeuronValue>,
     /// The membrane potential at time 0.
-    pub initial_v_m_mv: Value,
+    pub initial_v_m_mv: NeuronValue,
     /// Background events, independent for each neuron.
     pub drives: Vec<Drive>,
     /// Added to `i_e_pa` while they last.
@@ -120,33 +124,6 @@ impl<T> IafParams<T> {
             i_e_pa: f(&self.i_e_pa),
         }
     }
-}
-
-/// A Poisson rate that holds for a time.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct RateSpan {
-    /// Events a second, for each neuron.
-    pub rate_hz: f64,
-    /// The steps covered. The step that begins at time 0 is step 1; no end is `Step::MAX`.
-    pub steps: Range<Step>,
-}
-
-/// Poisson background input.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Drive {
-    /// The spans are in order, and do not overlap.
-    pub rates: Vec<RateSpan>,
-    /// Drawn once for each neuron.
-    pub weight: Value,
-}
-
-/// A step current.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Current {
-    /// Its strength.
-    pub amplitude_pa: f64,
-    /// The steps covered, as in [`RateSpan`].
-    pub steps: Range<Step>,
 }
 
 /// The synapses from one population to another.
@@ -291,14 +268,14 @@ impl Network {
 impl Iaf {
     /// How many receptors it has. Excitation and inhibition that decay alike need only one between them.
     pub fn receptors(&self) -> usize {
-        let IafParams { tau_syn_ex_ms, tau_syn_in_ms, .. } = self.params;
-        let decay_alike = matches!(tau_syn_ex_ms, Value::Constant(_)) && tau_syn_ex_ms == tau_syn_in_ms;
+        let IafParams { tau_syn_ex_ms, tau_syn_in_ms, .. } = &self.params;
+        let decay_alike = tau_syn_ex_ms.as_constant().is_some() && tau_syn_ex_ms == tau_syn_in_ms;
         if decay_alike || matches!(self.shape, PscShape::Delta { .. }) { 1 } else { 2 }
     }
 
-    /// Where these weights go. As in NEST, the sign of each weight decides.
-    pub fn receptor_for(&self, weight: &Value) -> Receptor {
-        match weight.extremes() {
+    /// Where weights with these extremes go. As in NEST, the sign of each weight decides.
+    pub fn receptor_for(&self, extremes: (f64, f64)) -> Receptor {
+        match extremes {
             (least, _) if least >= 0.0 || self.receptors() == 1 => Receptor::Index(0),
             (_, most) if most <= 0.0 => Receptor::Index(1),
             _ => Receptor::BySign,
@@ -310,6 +287,11 @@ impl Population {
     /// How many inputs each neuron sums apart from each other. A source has none.
     pub fn receptors(&self) -> usize {
         if let Dynamics::Iaf(iaf) = &self.dynamics { iaf.receptors() } else { 0 }
+    }
+
+    /// The most spikes that one of its neurons can fire in one step.
+    pub fn most_spikes_a_step(&self) -> u32 {
+        if let Dynamics::SpikeSource(trains) = &self.dynamics { trains.most_in_a_step } else { 1 }
     }
 
     /// The steps between the arrival of input and its first effect on the voltage: a current needs one.

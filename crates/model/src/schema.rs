@@ -9,15 +9,21 @@ pub(crate) const MODEL: Keys = &["name", "dt", "populations", "projections", "ra
 pub(crate) const NEURONS: Keys =
     &["name", "size", "model", "params", "record", "initial", "poisson", "currents"];
 pub(crate) const INITIAL: Keys = &["V_m"];
-pub(crate) const DRIVE: Keys = &["rate", "weight", "start", "stop"];
-pub(crate) const SCHEDULE: Keys = &["times", "values"];
-pub(crate) const CURRENT: Keys = &["amplitude", "start", "stop"];
+pub(crate) const DRIVE: Keys = &["rate", "weight", "start", "stop", "neurons"];
+pub(crate) const SCHEDULE: Keys = &["times", "values", "interval"];
+pub(crate) const SINE: Keys = &["offset", "amplitude", "frequency", "phase"];
+pub(crate) const CURRENT: Keys = &["amplitude", "noise", "start", "stop", "neurons"];
+pub(crate) const NOISES: Keys = &["gaussian", "ornstein_uhlenbeck"];
+pub(crate) const GAUSSIAN: Keys = &["std", "interval"];
+pub(crate) const ORNSTEIN_UHLENBECK: Keys = &["std", "tau"];
+pub(crate) const SLICE: Keys = &["start", "stop", "step"];
 pub(crate) const RECORD: Keys = &["spikes", "V_m"];
 pub(crate) const TRACE: Keys = &["neurons", "interval"];
 pub(crate) const PROJECTION: Keys =
     &["source", "target", "rule", "weight", "delay", "allow_autapses", "allow_multapses"];
 
 pub(crate) const DISTRIBUTIONS: Keys = &["uniform", "normal", "lognormal", "exponential", "gamma"];
+pub(crate) const WAVEFORMS: Keys = &["sine", "uniform", "normal", "lognormal", "exponential", "gamma"];
 
 /// The keys of one of the [`DISTRIBUTIONS`].
 pub(crate) fn distribution(name: &str) -> Keys {
@@ -41,8 +47,15 @@ pub(crate) const RULES: Keys = &[
     "list",
 ];
 
-pub(crate) const POPULATION_MODELS: Keys =
-    &["iaf_psc_exp", "iaf_psc_alpha", "iaf_psc_delta", "poisson_source", "spike_source"];
+pub(crate) const POPULATION_MODELS: Keys = &[
+    "iaf_psc_exp",
+    "iaf_psc_alpha",
+    "iaf_psc_delta",
+    "poisson_source",
+    "gamma_source",
+    "refractory_source",
+    "spike_source",
+];
 
 /// The `params` of one of the [`POPULATION_MODELS`].
 pub(crate) fn params(model: &str) -> Keys {
@@ -54,6 +67,8 @@ pub(crate) fn params(model: &str) -> Keys {
         "iaf_psc_alpha" => iaf_and!("tau_syn_ex", "tau_syn_in", "V_min"),
         "iaf_psc_delta" => iaf_and!("V_min", "refractory_input"),
         "poisson_source" => &["rate", "start", "stop"],
+        "gamma_source" => &["rate", "order", "start", "stop"],
+        "refractory_source" => &["rate", "dead_time", "start", "stop"],
         "spike_source" => &["times"],
         _ => &[],
     }
@@ -75,6 +90,8 @@ pub(crate) fn keys_at(path: &[&str], model: &str) -> Keys {
         ["populations", "record"] => RECORD,
         ["populations", "record", "V_m"] => TRACE,
         ["projections"] => PROJECTION,
+        [.., "sine"] => SINE,
+        [.., "neurons"] => SLICE,
         [.., name] => distribution(name),
     }
 }

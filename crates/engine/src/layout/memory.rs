@@ -64,6 +64,7 @@ pub fn bytes(network: &Network, layout: &Layout, config: &Config) -> f64 {
         let population = &network.populations[population];
         // A thread that waits prepares the next steps of all its blocks.
         Neurons::bytes(population, block.len())
+            + Neurons::input_bytes(population, network.dt_ms, block)
             + 2 * SumsPool::bytes_each(block.len(), population.receptors())
     });
     let inputs = each_input(layout).map(|(spec, block)| {

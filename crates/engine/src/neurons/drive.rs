@@ -4,11 +4,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use fearless_simd::prelude::*;
-use ranvier_model::{Receptor, Step, Value};
+use ranvier_model::{Receptor, Step};
 
 use super::keys::PopulationKeys;
 use super::state::{Column, STRIP};
 use super::stimulus::Stimulus;
+use super::values::{Members, Values};
 use crate::random::{Alias, Key, Pmf, Purpose, Words};
 use crate::simd::LANES;
 
@@ -30,19 +31,14 @@ struct ActiveDrive {
     key: Key,
     rate_hz: f64,
     counts: Alias,
-    weights: DriveWeights,
+    weights: Values,
     receptor: Receptor,
-}
-
-enum DriveWeights {
-    Shared(f64),
-    ByNeuron(Vec<f64>),
 }
 
 impl ActiveDrive {
     /// The receptor that it goes to, if all neurons have the same weight.
     fn only_receptor(&self) -> Option<usize> {
-        let DriveWeights::Shared(weight) = self.weights else { return None };
+        let Values::Shared(weight) = self.weights else { return None };
         Some(self.receptor.index(weight < 0.0))
     }
 }
@@ -69,23 +65,15 @@ impl DriveSampler {
                 Some(drive) => ActiveDrive { rate_hz, counts: counts(), ..drive },
                 None => {
                     let keys = self.keys.child(Purpose::Drive, index);
-                    let (weight, receptor) = self.stimulus.drives[index];
-                    let weights = self.weights(keys.fixed.child(Purpose::Parameter, 0), weight);
+                    let (ref weight, receptor) = self.stimulus.drives[index];
+                    let weights =
+                        Members::all(&self.neurons).draw(weight, keys.fixed.child(Purpose::Parameter, 0));
                     ActiveDrive { index, key: keys.noise, rate_hz, counts: counts(), weights, receptor }
                 }
             };
             self.active.push(drive);
         }
         segment.current_pa
-    }
-
-    fn weights(&self, key: Key, weight: Value) -> DriveWeights {
-        match weight {
-            Value::Constant(weight) => DriveWeights::Shared(weight),
-            _ => DriveWeights::ByNeuron(
-                self.neurons.clone().map(|neuron| weight.quantile(key.uniform(neuron))).collect(),
-            ),
-        }
     }
 
     /// Sets each receptor's `inputs` to what arrives in `step` at a `strip` of the neurons.
@@ -110,14 +98,14 @@ impl DriveSampler {
             let counts = words.draw(simd, drive.key, self.neurons.start + strip.start as u32, len, step);
             drive.counts.draw(simd, 0, counts);
             match &drive.weights {
-                &DriveWeights::Shared(weight) => {
+                &Values::Shared(weight) => {
                     for (input, &count) in inputs[drive.receptor.index(weight < 0.0)].iter_mut().zip(&*counts)
                     {
                         *input =
                             if nth == 0 { 0.0 } else { *input } + f64::from(count.cast_signed()) * weight;
                     }
                 }
-                DriveWeights::ByNeuron(weights) => {
+                Values::Each(weights) => {
                     for (at, (&weight, &count)) in weights[strip.clone()].iter().zip(&*counts).enumerate() {
                         inputs[drive.receptor.index(weight < 0.0)][at] += f64::from(count) * weight;
                     }

@@ -7,11 +7,12 @@
 use std::ops::Range;
 
 use fearless_simd::{Level, dispatch};
-use ranvier_model::{Iaf, Network, PscShape, Step, Value};
+use ranvier_model::{Iaf, Network, NeuronValue, PscShape, Step};
 
 use super::model::{Input, NeuronModel};
 use super::propagators::{Propagators, Synaptic};
 use super::state::{Column, STRIP, Strip};
+use super::values;
 use crate::random::{Key, Purpose};
 use crate::simd::LANES;
 
@@ -27,7 +28,7 @@ pub struct IafNeurons {
     first: u32,
     shape: PscShape,
     variables: usize,
-    initial_v_m_mv: Value,
+    initial_v_m_mv: NeuronValue,
     /// One for all neurons, or one for each.
     propagators: Vec<Propagators>,
 }
@@ -38,7 +39,7 @@ impl IafNeurons {
         let propagators_of = |neuron| {
             let mut keys = (0..).map(|index| key.child(Purpose::Parameter, index));
             let params =
-                iaf.params.map(|value| keys.next().map_or(0.0, |key| value.quantile(key.uniform(neuron))));
+                iaf.params.map(|value| keys.next().map_or(0.0, |key| values::draw(value, key, neuron)));
             Propagators::new(network, &params)
         };
         let distinct = if Self::are_alike(iaf) { 1 } else { neurons.len() };
@@ -48,7 +49,7 @@ impl IafNeurons {
             first: neurons.start,
             shape: iaf.shape,
             variables: Self::variables_of(iaf),
-            initial_v_m_mv: iaf.initial_v_m_mv,
+            initial_v_m_mv: iaf.initial_v_m_mv.clone(),
             propagators: neurons.take(distinct).map(propagators_of).collect(),
         }
     }
@@ -68,8 +69,31 @@ impl IafNeurons {
 
     fn are_alike(iaf: &Iaf) -> bool {
         let mut all_constant = true;
-        iaf.params.map(|value| all_constant &= matches!(value, Value::Constant(_)));
+        iaf.params.map(|value| all_constant &= value.as_constant().is_some());
         all_constant
+    }
+
+    /// `current_pa` gives the injected current of the neuron at a place in the strip.
+    #[inline]
+    fn step_with(
+        &self,
+        current_pa: impl Fn(usize) -> f64,
+        neurons: Range<usize>,
+        state: Strip,
+        input: &Input,
+        fired: &mut Vec<u32>,
+    ) {
+        dispatch!(self.level, _simd => match &self.propagators[..] {
+            &[shared] => {
+                // The spare places of the last vector are stepped too, which saves a scalar loop.
+                let len = neurons.len().next_multiple_of(LANES);
+                Kernel { of: |_| &shared, current_pa, neurons, len, input }.step(self.shape, state, fired);
+            }
+            each => {
+                let (own, len) = (&each[neurons.clone()], neurons.len());
+                Kernel { of: |at| &own[at], current_pa, neurons, len, input }.step(self.shape, state, fired);
+            }
+        });
     }
 
     fn rest_mv(&self, neuron: usize) -> f64 {
@@ -86,22 +110,16 @@ impl NeuronModel for IafNeurons {
         let key = self.key.child(Purpose::Parameter, INITIAL_V_M);
         for (voltage, neuron) in state.variables[0].iter_mut().zip(neurons) {
             *voltage =
-                self.initial_v_m_mv.quantile(key.uniform(self.first + neuron as u32)) - self.rest_mv(neuron);
+                values::draw(&self.initial_v_m_mv, key, self.first + neuron as u32) - self.rest_mv(neuron);
         }
     }
 
     fn step(&self, neurons: Range<usize>, state: Strip, input: &Input, fired: &mut Vec<u32>) {
-        dispatch!(self.level, _simd => match &self.propagators[..] {
-            &[shared] => {
-                // The spare places of the last vector are stepped too, which saves a scalar loop.
-                let len = neurons.len().next_multiple_of(LANES);
-                Kernel { of: |_| &shared, neurons, len, input }.step(self.shape, state, fired);
-            }
-            each => {
-                let own = &each[neurons.clone()];
-                Kernel { of: |at| &own[at], neurons, len: own.len(), input }.step(self.shape, state, fired);
-            }
-        });
+        let common_pa = input.current_pa;
+        match input.own_currents_pa {
+            None => self.step_with(move |_| common_pa, neurons, state, input, fired),
+            Some(own_pa) => self.step_with(move |at| common_pa + own_pa[at], neurons, state, input, fired),
+        }
     }
 
     fn v_m_mv(&self, neuron: usize, variable: &dyn Fn(usize) -> f64) -> Option<f64> {
@@ -110,15 +128,17 @@ impl NeuronModel for IafNeurons {
 }
 
 /// One step of one strip. Its loops are plain enough for the compiler to vectorise.
-struct Kernel<'a, F> {
+struct Kernel<'a, F, C> {
     /// Gives the propagators of the neuron at a place in the strip.
     of: F,
+    /// Gives its injected current.
+    current_pa: C,
     neurons: Range<usize>,
     len: usize,
     input: &'a Input<'a>,
 }
 
-impl<'a, F: Fn(usize) -> &'a Propagators> Kernel<'a, F> {
+impl<'a, F: Fn(usize) -> &'a Propagators, C: Fn(usize) -> f64> Kernel<'a, F, C> {
     #[inline(always)]
     fn step(&self, shape: PscShape, state: Strip, fired: &mut Vec<u32>) {
         let Strip { variables: [voltages, synaptic @ ..], refractory_through } = state else { return };
@@ -192,10 +212,10 @@ impl<'a, F: Fn(usize) -> &'a Propagators> Kernel<'a, F> {
         refractory_through: &Column<Step>,
         mut synaptic_mv: impl FnMut(usize, &Propagators) -> f64,
     ) -> bool {
-        let Input { step, current_pa, .. } = *self.input;
+        let step = self.input.step;
         let mut crossed = false;
         for at in 0..self.len.min(STRIP) {
-            let own = (self.of)(at);
+            let (own, current_pa) = ((self.of)(at), (self.current_pa)(at));
             let moved =
                 voltages[at] * own.leak + synaptic_mv(at, own) + (own.steady_pa + current_pa) * own.mv_per_pa;
             let moved = if moved < own.floor_mv { own.floor_mv } else { moved };

@@ -10,13 +10,14 @@ pub struct PopulationKeys {
     pub fixed: Key,
     /// For what is drawn as time passes, anew in each trial.
     pub noise: Key,
+    pub trial: u32,
 }
 
 impl PopulationKeys {
     pub fn new(Seeds { seed, trial }: Seeds, population: usize) -> Self {
         let fixed = Key::root(seed).child(Purpose::Population, population as u32);
         // Trial 0 has the numbers that runs had before there were trials.
-        Self { fixed, noise: if trial == 0 { fixed } else { fixed.child(Purpose::Trial, trial) } }
+        Self { fixed, noise: if trial == 0 { fixed } else { fixed.child(Purpose::Trial, trial) }, trial }
     }
 
     /// The keys of the population's `index`th thing of a kind, such as a drive.
@@ -24,6 +25,7 @@ impl PopulationKeys {
         Self {
             fixed: self.fixed.child(purpose, index as u32),
             noise: self.noise.child(purpose, index as u32),
+            trial: self.trial,
         }
     }
 }

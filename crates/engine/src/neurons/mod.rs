@@ -4,24 +4,35 @@ mod drive;
 mod iaf;
 mod keys;
 mod model;
+mod noise;
 mod propagators;
+mod renewal;
+mod signal;
 mod sources;
 mod state;
 mod stimulus;
+mod values;
+mod varying;
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use fearless_simd::{Level, dispatch};
-use ranvier_model::{Dynamics, Network, NeuronId, NeuronStates, Population, Sample, Seeds, Spike, Step};
+use ranvier_model::{
+    Dynamics, Network, NeuronId, NeuronStates, Population, Sample, Seeds, Span, Spike, Step,
+};
 
 use self::drive::DriveSampler;
 use self::iaf::IafNeurons;
 use self::keys::PopulationKeys;
 use self::model::{Input, NeuronModel};
-use self::sources::{PoissonSource, SpikeSource};
+use self::renewal::RenewalSource;
+use self::signal::Signal;
+use self::sources::{PoissonSource, SourceRates, SpikeSource};
 use self::state::{Column, STRIP, State};
 use self::stimulus::Stimulus;
+use self::values::Members;
+use self::varying::VaryingInput;
 use crate::BuildError;
 use crate::hints::Prefetcher;
 use crate::random::{Key, Purpose, Words};
@@ -38,6 +49,7 @@ pub struct Neurons {
     model: Box<dyn NeuronModel>,
     state: State,
     drive: Option<DriveSampler>,
+    varying: Option<Box<VaryingInput>>,
     receptors: usize,
     traced: Vec<NeuronId>,
     trace_interval: Step,
@@ -69,27 +81,38 @@ impl Neurons {
         let local =
             |ids: &Range<NeuronId>| ids.start - population.neurons.start..ids.end - population.neurons.start;
         let make = |ids, model, drive| Self::new(level, population, ids, model, drive);
+        let firing_keys = keys.child(Purpose::Firing, 0);
+        let sources = |rate_hz: &[Span], source: &dyn Fn(&Members, SourceRates) -> Box<dyn NeuronModel>| {
+            let spans = Arc::<[Span]>::from(rate_hz);
+            let neurons = blocks.iter().map(|ids| {
+                let members = Members::all(&local(ids));
+                let signal = Signal::new(Arc::clone(&spans), members.clone(), firing_keys.fixed, dt_ms);
+                Self::new(level, population, ids, source(&members, SourceRates::new(signal, dt_ms)), None)
+            });
+            neurons.collect()
+        };
         match &population.dynamics {
             Dynamics::Iaf(iaf) => {
-                let stimulus = Arc::new(Stimulus::new(iaf));
-                let neurons = blocks.iter().map(|ids| {
+                let stimulus = Arc::new(Stimulus::new(&iaf.drives, &iaf.currents));
+                let local_blocks: Vec<_> = blocks.iter().map(local).collect();
+                let varying =
+                    VaryingInput::build(level, keys, dt_ms, &iaf.drives, &iaf.currents, &local_blocks);
+                let neurons = blocks.iter().zip(varying).map(|(ids, varying)| {
                     let drive = DriveSampler::new(Arc::clone(&stimulus), keys, dt_ms, local(ids));
-                    make(
-                        ids,
-                        Box::new(IafNeurons::new(level, network, keys.fixed, iaf, local(ids))),
-                        Some(drive),
-                    )
+                    let model = Box::new(IafNeurons::new(level, network, keys.fixed, iaf, local(ids)));
+                    Self { varying: varying.map(Box::new), ..make(ids, model, Some(drive)) }
                 });
                 neurons.collect()
             }
-            Dynamics::PoissonSource(rates) => {
-                let (key, rates) = (keys.noise.child(Purpose::Firing, 0), Arc::from(&rates[..]));
-                let source = |first| PoissonSource { level, key, first, rates: Arc::clone(&rates), dt_ms };
-                blocks.iter().map(|ids| make(ids, Box::new(source(local(ids).start)), None)).collect()
-            }
+            Dynamics::PoissonSource(rate_hz) => sources(rate_hz, &|members, rates| {
+                Box::new(PoissonSource { level, key: firing_keys.noise, first: members.first_index, rates })
+            }),
+            Dynamics::RenewalSource(process) => sources(&process.rate_hz, &|members, rates| {
+                RenewalSource::build(level, network, firing_keys, &process.intervals, members, rates)
+            }),
             Dynamics::SpikeSource(trains) => {
                 let source = |neurons: Range<u32>| {
-                    SpikeSource::new(&trains[neurons.start as usize..neurons.end as usize])
+                    SpikeSource::new(&trains.steps[neurons.start as usize..neurons.end as usize])
                 };
                 blocks.iter().map(|ids| make(ids, Box::new(source(local(ids))), None)).collect()
             }
@@ -112,6 +135,7 @@ impl Neurons {
             model,
             state,
             drive,
+            varying: None,
             receptors: population.receptors(),
             traced: traced.copied().filter(|neuron| ids.contains(neuron)).collect(),
             trace_interval: population.trace.as_ref().map_or(Step::MAX, |trace| trace.interval_steps),
@@ -122,9 +146,29 @@ impl Neurons {
 
     /// The memory that a block of this many neurons takes.
     pub fn bytes(population: &Population, neurons: usize) -> usize {
-        let Dynamics::Iaf(iaf) = &population.dynamics else { return 0 };
-        neurons.next_multiple_of(STRIP) * State::record_bytes(IafNeurons::variables_of(iaf))
-            + neurons * IafNeurons::parameter_bytes(iaf)
+        let (variables, parameter_bytes) = match &population.dynamics {
+            Dynamics::Iaf(iaf) => (IafNeurons::variables_of(iaf), IafNeurons::parameter_bytes(iaf)),
+            Dynamics::RenewalSource(process) => {
+                (RenewalSource::variables_of(&process.intervals), size_of::<f64>())
+            }
+            Dynamics::PoissonSource(_) | Dynamics::SpikeSource(_) => (0, 0),
+        };
+        neurons.next_multiple_of(STRIP) * State::record_bytes(variables) + neurons * parameter_bytes
+    }
+
+    /// The memory for the rates and currents of the block with these `ids`.
+    pub fn input_bytes(population: &Population, dt_ms: f64, ids: &Range<NeuronId>) -> usize {
+        let block = ids.start - population.neurons.start..ids.end - population.neurons.start;
+        let of_source = |rate_hz: &[Span]| match rate_hz.iter().all(|span| span.as_constant().is_some()) {
+            true => 0,
+            false => block.len() * Signal::bytes_each(rate_hz),
+        };
+        match &population.dynamics {
+            Dynamics::Iaf(iaf) => VaryingInput::bytes(dt_ms, &iaf.drives, &iaf.currents, &block),
+            Dynamics::PoissonSource(rate_hz) => of_source(rate_hz),
+            Dynamics::RenewalSource(process) => of_source(&process.rate_hz),
+            Dynamics::SpikeSource(_) => 0,
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -152,6 +196,7 @@ impl Neurons {
             &mut columns[..self.receptors]
         });
         let current_pa = self.drive.as_mut().map_or(0.0, |sampler| sampler.enter(step));
+        self.varying.iter_mut().for_each(|varying| varying.enter(step));
         let lines = match prefetcher.lines_left() {
             0 => 0,
             left => left.div_ceil(2 * self.ids.len().div_ceil(STRIP)) + 4,
@@ -170,7 +215,11 @@ impl Neurons {
                 }
             });
             prefetcher.fetch(lines);
-            let input = Input { step, current_pa, synaptic, drive };
+            let own_currents_pa = self.varying.as_ref().and_then(|varying| {
+                varying.add_drives(&strip, step, words, drive);
+                varying.currents_pa(&strip)
+            });
+            let input = Input { step, current_pa, own_currents_pa, synaptic, drive };
             self.model.step(strip.clone(), self.state.strip(strip.start), &input, fired);
         }
         self.spikes.extend(fired.drain(..).map(|at| Spike { step, neuron: self.ids.start + at }));

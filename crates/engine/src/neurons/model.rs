@@ -31,8 +31,10 @@ pub trait NeuronModel: Send {
 /// What reaches a strip of neurons in one step.
 pub struct Input<'a> {
     pub step: Step,
-    /// The sum of the step currents that are on.
+    /// The injected current that all neurons have in common.
     pub current_pa: f64,
+    /// What each neuron has on top of that, unless that is 0 for all.
+    pub own_currents_pa: Option<&'a Column<f64>>,
     /// For each receptor, the weights of the spikes that arrived `Population::input_lag_steps` ago.
     pub synaptic: &'a [Column<f64>],
     /// For each receptor, the weights of the Poisson drive's events in this very step.

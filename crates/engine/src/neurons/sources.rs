@@ -1,14 +1,45 @@
 //! Neurons that take no input and have no state: they fire by chance, or at given times.
 
+use std::cell::RefCell;
 use std::ops::Range;
-use std::sync::Arc;
 
 use fearless_simd::{Level, dispatch};
-use ranvier_model::{RateSpan, Spike, Step};
+use ranvier_model::{Spike, Step};
 
 use super::model::{Input, NeuronModel};
+use super::signal::Signal;
 use super::state::{STRIP, Strip};
+use super::values::Values;
 use crate::random::{Key, Words};
+
+/// The rates of a block of sources.
+pub struct SourceRates {
+    /// A model is never borrowed mutably, so that it cannot hide state. This is only a cache.
+    signal: RefCell<Signal>,
+    dt_ms: f64,
+}
+
+impl SourceRates {
+    pub fn new(signal: Signal, dt_ms: f64) -> Self {
+        Self { signal: signal.into(), dt_ms }
+    }
+
+    /// Shows the rates in Hz of the whole block in `step`, unless they are all 0. Where a sine dips below 0, so do they.
+    /// The block's strips have to ask in order, and `neurons` are those of the strip that asks.
+    pub fn with(&self, neurons: &Range<usize>, step: Step, show: impl FnOnce(&Values)) {
+        let mut signal = self.signal.borrow_mut();
+        if neurons.start == 0 {
+            signal.enter(step);
+        }
+        signal.values().map(show);
+    }
+
+    /// The mean number of spikes in a step.
+    #[inline(always)]
+    pub fn spikes_a_step(&self, rate_hz: f64) -> f64 {
+        rate_hz.max(0.0) * self.dt_ms / 1000.0
+    }
+}
 
 /// Each neuron fires in a step with probability `rate * dt`.
 pub struct PoissonSource {
@@ -16,8 +47,7 @@ pub struct PoissonSource {
     pub key: Key,
     /// The model's first neuron, counted from the start of the population.
     pub first: u32,
-    pub rates: Arc<[RateSpan]>,
-    pub dt_ms: f64,
+    pub rates: SourceRates,
 }
 
 impl NeuronModel for PoissonSource {
@@ -26,20 +56,31 @@ impl NeuronModel for PoissonSource {
     }
 
     fn step(&self, neurons: Range<usize>, _: Strip, input: &Input, fired: &mut Vec<u32>) {
-        let next = self.rates.get(self.rates.partition_point(|span| span.steps.end <= input.step));
-        let Some(span) = next.filter(|span| span.steps.start <= input.step) else { return };
-        let threshold = (span.rate_hz * self.dt_ms / 1000.0 * (1u64 << 32) as f64).round() as u64;
-        let mut words = Words::<{ STRIP + Key::FILL }>::default();
-        dispatch!(self.level, simd => {
+        let threshold = |rate_hz: f64| self.rates.spikes_a_step(rate_hz) * (1u64 << 32) as f64;
+        self.rates.with(&neurons, input.step, |rates_hz| dispatch!(self.level, simd => {
+            let mut words = Words::<{ STRIP + Key::FILL }>::default();
             let words = words.draw(simd, self.key, self.first + neurons.start as u32, neurons.len(), input.step);
-            for (first, words) in (neurons.start as u32..).step_by(32).zip(words[..neurons.len()].chunks(32)) {
-                let least = words.iter().fold(u32::MAX, |least, &word| least.min(word));
-                if u64::from(least) < threshold {
-                    let firing = (first..).zip(words).filter(|(_, word)| u64::from(**word) < threshold);
-                    fired.extend(firing.map(|(neuron, _)| neuron));
+            let chunks = (neurons.start as u32..).step_by(32).zip(words[..neurons.len()].chunks(32));
+            match rates_hz {
+                &Values::Shared(rate_hz) => {
+                    let threshold = threshold(rate_hz).round() as u64;
+                    for (first, words) in chunks {
+                        let least = words.iter().fold(u32::MAX, |least, &word| least.min(word));
+                        if u64::from(least) < threshold {
+                            let firing = (first..).zip(words).filter(|(_, word)| u64::from(**word) < threshold);
+                            fired.extend(firing.map(|(neuron, _)| neuron));
+                        }
+                    }
                 }
+                // The half stands for the rounding above, so a neuron fires alike whatever the rates of the others.
+                Values::Each(rates_hz) => for (first, words) in chunks {
+                    let fires = words.iter().zip(&rates_hz[first as usize..]).map(|(&word, &hz)| f64::from(word) + 0.5 <= threshold(hz));
+                    if fires.clone().fold(false, |any, fires| any | fires) {
+                        fired.extend((first..).zip(fires).filter(|(_, fires)| *fires).map(|(neuron, _)| neuron));
+                    }
+                },
             }
-        });
+        }));
     }
 }
 

@@ -29,6 +29,9 @@ pub enum Purpose {
     Replacement = 16,
     Member = 17,
     Trial = 32,
+    Current = 33,
+    Waveform = 34,
+    Interval = 35,
 }
 
 /// What Threefry asks of a number, or of a row of numbers.

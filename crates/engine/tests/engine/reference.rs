@@ -6,7 +6,10 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use proptest::prelude::*;
-use ranvier_model::{Dynamics, Iaf, Network, PscShape, Spike, Step, Trace, Value, arbitrary};
+use ranvier_model::{
+    Current, Dynamics, Iaf, IafParams, Network, NeuronValue, PscShape, Spike, Step, Trace, Waveform,
+    arbitrary,
+};
 
 use crate::ensemble::{assert_same_spikes, run_alone};
 use crate::specimen::{dense_specimen, specimen};
@@ -33,13 +36,30 @@ fn propagator(rates: &Matrix, dt: f64) -> Matrix {
     (0..3).fold((1..20).rev().fold([[0.0; 6]; 6], horner), |part, _| product(&part, &part))
 }
 
-fn median(value: Value) -> f64 {
-    value.quantile(0.5)
+/// The number of the neuron at this position, once all distributions have been replaced.
+fn own(value: &NeuronValue, position: u32) -> f64 {
+    value.of(position).quantile(0.5)
+}
+
+/// What a current gives in `step` to the neuron with this index.
+fn injected_pa(current: &Current, index: u32, step: Step, dt_ms: f64) -> Option<f64> {
+    let at = current.neurons.as_ref().map_or(Some(index), |view| view.position(index))?;
+    Some(match &current.amplitude_pa.iter().find(|span| span.steps.contains(&step))?.waveform {
+        Waveform::Steady(pa) => own(pa, at),
+        Waveform::Sine(sine) => {
+            let turns = own(&sine.frequency_hz, at) * f64::from(step - 1) * dt_ms / 1000.0;
+            let angle = (360.0 * turns + own(&sine.phase_degrees, at)).to_radians();
+            own(&sine.offset, at) + own(&sine.amplitude, at) * angle.sin()
+        }
+    })
 }
 
 #[derive(Clone)]
 struct Neuron<'a> {
     iaf: &'a Iaf,
+    index: u32,
+    params: IafParams<f64>,
+    dt_ms: f64,
     propagator: Matrix,
     state: [f64; 6],
     refractory_steps: Step,
@@ -50,21 +70,24 @@ struct Neuron<'a> {
 }
 
 impl<'a> Neuron<'a> {
-    fn new(network: &Network, iaf: &'a Iaf) -> Self {
-        let (params, mut rates) = (&iaf.params, [[0.0; 6]; 6]);
-        rates[V][V] = -1.0 / median(params.tau_m_ms);
-        rates[V][INJECTED] = 1.0 / median(params.c_m_pf);
+    fn new(network: &Network, iaf: &'a Iaf, index: u32) -> Self {
+        let (params, mut rates) = (iaf.params.map(|value| own(value, index)), [[0.0; 6]; 6]);
+        rates[V][V] = -1.0 / params.tau_m_ms;
+        rates[V][INJECTED] = 1.0 / params.c_m_pf;
         for (current, tau) in CURRENTS.into_iter().zip([params.tau_syn_ex_ms, params.tau_syn_in_ms]) {
-            rates[V][current] = 1.0 / median(params.c_m_pf);
-            rates[current][current] = -1.0 / median(tau);
-            rates[current][current + 1] = std::f64::consts::E / median(tau);
-            rates[current + 1][current + 1] = -1.0 / median(tau);
+            rates[V][current] = 1.0 / params.c_m_pf;
+            rates[current][current] = -1.0 / tau;
+            rates[current][current + 1] = std::f64::consts::E / tau;
+            rates[current + 1][current + 1] = -1.0 / tau;
         }
         Self {
             iaf,
+            index,
+            params,
+            dt_ms: network.dt_ms,
             propagator: propagator(&rates, network.dt_ms),
-            state: [median(iaf.initial_v_m_mv) - median(params.e_l_mv), 0.0, 0.0, 0.0, 0.0, 0.0],
-            refractory_steps: network.ceil_to_steps(median(params.t_ref_ms)),
+            state: [own(&iaf.initial_v_m_mv, index) - params.e_l_mv, 0.0, 0.0, 0.0, 0.0, 0.0],
+            refractory_steps: network.ceil_to_steps(params.t_ref_ms),
             steps_to_wait: 0,
             held_mv: 0.0,
             allowed_error_mv: 1e-9,
@@ -72,15 +95,16 @@ impl<'a> Neuron<'a> {
     }
 
     fn v_m_mv(&self) -> f64 {
-        self.state[V] + median(self.iaf.params.e_l_mv)
+        self.state[V] + self.params.e_l_mv
     }
 
     /// Takes a step in which this excitation and inhibition arrive, and says whether the neuron fires.
     fn step(&mut self, step: Step, input: [f64; 2]) -> bool {
-        let (params, before) = (&self.iaf.params, self.state[V]);
-        let above_rest = |mv: Value| median(mv) - median(params.e_l_mv);
-        let currents = self.iaf.currents.iter().filter(|current| current.steps.contains(&step));
-        self.state[INJECTED] = median(params.i_e_pa) + currents.map(|it| it.amplitude_pa).sum::<f64>();
+        let (params, before) = (self.params, self.state[V]);
+        let above_rest = |mv: f64| mv - params.e_l_mv;
+        let currents =
+            self.iaf.currents.iter().filter_map(|it| injected_pa(it, self.index, step, self.dt_ms));
+        self.state[INJECTED] = params.i_e_pa + currents.sum::<f64>();
         self.state = self.propagator.map(|row| row.iter().zip(self.state).map(|(a, x)| a * x).sum());
         for (current, input) in CURRENTS.into_iter().zip(input) {
             self.allowed_error_mv += 1e-14 * input.abs();
@@ -110,11 +134,24 @@ impl<'a> Neuron<'a> {
 fn without_hidden_draws(mut network: Network) -> Network {
     for population in &mut network.populations {
         let Dynamics::Iaf(iaf) = &mut population.dynamics else { continue };
-        let Iaf { params: p, initial_v_m_mv, drives, .. } = &mut **iaf;
+        let Iaf { params: p, initial_v_m_mv, drives, currents, .. } = &mut **iaf;
         let times = [&mut p.tau_m_ms, &mut p.tau_syn_ex_ms, &mut p.tau_syn_in_ms, &mut p.t_ref_ms];
         let voltages = [&mut p.e_l_mv, &mut p.v_reset_mv, &mut p.v_th_mv, &mut p.v_min_mv, initial_v_m_mv];
-        for value in times.into_iter().chain(voltages).chain([&mut p.c_m_pf, &mut p.i_e_pa]) {
-            *value = Value::Constant(median(*value));
+        let mut values =
+            Vec::from_iter(times.into_iter().chain(voltages).chain([&mut p.c_m_pf, &mut p.i_e_pa]));
+        for current in currents {
+            current.noise = None;
+            for span in &mut current.amplitude_pa {
+                match &mut span.waveform {
+                    Waveform::Steady(pa) => values.push(pa),
+                    Waveform::Sine(it) => {
+                        values.extend([&mut it.offset, &mut it.amplitude, &mut it.phase_degrees])
+                    }
+                }
+            }
+        }
+        for value in values.into_iter().filter(|value| matches!(value, NeuronValue::Common(_))) {
+            *value = NeuronValue::constant(own(value, 0));
         }
         drives.clear();
         let neurons = population.neurons.clone().step_by(37).collect();
@@ -130,12 +167,9 @@ fn assert_matches_reference(network: Network, seed: u64, steps: Step) -> usize {
     let mut outgoing = vec![Vec::new(); network.neuron_count() as usize];
     synapses(&network, seed).into_iter().for_each(|synapse| outgoing[synapse.source as usize].push(synapse));
     let populations = network.populations.iter().flat_map(|population| {
-        let neuron = if let Dynamics::Iaf(iaf) = &population.dynamics {
-            Some(Neuron::new(&network, iaf))
-        } else {
-            None
-        };
-        std::iter::repeat_n(neuron, population.neurons.len())
+        let iaf = if let Dynamics::Iaf(iaf) = &population.dynamics { Some(iaf) } else { None };
+        let network = &network;
+        (0..population.neurons.len() as u32).map(move |index| Some(Neuron::new(network, iaf?, index)))
     });
     let mut neurons: Vec<Option<Neuron>> = populations.collect();
 
@@ -148,10 +182,13 @@ fn assert_matches_reference(network: Network, seed: u64, steps: Step) -> usize {
         }
         for (neuron, (state, input)) in (0..).zip(neurons.iter_mut().zip(inputs)) {
             let spike = Spike { step, neuron };
-            if state
-                .as_mut()
-                .map_or_else(|| engine.spikes.binary_search(&spike).is_ok(), |it| it.step(step, input))
-            {
+            let given = || {
+                engine.spikes[engine.spikes.partition_point(|it| *it < spike)..]
+                    .iter()
+                    .take_while(|it| **it == spike)
+                    .count()
+            };
+            for _ in 0..state.as_mut().map_or_else(given, |it| it.step(step, input).into()) {
                 spikes.push(spike);
                 for synapse in &outgoing[neuron as usize] {
                     arriving
@@ -185,7 +222,7 @@ fn a_large_network_matches_the_reference() {
     let folder = tempfile::tempdir().unwrap();
     let mut network = Arc::unwrap_or_clone(specimen(folder.path()));
     if let Dynamics::Iaf(iaf) = &mut network.populations[0].dynamics {
-        iaf.params.i_e_pa = Value::Constant(390.0);
+        iaf.params.i_e_pa = NeuronValue::constant(390.0);
     }
     assert!(assert_matches_reference(network, 1, 700) > 20_000);
 }

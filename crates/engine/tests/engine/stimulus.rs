@@ -71,6 +71,19 @@ fn a_fork_changes_currents_at_the_very_step() {
 }
 
 #[test]
+fn a_fork_adds_noise_and_sines_as_if_they_had_been_there() {
+    let of = |start: u32, stop: u32| {
+        let currents = json!([
+            {"amplitude": 90},
+            {"noise": {"ornstein_uhlenbeck": {"std": 100, "tau": 5}}, "start": start, "stop": stop},
+            {"amplitude": {"sine": {"amplitude": 50, "frequency": 33}}, "neurons": [3, 4, 9], "start": start, "stop": stop},
+        ]);
+        [json!({"currents": currents}), poisson_source(json!(50))]
+    };
+    assert_fork_equals_straight_run(of(0, 0), of(0, 200), of(100, 200));
+}
+
+#[test]
 fn a_fork_changes_sources_at_the_very_step() {
     let steady = || json!({"currents": [{"amplitude": 100}]});
     let of = |rate| [steady(), poisson_source(rate)];

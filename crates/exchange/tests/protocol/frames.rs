@@ -72,6 +72,18 @@ fn a_batch_goes_at_its_period_in_the_documented_bytes() {
 }
 
 #[test]
+fn spikes_of_one_neuron_in_one_step_all_arrive() {
+    let fired = spikes(&[(11, 5), (11, 5), (11, 5), (11, 6), (12, 6), (12, 6)]);
+    let (mut sender, mut relay) = (exchange(vec![], vec![outbound(1, 3)]), relay());
+    sender.publish(START, &[]);
+    sent(&mut sender);
+    sender.publish(12, &fired);
+    let frames = sent(&mut sender);
+    relay.handle(0, &frames[0]).unwrap();
+    assert_eq!((heard(&mut relay), sent(&mut relay)), (fired, frames));
+}
+
+#[test]
 fn no_step_is_allowed_before_every_tail_has_come() {
     let mut sender = exchange(vec![], vec![outbound(1, 7), outbound(1, 3)]);
     let mut receiver = exchange(vec![inbound(0, 3), inbound(0, 7), inbound(5, 3)], vec![]);

@@ -2,8 +2,11 @@
 
 mod population;
 mod projection;
+mod signal;
+mod stimulus;
 mod time;
 mod value;
+mod view;
 
 use std::collections::HashMap;
 

@@ -1,15 +1,11 @@
 //! Populations: their neurons, their input from outside, and what is recorded of them.
 
-use super::time;
-use super::value::{LARGEST, reaches, value};
+use super::value::{LARGEST, neuron_value, neuron_value_within, reaches};
+use super::{stimulus, time};
 use crate::error::Result;
 use crate::node::Node;
-use crate::{
-    Current, Drive, Dynamics, Iaf, IafParams, Network, NeuronId, Population, PscShape, Trace, Value, schema,
-};
+use crate::{Dynamics, Iaf, IafParams, Network, NeuronId, NeuronValue, Population, PscShape, Trace, schema};
 
-/// More than this is a current in all but name.
-const MOST_DRIVE_EVENTS_A_STEP: f64 = 1e6;
 const MOST_TRACED_NEURONS: u64 = 1 << 24;
 
 /// The population that follows those already in `network`.
@@ -42,7 +38,7 @@ fn dynamics(node: Node, size: u32, network: &Network) -> Result<Dynamics> {
     let model = model.one_of("model", model.text()?, schema::POPULATION_MODELS)?;
     node.optional("params", |params| params.table(schema::params(model)))?;
     if model.starts_with("iaf") {
-        return Ok(Dynamics::Iaf(Box::new(iaf(node, model, network)?)));
+        return Ok(Dynamics::Iaf(Box::new(iaf(node, model, size, network)?)));
     }
 
     let membrane = ["initial", "poisson", "currents"].map(|key| node.get(key));
@@ -52,57 +48,39 @@ fn dynamics(node: Node, size: u32, network: &Network) -> Result<Dynamics> {
     if let Some(part) = membrane.into_iter().chain([traced]).flatten().find(|part| !is_empty(part)) {
         return part.refuse(format!("a {model} has no membrane"), "remove this, or use an iaf_psc model");
     }
-    let params = node.require("params")?;
-    if model == "poisson_source" {
-        return Ok(Dynamics::PoissonSource(time::rates(params, network, 1.0)?));
-    }
-    let times = params.require("times")?;
-    let trains = times.each(|train| time::spike_steps(train, network))?;
-    if trains.len() != size as usize {
-        let problem = format!("there are {} lists of times for {size} neurons", trains.len());
-        return times.refuse(problem, "give one list for each neuron, empty if it is silent");
-    }
-    Ok(Dynamics::SpikeSource(trains))
+    stimulus::source(node.require("params")?, model, size, network)
 }
 
-fn iaf(node: Node, model: &str, network: &Network) -> Result<Iaf> {
+fn iaf(node: Node, model: &str, size: u32, network: &Network) -> Result<Iaf> {
     let refractory_input = node.get("params").and_then(|params| params.get("refractory_input"));
-    let initial =
-        node.optional("initial", |initial| initial.table(schema::INITIAL)?.optional("V_m", value))?;
-    Ok(Iaf {
+    let initial = node.optional("initial", |initial| {
+        initial.table(schema::INITIAL)?.optional("V_m", |v_m| neuron_value(v_m, size))
+    })?;
+    let mut iaf = Iaf {
         shape: match model {
             "iaf_psc_exp" => PscShape::Exp,
             "iaf_psc_alpha" => PscShape::Alpha,
             _ => PscShape::Delta { refractory_input: refractory_input.map_or(Ok(false), Node::flag)? },
         },
-        params: iaf_params(node)?,
-        initial_v_m_mv: initial.flatten().unwrap_or(Value::Constant(-70.0)),
-        drives: node.each_of("poisson", |drive| {
-            let rates = time::rates(drive.table(schema::DRIVE)?, network, MOST_DRIVE_EVENTS_A_STEP)?;
-            Ok(Drive { rates, weight: value(drive.require("weight")?)? })
-        })?,
-        currents: node.each_of("currents", |current| {
-            let amplitude = current.table(schema::CURRENT)?.require("amplitude")?;
-            let amplitude_pa = amplitude.number_that(|pa| pa.abs() <= LARGEST, "a current in pA")?;
-            Ok(Current { amplitude_pa, steps: time::span(current, network)? })
-        })?,
-    })
+        params: iaf_params(node, size)?,
+        initial_v_m_mv: initial.flatten().unwrap_or(NeuronValue::constant(-70.0)),
+        drives: Vec::new(),
+        currents: node.each_of("currents", |current| stimulus::current(current, size, network))?,
+    };
+    iaf.drives = node.each_of("poisson", |drive| {
+        stimulus::drive(drive, size, network, |weight| Ok(iaf.receptor_for(weight.extremes())))
+    })?;
+    Ok(iaf)
 }
 
 /// The defaults are those of NEST 3.
-fn iaf_params(population: Node) -> Result<IafParams<Value>> {
+fn iaf_params(population: Node, size: u32) -> Result<IafParams<NeuronValue>> {
     let given = |key| population.get("params").and_then(|params| params.get(key));
-    let any = |key, default| given(key).map_or(Ok(Value::Constant(default)), value);
-    let at_least = |key, default, floor: f64, wanted: &str| {
-        let param = any(key, default)?;
-        match (given(key), param.extremes().0) {
-            (Some(node), least) if least < floor => {
-                let how = if node.json.is_object() { "give a \"min\" that is" } else { "make it" };
-                node.refuse(format!("{key} {}", reaches(&param, least)), format!("{how} {wanted}"))
-            }
-            _ => Ok(param),
-        }
+    let at_least = |key, default, floor: f64, wanted: &str| match given(key) {
+        Some(node) => neuron_value_within(node, size, key, floor..=f64::INFINITY, wanted),
+        None => Ok(NeuronValue::constant(default)),
     };
+    let any = |key, default| at_least(key, default, f64::NEG_INFINITY, "a number");
     let positive = |key, default| at_least(key, default, 1.0 / LARGEST, "above 0");
     let params = IafParams {
         c_m_pf: positive("C_m", 250.0)?,
@@ -117,13 +95,22 @@ fn iaf_params(population: Node) -> Result<IafParams<Value>> {
         i_e_pa: any("I_e", 0.0)?,
     };
 
-    let (reset, threshold) = (params.v_reset_mv.extremes().1, params.v_th_mv.extremes().0);
-    if reset >= threshold {
-        let [reset, threshold] = [reaches(&params.v_reset_mv, reset), reaches(&params.v_th_mv, threshold)];
-        return given("V_reset").or(given("V_th")).unwrap_or(population).refuse(
-            format!("V_reset {reset} mV and V_th {threshold} mV"),
-            "keep V_reset below V_th, with bounds if they are drawn",
-        );
+    let (resets, thresholds) = (&params.v_reset_mv, &params.v_th_mv);
+    let is_by_neuron = [resets, thresholds].iter().any(|value| matches!(value, NeuronValue::Each(_)));
+    for neuron in 0..if is_by_neuron { size } else { 1 } {
+        let (reset, threshold) = (resets.of(neuron), thresholds.of(neuron));
+        let (highest, lowest) = (reset.quantile(1.0), threshold.quantile(0.0));
+        if highest >= lowest {
+            let whose = if is_by_neuron { format!(" for neuron {neuron}") } else { String::new() };
+            return given("V_reset").or(given("V_th")).unwrap_or(population).refuse(
+                format!(
+                    "V_reset {} mV and V_th {} mV{whose}",
+                    reaches(&reset, highest),
+                    reaches(&threshold, lowest)
+                ),
+                "keep V_reset below V_th, with bounds if they are drawn",
+            );
+        }
     }
     Ok(params)
 }
@@ -138,11 +125,6 @@ fn trace(node: Node, first: NeuronId, size: u32, network: &Network) -> Result<Op
     neurons.sort_unstable();
     neurons.dedup();
 
-    let interval_steps = node.optional("interval", |interval| {
-        match network.whole_steps("an interval", interval.number()?).map_err(|error| interval.blame(error))? {
-            0 => interval.expected(&format!("at least one step, {} ms", network.dt_ms)),
-            steps => Ok(steps),
-        }
-    })?;
+    let interval_steps = node.optional("interval", |interval| time::interval_steps(interval, network))?;
     Ok((!neurons.is_empty()).then_some(Trace { neurons, interval_steps: interval_steps.unwrap_or(1) }))
 }

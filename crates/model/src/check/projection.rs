@@ -56,7 +56,7 @@ pub(super) fn projection(
         allow_multapses: allows("allow_multapses")? || draws.is_none(),
         weight,
         delay_ms,
-        receptor: neurons.receptor_for(&weight),
+        receptor: neurons.receptor_for(weight.extremes()),
     };
     check_room(node.require("rule")?, &projection, draws)?;
     Ok(projection)

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use crate::error::{ModelError, Result};
 use crate::node::Node;
-use crate::{MAX_DELAY_STEPS, Network, RateSpan, Step, TimeGrid, schema};
+use crate::{MAX_DELAY_STEPS, Network, Step, TimeGrid};
 
 impl Network {
     /// The longest run. It leaves room to add delays to any step.
@@ -50,37 +50,16 @@ pub(super) fn span(table: Node, network: &Network) -> Result<Range<Step>> {
     Ok(network.step_from(start)..network.step_from(stop))
 }
 
-/// A table's `rate`, constant or piecewise, cut to its `start` and `stop`. Silent spans are left out.
-pub(super) fn rates(table: Node, network: &Network, most_events_a_step: f64) -> Result<Vec<RateSpan>> {
-    let highest_hz = most_events_a_step * 1000.0 / network.dt_ms;
-    let rate_hz = |node: Node| match node.number_that(|hz| hz >= 0.0, "a rate in Hz of 0 or more")? {
-        hz if hz <= highest_hz * (1.0 + 1e-12) => Ok(hz),
-        hz => node.refuse(
-            format!("{hz} Hz is more than {most_events_a_step} per step of {} ms", network.dt_ms),
-            format!("give at most {highest_hz} Hz, or shorten dt"),
-        ),
-    };
-    let rate = table.require("rate")?;
-    let (starts, rates_hz) = if rate.json.is_object() {
-        let starts = schedule_steps(rate.table(schema::SCHEDULE)?.require("times")?, network)?;
-        (starts, rate.require("values")?.each(rate_hz)?)
-    } else {
-        (vec![1], vec![rate_hz(rate)?])
-    };
-    if starts.len() != rates_hz.len() {
-        let problem = format!("there are {} times and {} values", starts.len(), rates_hz.len());
-        return rate.refuse(problem, "give one rate for each time");
+/// The time between samples or draws.
+pub(super) fn interval_steps(interval: Node, network: &Network) -> Result<Step> {
+    match network.whole_steps("an interval", interval.number()?).map_err(|error| interval.blame(error))? {
+        0 => interval.expected(&format!("at least one step, {} ms", network.dt_ms)),
+        steps => Ok(steps),
     }
-
-    let active = span(table, network)?;
-    let spans = rates_hz.into_iter().enumerate().map(|(i, rate_hz)| {
-        let end = starts.get(i + 1).copied().unwrap_or(Step::MAX);
-        RateSpan { rate_hz, steps: starts[i].max(active.start)..end.min(active.end) }
-    });
-    Ok(spans.filter(|span| span.rate_hz > 0.0 && !span.steps.is_empty()).collect())
 }
 
-fn schedule_steps(times: Node, network: &Network) -> Result<Vec<Step>> {
+/// The first step that begins at each of some rising `times`, or later.
+pub(super) fn rising_steps(times: Node, network: &Network) -> Result<Vec<Step>> {
     let mut previous = f64::NEG_INFINITY;
     times.each(|node| {
         let ms = time_ms(node)?;
@@ -109,11 +88,5 @@ pub(super) fn spike_steps(times: Node, network: &Network) -> Result<Vec<Step>> {
         step => Ok(step),
     })?;
     steps.sort_unstable();
-    match steps.windows(2).find(|pair| pair[0] == pair[1]) {
-        Some(pair) => times.refuse(
-            format!("two spikes fall in the step that ends at {} ms", network.time_ms(pair[0])),
-            "drop one, or shorten dt",
-        ),
-        None => Ok(steps),
-    }
+    Ok(steps)
 }

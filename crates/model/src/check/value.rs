@@ -1,11 +1,16 @@
 //! Constants and distributions.
 
+use std::ops::RangeInclusive;
+
 use crate::error::Result;
 use crate::node::Node;
-use crate::{Distribution, Family, Value, schema};
+use crate::{Distribution, Family, NeuronValue, Value, schema};
 
 /// Far beyond any physiology, and far from overflow in the products that are made of it.
 pub(super) const LARGEST: f64 = 1e15;
+
+/// Beyond these the quantiles of a gamma distribution would be slow or inexact.
+pub(super) const GAMMA_SHAPES: RangeInclusive<f64> = 0.05..=1e4;
 
 pub(crate) fn value(node: Node) -> Result<Value> {
     let value = if node.json.is_object() {
@@ -33,9 +38,45 @@ pub(super) fn reaches(value: &Value, extreme: f64) -> String {
     }
 }
 
-/// The shape of a gamma distribution. Beyond this range its quantiles would be slow or inexact.
-pub(super) fn gamma_shape(node: Node) -> Result<f64> {
-    node.number_that(|shape| (0.05..=1e4).contains(&shape), "a number from 0.05 to 10000")
+/// A value, or a list with a number for each of so many neurons.
+pub(super) fn neuron_value(node: Node, size: u32) -> Result<NeuronValue> {
+    if node.json.is_array() { each_neuron(node, size, value) } else { value(node).map(NeuronValue::Common) }
+}
+
+/// The same for a `key` that has to lie within `allowed`, which a message calls `wanted`.
+pub(super) fn neuron_value_within(
+    node: Node,
+    size: u32,
+    key: &str,
+    allowed: RangeInclusive<f64>,
+    wanted: &str,
+) -> Result<NeuronValue> {
+    let read = |node: Node| {
+        let value = value(node)?;
+        let (bound, extreme) = match value.extremes() {
+            (least, _) if least < *allowed.start() => ("min", least),
+            (_, greatest) if greatest > *allowed.end() => ("max", greatest),
+            _ => return Ok(value),
+        };
+        let how = if node.json.is_object() { format!("give a {bound:?} that is") } else { "make it".into() };
+        node.refuse(format!("{key} {}", reaches(&value, extreme)), format!("{how} {wanted}"))
+    };
+    if node.json.is_array() { each_neuron(node, size, read) } else { read(node).map(NeuronValue::Common) }
+}
+
+/// A list with a number for each of so many neurons, each of which has to pass `read`.
+pub(super) fn each_neuron(
+    list: Node,
+    size: u32,
+    read: impl Fn(Node) -> Result<Value>,
+) -> Result<NeuronValue> {
+    let numbers = list.each(|item| item.number().and_then(|number| read(item).map(|_| number)))?;
+    if numbers.len() != size as usize {
+        let problem = format!("there are {} numbers for {size} neurons", numbers.len());
+        return list.refuse(problem, "give one for each neuron, or a single number for all");
+    }
+    let are_equal = numbers.iter().all(|&number| number == numbers[0]);
+    Ok(if are_equal { NeuronValue::constant(numbers[0]) } else { NeuronValue::Each(numbers.into()) })
 }
 
 fn distribution(name: &str, table: Node) -> Result<Value> {
@@ -106,6 +147,11 @@ fn unbounded(name: &str, table: Node) -> Result<Value> {
                 scale.abs() * table.require("mean")?.number_that(|x| (0.0..=LARGEST).contains(&x), wanted)?,
             )
         }
-        _ => gamma(gamma_shape(table.require("shape")?)?, scale.abs()),
+        _ => gamma(
+            table
+                .require("shape")?
+                .number_that(|it| GAMMA_SHAPES.contains(&it), "a number from 0.05 to 10000")?,
+            scale.abs(),
+        ),
     })
 }

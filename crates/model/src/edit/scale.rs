@@ -14,7 +14,8 @@ impl Model {
     /// in-degree stays; it falls only where a probability would pass 1, where multapses or autapses are banned
     /// and partners run out, and under `all_to_all`. Weights, delays and drives are untouched. So rates stay
     /// about the same, while correlations grow as neurons share more input. A spike source keeps its first
-    /// trains, or repeats them; traces of neurons that are gone are dropped. A connection list is an error.
+    /// trains, or repeats them; traces of neurons that are gone are dropped. Slices keep their shares of their
+    /// populations. A connection list, a list of indices and a list of values by neuron are errors.
     pub fn scaled(&self, factor: f64) -> Result<Self> {
         if !(factor > 0.0 && factor.is_finite()) {
             return Err(ModelError::invalid(format!("cannot scale by {factor}"), "give a factor above 0"));
@@ -31,6 +32,10 @@ impl Model {
         let mut scaled = self.clone();
         for (index, &size) in sizes.iter().enumerate() {
             resize(&mut scaled.tree["populations"][index], size);
+            for key in ["poisson", "currents"] {
+                let pointer = format!("/populations/{index}/{key}");
+                scaled.resize_views(&pointer, |_| [old_sizes[index], size])?;
+            }
         }
         for (index, projection) in network.projections.iter().enumerate() {
             if let (Some(_), Some(rule)) =
@@ -44,7 +49,42 @@ impl Model {
                 *argument = scaled_argument(projection, old, new);
             }
         }
+        scaled
+            .check()
+            .map_err(|error| ModelError { problem: format!("after scaling, {}", error.problem), ..error })?;
         Ok(scaled)
+    }
+
+    /// Scales the `neurons` of the table at `pointer`, or of each table of the list there. `sizes` gives the old and
+    /// the new size of a table's population.
+    fn resize_views(&mut self, pointer: &str, sizes: impl Fn(&Json) -> [u64; 2]) -> Result<()> {
+        let tables = match self.tree.pointer(pointer) {
+            Some(Json::Array(items)) => (0..items.len()).map(|index| format!("{pointer}/{index}")).collect(),
+            _ => vec![pointer.to_owned()],
+        };
+        for pointer in tables {
+            let table = Node::root(&self.tree).find(&pointer);
+            let Some((table, view)) = table.and_then(|table| Some((table, table.get("neurons")?))) else {
+                continue;
+            };
+            let [old, new] = sizes(table.json);
+            if view.json.is_array() {
+                return view.refuse(
+                    "a list of indices cannot be scaled",
+                    "give a slice, or a list for the new size",
+                );
+            }
+            let scaled = |key, default| {
+                let edge = view.json.get(key).and_then(Json::as_f64).unwrap_or(default);
+                (edge * new as f64 / old as f64).round() as u64
+            };
+            let start = scaled("start", 0.0).min(new - 1);
+            let stop = scaled("stop", old as f64).max(start + 1);
+            if let Some(table) = self.tree.pointer_mut(&pointer) {
+                (table["neurons"]["start"], table["neurons"]["stop"]) = (start.into(), stop.into());
+            }
+        }
+        Ok(())
     }
 }
 

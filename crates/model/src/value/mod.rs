@@ -1,5 +1,6 @@
 //! Numbers that may be drawn from a distribution.
 
+mod by_neuron;
 mod distribution;
 mod gamma;
 mod normal;
@@ -8,6 +9,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::by_neuron::NeuronValue;
 pub use self::distribution::{Distribution, Family};
 
 /// A constant or a distribution.

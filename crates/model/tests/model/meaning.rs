@@ -1,6 +1,9 @@
 //! What a valid model resolves to.
 
-use ranvier_model::{Dynamics, Iaf, Model, Network, PscShape, RateSpan, Rule, Trace, Value};
+use ranvier_model::{
+    Dynamics, Iaf, Model, Network, NeuronValue, PscShape, Rule, Span, SpikeTrains, Trace, Value, View,
+    Waveform,
+};
 
 use crate::edited;
 
@@ -19,11 +22,11 @@ pub fn iaf(network: &Network, population: usize) -> &Iaf {
 fn what_is_left_out_is_as_in_nest() {
     let text = r#"{"populations": [{"name": "a", "size": 1e6, "model": "iaf_psc_alpha"}]}"#;
     let network = Model::from_json(text).unwrap().check().unwrap();
-    let Iaf { params: p, initial_v_m_mv, .. } = iaf(&network, 0);
+    let Iaf { params: p, initial_v_m_mv, .. } = iaf(&network, 0).clone();
     let given = [p.c_m_pf, p.tau_m_ms, p.tau_syn_ex_ms, p.tau_syn_in_ms, p.t_ref_ms, p.i_e_pa];
-    assert_eq!(given, [250.0, 10.0, 2.0, 2.0, 2.0, 0.0].map(Value::Constant));
-    let voltages = [p.e_l_mv, p.v_reset_mv, p.v_th_mv, p.v_min_mv, *initial_v_m_mv];
-    assert_eq!(voltages, [-70.0, -70.0, -55.0, f64::NEG_INFINITY, -70.0].map(Value::Constant));
+    assert_eq!(given, [250.0, 10.0, 2.0, 2.0, 2.0, 0.0].map(NeuronValue::constant));
+    let voltages = [p.e_l_mv, p.v_reset_mv, p.v_th_mv, p.v_min_mv, initial_v_m_mv];
+    assert_eq!(voltages, [-70.0, -70.0, -55.0, f64::NEG_INFINITY, -70.0].map(NeuronValue::constant));
     assert_eq!((network.dt_ms, network.neuron_count(), network.projections.len()), (0.1, 1_000_000, 0));
     assert!(network.populations[0].record_spikes);
 }
@@ -31,11 +34,14 @@ fn what_is_left_out_is_as_in_nest() {
 #[test]
 fn times_fall_on_the_right_steps() {
     let network = network("");
-    let span = |rate_hz, steps| RateSpan { rate_hz, steps };
-    assert_eq!(iaf(&network, 0).drives[0].rates, [span(8000.0, 1..1001), span(9000.0, 2001..3001)]);
-    assert_eq!(iaf(&network, 0).currents[0].steps, 4..8);
+    let span = |hz, steps| Span { waveform: Waveform::Steady(NeuronValue::constant(hz)), steps };
+    assert_eq!(iaf(&network, 0).drives[0].rate_hz, [span(8000.0, 1..1001), span(9000.0, 2001..3001)]);
+    assert_eq!(iaf(&network, 0).currents[0].amplitude_pa[0].steps, 4..8);
     assert_eq!(network.populations[3].dynamics, Dynamics::PoissonSource(vec![span(120.0, 7001..7101)]));
-    assert_eq!(network.populations[4].dynamics, Dynamics::SpikeSource(vec![vec![1, 3, 11], vec![]]));
+    assert_eq!(
+        network.populations[4].dynamics,
+        Dynamics::SpikeSource(SpikeTrains::new(vec![vec![1, 3, 11], vec![]]))
+    );
     let shortest: Vec<_> = network.projections.iter().map(|all| *network.delay_steps(all).start()).collect();
     assert_eq!(shortest, [1, 2, 3000, 10, 1]);
 }
@@ -50,6 +56,23 @@ fn choices_reach_the_network() {
     assert!(!network.populations[1].record_spikes);
     assert_eq!(network.projections[3].rule, Rule::FixedTotalNumber(1000));
     assert!(network.projections[1].weight.extremes().1 < 0.0);
+}
+
+#[test]
+fn the_same_neurons_are_the_same_view() {
+    let chosen = |model: &Model| iaf(&model.check().unwrap(), 0).currents[0].neurons.clone();
+    let model = |neurons: &str| edited(&format!("populations.0.currents.0.neurons={neurons}")).unwrap();
+    for neurons in
+        ["[10, 13, 16]", r#"{"start": 10, "stop": 17, "step": 3}"#, r#"{"start": 10, "stop": 19, "step": 3}"#]
+    {
+        assert_eq!(chosen(&model(neurons)), Some(View::slice(10..17, 3)));
+    }
+    assert_eq!(chosen(&model(r#"{"stop": 80}"#)), None);
+    assert_eq!(
+        chosen(&model(r#"{"start": 20, "stop": 40}"#).scaled(0.5).unwrap()),
+        Some(View::slice(10..20, 1))
+    );
+    assert!(model("[1, 2, 7]").scaled(2.0).unwrap_err().problem.contains("cannot be scaled"));
 }
 
 #[test]

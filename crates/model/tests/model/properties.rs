@@ -62,7 +62,7 @@ proptest! {
     }
 
     #[test]
-    fn scaling_keeps_a_model_valid(model in arbitrary::model(), factor in 0.001..3.0) {
+    fn scaling_keeps_a_model_valid(model in arbitrary::scalable_model(), factor in 0.001..3.0) {
         model.scaled(factor).unwrap().check().unwrap();
         prop_assert_eq!(model.scaled(1.0).unwrap().differences(&model), Vec::<String>::new());
     }

@@ -4,6 +4,9 @@
 //! that the format allows, except for connection lists, which need files. Strengths are chosen in mV, so
 //! that input matters.
 
+mod parts;
+mod stimulus;
+
 use proptest::collection::vec;
 use proptest::option::weighted;
 use proptest::prelude::*;
@@ -14,21 +17,37 @@ use crate::Model;
 
 /// Up to some thousands of neurons and a million synapses. Whole ms are whole steps.
 pub fn model() -> impl Strategy<Value = Model> {
-    select(&[0.1, 0.05, 0.125, 0.25, 0.5, 1.0][..]).prop_flat_map(|dt| {
-        let others =
-            vec(prop_oneof![4 => neurons(dt, false), 1 => poisson_source(dt), 1 => spike_source(dt)], 0..8);
+    any_model(true)
+}
+
+/// The same without lists of indices or of values by neuron, which cannot be scaled.
+pub fn scalable_model() -> impl Strategy<Value = Model> {
+    any_model(false)
+}
+
+fn any_model(with_lists: bool) -> impl Strategy<Value = Model> {
+    select(&[0.1, 0.05, 0.125, 0.25, 0.5, 1.0][..]).prop_flat_map(move |dt| {
+        let sources = prop_oneof![
+            stimulus::poisson_source(dt),
+            stimulus::renewal_source(dt),
+            stimulus::spike_source(dt)
+        ];
+        let others = vec(prop_oneof![3 => neurons(dt, false), 2 => sources], 0..8);
         (neurons(dt, true), others, 0..4usize, vec(wire(dt), 0..20)).prop_map(
-            move |(first, others, areas, wires)| assemble(dt, [vec![first], others].concat(), areas, &wires),
+            move |(first, others, areas, wires)| {
+                assemble(dt, [vec![first], others].concat(), areas, &wires, with_lists)
+            },
         )
     })
 }
 
-fn assemble(dt: f64, mut populations: Vec<Json>, areas: usize, wires: &[Wire]) -> Model {
+fn assemble(dt: f64, mut populations: Vec<Json>, areas: usize, wires: &[Wire], with_lists: bool) -> Model {
     let count = populations.len();
     let area_of = |index: usize| index * areas / count;
     for (index, population) in populations.iter_mut().enumerate() {
         let area = if areas == 0 { String::new() } else { format!("A{}/", area_of(index)) };
         population["name"] = format!("{area}P{index}").into();
+        parts::fill_in(population, population["size"].as_u64().unwrap_or(1), with_lists);
     }
     let targets: Vec<_> = (0..count).filter(|&index| populations[index].get("initial").is_some()).collect();
     let projections = wires.iter().map(|wire| {
@@ -54,6 +73,7 @@ enum Spread {
     Lognormal,
     Clipped,
     Gamma,
+    ByNeuron,
 }
 
 impl Spread {
@@ -63,8 +83,13 @@ impl Spread {
         )
     }
 
+    /// For the values of neurons, as opposed to synapses.
+    fn of_neurons() -> impl Strategy<Value = Self> {
+        prop_oneof![2 => Self::any(), 1 => Just(Self::ByNeuron)]
+    }
+
     fn seldom() -> impl Strategy<Value = Self> {
-        prop_oneof![5 => Just(Self::Constant), 1 => Self::any()]
+        prop_oneof![5 => Just(Self::Constant), 1 => Self::of_neurons()]
     }
 
     /// A value that lies between `near` and `far`. A constant is `near`.
@@ -76,6 +101,7 @@ impl Spread {
             Self::Uniform => json!({"uniform": {"min": min, "max": max}}),
             Self::Lognormal if min * max > 0.0 => json!({"lognormal":
                 {"mean": libm::log(mean.abs()), "std": 0.6, "min": min, "max": max, "negative": mean < 0.0}}),
+            Self::ByNeuron => parts::by_neuron(near, far),
             Self::Clipped => {
                 json!({"normal": {"mean": mean, "std": max - min, "min": min, "max": max, "clip": true}})
             }
@@ -93,22 +119,6 @@ fn weight_per_mv(model: &str) -> f64 {
         "iaf_psc_alpha" => 80.0,
         _ => 200.0,
     }
-}
-
-/// A table with a constant or piecewise `rate`, and perhaps a `start` and a `stop`.
-fn timed_rate(hz: impl Strategy<Value = f64>) -> impl Strategy<Value = Json> {
-    (hz, weighted(0.3, 1.0..60.0), weighted(0.3, (0.0..20.0, 5.0..200.0))).prop_map(
-        |(hz, change_ms, span)| {
-            let rate = change_ms.map_or(
-                json!(hz),
-                |ms: f64| json!({"times": [0, ms, 2.0 * ms], "values": [hz, 0, hz / 2.0]}),
-            );
-            match span {
-                Some((start, length)) => json!({"rate": rate, "start": start, "stop": start + length}),
-                None => json!({"rate": rate}),
-            }
-        },
-    )
 }
 
 fn iaf_params(model: &'static str, i_e_pa: f64) -> impl Strategy<Value = Json> {
@@ -144,17 +154,11 @@ fn neurons(dt: f64, must_fire: bool) -> impl Strategy<Value = Json> {
     let i_e_pa = if must_fire { 500.0..700.0 } else { 250.0..450.0 };
     (models, i_e_pa).prop_flat_map(move |(model, i_e_pa)| {
         let drive_mv = if must_fire { 0.05..0.3 } else { -0.1..0.3 };
-        let drive =
-            (timed_rate(100.0..5000.0), drive_mv, Spread::seldom()).prop_map(|(mut drive, mv, spread)| {
-                let weight: f64 = mv * weight_per_mv(model);
-                drive["weight"] = spread.between(weight, 1.5 * weight);
-                drive
-            });
-        let current = (-100.0..400.0, 10.0..80.0, 0.0..50.0).prop_map(|(pa, start, length): (f64, f64, f64)| {
-            json!({"amplitude": pa, "start": start, "stop": start + length})
-        });
+        let drive = stimulus::drive(dt, drive_mv.prop_map(|mv: f64| mv * weight_per_mv(model)));
+        let current = stimulus::current(dt);
         let trace = weighted(0.25, (1..4, 1..12));
-        let parts = (size(), iaf_params(model, i_e_pa), Spread::any(), vec(drive, 0..3), vec(current, 0..3));
+        let parts =
+            (size(), iaf_params(model, i_e_pa), Spread::of_neurons(), vec(drive, 0..3), vec(current, 0..3));
         (parts, trace, prop::bool::weighted(0.85)).prop_map(move |(parts, trace, recorded)| {
             let (size, params, initial, drives, currents) = parts;
             let initial = initial.between(-54.0, if must_fire { -50.0 } else { -72.0 });
@@ -165,21 +169,6 @@ fn neurons(dt: f64, must_fire: bool) -> impl Strategy<Value = Json> {
             json!({"size": size, "model": model, "params": params, "initial": {"V_m": initial},
                 "poisson": drives, "currents": currents, "record": record})
         })
-    })
-}
-
-fn poisson_source(dt: f64) -> impl Strategy<Value = Json> {
-    let hz = prop_oneof![9 => 5.0..200.0, 1 => Just(1000.0 / dt)];
-    (size(), timed_rate(hz)).prop_map(
-        |(size, params)| json!({"size": size.min(300), "model": "poisson_source", "params": params}),
-    )
-}
-
-fn spike_source(dt: f64) -> impl Strategy<Value = Json> {
-    let train = prop::collection::btree_set(1..(100.0 / dt) as u32, 0..6);
-    (vec(train, 1..20), select(&[0.0, 0.4][..])).prop_map(move |(trains, early)| {
-        let times = trains.iter().map(|train| train.iter().map(|&step| (f64::from(step) - early) * dt).collect());
-        json!({"size": trains.len(), "model": "spike_source", "params": {"times": times.collect::<Vec<Json>>()}})
     })
 }
 

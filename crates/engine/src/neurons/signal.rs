@@ -1,0 +1,97 @@
+//! A rate or a current of some neurons of a block, step by step.
+
+use std::f64::consts::TAU;
+use std::ops::Range;
+use std::sync::Arc;
+
+use ranvier_model::{NeuronValue, Span, Step, Waveform};
+
+use super::values::{Members, Values};
+use crate::random::{Key, Purpose};
+
+/// It holds only numbers that follow from the step: no state.
+pub struct Signal {
+    spans: Arc<[Span]>,
+    pub members: Members,
+    /// Values that are drawn have the same key in all spans, so a neuron that has a high one keeps it.
+    key: Key,
+    dt_ms: f64,
+    /// The steps of the span, or of the pause between two, that the last step was in.
+    steps: Range<Step>,
+    sine: Option<Sine>,
+    /// Those of the last step. `None` outside the spans.
+    values: Option<Values>,
+}
+
+struct Sine {
+    offset: Values,
+    amplitude: Values,
+    turns_a_step: Values,
+    first_turns: Values,
+}
+
+impl Signal {
+    /// `key` is the fixed key of the drive, the current or the source.
+    pub fn new(spans: Arc<[Span]>, members: Members, key: Key, dt_ms: f64) -> Self {
+        Self { spans, members, key, dt_ms, steps: 0..0, sine: None, values: None }
+    }
+
+    /// The memory that one neuron takes at most.
+    pub fn bytes_each(spans: &[Span]) -> usize {
+        let is_sine = |span: &Span| matches!(span.waveform, Waveform::Sine(_));
+        size_of::<f64>() * if spans.iter().any(is_sine) { 5 } else { 1 }
+    }
+
+    pub fn values(&self) -> Option<&Values> {
+        self.values.as_ref()
+    }
+
+    /// Finds the values of `step`, and says whether they may be others than before.
+    pub fn enter(&mut self, step: Step) -> bool {
+        let is_new_span = !self.steps.contains(&step);
+        if is_new_span {
+            self.enter_span(step);
+        }
+        if let Some(sine) = &self.sine {
+            self.values = Some(sine.at(step));
+        }
+        is_new_span || self.sine.is_some()
+    }
+
+    fn enter_span(&mut self, step: Step) {
+        (self.sine, self.values) = (None, None);
+        let next = self.spans.get(self.spans.partition_point(|span| span.steps.end <= step));
+        let Some(span) = next.filter(|span| span.steps.start <= step) else {
+            self.steps = step..next.map_or(Step::MAX, |span| span.steps.start);
+            return;
+        };
+        self.steps = span.steps.clone();
+        let draw =
+            |value: &NeuronValue, index| self.members.draw(value, self.key.child(Purpose::Waveform, index));
+        match &span.waveform {
+            Waveform::Steady(value) => self.values = Some(draw(value, 0)),
+            Waveform::Sine(sine) => {
+                // Where all members are in phase, one sine will do, even if other neurons lie between them.
+                let shared_or = |value: &NeuronValue, index| {
+                    value.as_constant().map_or_else(|| draw(value, index), Values::Shared)
+                };
+                self.sine = Some(Sine {
+                    offset: draw(&sine.offset, 0),
+                    amplitude: draw(&sine.amplitude, 1),
+                    turns_a_step: shared_or(&sine.frequency_hz, 2).map(|hz| hz * self.dt_ms / 1000.0),
+                    first_turns: shared_or(&sine.phase_degrees, 3).map(|degrees| degrees / 360.0),
+                });
+            }
+        }
+    }
+}
+
+impl Sine {
+    fn at(&self, step: Step) -> Values {
+        let sine = |turns_a_step: f64, first: f64| {
+            libm::sin(TAU * (f64::from(step - 1) * turns_a_step + first).fract())
+        };
+        let sines = self.turns_a_step.combine(&self.first_turns, sine);
+        sines.combine(&self.amplitude, |sine, amplitude| sine * amplitude).combine(&self.offset, |a, b| a + b)
+    }
+}

@@ -1,0 +1,258 @@
+//! Input from outside the network that differs from neuron to neuron, or changes in every step.
+//!
+//! The rest, which is mostly all, is quicker to find for a whole population: see `stimulus.rs` and `drive.rs`.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use fearless_simd::{Level, dispatch};
+use ranvier_model::{Current, Drive, Receptor, Span, Step};
+
+use super::keys::PopulationKeys;
+use super::noise::NoiseSampler;
+use super::signal::Signal;
+use super::state::{Column, STRIP};
+use super::values::{Members, Values};
+use crate::random::{Key, Purpose, Words};
+use crate::simd::{Aligned, LANES};
+
+/// That input for one block. It holds only numbers that follow from the step: no state.
+pub struct VaryingInput {
+    level: Level,
+    drives: Vec<VaryingDrive>,
+    amplitudes: Vec<Signal>,
+    noises: Vec<NoiseCurrent>,
+    /// The sum of the amplitudes and the noises in the last step, strip by strip, if any of them was on.
+    currents_pa: Vec<Column<f64>>,
+    has_current: bool,
+}
+
+struct VaryingDrive {
+    rate_hz: Signal,
+    /// While it is on: the mean number of events in a step, and the probability of none.
+    counts: Option<[Values; 2]>,
+    dt_ms: f64,
+    key: Key,
+    weights: Values,
+    receptor: Receptor,
+}
+
+struct NoiseCurrent {
+    sampler: NoiseSampler,
+    places: Range<usize>,
+    steps: Range<Step>,
+    std_pa: Values,
+}
+
+impl VaryingInput {
+    /// The input of each of `blocks`, which are counted from the start of their population, if it has any.
+    pub fn build(
+        level: Level,
+        keys: PopulationKeys,
+        dt_ms: f64,
+        drives: &[Drive],
+        currents: &[Current],
+        blocks: &[Range<u32>],
+    ) -> Vec<Option<Self>> {
+        let empty = |block: &Range<u32>| Self::new(level, block.len());
+        let mut inputs: Vec<Option<Self>> = blocks.iter().map(|_| None).collect();
+        let mut for_members = |view, add: &dyn Fn(&mut Self, Members)| {
+            for (input, block) in inputs.iter_mut().zip(blocks) {
+                if let Some(members) = Members::of(view, block) {
+                    add(input.get_or_insert_with(|| empty(block)), members);
+                }
+            }
+        };
+        for (index, drive) in drives.iter().enumerate().filter(|(_, drive)| !drive.is_uniform()) {
+            let (keys, spans) = (keys.child(Purpose::Drive, index), Arc::<[Span]>::from(&drive.rate_hz[..]));
+            for_members(&drive.neurons, &|input, members| {
+                input.drives.push(VaryingDrive {
+                    weights: members.draw(&drive.weight, keys.fixed.child(Purpose::Parameter, 0)),
+                    rate_hz: Signal::new(Arc::clone(&spans), members, keys.fixed, dt_ms),
+                    counts: None,
+                    dt_ms,
+                    key: keys.noise,
+                    receptor: drive.receptor,
+                });
+            });
+        }
+        for (index, current) in currents.iter().enumerate() {
+            let keys = keys.child(Purpose::Current, index);
+            if !current.is_uniform() {
+                let spans = Arc::<[Span]>::from(&current.amplitude_pa[..]);
+                for_members(&current.neurons, &|input, members| {
+                    input.amplitudes.push(Signal::new(Arc::clone(&spans), members, keys.fixed, dt_ms));
+                });
+            }
+            let Some(noise) = &current.noise else { continue };
+            for_members(&current.neurons, &|input, members| {
+                input.noises.push(NoiseCurrent {
+                    sampler: NoiseSampler::new(level, noise, &members, keys.noise, dt_ms),
+                    std_pa: members.draw(&noise.std_pa, keys.fixed.child(Purpose::Parameter, 0)),
+                    places: members.places,
+                    steps: noise.steps.clone(),
+                });
+            });
+        }
+        inputs
+    }
+
+    fn new(level: Level, neurons: usize) -> Self {
+        let currents_pa = vec![Aligned([0.0; STRIP]); neurons.div_ceil(STRIP)];
+        Self {
+            level,
+            drives: Vec::new(),
+            amplitudes: Vec::new(),
+            noises: Vec::new(),
+            currents_pa,
+            has_current: false,
+        }
+    }
+
+    /// The memory that the input of one `block` takes at most.
+    pub fn bytes(dt_ms: f64, drives: &[Drive], currents: &[Current], block: &Range<u32>) -> usize {
+        let places = |view| Members::of(view, block).map_or(0, |members| members.places.len());
+        let drives = drives.iter().filter(|drive| !drive.is_uniform());
+        let drives = drives.map(|drive| {
+            places(&drive.neurons) * (Signal::bytes_each(&drive.rate_hz) + 3 * size_of::<f64>())
+        });
+        let currents = currents.iter().map(|current| {
+            let amplitude = if current.is_uniform() { 0 } else { Signal::bytes_each(&current.amplitude_pa) };
+            let noise = current
+                .noise
+                .as_ref()
+                .map_or(0, |noise| NoiseSampler::bytes_each(noise, dt_ms) + size_of::<f64>());
+            places(&current.neurons) * (amplitude + noise)
+        });
+        match drives.chain(currents).sum() {
+            0 => 0,
+            bytes => bytes + block.len().next_multiple_of(STRIP) * size_of::<f64>(),
+        }
+    }
+
+    /// Finds the rates and the currents of `step`.
+    pub fn enter(&mut self, step: Step) {
+        self.drives.iter_mut().for_each(|drive| drive.enter(step));
+        let mut has_changed =
+            self.noises.iter().any(|noise| (noise.steps.start..=noise.steps.end).contains(&step));
+        for amplitude in &mut self.amplitudes {
+            has_changed |= amplitude.enter(step);
+        }
+        if has_changed {
+            self.add_up_currents(step);
+        }
+    }
+
+    /// The currents are added in the model's order, so the sums do not depend on which others a block has.
+    fn add_up_currents(&mut self, step: Step) {
+        let Self { amplitudes, noises, currents_pa, has_current, .. } = self;
+        currents_pa.fill(Aligned([0.0; STRIP]));
+        *has_current = false;
+        for amplitude in amplitudes.iter() {
+            let Some(values) = amplitude.values() else { continue };
+            *has_current = true;
+            dispatch!(self.level, _simd => for (first, sums) in pieces(currents_pa, &amplitude.members.places) {
+                values.zip(first, sums.iter_mut(), #[inline(always)] |sum, pa| *sum += pa);
+            });
+        }
+        for NoiseCurrent { sampler, places, std_pa, .. } in
+            noises.iter_mut().filter(|it| it.steps.contains(&step))
+        {
+            let normals = sampler.at(step);
+            *has_current = true;
+            dispatch!(self.level, _simd => for (first, sums) in pieces(currents_pa, places) {
+                let sums = sums.iter_mut().zip(&normals[first..]);
+                std_pa.zip(first, sums, #[inline(always)] |(sum, &normal), std| *sum += std * f64::from(normal));
+            });
+        }
+    }
+
+    /// The current of each neuron of a `strip` in the step that was entered, unless all are 0.
+    pub fn currents_pa(&self, strip: &Range<usize>) -> Option<&Column<f64>> {
+        self.has_current.then(|| &self.currents_pa[strip.start / STRIP])
+    }
+
+    /// Adds to each receptor's `inputs` the events that arrive at a `strip` in `step`, which was entered.
+    pub fn add_drives(
+        &self,
+        strip: &Range<usize>,
+        step: Step,
+        words: &mut Words<{ STRIP + Key::FILL }>,
+        inputs: &mut [Column<f64>],
+    ) {
+        for drive in &self.drives {
+            let members = &drive.rate_hz.members;
+            let places = members.places.start.max(strip.start)..members.places.end.min(strip.end);
+            let Some([means, chances_of_none]) = drive.counts.as_ref().filter(|_| !places.is_empty()) else {
+                continue;
+            };
+            let (first, len) = (places.start - members.places.start, places.len());
+            let (mut counts, mut chances) = (Aligned([0.0; STRIP]), Aligned([1.0; STRIP]));
+            dispatch!(self.level, simd => {
+                means.zip(first, counts[..len].iter_mut(), #[inline(always)] |count, mean| *count = mean);
+                chances_of_none.zip(first, chances[..len].iter_mut(), #[inline(always)] |to, chance| *to = chance);
+                let words = words.draw(simd, drive.key, members.first_index + first as u32, len, step);
+                for (vector, words) in words.as_chunks().0.iter().enumerate() {
+                    poisson_counts(words, chances.as_chunks().0[vector], &mut counts.as_chunks_mut().0[vector]);
+                }
+                let (counts, at) = (&counts[..len], places.start - strip.start);
+                match drive.receptor {
+                    Receptor::Index(receptor) => {
+                        let inputs = inputs[receptor][at..].iter_mut().zip(counts);
+                        drive.weights.zip(first, inputs, #[inline(always)] |(input, count), weight| *input += count * weight);
+                    }
+                    Receptor::BySign => drive.weights.zip(first, (at..).zip(counts), |(at, count), weight| {
+                        inputs[drive.receptor.index(weight < 0.0)][at] += count * weight;
+                    }),
+                }
+            });
+        }
+    }
+}
+
+impl VaryingDrive {
+    fn enter(&mut self, step: Step) {
+        if self.rate_hz.enter(step) {
+            self.counts = self.rate_hz.values().map(|rates_hz| {
+                let means = rates_hz.map(|hz| hz.max(0.0) * self.dt_ms / 1000.0);
+                let chances_of_none = means.map(|mean| libm::exp(-mean));
+                [means, chances_of_none]
+            });
+        }
+    }
+}
+
+/// The parts of the `columns` that hold `places`, each with its distance from the first of these.
+#[inline(always)]
+fn pieces<'a>(
+    columns: &'a mut [Column<f64>],
+    places: &Range<usize>,
+) -> impl Iterator<Item = (usize, &'a mut [f64])> {
+    let Range { start, end } = *places;
+    let strips = columns[..end.div_ceil(STRIP)].iter_mut().enumerate().skip(start / STRIP);
+    strips.map(move |(strip, column)| {
+        let first = strip * STRIP;
+        (first.saturating_sub(start), &mut column[start.saturating_sub(first)..STRIP.min(end - first)])
+    })
+}
+
+/// Replaces each of `means` by a Poisson count with that mean. It takes the `chances` of 0, 1, 2... events from a
+/// uniform number, until that is used up.
+#[inline(always)]
+fn poisson_counts(words: &[u32; LANES], mut chances: [f64; LANES], means: &mut [f64; LANES]) {
+    let mut left: [f64; LANES] = std::array::from_fn(|lane| (f64::from(words[lane]) + 0.5) / 2f64.powi(32));
+    let mut counts = [0.0; LANES];
+    for next_count in 1u32.. {
+        let (factor, mut is_any_left) = (1.0 / f64::from(next_count), false);
+        for lane in 0..LANES {
+            left[lane] -= chances[lane];
+            counts[lane] += if left[lane] > 0.0 { 1.0 } else { 0.0 };
+            chances[lane] *= means[lane] * factor;
+            is_any_left |= left[lane] > 0.0;
+        }
+        if !is_any_left {
+            break;
+        }
+    }
+    *means = counts;
+}

@@ -1,0 +1,47 @@
+//! Parts of populations: slices and lists of indices.
+
+use crate::error::Result;
+use crate::node::Node;
+use crate::{View, schema};
+
+/// A table's `neurons`, out of a population of this `size`. `None` if that is all of them.
+pub(super) fn chosen(table: Node, size: u32) -> Result<Option<View>> {
+    Ok(table.optional("neurons", |node| view(node, size))?.filter(|view| view.size() < size))
+}
+
+pub(super) fn view(node: Node, size: u32) -> Result<View> {
+    if node.json.is_array() {
+        return listed(node, size);
+    }
+    if !node.json.is_object() {
+        return node.expected("a list of indices, or a slice such as {\"start\": 0, \"stop\": 50}");
+    }
+    node.table(schema::SLICE)?;
+    let whole = |key, least: u32, most: u32, default| {
+        Ok(node.optional(key, |it| it.whole(least.into()..=most.into()))?.map_or(default, |x| x as u32))
+    };
+    let (start, stop) = (whole("start", 0, size - 1, 0)?, whole("stop", 1, size, size)?);
+    if stop <= start {
+        let problem = format!("the slice from {start} to {stop} has no neurons");
+        return node.refuse(problem, "give a stop above the start: the neuron at the stop is left out");
+    }
+    Ok(View::slice(start..stop, whole("step", 1, u32::MAX, 1)?))
+}
+
+fn listed(node: Node, size: u32) -> Result<View> {
+    let mut previous = None;
+    let indices = node.each(|item| {
+        let index = item.whole(0..=u64::from(size) - 1)? as u32;
+        match previous.replace(index) {
+            Some(previous) if previous >= index => item.refuse(
+                format!("{index} comes after {previous}"),
+                "give each index once, and in ascending order",
+            ),
+            _ => Ok(index),
+        }
+    })?;
+    if indices.is_empty() {
+        return node.refuse("no neurons are chosen", "give at least one index");
+    }
+    Ok(View::listed(indices))
+}

@@ -1,0 +1,99 @@
+"""Input from outside the network. Names and units are NEST's."""
+
+from collections.abc import Sequence
+from dataclasses import KW_ONLY, dataclass
+from typing import Any, TypeAlias
+
+from numpy.typing import ArrayLike
+
+from ranvier._indices import Indices, indices_tree
+from ranvier.values import NeuronValue, Part
+
+
+@dataclass(frozen=True)
+class Schedule(Part):
+    """A rate or a current that changes. Each of `values` holds from its entry in `times` (ms), and 0 before.
+
+    A value may be a distribution or an array by neuron, so `values` may be an array by `[time, neuron]`.
+    """
+
+    times: ArrayLike
+    values: ArrayLike | Sequence[NeuronValue]
+
+
+@dataclass(frozen=True)
+class Sampled(Part):
+    """The same, but each of `values` holds for `interval` ms, from the input's `start`. After the last it is 0."""
+
+    values: ArrayLike | Sequence[NeuronValue]
+    interval: float
+
+
+@dataclass(frozen=True)
+class Sine(Part):
+    """`offset + amplitude * sin(2π * frequency * t + phase)`, with the frequency in Hz and the phase in degrees.
+
+    The time t counts from 0, whenever the input starts. A rate is 0 while its sine is below that.
+    """
+
+    key = "sine"
+    amplitude: NeuronValue
+    frequency: NeuronValue
+    _: KW_ONLY
+    offset: NeuronValue | None = None
+    phase: NeuronValue | None = None
+
+
+Signal: TypeAlias = NeuronValue | Schedule | Sampled | Sine
+"""A rate in Hz or a current in pA: steady, or as a function of time."""
+
+
+@dataclass(frozen=True)
+class GaussianNoise(Part):
+    """Gives each neuron its own current with the deviation `std` (pA), drawn anew every `interval` ms."""
+
+    key = "gaussian"
+    std: NeuronValue
+    interval: float
+
+
+@dataclass(frozen=True)
+class OrnsteinUhlenbeck(Part):
+    """Gives each neuron its own current with the deviation `std` (pA) and the correlation time `tau` (ms)."""
+
+    key = "ornstein_uhlenbeck"
+    std: NeuronValue
+    tau: float
+
+
+class _Input(Part):
+    def to_tree(self) -> Any:
+        tree = super().to_tree()
+        return {**tree, "neurons": indices_tree(tree["neurons"])} if "neurons" in tree else tree
+
+
+@dataclass(frozen=True)
+class Poisson(_Input):
+    """Gives each neuron its own Poisson train at `rate` (Hz), from `start` to `stop` (ms).
+
+    With `neurons`, which is a slice, ascending indices or a mask, only those get it, and arrays are for those.
+    """
+
+    rate: Signal
+    weight: NeuronValue
+    start: float | None = None
+    stop: float | None = None
+    _: KW_ONLY
+    neurons: Indices | None = None
+
+
+@dataclass(frozen=True)
+class Current(_Input):
+    """Adds `amplitude` (pA) and any `noise` to `I_e`, from `start` to `stop` (ms). `neurons` is as for `Poisson`."""
+
+    amplitude: Signal | None = None
+    start: float | None = None
+    stop: float | None = None
+    _: KW_ONLY
+    noise: GaussianNoise | OrnsteinUhlenbeck | None = None
+    neurons: Indices | None = None
