@@ -19,6 +19,8 @@ One entry for each decision: the problem, what was tried, the numbers, and the w
 - [What was left to gain on the large models](tuning-the-large-models.md)
 - [Sums, weights and the precision of neurons](sums-and-weights.md)
 - [Long schedules of input](long-schedules.md)
+- [Noise without state, and sources with it](noise-without-state.md)
+- [Rules between parts of populations](parts-and-unions.md)
 
 **The first engine, which that one replaced**
 

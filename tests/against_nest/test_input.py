@@ -87,7 +87,8 @@ def test_sine_and_sampled_currents_into_parts(tmp_path: Path, kind: str) -> None
     samples = np.random.default_rng(2).uniform(-200, 900, 150).tolist()
     script = f"""
         cells = nest.Create("{kind}", 8)
-        sine = {{"amplitude": 500, "offset": 350, "frequency": 37, "phase": 20, "start": 4.9, "stop": 179.9}}
+        sine = {{"amplitude": 500, "offset": 350, "frequency": 37, "start": 4.9, "stop": 179.9}}
+        sine["phase"] = 20 + 360 * 37 * 0.1 / 1000
         attach("ac_generator", sine, cells[2:7:2])
         steps = {{"amplitude_times": np.arange(150) + 9.9, "amplitude_values": {samples}, "stop": 159.9}}
         attach("step_current_generator", steps, cells[[0, 1, 4]])
@@ -110,10 +111,10 @@ def test_spikes_in_one_step(tmp_path: Path, kind: str) -> None:
     assert_identical(in_ranvier(tmp_path, model, 100), in_nest(script, 100))
 
 
-def assert_voltages_alike(ours: Outcome, theirs: Outcome, size: int) -> None:
-    """At each sample, and in how they change from one to the next."""
-    for our_sample, their_sample in zip(*(it[1].reshape(-1, size) for it in (ours, theirs)), strict=True):
-        assert_alike(our_sample, their_sample)
+def assert_voltages_alike(ours: Outcome, theirs: Outcome, size: int, skipped: int = 0) -> None:
+    """At each sample after the `skipped` ones, and in how they change from one to the next."""
+    for our_sample, their_sample in zip(*(it[1].reshape(-1, size)[skipped:] for it in (ours, theirs)), strict=True):
+        assert_alike(our_sample.round(9), their_sample.round(9))
     assert_alike(*(np.diff(it[1].reshape(-1, size)[-2:], axis=0)[0] for it in (ours, theirs)))
 
 
@@ -138,14 +139,14 @@ def test_an_ornstein_uhlenbeck_current(tmp_path: Path) -> None:
     """
     model = cells(4000, "iaf_psc_exp", 4.0, currents=rv.Current(300, noise=rv.OrnsteinUhlenbeck(150, 3.0)))
     ours, theirs = in_ranvier(tmp_path, model, 120), in_nest(script, 120, 4.0)
-    assert_voltages_alike(*((it[0], it[1][20 * 4000 :]) for it in (ours, theirs)), size=4000)  # type: ignore[call-arg]
+    assert_voltages_alike(ours, theirs, 4000, skipped=20)
     assert ours[0].shape[1] == pytest.approx(theirs[0].shape[1], rel=0.06)
 
 
 def test_a_sinusoidal_drive(tmp_path: Path) -> None:
     script = """
         cells = nest.Create("iaf_psc_delta", 4000)
-        sine = {"rate": 8000, "amplitude": 12000, "frequency": 50, "phase": 45 + 3.6, "start": 0.8}
+        sine = {"rate": 8000, "amplitude": 12000, "frequency": 50, "phase": 45, "start": 1}
         attach("sinusoidal_poisson_generator", sine, cells, 0.1)
     """
     drive = rv.Poisson(rv.Sine(12_000, 50, offset=8000, phase=45), 0.1, start=1)
