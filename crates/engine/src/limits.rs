@@ -11,8 +11,9 @@ pub fn check(network: &Network) -> Result<(), BuildError> {
         let quantum = wiring::fixed_point_scale(network, &incoming).quantum();
         for index in incoming {
             let projection = &network.projections[index];
-            let (weight, indegree) =
-                (projection.weight, network.expected_synapses(projection) / target.neurons.len() as f64);
+            let (index, weight) = (projection.number, projection.weight);
+            let indegree =
+                network.synapses_of_rule(projection) / f64::from(network.ends(projection).targets.size);
             if indegree > MOST_SYNAPSES {
                 return Err(BuildError::Indegree { projection: index, indegree, limit: MOST_SYNAPSES });
             }

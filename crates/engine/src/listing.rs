@@ -60,16 +60,19 @@ pub fn synapses_by(
                 Weights::new(&projection.weight, scale),
                 network.populations[projection.source].neurons.start,
             );
-            let wanted = targets.start - first..targets.end - first;
+            let ends = network.ends(projection);
+            let wanted = ends.targets.positions(&(targets.start - first..targets.end - first));
+            if wanted.is_empty() {
+                continue;
+            }
             for tile in wiring::tiles(level, network, seed, index, tiling, &wanted) {
-                each_synapse(&tile, method, &mut scratch, |synapse| {
+                each_synapse(&tile, ends.sources.own(), method, &mut scratch, |synapse| {
                     let (target, count) = weights.decode(synapse.entry);
-                    let (source, target) =
-                        (first_source + synapse.source, first + tile.targets.start + target);
-                    if targets.contains(&target) {
+                    let target = tile.targets.start + target;
+                    if wanted.contains(&target) && ends.sources.own().contains(&synapse.source) {
                         emit(Synapse {
-                            source,
-                            target,
+                            source: first_source + ends.sources.index(synapse.source),
+                            target: first + ends.targets.index(target),
                             weight: count as f64 * scale.quantum(),
                             delay_steps: synapse.delay,
                         });
@@ -81,9 +84,16 @@ pub fn synapses_by(
     Ok(())
 }
 
-fn each_synapse(tile: &Tile, method: Method, scratch: &mut Scratch, mut show: impl FnMut(TileSynapse)) {
+/// Shows the synapses of `sources`, and perhaps of their neighbours.
+fn each_synapse(
+    tile: &Tile,
+    sources: Range<u32>,
+    method: Method,
+    scratch: &mut Scratch,
+    mut show: impl FnMut(TileSynapse),
+) {
     let mut synapses = Vec::new();
-    for sources in tile.tiling().source_chunks(0..tile.tiling().sources, tile.targets.len()) {
+    for sources in tile.tiling().source_chunks(sources, tile.targets.len()) {
         match method {
             Method::Kernels(_) => tile.list(sources, &tile.targets, scratch, &mut synapses),
             Method::Definition => synapses.extend(sources.flat_map(|source| tile.defined_synapses(source))),

@@ -1,12 +1,13 @@
 //! Whether two models mean the same, however they are written.
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::ops::Range;
 
 use crate::error::{ModelError, Result};
 use crate::{
-    Current, Digest, Drive, Dynamics, Iaf, Intervals, Model, Network, Noise, NoiseProcess, Population,
-    PscShape, Rule, Span, SpikeTrains, Step, View,
+    Current, Digest, Drive, Dynamics, End, Iaf, Intervals, Model, Network, Noise, NoiseProcess, Population,
+    Projection, PscShape, Rule, Span, SpikeTrains, Step, View,
 };
 
 impl Model {
@@ -71,12 +72,13 @@ fn facts(model: &Model) -> Result<Vec<Vec<Fact>>> {
     let mut whole = Section::default();
     whole.circuit("dt", network.dt_ms);
     whole.circuit("the number of populations", network.populations.len());
-    whole.circuit("the number of projections", network.projections.len());
+    whole.circuit("the number of projections", network.projections.last().map_or(0, |it| it.number + 1));
 
     let mut wiring = Section::default();
-    for (index, projection) in network.projections.iter().enumerate() {
-        let [source, target] =
-            [projection.source, projection.target].map(|end| &network.populations[end].name);
+    for (index, pairs) in network.projections.chunk_by(|a, b| a.number == b.number).enumerate() {
+        let projection = &pairs[0];
+        let source = end_text(pairs, &network, |it| (it.source, network.ends(it).sources));
+        let target = end_text(pairs, &network, |it| (it.target, network.ends(it).targets));
         wiring.prefix = format!("projections.{index}");
         wiring.circuit("", format_args!("{source}->{target}"));
         wiring.prefix = format!("projections.{source}->{target}.");
@@ -193,6 +195,17 @@ impl Section {
         });
         self.experiment("currents", joined(currents, " and "));
     }
+}
+
+/// One end of a projection of the model file, as in `E[0:50]+I`. `end` picks it from one of its `pairs` of populations.
+fn end_text(pairs: &[Projection], network: &Network, end: impl Fn(&Projection) -> (usize, End)) -> String {
+    let members = pairs.iter().map(end).collect::<BTreeMap<_, _>>().into_iter().map(
+        |(population, End { view, .. })| {
+            let Population { name, neurons, .. } = &network.populations[population];
+            if view.size() as usize == neurons.len() { name.clone() } else { format!("{name}{view}") }
+        },
+    );
+    joined(members, "+")
 }
 
 fn rule_text(rule: &Rule, list_digest: impl Display) -> String {

@@ -10,6 +10,7 @@ mod check;
 mod compare;
 mod digest;
 mod edit;
+mod ends;
 mod error;
 mod list;
 mod mean_field;
@@ -28,6 +29,7 @@ mod view;
 
 pub use activity::{NeuronId, NeuronStates, Sample, Spike, Step};
 pub use digest::Digest;
+pub use ends::{End, Ends, Overlap};
 pub use error::{ErrorKind, Key, ModelError, Place};
 pub use list::{ListColumns, Summary as ListSummary};
 pub use mean_field::stationary_rates_hz;

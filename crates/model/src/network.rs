@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::rule::Candidates;
 use crate::{
-    Current, Digest, Drive, NeuronId, NeuronValue, RenewalProcess, Rule, Span, SpikeTrains, Step, Value,
+    Current, Digest, Drive, End, Ends, NeuronId, NeuronValue, Overlap, RenewalProcess, Rule, Span,
+    SpikeTrains, Step, Value,
 };
 
 /// Populations and the projections between them.
@@ -19,7 +20,7 @@ pub struct Network {
     pub dt_ms: f64,
     /// In the order of their neurons. None is empty.
     pub populations: Vec<Population>,
-    /// In the model's order, which keys their random numbers.
+    /// In the model's order. One that joins unions is here once for each pair of populations.
     pub projections: Vec<Projection>,
     /// A population whose mean rate over a window passes this stops the run. It changes no spike.
     pub rate_limit_hz: Option<f64>,
@@ -129,13 +130,17 @@ impl<T> IafParams<T> {
 /// The synapses from one population to another.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Projection {
+    /// Its place among the projections of the model file, which keys its random numbers.
+    pub number: usize,
     /// An index into [`Network::populations`].
     pub source: usize,
     /// The same. Its dynamics are [`Dynamics::Iaf`].
     pub target: usize,
+    /// Which of their neurons it joins, unless that is all of them and no others. [`Network::ends`] has both cases.
+    pub parts: Option<Box<Ends>>,
     /// Who connects to whom.
     pub rule: Rule,
-    /// Whether a neuron may connect to itself. True unless `source == target`.
+    /// Whether a neuron may connect to itself. True if none is both a source and a target.
     pub allow_autapses: bool,
     /// Whether the `Fixed*` rules may connect a pair twice. True for the other rules.
     pub allow_multapses: bool,
@@ -227,15 +232,33 @@ impl Network {
         .take_while(|(_, piece)| !piece.is_empty())
     }
 
-    /// A projection's number of synapses: exact, except for the Bernoulli rule.
-    pub fn expected_synapses(&self, projection: &Projection) -> f64 {
-        let [sources, targets] =
-            [projection.source, projection.target].map(|index| self.populations[index].neurons.len() as u64);
-        projection.rule.expected_synapses(Candidates {
-            sources,
-            targets,
-            allow_autapses: projection.allow_autapses,
+    /// The neurons that a projection joins.
+    pub fn ends(&self, projection: &Projection) -> Ends {
+        projection.parts.as_deref().cloned().unwrap_or_else(|| {
+            let [sources, targets] = [projection.source, projection.target]
+                .map(|at| End::whole(self.populations[at].neurons.len() as u32));
+            let overlap =
+                if projection.allow_autapses { Overlap::default() } else { Overlap::whole(sources.size) };
+            Ends { sources, targets, overlap }
         })
+    }
+
+    /// A projection's number of synapses. That is exact but for the Bernoulli rule, and for how those between
+    /// unions fall to each pair of populations.
+    pub fn expected_synapses(&self, projection: &Projection) -> f64 {
+        let Ends { sources, targets, overlap } = self.ends(projection);
+        if projection.rule == Rule::OneToOne {
+            let start = sources.before.max(targets.before);
+            let both = start..sources.own().end.min(targets.own().end).max(start);
+            return both.len() as f64 - f64::from(overlap.count_in_place(&both));
+        }
+        self.synapses_of_rule(projection) * sources.own_share() * targets.own_share()
+    }
+
+    /// The synapses that a projection's rule is expected to draw, for all pairs of populations together.
+    pub fn synapses_of_rule(&self, projection: &Projection) -> f64 {
+        let Ends { sources, targets, overlap } = self.ends(projection);
+        projection.rule.expected_synapses(Candidates::new(sources.size, targets.size, &overlap))
     }
 
     /// Rounds a delay to the nearest step. Halves go up, also those that division left a hair short.

@@ -144,9 +144,17 @@ impl<'a> Node<'a> {
 
 /// What people call a population or a projection.
 pub(crate) fn name_of(item: &Json) -> Option<String> {
-    match (item["name"].as_str(), item["source"].as_str(), item["target"].as_str()) {
+    match (item["name"].as_str(), name_of_end(&item["source"]), name_of_end(&item["target"])) {
         (_, Some(source), Some(target)) => Some(format!("{source}->{target}")),
         (name, ..) => name.map(str::to_owned),
+    }
+}
+
+/// A part goes by the name of its population, and a union by those of its members, as in `E+I`.
+fn name_of_end(end: &Json) -> Option<String> {
+    match end {
+        Json::Array(members) => Some(members.iter().map(name_of_end).collect::<Option<Vec<_>>>()?.join("+")),
+        _ => end.as_str().or(end["population"].as_str()).map(str::to_owned),
     }
 }
 

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ConnectionList;
+use crate::{ConnectionList, Overlap};
 
 /// A connection rule, after Senk et al. 2022.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -17,7 +17,7 @@ pub enum Rule {
     FixedOutdegree(u32),
     /// Each pair once, with this probability.
     PairwiseBernoulli(f64),
-    /// The populations are of one size.
+    /// There are as many sources as targets.
     OneToOne,
     /// Each pair once.
     AllToAll,
@@ -30,20 +30,26 @@ pub enum Rule {
 pub(crate) struct Candidates {
     pub sources: u64,
     pub targets: u64,
-    pub allow_autapses: bool,
+    /// How many neurons are at both ends, and may not connect to themselves.
+    pub banned: u64,
 }
 
 impl Candidates {
+    pub fn new(sources: u32, targets: u32, overlap: &Overlap) -> Self {
+        Self { sources: sources.into(), targets: targets.into(), banned: overlap.size().into() }
+    }
+
+    /// The fewest that any target can choose from.
     fn sources_of_each_target(self) -> u64 {
-        self.sources - u64::from(!self.allow_autapses)
+        self.sources - self.banned.min(1)
     }
 
     fn targets_of_each_source(self) -> u64 {
-        self.targets - u64::from(!self.allow_autapses)
+        self.targets - self.banned.min(1)
     }
 
     fn pairs(self) -> u64 {
-        self.sources_of_each_target() * self.targets
+        self.sources * self.targets - self.banned
     }
 }
 
@@ -53,14 +59,14 @@ impl Rule {
         if let Self::List(list) = self { Some(list) } else { None }
     }
 
-    /// The number of synapses: exact, except for the Bernoulli rule.
+    /// The number of synapses: exact, except for the Bernoulli rule, and for the autapses of `one_to_one`.
     pub(crate) fn expected_synapses(&self, among: Candidates) -> f64 {
         match self {
             Self::FixedTotalNumber(total) => *total as f64,
             Self::FixedIndegree(indegree) => f64::from(*indegree) * among.targets as f64,
             Self::FixedOutdegree(outdegree) => f64::from(*outdegree) * among.sources as f64,
             Self::PairwiseBernoulli(p) => p * among.pairs() as f64,
-            Self::OneToOne => f64::from(among.allow_autapses) * among.targets as f64,
+            Self::OneToOne => among.targets as f64,
             Self::AllToAll => among.pairs() as f64,
             Self::List(list) => list.synapses as f64,
         }

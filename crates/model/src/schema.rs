@@ -16,6 +16,7 @@ pub(crate) const CURRENT: Keys = &["amplitude", "noise", "start", "stop", "neuro
 pub(crate) const NOISES: Keys = &["gaussian", "ornstein_uhlenbeck"];
 pub(crate) const GAUSSIAN: Keys = &["std", "interval"];
 pub(crate) const ORNSTEIN_UHLENBECK: Keys = &["std", "tau"];
+pub(crate) const PART: Keys = &["population", "neurons"];
 pub(crate) const SLICE: Keys = &["start", "stop", "step"];
 pub(crate) const RECORD: Keys = &["spikes", "V_m"];
 pub(crate) const TRACE: Keys = &["neurons", "interval"];
@@ -90,6 +91,7 @@ pub(crate) fn keys_at(path: &[&str], model: &str) -> Keys {
         ["populations", "record"] => RECORD,
         ["populations", "record", "V_m"] => TRACE,
         ["projections"] => PROJECTION,
+        ["projections", "source" | "target"] => PART,
         [.., "sine"] => SINE,
         [.., "neurons"] => SLICE,
         [.., name] => distribution(name),

@@ -81,11 +81,6 @@ impl View {
     pub fn is_contiguous(&self) -> bool {
         matches!(self.0, Indices::Slice { step: 1, .. })
     }
-
-    /// The memory that its indices take.
-    pub fn bytes(&self) -> usize {
-        if let Indices::Listed(indices) = &self.0 { size_of_val(&indices[..]) } else { 0 }
-    }
 }
 
 /// Exact, and a slice is spelt as in Python.

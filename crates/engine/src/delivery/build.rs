@@ -5,17 +5,18 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use fearless_simd::Level;
-use ranvier_model::{ConnectionList, Network, NeuronId, Projection, Receptor, Step, Value};
+use ranvier_model::{ConnectionList, Ends, Network, NeuronId, Projection, Receptor, Step, Value};
 
 use super::delay_buffer::DelayBuffer;
 use super::history::SpikeHistory;
-use super::input::{BufferedInput, DirectInput, Rows};
+use super::input::{BlockTiles, BufferedInput, DirectInput, Rows};
+use super::positions::SourcePositions;
 use super::queue::InputQueue;
 use super::stored::{StoredBuilder, StoredRows};
 use super::{BlockShape, Inputs, STEPS_AHEAD};
 use crate::BuildError;
 use crate::sums::FixedPointScale;
-use crate::wiring::{self, Bands, Tile, TileSynapse, Tiling, Weights};
+use crate::wiring::{self, Bands, TargetRule, Tile, TileSynapse, Tiling, Weights};
 
 /// One projection onto a population, as the engine's layout wants it.
 #[derive(Clone)]
@@ -33,6 +34,20 @@ impl InputSpec {
             Some(tiling) if !self.stored => tiling.bands.clone(),
             _ => Bands::whole(network, &network.projections[self.projection]),
         }
+    }
+
+    /// The positions of its targets in a `block`.
+    pub fn targets_in(&self, network: &Network, block: &Range<NeuronId>) -> Range<u32> {
+        let projection = &network.projections[self.projection];
+        let first = network.populations[projection.target].neurons.start;
+        network.ends(projection).targets.positions(&(block.start - first..block.end - first))
+    }
+
+    /// How many of its targets there are among so many `neurons` of their population, on average.
+    pub fn targets_among(&self, network: &Network, neurons: usize) -> usize {
+        let projection = &network.projections[self.projection];
+        let targets = network.ends(projection).targets.view.size() as usize;
+        (neurons * targets).div_ceil(network.populations[projection.target].neurons.len())
     }
 }
 
@@ -71,6 +86,15 @@ impl KnownWeights {
     }
 }
 
+/// What all blocks need of the projection that is being built.
+struct Incoming<'a> {
+    spec: &'a InputSpec,
+    projection: &'a Projection,
+    ends: Ends,
+    sources: SourcePositions,
+    weights: Arc<Weights>,
+}
+
 /// The inputs of one block, while they are being made.
 #[derive(Default)]
 struct Parts {
@@ -91,7 +115,7 @@ struct QueueParts {
 }
 
 impl InputsBuilder<'_> {
-    /// The inputs of `blocks`, which follow each other and have their edges between tiles.
+    /// The inputs of `blocks`, which follow each other.
     pub fn build(
         &self,
         specs: &[InputSpec],
@@ -103,39 +127,45 @@ impl InputsBuilder<'_> {
             |ids: &Range<NeuronId>| ids.start - population.neurons.start..ids.end - population.neurons.start;
         let mut parts: Vec<Parts> = blocks.iter().map(|_| Parts::default()).collect();
         for spec in specs {
-            let projection = self.projection(spec);
-            let weights = known_weights.get(&projection.weight, self.scale);
+            let projection = &self.network.projections[spec.projection];
+            let all = spec.targets_in(self.network, &(blocks[0].start..blocks[blocks.len() - 1].end));
+            if all.is_empty() {
+                continue;
+            }
+            let ends = self.network.ends(projection);
+            let sources = SourcePositions::new(
+                &ends.sources,
+                self.network.populations[projection.source].neurons.len(),
+            );
+            let input = Incoming {
+                spec,
+                projection,
+                ends,
+                sources,
+                weights: known_weights.get(&projection.weight, self.scale),
+            };
             if let Some(list) = projection.rule.list() {
                 for (block, parts) in blocks.iter().zip(&mut parts) {
-                    self.read_list(spec, list, block, &weights, parts)?;
+                    self.read_list(&input, list, block, parts)?;
                 }
             }
             let Some(tiling) = spec.tiling.clone() else { continue };
-            let all = local(&(blocks[0].start..blocks[blocks.len() - 1].end));
-            let mut tiles = wiring::tiles(self.level, self.network, self.seed, spec.projection, tiling, &all)
-                .into_iter()
-                .peekable();
+            let tiles: Arc<[Tile]> =
+                wiring::tiles(self.level, self.network, self.seed, spec.projection, tiling, &all).into();
             for (block, parts) in blocks.iter().map(local).zip(&mut parts) {
-                let tiles: Arc<[Tile]> =
-                    std::iter::from_fn(|| tiles.next_if(|tile| tile.targets.start < block.end)).collect();
-                parts.synapses += tiles
-                    .iter()
-                    .filter(|tile| block.contains(&tile.targets.start))
-                    .map(|tile| tile.synapses)
-                    .sum::<u64>();
+                let Some(block) = BlockTiles::new(&tiles, &input.ends.targets, &block) else { continue };
+                parts.synapses += count_synapses(&input.ends, &block);
                 if spec.stored {
-                    self.store(spec, &tiles, &block, &weights, parts);
+                    self.store(&input, &block, parts);
                 } else {
-                    self.store_replacements(spec, &tiles, &block, &weights, parts);
+                    self.store_replacements(&input, &block, parts);
                     let bands = tiles[0].bands();
-                    let rows = |wanted: bool| {
-                        wanted.then(|| Rows::Procedural { tiles: Arc::clone(&tiles), block: block.clone() })
-                    };
+                    let rows = |wanted: bool| wanted.then(|| Rows::Procedural(block.clone()));
                     self.attach(
-                        spec,
+                        &input,
                         bands,
                         [rows(bands.singles > 0), rows(bands.rest().is_some())],
-                        &weights,
+                        &input.weights,
                         parts,
                     );
                 }
@@ -144,64 +174,42 @@ impl InputsBuilder<'_> {
         Ok(blocks.iter().zip(parts).map(|(block, parts)| self.finish(block.len(), parts)).collect())
     }
 
-    fn projection(&self, spec: &InputSpec) -> &Projection {
-        &self.network.projections[spec.projection]
-    }
-
-    fn store(
-        &self,
-        spec: &InputSpec,
-        tiles: &[Tile],
-        block: &Range<u32>,
-        weights: &Arc<Weights>,
-        parts: &mut Parts,
-    ) {
-        let tiling = tiles[0].tiling();
-        let mut builder = StoredBuilder::new(
-            self.level,
-            self.network,
-            self.projection(spec),
-            tiling.mean_indegree * block.len() as f64,
-        );
+    fn store(&self, input: &Incoming, block: &BlockTiles, parts: &mut Parts) {
+        let (tiling, targets) = (block.tiles()[0].tiling(), &block.targets);
+        let expected = tiling.mean_indegree * targets.len() as f64 * input.ends.sources.own_share();
+        let mut builder = StoredBuilder::new(self.level, self.network, input.projection, expected);
         let mut scratch = wiring::Scratch::default();
-        for sources in tiling.source_chunks(0..tiling.sources, block.len()) {
+        for sources in tiling.source_chunks(input.ends.sources.own(), targets.len()) {
             builder.begin(sources.clone());
-            for tile in tiles {
-                tile.generate_all(sources.clone(), block, &mut scratch, &mut |batch| {
+            for tile in block.tiles() {
+                tile.generate_all(sources.clone(), targets, &mut scratch, &mut |batch| {
+                    block.places.translate(&mut batch.entries[..batch.len]);
                     builder.add(
                         &batch.sources[..batch.len],
                         &batch.steps[..batch.len],
                         &batch.entries[..batch.len],
                     );
                 });
-                tile.replacements_of(sources.clone(), block).for_each(|synapse| builder.add_one(&synapse));
+                replacements(tile, sources.clone(), block).for_each(|synapse| builder.add_one(&synapse));
             }
         }
-        self.attach_stored(spec, builder.finish(), weights, parts);
+        self.attach_stored(input, builder.finish(), &input.weights, parts);
     }
 
-    fn store_replacements(
-        &self,
-        spec: &InputSpec,
-        tiles: &[Tile],
-        block: &Range<u32>,
-        weights: &Arc<Weights>,
-        parts: &mut Parts,
-    ) {
-        let synapses: Vec<_> =
-            tiles.iter().flat_map(|tile| tile.replacements_of(0..u32::MAX, block)).collect();
-        self.store_any(spec, synapses, weights, parts);
+    fn store_replacements(&self, input: &Incoming, block: &BlockTiles, parts: &mut Parts) {
+        let synapses =
+            block.tiles().iter().flat_map(|tile| replacements(tile, input.ends.sources.own(), block));
+        self.store_any(input, synapses.collect(), &input.weights, parts);
     }
 
     fn read_list(
         &self,
-        spec: &InputSpec,
+        input: &Incoming,
         list: &ConnectionList,
         block: &Range<NeuronId>,
-        weights: &Arc<Weights>,
         parts: &mut Parts,
     ) -> Result<(), BuildError> {
-        let projection = self.projection(spec);
+        let Incoming { spec, projection, ends, weights, .. } = input;
         let first_source = self.network.populations[projection.source].neurons.start;
         let mut listed = wiring::listed_synapses(
             self.network,
@@ -220,18 +228,19 @@ impl InputsBuilder<'_> {
             if has_one_weight { Arc::clone(weights) } else { Arc::new(Weights::Listed(lines.collect())) };
         let synapses = listed.into_iter().zip(0..).map(|(synapse, number)| {
             let entry = if has_one_weight { synapse.target - block.start } else { number };
-            TileSynapse { source: synapse.source - first_source, number, delay: synapse.delay_steps, entry }
+            let source = ends.sources.position(synapse.source - first_source);
+            TileSynapse { source, number, delay: synapse.delay_steps, entry }
         });
         let synapses: Vec<_> = synapses.collect();
         parts.synapses += synapses.len() as u64;
-        self.store_any(spec, synapses, &weights, parts);
+        self.store_any(input, synapses, &weights, parts);
         Ok(())
     }
 
     /// Stores synapses that follow no rule.
     fn store_any(
         &self,
-        spec: &InputSpec,
+        input: &Incoming,
         mut synapses: Vec<TileSynapse>,
         weights: &Arc<Weights>,
         parts: &mut Parts,
@@ -240,24 +249,22 @@ impl InputsBuilder<'_> {
             return;
         }
         let mut builder =
-            StoredBuilder::new(self.level, self.network, self.projection(spec), synapses.len() as f64);
+            StoredBuilder::new(self.level, self.network, input.projection, synapses.len() as f64);
         synapses.sort_unstable();
         for near in synapses.chunk_by(|a, b| a.source / 256 == b.source / 256) {
             builder.begin(near[0].source..near[near.len() - 1].source + 1);
             near.iter().for_each(|synapse| builder.add_one(synapse));
         }
-        self.attach_stored(spec, builder.finish(), weights, parts);
+        self.attach_stored(input, builder.finish(), weights, parts);
     }
 
-    fn attach_stored(&self, spec: &InputSpec, rows: StoredRows, weights: &Arc<Weights>, parts: &mut Parts) {
+    fn attach_stored(&self, input: &Incoming, rows: StoredRows, weights: &Arc<Weights>, parts: &mut Parts) {
         parts.stored_synapses += rows.synapses;
 
-        let (bands, rows) = (
-            Bands::whole(self.network, self.projection(spec)),
-            (rows.synapses > 0).then_some(Rows::Stored(rows)),
-        );
+        let bands = Bands::whole(self.network, input.projection);
+        let rows = (rows.synapses > 0).then_some(Rows::Stored(rows));
         self.attach(
-            spec,
+            input,
             &bands,
             if bands.singles > 0 { [rows, None] } else { [None, rows] },
             weights,
@@ -268,13 +275,13 @@ impl InputsBuilder<'_> {
     /// Makes inputs of the rows of single delays and of those of the rest.
     fn attach(
         &self,
-        spec: &InputSpec,
+        input: &Incoming,
         bands: &Bands,
         [singles, rest]: [Option<Rows>; 2],
         weights: &Arc<Weights>,
         parts: &mut Parts,
     ) {
-        let projection = self.projection(spec);
+        let Incoming { spec, projection, sources, .. } = input;
         let (history, receptor) = (&self.histories[&projection.source], projection.receptor);
         let (lookahead, lag) = (
             self.network.lookahead_steps(projection),
@@ -286,6 +293,7 @@ impl InputsBuilder<'_> {
             let (history, weights) = (Arc::clone(history), Arc::clone(weights));
             parts.direct.push(DirectInput {
                 history,
+                sources: sources.clone(),
                 lookahead,
                 bands: bands.singles,
                 rows,
@@ -313,6 +321,7 @@ impl InputsBuilder<'_> {
         queue.bytes_each.insert(spec.projection, self.buffers.bytes_each[&spec.projection]);
         queue.inputs.push(BufferedInput {
             history: Arc::clone(history),
+            sources: sources.clone(),
             lookahead: lookahead + bands.singles,
             lag,
             rows,
@@ -342,4 +351,23 @@ impl InputsBuilder<'_> {
             stored_synapses: parts.stored_synapses,
         }
     }
+}
+
+/// A block's part in the network's count of synapses. A tile may lie on several blocks, and serve several
+/// populations of sources. All of it is counted where its first target is, for the first source that it can have.
+fn count_synapses(ends: &Ends, block: &BlockTiles) -> u64 {
+    let is_counted = |tile: &&Tile| {
+        let first_source =
+            if tile.tiling().rule.targets == TargetRule::Diagonal { tile.targets.start } else { 0 };
+        block.targets.contains(&tile.targets.start) && ends.sources.own().contains(&first_source)
+    };
+    block.tiles().iter().filter(is_counted).map(|tile| tile.synapses).sum()
+}
+
+/// A tile's replacements of `sources` onto a `block`, with their targets as places in it.
+fn replacements(tile: &Tile, sources: Range<u32>, block: &BlockTiles) -> impl Iterator<Item = TileSynapse> {
+    tile.replacements_of(sources, &block.targets).map(|mut synapse| {
+        block.places.translate(std::slice::from_mut(&mut synapse.entry));
+        synapse
+    })
 }

@@ -3,26 +3,61 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use ranvier_model::{Receptor, Step};
+use ranvier_model::{End, Receptor, Step};
 
 use super::history::SpikeHistory;
+use super::positions::{SourcePositions, TargetPlaces};
 use super::spike_ring::Spikes;
 use super::stored::StoredRows;
 use crate::sums::Sums;
 use crate::wiring::{self, BATCH, Entries, Request, RowBatch, SynapseBatch, Tile, WeightScratch, Weights};
 
 pub enum Rows {
-    /// Drawn again for each spike. The block's targets are counted from the start of their population.
-    Procedural {
-        tiles: Arc<[Tile]>,
-        block: Range<u32>,
-    },
+    Procedural(BlockTiles),
     Stored(StoredRows),
+}
+
+/// The tiles that hold a block's targets. Their rows are drawn again for each spike.
+#[derive(Clone)]
+pub struct BlockTiles {
+    /// Those of several blocks, since a tile of a part of a population can lie on more than one.
+    all: Arc<[Tile]>,
+    own: Range<usize>,
+    /// The positions of the block's targets.
+    pub targets: Range<u32>,
+    pub places: TargetPlaces,
+}
+
+impl BlockTiles {
+    /// Picks from `all` tiles. `None` if the `block`, counted from the start of its population, has none of `targets`.
+    pub fn new(all: &Arc<[Tile]>, targets: &End, block: &Range<u32>) -> Option<Self> {
+        let positions = Some(targets.positions(block)).filter(|positions| !positions.is_empty())?;
+        let own = all.partition_point(|tile| tile.targets.end <= positions.start)
+            ..all.partition_point(|tile| tile.targets.start < positions.end);
+        Some(Self {
+            all: Arc::clone(all),
+            own,
+            targets: positions,
+            places: TargetPlaces::new(targets, block),
+        })
+    }
+
+    pub fn tiles(&self) -> &[Tile] {
+        &self.all[self.own.clone()]
+    }
+
+    /// Hands a batch of the tiles' synapses to `consume`, with their targets as places in the block.
+    #[inline]
+    pub fn pass_on(&self, batch: &mut SynapseBatch, consume: &mut (impl FnMut(&mut SynapseBatch) + ?Sized)) {
+        self.places.translate(&mut batch.entries[..batch.len]);
+        consume(batch);
+    }
 }
 
 /// Rows of single delays. Each is added to the sums of the step in which it arrives, and never waits in a buffer.
 pub struct DirectInput {
     pub history: Arc<SpikeHistory>,
+    pub sources: SourcePositions,
     /// The steps from a spike to the sums that its first band is added to. Each later band takes one more.
     pub lookahead: Step,
     pub bands: u32,
@@ -34,6 +69,7 @@ pub struct DirectInput {
 /// Rows in which each synapse has a delay of its own. Their events wait in a delay buffer.
 pub struct BufferedInput {
     pub history: Arc<SpikeHistory>,
+    pub sources: SourcePositions,
     /// The fewest steps from a spike to the sums that it is added to.
     pub lookahead: Step,
     /// The steps between the arrival of an event and the step whose sums take it.
@@ -72,11 +108,15 @@ impl DirectInput {
         };
         while spikes.len() > 0 {
             let rows = &mut scratch.rows;
-            rows.len = spikes.read(&mut rows.sources[..BATCH], &mut rows.bands[..BATCH]);
+            rows.len = read(&mut spikes, &self.sources, &mut rows.sources[..BATCH], &mut rows.bands[..BATCH]);
             rows.bands[..rows.len].iter_mut().for_each(|spike_step| *spike_step = newest - *spike_step);
             match &self.rows {
-                Rows::Procedural { tiles, block } => {
-                    tiles.iter().for_each(|tile| tile.generate_entries(block, scratch, &mut add))
+                Rows::Procedural(block) => {
+                    for tile in block.tiles() {
+                        tile.generate_entries(&block.targets, scratch, &mut |batch| {
+                            block.pass_on(batch, &mut add)
+                        });
+                    }
                 }
                 Rows::Stored(rows) => rows.read(scratch, &mut add),
             }
@@ -118,7 +158,7 @@ impl BufferedInput {
 
     /// Moves the next of `spikes` to `rows`. Says whether there were any.
     pub fn next_rows(&self, spikes: &mut Spikes, rows: &mut RowBatch) -> bool {
-        rows.len = spikes.read(&mut rows.sources[..BATCH], &mut rows.steps[..BATCH]);
+        rows.len = read(spikes, &self.sources, &mut rows.sources[..BATCH], &mut rows.steps[..BATCH]);
         rows.steps[..rows.len].iter_mut().for_each(|step| *step += self.lag);
         rows.len > 0
     }
@@ -126,13 +166,26 @@ impl BufferedInput {
     /// Hands the events of `scratch.rows` to `consume`, each with the step whose sums it belongs to.
     pub fn events(&self, scratch: &mut wiring::Scratch, consume: &mut dyn FnMut(&mut SynapseBatch)) {
         match &self.rows {
-            Rows::Procedural { tiles, block } => {
-                for tile in tiles.iter() {
+            Rows::Procedural(block) => {
+                let request = Request { block: &block.targets, is_rest: true, whole_groups: false };
+                for tile in block.tiles() {
                     scratch.rows.bands[..scratch.rows.len].fill(tile.bands().singles);
-                    tile.generate(Request { block, is_rest: true, whole_groups: false }, scratch, consume);
+                    tile.generate(request, scratch, &mut |batch| block.pass_on(batch, consume));
                 }
             }
             Rows::Stored(stored) => stored.read(scratch, consume),
+        }
+    }
+}
+
+/// Moves the next of `spikes` that are of a projection's sources into the columns. Says how many: 0 only at the end.
+#[inline]
+fn read(spikes: &mut Spikes, positions: &SourcePositions, sources: &mut [u32], steps: &mut [Step]) -> usize {
+    loop {
+        let len = spikes.read(sources, steps);
+        let kept = positions.translate(&mut sources[..len], steps);
+        if kept > 0 || len == 0 {
+            return kept;
         }
     }
 }

@@ -65,6 +65,7 @@ impl LinearCost {
 
 /// The time that `spec` takes in a step on a block of so many `neurons`, if its edges waste nothing.
 pub fn step_ns(network: &Network, spec: &InputSpec, neurons: usize, config: &Config) -> f64 {
+    let neurons = spec.targets_among(network, neurons);
     INPUT_NS
         + match &spec.tiling {
             Some(tiling) if !spec.stored => {
@@ -93,23 +94,34 @@ pub fn saved_by_storing_ns(
     config: &Config,
 ) -> f64 {
     let Some(tiling) = &spec.tiling else { return 0.0 };
+    let kept = spec.targets_in(network, block).len();
+    if kept == 0 {
+        return 0.0;
+    }
     let (spikes, (tiles, targets)) =
         (spikes_per_step(network, spec, config), covered(network, spec, tiling, block));
-    let procedural_ns = procedural_ns(tiling, spikes, tiles as f64, targets, block.len());
-    let saved_ns = procedural_ns - spikes * stored_spike_ns(network, spec, block.len());
-    let build_ns = draw_ns(tiling, tiles as f64, targets) + STORE_NS * tiling.mean_row(block.len());
-    f64::from(config.steps_left) * saved_ns - f64::from(tiling.sources) * build_ns
+    let procedural_ns = procedural_ns(tiling, spikes, tiles as f64, targets, kept);
+    let saved_ns = procedural_ns - spikes * stored_spike_ns(network, spec, kept);
+    let build_ns = draw_ns(tiling, tiles as f64, targets) + STORE_NS * tiling.mean_row(kept);
+    f64::from(config.steps_left) * saved_ns - f64::from(sources(network, spec)) * build_ns
 }
 
 pub fn spikes_per_step(network: &Network, spec: &InputSpec, config: &Config) -> f64 {
-    config.spikes_per_step(network, network.projections[spec.projection].source)
+    let population = network.projections[spec.projection].source;
+    let share = f64::from(sources(network, spec)) / network.populations[population].neurons.len() as f64;
+    config.spikes_per_step(network, population) * share
+}
+
+/// How many sources it has in their population.
+pub fn sources(network: &Network, spec: &InputSpec) -> u32 {
+    network.ends(&network.projections[spec.projection]).sources.view.size()
 }
 
 /// The mean number of synapses that a source has on so many `targets`.
 pub fn mean_row(network: &Network, spec: &InputSpec, targets: usize) -> f64 {
     let projection = &network.projections[spec.projection];
-    let [all_sources, all_targets] =
-        [projection.source, projection.target].map(|at| network.populations[at].neurons.len() as f64);
+    let ends = network.ends(projection);
+    let [all_sources, all_targets] = [ends.sources, ends.targets].map(|end| f64::from(end.view.size()));
     network.expected_synapses(projection) / all_sources / all_targets * targets as f64
 }
 
@@ -120,8 +132,7 @@ pub fn covered(
     tiling: &Tiling,
     block: &Range<NeuronId>,
 ) -> (usize, usize) {
-    let first = network.populations[network.projections[spec.projection].target].neurons.start;
-    let tiles = tiling.covering(&(block.start - first..block.end - first));
+    let tiles = tiling.covering(&spec.targets_in(network, block));
     (tiles.len(), (tiling.targets_before(tiles.end) - tiling.targets_before(tiles.start)) as usize)
 }
 

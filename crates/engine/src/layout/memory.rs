@@ -4,8 +4,9 @@ use std::ops::Range;
 
 use ranvier_model::{Network, NeuronId, Synapse, Value};
 
+use super::cost::sources;
 use super::{Layout, cost};
-use crate::delivery::{DelayBuffer, Format, InputSpec, STEPS_AHEAD, Sorter};
+use crate::delivery::{DelayBuffer, Format, InputSpec, STEPS_AHEAD, Sorter, SourcePositions};
 use crate::neurons::Neurons;
 use crate::sums::SumsPool;
 use crate::wiring::{RowIndex, RowLengths, TargetRule, TileSynapse, Tiling};
@@ -41,22 +42,30 @@ pub fn footprint(network: &Network, owned: &[Range<NeuronId>], config: &Config) 
     let mut layout = Layout::procedural(network, owned, config);
     let mut measure = |mode| {
         layout.choose_stored(network, config, mode);
-        let stored = each_input(&layout).map(|(spec, block)| stored_synapses(network, spec, block.len()));
+        let stored =
+            each_input(network, &layout).map(|(spec, _, targets)| stored_synapses(network, spec, targets));
         let stored: f64 = stored.sum();
         (bytes(network, &layout, config) as u64, stored)
     };
     let [(drawn_bytes, always_stored), (auto_bytes, auto_stored), (stored_bytes, _)] =
         [SynapseMode::Drawn, SynapseMode::Auto, SynapseMode::Stored].map(&mut measure);
-    let synapses: f64 = each_input(&layout).map(|(spec, block)| synapses(network, spec, block.len())).sum();
+    let synapses: f64 =
+        each_input(network, &layout).map(|(spec, _, targets)| synapses(network, spec, targets)).sum();
     let [auto_stored_share, always_stored_share] =
         [auto_stored, always_stored].map(|stored| if stored > 0.0 { stored / synapses } else { 0.0 });
     Footprint { drawn_bytes, stored_bytes, auto_bytes, auto_stored_share, always_stored_share, synapses }
 }
 
-fn each_input(layout: &Layout) -> impl Iterator<Item = (&InputSpec, &Range<NeuronId>)> {
-    layout
+/// Each input with each block in which it has targets, and their number.
+fn each_input<'a>(
+    network: &Network,
+    layout: &'a Layout,
+) -> impl Iterator<Item = (&'a InputSpec, &'a Range<NeuronId>, usize)> {
+    let all = layout
         .blocks()
-        .flat_map(|(population, block)| layout.inputs[&population].iter().map(move |spec| (spec, block)))
+        .flat_map(|(population, block)| layout.inputs[&population].iter().map(move |spec| (spec, block)));
+    all.map(|(spec, block)| (spec, block, spec.targets_in(network, block).len()))
+        .filter(|(_, _, targets)| *targets > 0)
 }
 
 pub fn bytes(network: &Network, layout: &Layout, config: &Config) -> f64 {
@@ -67,8 +76,8 @@ pub fn bytes(network: &Network, layout: &Layout, config: &Config) -> f64 {
             + Neurons::input_bytes(population, network.dt_ms, block)
             + 2 * SumsPool::bytes_each(block.len(), population.receptors())
     });
-    let inputs = each_input(layout).map(|(spec, block)| {
-        INPUT_BYTES + rows_bytes(network, spec, block) + buffered_bytes(network, spec, block.len(), config)
+    let inputs = each_input(network, layout).map(|(spec, block, targets)| {
+        INPUT_BYTES + rows_bytes(network, spec, block) + buffered_bytes(network, spec, targets, config)
     });
     // A ring of spikes has room for up to twice what it holds, and the rings that it outgrew take as much again.
     let histories = layout.sources(network).into_iter().map(|(population, steps)| {
@@ -77,14 +86,18 @@ pub fn bytes(network: &Network, layout: &Layout, config: &Config) -> f64 {
     let threads = layout.shares.iter().map(|pieces| {
         let inputs = || {
             pieces.iter().flat_map(|piece| {
-                layout.inputs[&piece.population]
-                    .iter()
-                    .flat_map(|spec| piece.blocks.iter().map(move |block| (spec, block.len())))
+                layout.inputs[&piece.population].iter().flat_map(|spec| {
+                    piece.blocks.iter().map(move |block| (spec, spec.targets_in(network, block).len()))
+                })
             })
         };
         let building =
             inputs().map(|(spec, neurons)| building_bytes(network, spec, neurons)).fold(0.0, f64::max);
+        let specs = pieces.iter().flat_map(|piece| &layout.inputs[&piece.population]);
+        let positions = specs
+            .map(|spec| SourcePositions::bytes(&network.ends(&network.projections[spec.projection]).sources));
         THREAD_BYTES
+            + positions.sum::<f64>()
             + building
             + if layout.exceeds_cache(network, pieces, config) { Sorter::BYTES as f64 } else { 0.0 }
     });
@@ -96,10 +109,6 @@ pub fn bytes(network: &Network, layout: &Layout, config: &Config) -> f64 {
 
 fn synapses(network: &Network, spec: &InputSpec, neurons: usize) -> f64 {
     cost::mean_row(network, spec, neurons) * f64::from(sources(network, spec))
-}
-
-fn sources(network: &Network, spec: &InputSpec) -> u32 {
-    network.populations[network.projections[spec.projection].source].neurons.len() as u32
 }
 
 fn stored_synapses(network: &Network, spec: &InputSpec, neurons: usize) -> f64 {
@@ -122,7 +131,7 @@ fn repeated_share(network: &Network, spec: &InputSpec, tiling: &Tiling) -> f64 {
     1.0 + libm::expm1(-density) / density
 }
 
-/// The synapses of `spec` on a block of so many `neurons`, if they are stored.
+/// The synapses of `spec` onto so many `neurons` of a block, if they are stored.
 pub fn stored_bytes(network: &Network, spec: &InputSpec, neurons: usize) -> f64 {
     let (projection, mean_row) =
         (&network.projections[spec.projection], cost::mean_row(network, spec, neurons));
@@ -135,7 +144,7 @@ pub fn stored_bytes(network: &Network, spec: &InputSpec, neurons: usize) -> f64 
 
 fn rows_bytes(network: &Network, spec: &InputSpec, block: &Range<NeuronId>) -> f64 {
     let Some(tiling) = spec.tiling.as_ref().filter(|_| !spec.stored) else {
-        return stored_bytes(network, spec, block.len());
+        return stored_bytes(network, spec, spec.targets_in(network, block).len());
     };
     let (tiles, targets) = cost::covered(network, spec, tiling, block);
     let (repeated, synapses) = (repeated_share(network, spec, tiling), synapses(network, spec, targets));

@@ -126,8 +126,12 @@ impl Layout {
                         .iter()
                         .map(|block| cost::saved_by_storing_ns(network, spec, block, config))
                         .sum();
-                    let bytes: f64 =
-                        blocks.iter().map(|block| memory::stored_bytes(network, spec, block.len())).sum();
+                    let bytes: f64 = blocks
+                        .iter()
+                        .map(|block| {
+                            memory::stored_bytes(network, spec, spec.targets_in(network, block).len())
+                        })
+                        .sum();
                     candidates.push((saved_ns / bytes, bytes, spec));
                 }
             }
@@ -177,7 +181,11 @@ impl Layout {
     ) -> impl Iterator<Item = (usize, f64)> {
         let block_len = piece.neurons().div_ceil(piece.blocks.len());
         self.inputs[&piece.population].iter().map(move |spec| {
-            (spec.projection, memory::in_flight_bytes(network, spec, block_len, config) / block_len as f64)
+            (
+                spec.projection,
+                memory::in_flight_bytes(network, spec, spec.targets_among(network, block_len), config)
+                    / block_len as f64,
+            )
         })
     }
 

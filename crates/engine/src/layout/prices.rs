@@ -53,8 +53,10 @@ impl CostModel {
             let stored: Vec<_> =
                 inputs.iter().map(|spec| InputSpec { stored: true, ..spec.clone() }).collect();
             let widths = inputs.iter().filter_map(|spec| Some(spec.tiling.as_ref()?.width));
-            let stored_bytes: f64 =
-                stored.iter().map(|spec| memory::stored_bytes(network, spec, block)).sum();
+            let stored_bytes: f64 = stored
+                .iter()
+                .map(|spec| memory::stored_bytes(network, spec, spec.targets_among(network, block)))
+                .sum();
             PopulationCost {
                 procedural: LinearCost::of_block(network, inputs, block, config).repeated(),
                 stored: LinearCost::of_block(network, &stored, block, config).repeated(),

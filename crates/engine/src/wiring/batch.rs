@@ -17,7 +17,7 @@ pub fn column() -> Column {
 
 /// Rows of one tile.
 pub struct RowBatch {
-    /// Counted from the start of their population.
+    /// Their positions.
     pub sources: Column,
     pub bands: Column,
     /// The step from which each row's delays count.

@@ -15,7 +15,7 @@ impl Tile {
             synapses.extend(numbers.map(|number| self.defined_synapse(source, band, number)));
         }
         synapses.retain(|synapse| {
-            let is_autapse = self.targets.start + (synapse.entry & TARGET_MASK) == source;
+            let is_autapse = self.own_sources.of(synapse.entry & TARGET_MASK) == Some(source);
             !(self.rejects_autapses && is_autapse || self.repeats.contains(synapse.number as usize))
         });
         synapses.extend(self.replacements.iter().filter(|synapse| synapse.source == source));

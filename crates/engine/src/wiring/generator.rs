@@ -311,7 +311,11 @@ impl Tile {
     fn wanted<S: Simd>(&self, block: &Range<u32>, sources: u32x16<S>, targets: u32x16<S>) -> mask32x16<S> {
         let inside =
             (targets + self.targets.start.wrapping_sub(block.start)).simd_lt(block.end - block.start);
-        if self.rejects_autapses { inside & (targets + self.targets.start).simd_ne(sources) } else { inside }
+        if self.rejects_autapses {
+            inside & self.own_sources.of_each(targets).simd_ne(sources)
+        } else {
+            inside
+        }
     }
 
     #[inline(always)]

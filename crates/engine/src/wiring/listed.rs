@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ranvier_model::{ConnectionList, ModelError, Network, NeuronId, Synapse, Value};
+use ranvier_model::{ConnectionList, End, ModelError, Network, NeuronId, Synapse, Value};
 
 use super::bands::DelaySampler;
 use crate::random::{InverseCdf, Key, Purpose};
@@ -31,14 +31,17 @@ pub fn listed_synapses(
         return Ok(synapses);
     }
 
-    let key = Key::root(seed).child(Purpose::Projection, index as u32);
-    let [first_source, first_target] =
-        [projection.source, projection.target].map(|end| network.populations[end].neurons.start);
+    let key = Key::root(seed).child(Purpose::Projection, projection.number as u32);
+    let ends = network.ends(projection);
+    let position = |end: &End, population: usize, neuron| {
+        end.position(neuron - network.populations[population].neurons.start)
+    };
     synapses.sort_unstable_by_key(|it| (it.target, it.source, it.delay_steps, it.weight.to_bits()));
     for pair in synapses.chunk_by_mut(|a, b| (a.target, a.source) == (b.target, b.source)) {
-        let key = key.child(Purpose::Synapses, pair[0].target - first_target);
+        let key = key.child(Purpose::Synapses, position(&ends.targets, projection.target, pair[0].target));
+        let source = position(&ends.sources, projection.source, pair[0].source);
         for (repeat, synapse) in (0..).zip(pair) {
-            let [weight_word, delay_word] = key.words([repeat, synapse.source - first_source]);
+            let [weight_word, delay_word] = key.words([repeat, source]);
             if let Some(weights) = &weights {
                 synapse.weight = weights.draw_whole(weight_word) as f64 * scale.quantum();
             }

@@ -3,7 +3,11 @@
 //! A projection's targets are cut into *tiles*, and its delays into *bands*. A *row* is the synapses of one
 //! source in one tile and band. A row has a length, and each of its synapses a number, from which counter-based
 //! random words give its target, weight and delay. So any row can be made at any time, by anyone.
+//!
+//! Sources and targets are known here by their *positions* at the ends of the projection. For a whole population
+//! that is a neuron's index in it. Nothing here changes if the ends are parts or unions.
 
+mod autapses;
 mod bands;
 mod batch;
 mod definition;
@@ -35,10 +39,9 @@ pub use rule::TargetRule;
 pub use scale::{coarsest_quantum, fixed_point_scale, incoming};
 pub use tile::{Tile, TileSynapse};
 pub use tiling::{MOST_SYNAPSES, Tiling};
-pub use weights::{Entries, WeightScratch, Weights};
+pub use weights::{Entries, TARGET_MASK, WeightScratch, Weights};
 
-/// The tiles of the projection with this `index` that hold any of `targets`, which are counted from the start
-/// of their population.
+/// The tiles of the projection with this `index` that hold any of `targets`, which are positions.
 pub fn tiles(
     level: Level,
     network: &Network,

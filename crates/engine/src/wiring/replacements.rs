@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use ranvier_model::{Network, Projection};
 
+use super::autapses::OwnSources;
 use super::bands::DelaySampler;
 use super::generator::Scratch;
 use super::rule::{Redraw, TargetRule};
@@ -25,9 +26,9 @@ impl Tile {
         // The other rules that can forbid multapses take distinct targets, and so never make one.
         let pairs = match self.tiling().rule.targets {
             TargetRule::Slots(indegree) if !projection.allow_multapses => {
-                self.replace_repeats(indegree, projection.allow_autapses, scratch)
+                self.replace_repeats(indegree, scratch)
             }
-            _ if !projection.allow_autapses => self.replace_autapses(scratch),
+            _ if !matches!(self.own_sources, OwnSources::None) => self.replace_autapses(scratch),
             _ => return,
         };
         let delays = DelaySampler::new(projection.delay_ms, network.dt_ms, self.bands().delays.clone());
@@ -57,9 +58,12 @@ impl Tile {
 
     /// Gives a source and a target for each autapse that the rule replaces.
     fn replace_autapses(&mut self, scratch: &mut Scratch) -> Vec<(u32, u32)> {
-        let (first, mut autapses) = (self.targets.start, Vec::new());
-        self.scan(self.targets.clone(), scratch, |synapse, target| {
-            autapses.extend((first + target == synapse.source).then_some(target))
+        let own_sources = || (0..self.width()).filter_map(|target| self.own_sources.of(target));
+        let (first, last, mut autapses) = (own_sources().next(), own_sources().next_back(), Vec::new());
+        self.scan(first.unwrap_or(0)..last.map_or(0, |last| last + 1), scratch, |synapse, target| {
+            autapses.extend(
+                (self.own_sources.of(target) == Some(synapse.source)).then_some((synapse.source, target)),
+            )
         });
         self.rejects_autapses = true;
 
@@ -68,20 +72,27 @@ impl Tile {
             let choice = below(word, count - 1);
             choice + u32::from(choice >= barred)
         };
-        let replace = |(index, &own): (u32, &u32)| {
+        let replace = |(index, &(source, target)): (u32, &(u32, u32))| {
             let ([source_word, target_word], sources) = (key.words([index, 0]), self.tiling().sources);
-            match self.tiling().rule.redraw {
-                Redraw::Nothing => None,
-                Redraw::Source => Some((any_but(source_word, sources, first + own), own)),
+            match (self.tiling().rule.redraw, &self.own_sources) {
+                (Redraw::Nothing, _) => None,
+                (Redraw::Source, _) => Some((any_but(source_word, sources, source), target)),
                 // A row of distinct targets goes on to the next in its order.
-                Redraw::Target => {
-                    let next = self.sampler.target(first + own, self.lengths.numbers(first + own, 0).end);
-                    Some((first + own, next.unwrap_or_else(|| any_but(target_word, self.width(), own))))
+                (Redraw::Target, _) => {
+                    let next = self.sampler.target(source, self.lengths.numbers(source, 0).end);
+                    Some((source, next.unwrap_or_else(|| any_but(target_word, self.width(), target))))
                 }
-                Redraw::Both => {
+                (Redraw::Both, OwnSources::From(first)) => {
                     let target = below(target_word, self.width());
                     Some((any_but(source_word, sources, first + target), target))
                 }
+                // Targets that are no sources have one more to choose from, so the pair is drawn as a whole.
+                (Redraw::Both, own_sources) => (0..)
+                    .map(|attempt| key.words([index, attempt]))
+                    .map(|[source_word, target_word]| {
+                        (below(source_word, sources), below(target_word, self.width()))
+                    })
+                    .find(|&(source, target)| own_sources.of(target) != Some(source)),
             }
         };
         let pairs: Vec<_> = (0..).zip(&autapses).filter_map(replace).collect();
@@ -91,18 +102,13 @@ impl Tile {
 
     /// For a fixed in-degree without multapses: rejects every synapse that repeats a pair, and gives each
     /// target as many other sources instead.
-    fn replace_repeats(
-        &mut self,
-        indegree: u32,
-        allow_autapses: bool,
-        scratch: &mut Scratch,
-    ) -> Vec<(u32, u32)> {
-        let (first, sources) = (self.targets.start, self.tiling().sources);
+    fn replace_repeats(&mut self, indegree: u32, scratch: &mut Scratch) -> Vec<(u32, u32)> {
+        let sources = self.tiling().sources;
         let mut repeats = fixedbitset::FixedBitSet::with_capacity(self.synapses as usize);
         let (mut last_sources, mut missing) = (vec![None; self.targets.len()], vec![0; self.targets.len()]);
         self.scan(0..sources, scratch, |synapse, target| {
             let is_repeat = last_sources[target as usize].replace(synapse.source) == Some(synapse.source);
-            if is_repeat || !allow_autapses && synapse.source == first + target {
+            if is_repeat || self.own_sources.of(target) == Some(synapse.source) {
                 repeats.insert(synapse.number as usize);
                 missing[target as usize] += 1;
             }
@@ -110,9 +116,9 @@ impl Tile {
         self.repeats = repeats;
 
         // Each target picks its new sources by their rank among those that it does not have yet.
-        let candidates = sources - u32::from(!allow_autapses);
+        let candidates = |target| sources - u32::from(self.own_sources.of(target).is_some());
         let pick = |(target, &missing): (u32, &u32)| {
-            let order = FeistelPermutation::new(candidates - (indegree - missing));
+            let order = FeistelPermutation::new(candidates(target) - (indegree - missing));
             let key = self.key.child(Purpose::Replacement, 1).words([target, 0]);
             let mut ranks: Vec<u32> = (0..missing).map(|index| order.at(key, index)).collect();
             ranks.sort_unstable_by(|a, b| b.cmp(a));
@@ -120,14 +126,15 @@ impl Tile {
         };
         let mut picks: Vec<NewSources> = (0..).zip(&missing).map(pick).collect();
         // Without autapses the candidates are numbered as if the target itself were not there.
-        let is_past_itself =
-            |candidate: u32, target: u32| u32::from(!allow_autapses && candidate >= first + target);
+        let is_past_itself = |candidate: u32, target: u32| {
+            u32::from(self.own_sources.of(target).is_some_and(|own| candidate >= own))
+        };
         self.scan(0..sources, scratch, |synapse, target| {
             picks[target as usize].pass(synapse.source - is_past_itself(synapse.source, target));
         });
         let mut pairs = Vec::new();
         for (target, mut pick) in (0..).zip(picks) {
-            pick.pass(candidates);
+            pick.pass(candidates(target));
             pairs.extend(
                 pick.found
                     .into_iter()

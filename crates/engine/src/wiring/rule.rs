@@ -60,11 +60,13 @@ pub enum Redraw {
 impl RuleDescriptor {
     /// `None` for a list, which is read and not drawn.
     pub fn of(network: &Network, projection: &Projection) -> Option<Self> {
-        let [sources, targets] =
-            [projection.source, projection.target].map(|at| network.populations[at].neurons.len() as f64);
+        let ends = network.ends(projection);
+        let [sources, targets] = [ends.sources.size, ends.targets.size].map(f64::from);
+        // Where only some targets may not connect to themselves, the others get more: at worst twice the mean.
+        let unevenness = if (1..ends.targets.size).contains(&ends.overlap.size()) { 2.0 } else { 1.0 };
         // By Chernoff's bound, the chance that a free in-degree passes this is below e⁻³⁰⁰. That is too
         // little for any of 2⁶⁴ seeds to do it to any neuron.
-        let mean = network.expected_synapses(projection) / targets;
+        let mean = unevenness * network.synapses_of_rule(projection) / targets;
         let free = mean + 30.0 * mean.sqrt() + 300.0;
         let multapses = projection.allow_multapses;
 

@@ -22,7 +22,7 @@ pub fn fixed_point_scale(network: &Network, incoming: &[usize]) -> FixedPointSca
     FixedPointScale::new(incoming.iter().map(|&index| {
         let projection = &network.projections[index];
         let rule = RuleDescriptor::of(network, projection);
-        let indegree = rule.map_or(network.expected_synapses(projection), |rule| rule.greatest_indegree);
+        let indegree = rule.map_or(network.synapses_of_rule(projection), |rule| rule.greatest_indegree);
         let most_spikes = network.populations[projection.source].most_spikes_a_step();
         (indegree * f64::from(most_spikes), heaviest(projection))
     }))

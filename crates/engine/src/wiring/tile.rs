@@ -7,13 +7,14 @@ use fearless_simd::Level;
 use fixedbitset::FixedBitSet;
 use ranvier_model::{Network, Step};
 
+use super::autapses::OwnSources;
 use super::bands::{Bands, DelaySampler};
 use super::lengths::RowLengths;
 use super::targets::TargetSampler;
 use super::tiling::Tiling;
 use crate::random::{Key, Purpose};
 
-/// A projection's synapses onto consecutive targets. Neurons are counted from the start of their population.
+/// A projection's synapses onto consecutive targets.
 ///
 /// `definition.rs` says in plain code what the synapses are, and `generator.rs` makes them quickly.
 pub struct Tile {
@@ -23,6 +24,7 @@ pub struct Tile {
     pub(super) key: Key,
     pub(super) lengths: RowLengths,
     pub(super) sampler: TargetSampler,
+    pub(super) own_sources: OwnSources,
     /// Whether a synapse of a neuron onto itself is rejected.
     pub(super) rejects_autapses: bool,
     /// The numbers of the synapses that are rejected because they repeat a pair. Mostly empty.
@@ -60,7 +62,7 @@ impl Tile {
         targets: &Range<u32>,
     ) -> Vec<Self> {
         let projection = &network.projections[index];
-        let key = Key::root(seed).child(Purpose::Projection, index as u32);
+        let key = Key::root(seed).child(Purpose::Projection, projection.number as u32);
         let numbers = tiling.covering(targets);
         let lengths = RowLengths::draw(level, key, projection, &tiling, numbers.clone());
         let rest_delays =
@@ -78,6 +80,7 @@ impl Tile {
                     key.child(Purpose::Permutation, 0),
                     &targets,
                 ),
+                own_sources: OwnSources::new(&shared.tiling.overlap, &targets),
                 targets,
                 rejects_autapses: false,
                 repeats: FixedBitSet::new(),

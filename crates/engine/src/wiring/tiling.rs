@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use ranvier_model::{Network, Projection};
+use ranvier_model::{Network, Overlap, Projection};
 
 use super::bands::Bands;
 use super::rule::RuleDescriptor;
@@ -24,12 +24,14 @@ const NARROWEST: f64 = 64.0;
 /// Keeps a tile's synapse numbers well inside 32 bits.
 pub const MOST_SYNAPSES: f64 = (1 << 29) as f64;
 
-/// Neurons are counted from the start of their population here.
+/// It is the same for all pairs of populations that one rule joins.
 #[derive(Clone)]
 pub struct Tiling {
     pub rule: RuleDescriptor,
     pub sources: u32,
     pub targets: u32,
+    /// The neurons that may not connect to themselves.
+    pub overlap: Overlap,
     pub mean_indegree: f64,
     /// A power of two. The last tile may be narrower.
     pub width: u32,
@@ -40,12 +42,14 @@ impl Tiling {
     /// `None` for a list.
     pub fn of(network: &Network, projection: &Projection) -> Option<Self> {
         let rule = RuleDescriptor::of(network, projection)?;
-        let [sources, targets] =
-            [projection.source, projection.target].map(|at| network.populations[at].neurons.len() as u32);
-        let mean_indegree = network.expected_synapses(projection) / f64::from(targets);
+        let ends = network.ends(projection);
+        let (sources, targets) = (ends.sources.size, ends.targets.size);
+        // Each block that a tile lies on draws all of it. So where targets are scattered, tiles have fewer.
+        let widest = f64::from(MOST_NEURONS) * f64::from(targets) / f64::from(ends.targets.spread);
+        let mean_indegree = network.synapses_of_rule(projection) / f64::from(targets);
         let density = mean_indegree / f64::from(sources);
         let width_for = |mean_row: f64| {
-            let width = (mean_row / density).max(NARROWEST).min(MOST_SYNAPSES / mean_indegree);
+            let width = (mean_row / density).min(widest).max(NARROWEST).min(MOST_SYNAPSES / mean_indegree);
             (width as u32).min(MOST_NEURONS).next_power_of_two()
         };
         let whole = || (width_for(LEAST_MEAN_ROW), Bands::whole(network, projection));
@@ -58,7 +62,7 @@ impl Tiling {
             (bands.singles > 0).then_some((width, bands))
         };
         let (width, bands) = rule.splits_by_delay().then(banded).flatten().unwrap_or_else(whole);
-        Some(Self { rule, sources, targets, mean_indegree, width, bands })
+        Some(Self { rule, sources, targets, overlap: ends.overlap, mean_indegree, width, bands })
     }
 
     pub fn all(&self) -> Range<u32> {
@@ -76,6 +80,21 @@ impl Tiling {
 
     pub fn targets_of(&self, tile: u32) -> Range<u32> {
         self.targets_before(tile)..self.targets_before(tile + 1)
+    }
+
+    /// How many pairs of a source and one of the targets before a tile may be joined.
+    pub fn pairs_before(&self, tile: u32) -> u64 {
+        let targets = self.targets_before(tile);
+        u64::from(targets) * u64::from(self.sources) - u64::from(self.overlap.before_target(targets))
+    }
+
+    /// The mean number of synapses in a tile, if each pair that may be joined is as likely to have one.
+    pub fn mean_synapses(&self, tile: u32) -> f64 {
+        if !(1..self.targets).contains(&self.overlap.size()) {
+            return self.mean_indegree * self.targets_of(tile).len() as f64;
+        }
+        let pairs = self.pairs_before(tile + 1) - self.pairs_before(tile);
+        self.mean_indegree * f64::from(self.targets) * pairs as f64 / self.pairs_before(self.all().end) as f64
     }
 
     /// The mean number of synapses that a source has on this many targets.

@@ -6,6 +6,7 @@ mod ensemble;
 mod extremes;
 mod golden;
 mod invariance;
+mod parts;
 mod poisson;
 mod reference;
 mod rows;

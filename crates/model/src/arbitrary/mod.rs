@@ -13,6 +13,7 @@ use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use serde_json::{Value as Json, json};
 
+use self::parts::{AnyEnd, AnyView};
 use crate::Model;
 
 /// Up to some thousands of neurons and a million synapses. Whole ms are whole steps.
@@ -49,11 +50,20 @@ fn assemble(dt: f64, mut populations: Vec<Json>, areas: usize, wires: &[Wire], w
         population["name"] = format!("{area}P{index}").into();
         parts::fill_in(population, population["size"].as_u64().unwrap_or(1), with_lists);
     }
+    let everyone: Vec<_> = (0..count).collect();
     let targets: Vec<_> = (0..count).filter(|&index| populations[index].get("initial").is_some()).collect();
     let projections = wires.iter().map(|wire| {
-        let (source, target) = (wire.source.index(count), *wire.target.get(&targets));
-        let is_distant = area_of(source) != area_of(target);
-        wire.projection(&populations[source], &populations[target], if is_distant { 2.0 } else { 0.0 })
+        let end = |members: &[(Index, Option<AnyView>)], among: &[usize]| {
+            AnyEnd::new(
+                members.iter().map(|(index, view)| (*index.get(among), *view)),
+                &populations,
+                with_lists,
+            )
+        };
+        let (source, target) = (end(&wire.sources, &everyone), end(&wire.targets, &targets));
+        let is_distant = area_of(source.first_population) != area_of(target.first_population);
+        let model = populations[target.first_population]["model"].as_str().unwrap_or_default();
+        wire.projection(&source, &target, model, if is_distant { 2.0 } else { 0.0 }, with_lists)
     });
     let projections: Json = projections.collect();
     let tree = json!({"name": "arbitrary", "dt": dt, "populations": populations, "projections": projections});
@@ -175,8 +185,9 @@ fn neurons(dt: f64, must_fire: bool) -> impl Strategy<Value = Json> {
 /// A projection, before the populations are known.
 #[derive(Clone, Debug)]
 struct Wire {
-    source: Index,
-    target: Index,
+    /// The members of each end: a population, and perhaps a part of it.
+    sources: Vec<(Index, Option<AnyView>)>,
+    targets: Vec<(Index, Option<AnyView>)>,
     rule: &'static str,
     indegree: u64,
     allow: [bool; 2],
@@ -193,10 +204,14 @@ fn wire(dt: f64) -> impl Strategy<Value = Wire> {
         prop_oneof![2 => Just(dt), 1 => Just(dt / 2.0), 5 => dt..4.0, 2 => 4.0..20.0, 1 => 20.0..300.0];
     let weights = (Spread::any(), volley_mv, select(&[2.0, 2.0, -1.0][..]));
     let delays = (Spread::any(), shortest_ms, prop_oneof![5 => 0.1..5.0, 1 => 5.0..200.0]);
-    (any::<(Index, Index, [bool; 2])>(), select(rules), indegree, weights, delays).prop_map(
-        |((source, target, allow), rule, indegree, weights, delays)| Wire {
-            source,
-            target,
+    let end = || {
+        let whole = any::<Index>().prop_map(|index| vec![(index, None)]);
+        prop_oneof![2 => whole, 1 => vec((any::<Index>(), weighted(0.7, parts::view())), 1..4)]
+    };
+    ((end(), end(), any::<[bool; 2]>()), select(rules), indegree, weights, delays).prop_map(
+        |((sources, targets, allow), rule, indegree, weights, delays)| Wire {
+            sources,
+            targets,
             rule,
             indegree,
             allow,
@@ -207,15 +222,25 @@ fn wire(dt: f64) -> impl Strategy<Value = Wire> {
 }
 
 impl Wire {
-    fn projection(&self, source: &Json, target: &Json, extra_delay_ms: f64) -> Json {
-        let [sources, targets] = [source, target].map(|end| end["size"].as_u64().unwrap_or(1));
+    fn projection(
+        &self,
+        source: &AnyEnd,
+        target: &AnyEnd,
+        model: &str,
+        extra_delay_ms: f64,
+        with_lists: bool,
+    ) -> Json {
+        let [sources, targets] = [source, target].map(|end| end.neurons.len() as u64);
         let [autapses, multapses] = self.allow;
-        let itself = u64::from(!autapses && source["name"] == target["name"]);
+        let banned = if autapses { 0 } else { source.neurons.intersection(&target.neurons).count() as u64 };
+        let itself = banned.min(1);
+        // Parts that have the same size need not keep it when they are scaled.
+        let can_pair = with_lists || source.spelt.is_string() && target.spelt.is_string();
         let fit = |wanted: u64, distinct: u64| {
             if multapses && distinct > 0 { wanted } else { wanted.min(distinct) }
         };
         let (rule, indegree) = match (self.rule, self.indegree) {
-            ("one_to_one", _) if sources == targets => (json!(self.rule), 1),
+            ("one_to_one", _) if sources == targets && can_pair => (json!(self.rule), 1),
             ("all_to_all", _) if sources * targets <= 50_000 => (json!(self.rule), sources),
             ("fixed_indegree", k) => (json!({self.rule: fit(k, sources - itself)}), k),
             ("fixed_outdegree", k) => {
@@ -223,14 +248,14 @@ impl Wire {
             }
             ("pairwise_bernoulli", k) => (json!({self.rule: (k as f64 / sources as f64).min(1.0)}), k),
             (_, k) => {
-                (json!({"fixed_total_number": fit(k * targets + k / 2, (sources - itself) * targets)}), k)
+                (json!({"fixed_total_number": fit(k * targets + k / 2, sources * targets - banned)}), k)
             }
         };
-        let scale = weight_per_mv(target["model"].as_str().unwrap_or_default()) / indegree.max(1) as f64;
+        let scale = weight_per_mv(model) / indegree.max(1) as f64;
         let (spread, near, far) = self.volley_mv;
         let (delay, shortest, longest) = self.delay_ms;
         json!({
-            "source": source["name"], "target": target["name"], "rule": rule,
+            "source": source.spelt, "target": target.spelt, "rule": rule,
             "allow_autapses": autapses, "allow_multapses": multapses,
             "weight": spread.between(near * scale, far * scale),
             "delay": delay.between(shortest + extra_delay_ms, longest + extra_delay_ms),

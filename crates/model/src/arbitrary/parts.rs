@@ -2,6 +2,8 @@
 //!
 //! Both depend on a population's size, which is chosen apart from them. So a tree holds placeholders at first.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use proptest::prelude::*;
 use serde_json::{Value as Json, json};
 
@@ -36,6 +38,42 @@ impl AnyView {
             return (json!(indices), indices);
         }
         (json!({"start": start, "stop": stop, "step": self.step}), indices)
+    }
+}
+
+/// The sources or the targets of a projection.
+pub struct AnyEnd {
+    /// As in a model file.
+    pub spelt: Json,
+    /// Each with the index of its population.
+    pub neurons: BTreeSet<(usize, u64)>,
+    pub first_population: usize,
+}
+
+impl AnyEnd {
+    /// Of the `members` that are in one of the `populations`, only the last is taken.
+    pub fn new(
+        members: impl Iterator<Item = (usize, Option<AnyView>)>,
+        populations: &[Json],
+        with_lists: bool,
+    ) -> Self {
+        let (mut spelt, mut neurons) = (Vec::new(), BTreeSet::new());
+        for (index, view) in members.collect::<BTreeMap<_, _>>() {
+            let (name, size) =
+                (&populations[index]["name"], populations[index]["size"].as_u64().unwrap_or(1));
+            let (member, indices) = match view.map(|view| view.of(size, with_lists)) {
+                Some((view, indices)) => (json!({"population": name, "neurons": view}), indices),
+                None => (name.clone(), (0..size).collect()),
+            };
+            spelt.push(member);
+            neurons.extend(indices.into_iter().map(|neuron| (index, neuron)));
+        }
+        let first_population = neurons.first().map_or(0, |(population, _)| *population);
+        Self {
+            spelt: if spelt.len() == 1 { spelt.remove(0) } else { spelt.into() },
+            neurons,
+            first_population,
+        }
     }
 }
 

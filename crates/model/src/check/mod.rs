@@ -1,5 +1,6 @@
 //! From a model's tree to a [`Network`], refusing all that could not be simulated as written.
 
+mod assembly;
 mod population;
 mod projection;
 mod signal;
@@ -10,6 +11,7 @@ mod view;
 
 use std::collections::HashMap;
 
+pub(crate) use self::assembly::Assembly;
 pub(crate) use self::value::value;
 use crate::error::Result;
 use crate::node::Node;
@@ -20,8 +22,10 @@ const DEFAULT_DT_MS: f64 = 0.1;
 
 pub(crate) fn network(model: Node) -> Result<Network> {
     let (mut network, indices) = unconnected(model)?;
-    network.projections =
-        model.each_of("projections", |node| projection::projection(node, &network, &indices))?;
+    for (number, node) in model.each_of("projections", Ok)?.into_iter().enumerate() {
+        let projections = projection::projections(node, number, &network, &indices)?;
+        network.projections.extend(projections);
+    }
     Ok(network)
 }
 

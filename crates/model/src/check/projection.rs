@@ -2,64 +2,82 @@
 
 use std::collections::HashMap;
 
+use super::Assembly;
 use super::value::{LARGEST, reaches, value};
-use crate::error::{ModelError, Result};
+use crate::error::Result;
 use crate::list::Summary;
 use crate::node::Node;
 use crate::rule::Candidates;
 use crate::{
-    ConnectionList, Distribution, Dynamics, MAX_DELAY_STEPS, Network, Projection, Rule, Value, schema,
+    ConnectionList, Distribution, Dynamics, Ends, MAX_DELAY_STEPS, Network, Overlap, Projection, Rule, Value,
+    schema,
 };
 
 /// Whole numbers are exact in JSON up to here.
 const MOST_SYNAPSES: u64 = 1 << 53;
 
-pub(super) fn projection(
+/// The projection with this `number` in the model file, once for each pair of populations that it joins.
+pub(super) fn projections(
     node: Node,
+    number: usize,
     network: &Network,
     indices: &HashMap<&str, usize>,
-) -> Result<Projection> {
+) -> Result<Vec<Projection>> {
     node.table(schema::PROJECTION)?;
-    let end = |key| {
-        let end = node.require(key)?;
-        let name = end.text()?;
-        indices.get(name).copied().ok_or_else(|| {
-            let names: Vec<_> = network.populations.iter().map(|all| all.name.as_str()).collect();
-            end.blame(ModelError::unknown("population", name, &names))
-        })
-    };
-    let (source, target) = (end("source")?, end("target")?);
-    let Dynamics::Iaf(neurons) = &network.populations[target].dynamics else {
-        let fix = "choose a population of iaf_psc neurons, or swap source and target";
-        return node.require("target")?.refuse("a source of spikes takes no input", fix);
-    };
-    let sizes = [source, target].map(|index| network.populations[index].neurons.len() as u64);
+    let end = |key| Assembly::read(node.require(key)?, network, indices);
+    let (sources, targets) = (end("source")?, end("target")?);
+    let (rule, listed) = rule(node.require("rule")?, [sources.size, targets.size].map(u64::from))?;
+    for (key, end) in [("source", &sources), ("target", &targets)] {
+        if !end.is_as_written && matches!(rule, Rule::OneToOne | Rule::List(_)) {
+            let problem = "this rule counts the neurons, and they are not written in the order of the model";
+            return node
+                .require(key)?
+                .refuse(problem, "sort them, or give each part a projection of its own");
+        }
+    }
 
-    let (rule, listed) = rule(node.require("rule")?, sizes)?;
     let allows = |key| match node.optional(key, Node::flag)? {
         Some(false) if listed.is_some() => node
             .require(key)?
             .refuse("a list is taken as it is", "remove this, and the rows that you do not want"),
         allowed => Ok(allowed.unwrap_or(true)),
     };
-    let allow_autapses = allows("allow_autapses")? || source != target;
-    let draws = rule.draws_and_choices(Candidates { sources: sizes[0], targets: sizes[1], allow_autapses });
+    let overlap = if allows("allow_autapses")? { Overlap::default() } else { sources.overlap(&targets) };
+    let draws = rule.draws_and_choices(Candidates::new(sources.size, targets.size, &overlap));
     let (weight, delay_ms) = match &listed {
         Some(list) => listed_values(node, list, network)?,
         None => (value(node.require("weight")?)?, delay(node.require("delay")?, network)?),
     };
-    let projection = Projection {
-        source,
-        target,
-        rule,
-        allow_autapses,
-        allow_multapses: allows("allow_multapses")? || draws.is_none(),
-        weight,
-        delay_ms,
-        receptor: neurons.receptor_for(weight.extremes()),
-    };
-    check_room(node.require("rule")?, &projection, draws)?;
-    Ok(projection)
+    let allow_multapses = allows("allow_multapses")? || draws.is_none();
+    check_room(node.require("rule")?, allow_multapses, draws)?;
+
+    let are_whole = sources.is_whole(network) && targets.is_whole(network);
+    let pairs =
+        targets.members.iter().flat_map(|target| sources.members.iter().map(move |source| (source, target)));
+    let projections = pairs.map(|((&source, sources), (&target, targets))| {
+        let ends = || Ends { sources: sources.clone(), targets: targets.clone(), overlap: overlap.clone() };
+        Ok(Projection {
+            number,
+            source,
+            target,
+            parts: (!are_whole).then(|| Box::new(ends())),
+            rule: rule.clone(),
+            allow_autapses: overlap.size() == 0,
+            allow_multapses,
+            weight,
+            delay_ms,
+            receptor: match &network.populations[target].dynamics {
+                Dynamics::Iaf(iaf) => iaf.receptor_for(weight.extremes()),
+                _ => {
+                    return node.require("target")?.refuse(
+                        "a source of spikes takes no input",
+                        "choose a population of iaf_psc neurons, or swap source and target",
+                    );
+                }
+            },
+        })
+    });
+    projections.collect()
 }
 
 fn rule(node: Node, [sources, targets]: [u64; 2]) -> Result<(Rule, Option<Summary>)> {
@@ -71,7 +89,7 @@ fn rule(node: Node, [sources, targets]: [u64; 2]) -> Result<(Rule, Option<Summar
     let rule = match (name, argument) {
         ("one_to_one", None) if sources != targets => {
             let problem = format!("one_to_one cannot join {sources} neurons to {targets}");
-            return node.refuse(problem, "make the populations of one size, or choose another rule");
+            return node.refuse(problem, "give as many sources as targets, or choose another rule");
         }
         ("one_to_one", None) => Rule::OneToOne,
         ("all_to_all", None) => Rule::AllToAll,
@@ -87,8 +105,8 @@ fn rule(node: Node, [sources, targets]: [u64; 2]) -> Result<(Rule, Option<Summar
             {
                 if needed > size {
                     return argument.refuse(
-                        format!("the list has {end} {}, but that population has {size} neurons", needed - 1),
-                        "count from 0 within each population",
+                        format!("the list has {end} {}, but there are {size} {end}s", needed - 1),
+                        "count from 0 within each population, or within the part or union that is connected",
                     );
                 }
             }
@@ -103,13 +121,13 @@ fn rule(node: Node, [sources, targets]: [u64; 2]) -> Result<(Rule, Option<Summar
 }
 
 /// Refuses a rule that asks for more synapses than the ban on autapses or multapses leaves room for.
-fn check_room(rule: Node, projection: &Projection, draws: Option<(u64, u64)>) -> Result<()> {
+fn check_room(rule: Node, allow_multapses: bool, draws: Option<(u64, u64)>) -> Result<()> {
     let Some((wanted, distinct)) = draws else { return Ok(()) };
     if wanted > 0 && distinct == 0 {
         return rule
             .refuse("a lone neuron can only connect to itself", "allow autapses, or ask for 0 synapses");
     }
-    if wanted > distinct && !projection.allow_multapses {
+    if wanted > distinct && !allow_multapses {
         let problem = format!("{wanted} synapses are wanted where only {distinct} distinct ones exist");
         return rule.refuse(problem, format!("allow multapses, or ask for at most {distinct}"));
     }

@@ -2,10 +2,11 @@
 
 use serde_json::Value as Json;
 
+use crate::check::{self, Assembly};
 use crate::error::{ModelError, Result};
 use crate::node::Node;
 use crate::rule::Candidates;
-use crate::{Model, Projection};
+use crate::{Ends, Model, Overlap, Projection};
 
 impl Model {
     /// The model with `factor` times the neurons, each receiving as many synapses as before where it can.
@@ -37,21 +38,36 @@ impl Model {
                 scaled.resize_views(&pointer, |_| [old_sizes[index], size])?;
             }
         }
-        for (index, projection) in network.projections.iter().enumerate() {
+        let resized = scaled.clone();
+        let (unconnected, indices) = check::unconnected(Node::root(&resized.tree)).map_err(after_scaling)?;
+        for projection in network.projections.chunk_by(|a, b| a.number == b.number).map(|same| &same[0]) {
+            let pointer = |key| format!("/projections/{}/{key}", projection.number);
             if let (Some(_), Some(rule)) =
-                (projection.rule.list(), Node::root(&self.tree).find(&format!("/projections/{index}/rule")))
+                (projection.rule.list(), Node::root(&self.tree).find(&pointer("rule")))
             {
                 return rule.refuse("a list of synapses cannot be scaled", "make a list for the new sizes");
             }
-            let [old, new] = [&old_sizes, &sizes].map(|all| [all[projection.source], all[projection.target]]);
-            let rule = scaled.tree["projections"][index]["rule"].as_object_mut();
-            for argument in rule.into_iter().flat_map(|rule| rule.values_mut()) {
-                *argument = scaled_argument(projection, old, new);
+            let mut resize_end = |key| {
+                scaled.resize_views(&pointer(key), |part| {
+                    let index = indices[part["population"].as_str().unwrap_or_default()];
+                    [old_sizes[index], sizes[index]]
+                })?;
+                let end = Node::root(&scaled.tree["projections"][projection.number][key]);
+                Assembly::read(end, &unconnected, &indices)
+            };
+            let (sources, targets) = (resize_end("source")?, resize_end("target")?);
+            let written = &mut scaled.tree["projections"][projection.number];
+            let overlap = if written["allow_autapses"] == false {
+                sources.overlap(&targets)
+            } else {
+                Overlap::default()
+            };
+            let among = Candidates::new(sources.size, targets.size, &overlap);
+            for argument in written["rule"].as_object_mut().into_iter().flat_map(|rule| rule.values_mut()) {
+                *argument = scaled_argument(projection, &network.ends(projection), among);
             }
         }
-        scaled
-            .check()
-            .map_err(|error| ModelError { problem: format!("after scaling, {}", error.problem), ..error })?;
+        scaled.check().map_err(after_scaling)?;
         Ok(scaled)
     }
 
@@ -98,11 +114,15 @@ fn resize(population: &mut Json, size: u64) {
     }
 }
 
-/// The number in a rule, when the sizes of source and target go from `old` to `new`.
-fn scaled_argument(projection: &Projection, old: [u64; 2], new: [u64; 2]) -> Json {
-    let [source_factor, target_factor] = [0, 1].map(|end| new[end] as f64 / old[end] as f64);
+fn after_scaling(error: ModelError) -> ModelError {
+    ModelError { problem: format!("after scaling, {}", error.problem), ..error }
+}
+
+/// The number in a rule that had the `old` ends, and now chooses `among` these pairs.
+fn scaled_argument(projection: &Projection, old: &Ends, among: Candidates) -> Json {
+    let source_factor = among.sources as f64 / f64::from(old.sources.size);
+    let target_factor = among.targets as f64 / f64::from(old.targets.size);
     let scaled = projection.rule.scaled_argument(source_factor, target_factor).unwrap_or_default();
-    let among = Candidates { sources: new[0], targets: new[1], allow_autapses: projection.allow_autapses };
     match projection.rule.draws_and_choices(among) {
         Some((_, choices)) if !projection.allow_multapses || choices == 0 => {
             choices.min(scaled.round() as u64).into()

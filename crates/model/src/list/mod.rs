@@ -20,13 +20,10 @@ use reader::ListFile;
 impl Network {
     /// The connection lists, in the order of their projections.
     pub fn lists(&self) -> impl Iterator<Item = &ConnectionList> {
-        self.projections.iter().filter_map(|projection| match &projection.rule {
-            Rule::List(list) => Some(&**list),
-            _ => None,
-        })
+        self.projections.chunk_by(|a, b| a.number == b.number).filter_map(|same| same[0].rule.list())
     }
 
-    /// The same, so that they can be read from copies of their files.
+    /// The same for each pair of populations, so that they can be read from copies of their files.
     pub fn lists_mut(&mut self) -> impl Iterator<Item = &mut ConnectionList> {
         self.projections.iter_mut().filter_map(|projection| match &mut projection.rule {
             Rule::List(list) => Some(&mut **list),
@@ -55,7 +52,8 @@ impl ConnectionList {
         let [sources, population] =
             [projection.source, projection.target].map(|index| &network.populations[index].neurons);
         let local = |neuron: NeuronId| neuron.clamp(population.start, population.end) - population.start;
-        let wanted = local(targets.start)..local(targets.end);
+        let ends = network.ends(projection);
+        let wanted = ends.targets.positions(&(local(targets.start)..local(targets.end)));
         let mut synapses = Vec::new();
         if wanted.is_empty() {
             return Ok(synapses);
@@ -78,14 +76,17 @@ impl ConnectionList {
             if wanted.contains(&row.target) {
                 let weight = row.weight.unwrap_or(lightest);
                 let delay_steps = row.delay_ms.map_or(*delays.start(), |ms| network.round_to_steps(ms));
-                let as_checked = (row.source as usize) < sources.len()
+                let as_checked = row.source < ends.sources.size
                     && (lightest..=heaviest).contains(&weight)
                     && delays.contains(&delay_steps);
                 if !as_checked {
                     return Err(changed());
                 }
-                let (source, target) = (sources.start + row.source, population.start + row.target);
-                synapses.push(Synapse { source, target, weight, delay_steps });
+                if ends.sources.own().contains(&row.source) {
+                    let source = sources.start + ends.sources.index(row.source);
+                    let target = population.start + ends.targets.index(row.target);
+                    synapses.push(Synapse { source, target, weight, delay_steps });
+                }
             }
             Ok(())
         })?;

@@ -31,6 +31,9 @@ projections.*->V1/I.weight=.25
 projections.thalamus->V1/I.weight is 0.25, not 0.5
 projections.V1/E->V1/I.weight is 0.25, not 0.1
 
+projections.1.source=[{"population": "V1/I", "neurons": [2, 4, 6]}, "V1/E"]
+projections.1 is V1/E+V1/I[2:7:2]->V1/E, not V1/I->V1/E
+
 projections.*.weight.normal.mean=90
 projections.V1/E->V1/E.weight is normal(mean 90, std 8, min 0), not normal(mean 80, std 8, min 0)
 

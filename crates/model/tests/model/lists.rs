@@ -108,8 +108,8 @@ fn bad_lists_are_refused() {
 
     let one = pairs(&[0], &[0]);
     let table = [
-        (pairs(&[80], &[0]), "", "has source 80, but that population has 80 neurons"),
-        (pairs(&[0], &[20]), "", "has target 20, but that population has 20 neurons"),
+        (pairs(&[80], &[0]), "", "has source 80, but there are 80 sources"),
+        (pairs(&[0], &[20]), "", "has target 20, but there are 20 targets"),
         (ListColumns { weight: Some(&[f64::NAN]), ..one }, "", "has a weight of NaN"),
         (ListColumns { delay_ms: Some(&[0.04]), ..one }, "weight = 1", "rounds to 0 steps"),
         (one, "weight = 1", "\"delay\" is missing; add it here, or as a column"),

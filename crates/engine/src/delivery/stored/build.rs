@@ -35,14 +35,15 @@ pub struct StoredBuilder {
 impl StoredBuilder {
     /// For about the `expected` number of a projection's synapses.
     pub fn new(level: Level, network: &Network, projection: &Projection, expected: f64) -> Self {
-        let sources = network.populations[projection.source].neurons.len() as u32;
+        let end = network.ends(projection).sources;
+        let sources = end.view.size();
         let mean_row = expected / f64::from(sources);
         let format = Format::new(network, projection, mean_row);
         let row_bytes = format.row_bytes(network, projection, mean_row);
         let rows = StoredRows {
             level,
             format,
-            index: RowIndex::new(sources, expected),
+            index: RowIndex::new(end.own().end, expected),
             words: hints::roomy((0.6 * row_bytes * f64::from(sources)) as usize + 4 * LANES),
             synapses: 0,
             prefetch_distance: ((PREFETCHED_BYTES / (row_bytes + 64.0)) as usize).max(1),

@@ -50,17 +50,11 @@ fn strip_counts(level: Level, key: Key, total: u32, sources: u32) -> Vec<u32> {
 }
 
 /// Exactly `total` different pairs of a source and one of `targets`.
-pub fn hypergeometric(
-    key: Key,
-    tiling: &Tiling,
-    targets: Range<u32>,
-    allow_autapses: bool,
-    total: u64,
-) -> RowIndex {
+pub fn hypergeometric(key: Key, tiling: &Tiling, targets: Range<u32>, total: u64) -> RowIndex {
     let mut index = RowIndex::new(tiling.sources, total as f64);
+    let [earlier, through] = [targets.start, targets.end].map(|target| tiling.overlap.before_target(target));
     let places_before = |source: u32| {
-        let autapses =
-            if allow_autapses { 0 } else { source.clamp(targets.start, targets.end) - targets.start };
+        let autapses = tiling.overlap.before_source(source).clamp(earlier, through) - earlier;
         u64::from(source) * targets.len() as u64 - u64::from(autapses)
     };
     let (splitter, sources) = (MultinomialSplitter { places_before, replace: false }, 0..tiling.sources);
@@ -77,16 +71,17 @@ pub fn per_source(
     key: Key,
     tiling: &Tiling,
     tiles: Range<u32>,
-    [allow_autapses, allow_multapses]: [bool; 2],
+    allow_multapses: bool,
     outdegree: u32,
 ) -> Vec<RowIndex> {
     let empty =
         |tile| RowIndex::new(tiling.sources, tiling.mean_indegree * tiling.targets_of(tile).len() as f64);
     let mut indices: Vec<RowIndex> = tiles.clone().map(empty).collect();
     for source in 0..tiling.sources {
+        let itself = tiling.overlap.as_target(source);
         let places_before = |tile| {
             let targets = tiling.targets_before(tile);
-            u64::from(targets) - u64::from(!allow_autapses && source < targets)
+            u64::from(targets) - u64::from(itself.is_some_and(|itself| itself < targets))
         };
         let splitter = MultinomialSplitter { places_before, replace: allow_multapses };
         splitter.split(

@@ -41,23 +41,22 @@ impl RowLengths {
         tiling: &Tiling,
         tiles: Range<u32>,
     ) -> Vec<(Self, u64)> {
-        let (sources, allow_autapses) = (tiling.sources, projection.allow_autapses);
+        let sources = tiling.sources;
         let width = |tile| tiling.targets_of(tile).len() as u32;
         let key_of = |tile| key.child(Purpose::Tile, tile).child(Purpose::Counts, 0);
         let totals = |total, replace| {
-            let sources_of_each = u64::from(sources) - u64::from(!allow_autapses);
-            let places_before = |tile| u64::from(tiling.targets_before(tile)) * sources_of_each;
+            let places_before = |tile| tiling.pairs_before(tile);
             let mut totals: Vec<_> = tiles.clone().map(|tile| (tile, 0)).collect();
             let mut report = |tile, count| totals[(tile - tiles.start) as usize].1 = count;
             let splitter = MultinomialSplitter { places_before, replace };
             splitter.split(key.child(Purpose::Counts, 0), total, tiling.all(), &tiles, &mut report);
             totals.into_iter()
         };
-        // All tiles but the last have one width, and so share their tables.
-        let mut last_tables: Option<(u32, Arc<LengthTables>)> = None;
-        let mut tables_of = |tile, make: &dyn Fn(u32) -> LengthTables| {
-            last_tables.take_if(|(made_for, _)| *made_for != width(tile));
-            Arc::clone(&last_tables.get_or_insert_with(|| (width(tile), Arc::new(make(width(tile))))).1)
+        // Tables depend on one number of a tile, which mostly is the same for all tiles but the last.
+        let mut last_tables: Option<(f64, Arc<LengthTables>)> = None;
+        let mut tables_for = |number: f64, make: &dyn Fn() -> LengthTables| {
+            last_tables.take_if(|(made_for, _)| *made_for != number);
+            Arc::clone(&last_tables.get_or_insert_with(|| (number, Arc::new(make()))).1)
         };
         let indexed = |index: RowIndex| {
             let total = index.synapses().into();
@@ -69,29 +68,25 @@ impl RowLengths {
 
         match tiling.rule.lengths {
             LengthRule::Total(total) => Vec::from_iter(totals(total, true).map(|(tile, total)| {
-                let expected = |width| tiling.mean_indegree * f64::from(width);
-                let tables = tables_of(tile, &|width| {
-                    LengthTables::poisson(expected(width), sources, &tiling.bands.shares)
-                });
+                let expected = tiling.mean_synapses(tile);
+                let tables =
+                    tables_for(expected, &|| LengthTables::poisson(expected, sources, &tiling.bands.shares));
                 (Self::Hashed(HashedLengths::with_total(level, key_of(tile), tables, sources, total)), total)
             })),
             LengthRule::Binomial(p) => Vec::from_iter(tiles.clone().map(|tile| {
-                let tables = tables_of(tile, &|width| LengthTables::binomial(width, p, sources));
+                let tables =
+                    tables_for(width(tile).into(), &|| LengthTables::binomial(width(tile), p, sources));
                 let (lengths, total) = HashedLengths::independent(level, key_of(tile), tables, sources);
                 (Self::Hashed(lengths), total)
             })),
             LengthRule::DistinctTotal(total) => Vec::from_iter(totals(total, false).map(|(tile, total)| {
-                indexed(indexed::hypergeometric(
-                    key_of(tile),
-                    tiling,
-                    tiling.targets_of(tile),
-                    allow_autapses,
-                    total,
-                ))
+                indexed(indexed::hypergeometric(key_of(tile), tiling, tiling.targets_of(tile), total))
             })),
             LengthRule::PerSource(outdegree) => {
-                let allow = [allow_autapses, projection.allow_multapses];
-                indexed::per_source(key, tiling, tiles, allow, outdegree).into_iter().map(indexed).collect()
+                indexed::per_source(key, tiling, tiles, projection.allow_multapses, outdegree)
+                    .into_iter()
+                    .map(indexed)
+                    .collect()
             }
             LengthRule::PerTarget(indegree) => Vec::from_iter(tiles.map(|tile| {
                 let total = u64::from(indegree) * u64::from(width(tile));
