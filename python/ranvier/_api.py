@@ -20,7 +20,7 @@ from ranvier.history import Epoch, Timing, Window
 from ranvier.job import Job
 from ranvier.launch import Layout, Options, plan, run, start
 from ranvier.model import Connectivity, Model, Synapses
-from ranvier.population import Population, Selection
+from ranvier.population import Assembly, Neurons, Population, Selection
 from ranvier.reading import Run, open
 from ranvier.rules import (
     AllToAll,
@@ -47,6 +47,7 @@ from ranvier.values import Exponential, Gamma, LogNormal, NeuronValue, Normal, U
 
 __all__ = [
     "AllToAll",
+    "Assembly",
     "Connectivity",
     "Current",
     "DamagedStoreError",
@@ -67,6 +68,7 @@ __all__ = [
     "Model",
     "ModelError",
     "NeuronValue",
+    "Neurons",
     "NoRunError",
     "Normal",
     "OneToOne",

@@ -4,6 +4,7 @@ import copy
 import os
 import warnings
 from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import replace
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any, NamedTuple, Self
@@ -12,12 +13,23 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from ranvier import _native
+from ranvier._indices import Indices, indices_tree
 from ranvier._lists import Lists
 from ranvier._tree import Tree, checked, given, parse, to_json
 from ranvier.errors import ModelError
-from ranvier.population import Population, Selection, bounds, name_of, select, unknown
+from ranvier.population import (
+    Neurons,
+    Population,
+    Selection,
+    bounds,
+    name_of,
+    same_part,
+    select,
+    terms,
+    unknown,
+)
 from ranvier.rules import FromArrays, Rule
-from ranvier.stimulus import Current, Poisson, Signal
+from ranvier.stimulus import Current, Poisson, Signal, share_of
 from ranvier.values import NeuronValue, Value
 
 
@@ -107,8 +119,8 @@ class Model:
         V_m: NeuronValue | None = None,
         poisson: Poisson | Sequence[Poisson] | None = None,
         currents: Current | Sequence[Current] | None = None,
-        record_spikes: bool = True,
-        record_V_m: int | ArrayLike | None = None,
+        record_spikes: bool | Indices = True,
+        record_V_m: int | Indices | None = None,
         record_interval: float | None = None,
     ) -> Population:
         """Add leaky integrate-and-fire neurons.
@@ -121,8 +133,8 @@ class Model:
             V_m: The voltage at time 0, in mV. The default is -70, whatever `E_L` is.
             poisson: Background input.
             currents: Injected currents.
-            record_spikes: Whether spikes are kept. They are counted either way.
-            record_V_m: Whose voltage is kept: indices within the population, or n for the first n.
+            record_spikes: Whether spikes are kept, or whose: a slice, indices or a mask. All are counted.
+            record_V_m: Whose voltage is kept: a slice or indices within the population, or n for the first n.
             record_interval: The time between voltage samples, in ms. The default is `dt`.
         """
         return self._add(
@@ -145,11 +157,11 @@ class Model:
         dead_time: NeuronValue | None = None,
         start: float | None = None,
         stop: float | None = None,
-        record_spikes: bool = True,
+        record_spikes: bool | Indices = True,
     ) -> Population:
         """Add neurons that fire at random, at `rate` Hz. All targets of one neuron see the same train.
 
-        With a `dead_time` (ms), a neuron is silent for that long after each spike, and still has that mean rate.
+        With a `dead_time` (ms), a neuron is silent that long after each spike, at the same mean rate.
         """
         model = "poisson_source" if dead_time is None else "refractory_source"
         params = given(rate=rate, dead_time=dead_time, start=start, stop=stop)
@@ -164,14 +176,14 @@ class Model:
         *,
         start: float | None = None,
         stop: float | None = None,
-        record_spikes: bool = True,
+        record_spikes: bool | Indices = True,
     ) -> Population:
         """Add neurons whose intervals have a gamma distribution, with a CV of `1 / sqrt(order)`."""
         params, record = given(rate=rate, order=order, start=start, stop=stop), _record(record_spikes)
         return self._add(name=name, size=size, model="gamma_source", params=params, record=record)
 
     def add_spike_source(
-        self, name: str, times: Iterable[ArrayLike], *, record_spikes: bool = True
+        self, name: str, times: Iterable[ArrayLike], *, record_spikes: bool | Indices = True
     ) -> Population:
         """Add a neuron for each list of `times` (ms), which fires at those."""
         params, record = {"times": list(times)}, _record(record_spikes)
@@ -181,8 +193,8 @@ class Model:
 
     def connect(
         self,
-        source: str | Population,
-        target: str | Population,
+        source: Neurons,
+        target: Neurons,
         rule: Rule,
         *,
         weight: Value | None = None,
@@ -193,18 +205,21 @@ class Model:
         """Add a projection. The order of these calls keys their random numbers.
 
         Args:
-            source: The presynaptic population.
-            target: The postsynaptic population.
+            source: The presynaptic neurons: a population, a part like `E[:50]`, or a union like `E + I`.
+            target: The postsynaptic ones. The rule is drawn once, between all sources and all targets.
             rule: Who connects to whom.
             weight: In pA, or mV onto `iaf_psc_delta`. Negative inhibits. Not for a list with its own.
             delay: In ms, rounded to the nearest step. Not for a list with its own.
             allow_autapses: Whether a neuron may connect to itself.
             allow_multapses: Whether the `Fixed` rules may connect a pair twice.
         """
-        ends = {end["name"]: end for end in map(self._end, [source, target])}
+        sources, targets = self._members(source), self._members(target)
+        ends = [
+            self._stand_in(it.name) for it in select(self._populations, [it.name for it in sources + targets])
+        ]
         projection = given(
-            source=name_of(source),
-            target=name_of(target),
+            source=_end(sources),
+            target=_end(targets),
             rule=self._storable(rule),
             weight=weight,
             delay=delay,
@@ -212,10 +227,28 @@ class Model:
             allow_multapses=allow_multapses and None,
         )
         # Checking only what it touches keeps a model of ten thousand projections quick to write.
-        alone = checked({"dt": self.dt, "populations": list(ends.values()), "projections": [projection]})
+        alone = checked({"dt": self.dt, "populations": ends, "projections": [projection]})
         if ignored := _native.ignored_keys(to_json(alone)):
             raise ModelError(ignored[0])
         self._tree.setdefault("projections", []).extend(alone["projections"])
+
+    def stimulate(self, target: Neurons, stimulus: Poisson | Current) -> None:
+        """Give a population, a part or a union one more drive or current, whose arrays are for it."""
+        if stimulus.neurons is not None:
+            raise ModelError(
+                "the neurons are chosen twice; leave out `neurons`, and index the target instead"
+            )
+        members, key = self._members(target), "poisson" if isinstance(stimulus, Poisson) else "currents"
+        size, before, added = sum(it.size for it in members), 0, []
+        for member in members:
+            share = share_of(stimulus, slice(before, before := before + member.size), size)
+            share = replace(share, neurons=member.indices if member._whole else None)
+            added += checked({"dt": self.dt, "populations": [{**self._stand_in(member.name), key: [share]}]})[
+                "populations"
+            ]
+        entries = {entry["name"]: entry for entry in self._tree["populations"]}
+        for population in added:
+            entries[population["name"]].setdefault(key, []).extend(population[key])
 
     def set(self, path: str | Mapping[str, object], value: object = ...) -> Self:
         """Change the model in place, as `--set` does, and return it.
@@ -284,20 +317,31 @@ class Model:
         return self._populations[name]
 
     def _size(self) -> int:
-        return next((last.neurons.stop for last in reversed(self._populations.values())), 0)
+        return next((last.neurons[-1] + 1 for last in reversed(self._populations.values())), 0)
 
-    def _end(self, population: str | Population) -> Tree:
-        name = name_of(population)
+    def _members(self, neurons: Neurons) -> list[Population]:
         if not self._populations:
-            raise ModelError("there are no populations to connect; add them first")
-        if name not in self._populations:
-            raise unknown(str(name), self._populations)
-        if isinstance(population, Population) and population.size != self._populations[name].size:
-            raise ModelError(f'only all of "{name}" can be connected; make that part a population of its own')
+            raise ModelError("there are no populations yet; add them first")
+        wanted = terms(neurons)
+        for name in map(name_of, wanted):
+            if name not in self._populations:
+                raise unknown(str(name), self._populations)
+        return [same_part(self._populations[name_of(it)], it) for it in wanted]
+
+    def _stand_in(self, name: str) -> Tree:
         return _stand_in(name, self._populations[name].size, self._kinds[name])
 
     def _storable(self, value: object) -> object:
         return self._lists.add(value) if isinstance(value, FromArrays) else value
+
+
+def _end(members: list[Population]) -> object:
+    """Spell the source or the target of a projection."""
+    spelt = [
+        {"population": it.name, "neurons": indices_tree(it.indices)} if it._whole else it.name
+        for it in members
+    ]
+    return spelt[0] if len(spelt) == 1 else spelt
 
 
 def _with_warnings(tree: Tree) -> Tree:
@@ -307,8 +351,10 @@ def _with_warnings(tree: Tree) -> Tree:
     return tree
 
 
-def _record(spikes: bool, **trace: object) -> Tree | None:
-    return given(spikes=None if spikes else False, V_m=given(**trace) or None) or None
+def _record(spikes: bool | Indices, **trace: Any) -> Tree | None:
+    kept = (False if not spikes else None) if np.isscalar(spikes) else {"neurons": indices_tree(spikes)}
+    trace["neurons"] = None if trace.get("neurons") is None else indices_tree(trace["neurons"])
+    return given(spikes=kept, V_m=given(**trace) or None) or None
 
 
 def _stand_in(name: str, size: int, model: str = "iaf_psc_exp") -> Tree:

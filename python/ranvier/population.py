@@ -2,41 +2,48 @@
 
 import re
 from bisect import bisect_left
-from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
 from typing import TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
 
 from ranvier import _native
-from ranvier.errors import UnknownNameError, UsageError
+from ranvier._indices import Indices, chosen
+from ranvier.errors import UnknownNameError
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, repr=False)
 class Population:
-    """Consecutive neurons of one kind. To read only some, slice it: `run.spikes(population[:50])`.
+    """Neurons of one kind, or some of them.
+
+    Index it as you would an array, to connect, stimulate or read only a part: `E[:50]`, `E[::10]`,
+    `E[[3, 17]]` or `E[mask]`. Add populations and parts to get an `Assembly`: `E + I`.
 
     Attributes:
         name: Unique in the model.
-        neurons: Their numbers, which count from 0 through all of the model's populations.
+        neurons: Their numbers, ascending. They count from 0 through all of the model's populations.
     """
 
     name: str
-    neurons: range
-    _part: range | None = field(default=None, repr=False)
+    neurons: range | tuple[int, ...]
+    _whole: range | None = None
 
-    def __getitem__(self, indices: slice) -> "Population":
-        if not isinstance(indices, slice) or indices.step not in (None, 1) or not self.neurons[indices]:
-            raise UsageError(
-                f'give a slice with some of the {self.size} neurons of "{self.name}", such as [:1]'
-            )
-        return Population(self.name, self.neurons[indices], (self._part or range(self.size))[indices])
+    def __getitem__(self, indices: Indices) -> "Population":
+        return self._with(chosen(self.neurons, indices, f'"{self.name}"'))
+
+    def __add__(self, other: "Population | Assembly") -> "Assembly":
+        return Assembly((self,)) + other
+
+    def __repr__(self) -> str:
+        size = f"{self.size:,}" + (f" of {len(self._whole):,}" if self._whole else "")
+        return f"<Population {self.name!r}: {size} neurons>"
 
     @property
     def first(self) -> int:
-        """The number of the neuron whose index is 0, also where this is a slice."""
-        return self.neurons.start - (self._part.start if self._part else 0)
+        """The number of the neuron whose index is 0, also where this is a part."""
+        return (self._whole or self.neurons)[0]
 
     @property
     def size(self) -> int:
@@ -48,26 +55,82 @@ class Population:
         """The name up to its last `/`, or all of it."""
         return self.name.rpartition("/")[0] or self.name
 
+    @property
+    def indices(self) -> Sequence[int]:
+        """The neurons' indices within the whole population."""
+        if isinstance(self.neurons, range):
+            return range(self.neurons[0] - self.first, self.neurons[-1] + 1 - self.first, self.neurons.step)
+        return [neuron - self.first for neuron in self.neurons]
 
-Selection: TypeAlias = str | Population | Iterable[str | Population] | None
-"""A population, its name, an area's name, a pattern such as `"*/E"`, or several of these. `None` is all."""
+    def _with(self, neurons: range | tuple[int, ...]) -> "Population":
+        """Return other neurons of the same whole population."""
+        whole = self._whole or range(self.first, self.first + self.size)
+        if len(neurons) == len(whole):
+            return Population(self.name, whole)
+        return Population(self.name, neurons, whole)
+
+
+@dataclass(frozen=True)
+class Assembly:
+    """A union of populations and parts, such as `E + I[:10]`. A rule takes it as it would one population.
+
+    Attributes:
+        members: In the order in which they were added.
+    """
+
+    members: tuple[Population, ...]
+
+    def __add__(self, other: "Population | Assembly") -> "Assembly":
+        if not isinstance(other, Population | Assembly):
+            return NotImplemented
+        return Assembly((*self.members, *([other] if isinstance(other, Population) else other)))
+
+    def __getitem__(self, indices: Indices) -> "Assembly":
+        positions, members, before = chosen(range(self.size), indices, "the assembly"), [], 0
+        for member in self.members:
+            own = positions[bisect_left(positions, before) : bisect_left(positions, before + member.size)]
+            if isinstance(own, range) and own:
+                members.append(member[own[0] - before : own[-1] + 1 - before : own.step])
+            elif own:
+                members.append(member[np.subtract(own, before)])
+            before += member.size
+        return Assembly(tuple(members))
+
+    def __iter__(self) -> Iterator[Population]:
+        return iter(self.members)
+
+    @property
+    def size(self) -> int:
+        """How many neurons its members have together."""
+        return sum(member.size for member in self.members)
+
+
+Neurons: TypeAlias = str | Population | Iterable[str | Population]
+"""A population, its name, a part of it, an `Assembly`, or a list of populations, names and parts."""
+
+Selection: TypeAlias = Neurons | None
+"""The same, where a name may also be that of an area or a pattern such as `"*/E"`. `None` is all."""
 
 
 def select(populations: Mapping[str, Population], selection: Selection) -> list[Population]:
-    """Return the chosen populations, in the model's order."""
+    """Return the chosen populations, in the model's order. Parts of one are joined."""
     if selection is None:
         return list(populations.values())
-    chosen: dict[str, Population] = {}
+    found: dict[str, Population] = {}
     for wanted in terms(selection):
         for name in _matches(populations, name_of(wanted)):
-            part = wanted._part if isinstance(wanted, Population) else None
-            found = populations[name] if part is None else populations[name][part.start : part.stop]
-            if chosen.setdefault(name, found) != found:
-                raise UsageError(f'"{name}" is chosen twice, with different neurons; read them one at a time')
-    return [chosen[name] for name in populations if name in chosen]
+            part = same_part(populations[name], wanted)
+            if found.setdefault(name, part) != part:
+                found[name] = part._with(tuple(sorted({*found[name].neurons, *part.neurons})))
+    return [found[name] for name in populations if name in found]
 
 
-def terms(selection: str | Population | Iterable[str | Population]) -> list[str | Population]:
+def same_part(population: Population, wanted: str | Population) -> Population:
+    """Return as much of a `population` as `wanted` has of its own, which may be that of another model."""
+    return population[wanted.indices] if isinstance(wanted, Population) and wanted._whole else population
+
+
+def terms(selection: Neurons) -> list[str | Population]:
     """Return the populations, names and patterns that a selection consists of."""
     return [selection] if isinstance(selection, str | Population) else list(selection)
 
@@ -88,13 +151,23 @@ def unknown(name: str, populations: Iterable[str]) -> UnknownNameError:
 
 
 def bounds(populations: Iterable[Population]) -> list[tuple[int, int]]:
-    """Return each population's first neuron, and the one after its last."""
-    return [(it.neurons.start, it.neurons.stop) for it in populations]
+    """Return the first neuron of each unbroken stretch of the populations, and the one after its last."""
+    stretches = []
+    for it in populations:
+        if it.neurons[-1] - it.neurons[0] < it.size:
+            stretches.append((it.neurons[0], it.neurons[-1] + 1))
+        else:
+            neurons = np.asarray(it.neurons)
+            gaps = np.flatnonzero(np.diff(neurons) > 1)
+            stretches += zip(
+                neurons[[0, *gaps + 1]].tolist(), (neurons[[*gaps, -1]] + 1).tolist(), strict=True
+            )
+    return stretches
 
 
 def locate(populations: Sequence[Population], neurons: NDArray[np.uint32]) -> NDArray[np.intp]:
     """Return the place in `populations` of the one that holds each neuron."""
-    return np.searchsorted([it.neurons.stop for it in populations], neurons, side="right")
+    return np.searchsorted([it.neurons[-1] for it in populations], neurons)
 
 
 def _matches(populations: Mapping[str, Population], text: str) -> list[str]:

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from ranvier import _command, _native
 from ranvier._clock import Clock
+from ranvier._indices import Indices
 from ranvier._lists import point_to_store
 from ranvier._tree import parse
 from ranvier.activity import Rates, Spikes, Voltages
@@ -38,7 +39,7 @@ class Run:
         start: The time at which it began: 0, unless it has a parent.
         parent: The store of the run that it started from, if any.
         populations: By name, in the order of their neurons.
-        recorded: The names of those whose spikes are kept.
+        recorded: The names of those whose spikes are kept, of all of their neurons or of some.
         summary: What `ranvier run --json` printed, if this process launched it.
     """
 
@@ -58,6 +59,11 @@ class Run:
             for it in origin["populations"]
         }
         self.recorded: list[str] = [it["name"] for it in origin["populations"] if it["recorded"]]
+        self._recorded_parts = {
+            it["name"]: self.populations[it["name"]][_indices_of(it["recorded_part"])]
+            for it in origin["populations"]
+            if "recorded_part" in it
+        }
         self.summary: dict[str, Any] = {}
 
     @property
@@ -96,7 +102,8 @@ class Run:
         """Read spikes. Only these populations' parts of these windows are fetched.
 
         Args:
-            populations: Whose. The default is all that were recorded.
+            populations: Whose. The default is all that were recorded. Where only a part of a population was
+                recorded, the population stands for that part.
             start: Only those later than this.
             stop: Only those no later than this.
         """
@@ -269,7 +276,15 @@ class Run:
         chosen = select(self.populations, self.recorded if selection is None else selection)
         if lost := {it.name for it in chosen}.difference(self.recorded):
             raise UsageError(f'the spikes of "{min(lost)}" were not recorded; `rates()` has their counts')
-        return chosen
+        return [self._recorded_part(it) for it in chosen]
+
+    def _recorded_part(self, chosen: Population) -> Population:
+        part = self._recorded_parts.get(chosen.name)
+        if part and self._has_slice([chosen]) and (lost := set(chosen.indices).difference(part.indices)):
+            raise UsageError(
+                f'the spikes of neuron {min(lost)} of "{chosen.name}" were not recorded; leave it out'
+            )
+        return part if part and not self._has_slice([chosen]) else chosen
 
     def _with_traces(self, selection: Selection) -> list[Population]:
         fix = "give the population `record_V_m`, and run the model into a new store"
@@ -289,7 +304,7 @@ class Run:
         self, chosen: list[Population], after: int, through: int
     ) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
         if self._has_slice(chosen):
-            raise UsageError("windows count only whole populations; give a `bin` to count a slice")
+            raise UsageError("windows count only whole populations; give a `bin` to count a part")
         windows = self._log.windows(after, through)
         edges = [windows[0]["start"] if windows else after, *(it["end"] for it in windows)]
         counts = np.array([it["counts"] for it in windows], np.int64).reshape(-1, len(self.populations))
@@ -298,10 +313,12 @@ class Run:
         # The log counts only whole windows, so one that the range cuts is counted from its spikes.
         cut_edges = np.clip(edges, after, through)
         for cut in np.flatnonzero(np.diff(cut_edges) < np.diff(edges)):
-            if lost := {it.name for it in chosen}.difference(self.recorded):
+            if lost := {
+                it.name for it in chosen if it.name not in self.recorded or it.name in self._recorded_parts
+            }:
                 start, stop = self._clock.ms(edges[0]), self._clock.ms(edges[-1])
                 raise UsageError(
-                    f'the spikes of "{min(lost)}" were not recorded, so only whole windows can be counted; '
+                    f'the spikes of "{min(lost)}" were not all recorded, so only whole windows count; '
                     f"give start={start:.15g} and stop={stop:.15g}, or choose other populations"
                 )
             _, neurons = self._log.spikes(cut_edges[cut], cut_edges[cut + 1], bounds(chosen))
@@ -340,6 +357,14 @@ def open(store: str | os.PathLike[str], *, wait: bool = False) -> Run:
             return Run(store)
         time.sleep(POLL_S)
     return Run(store)
+
+
+def _indices_of(view: dict[str, Any]) -> Indices:
+    """Read a part of a population as a store spells it."""
+    if "listed" in view:
+        return list(view["listed"])
+    start, step, size = (view["slice"][key] for key in ("start", "step", "len"))
+    return slice(start, start + step * size, step)
 
 
 def _when(record: dict[str, Any]) -> datetime:

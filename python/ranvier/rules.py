@@ -80,7 +80,7 @@ class FromParquet(Rule):
 
 @dataclass(frozen=True)
 class FromArrays(Rule):
-    """A synapse for each entry. Neurons count from 0 within their populations.
+    """A synapse for each entry. Neurons count from 0 within the connected populations, parts or unions.
 
     Without a `weight` or a `delay` here, the projection's own holds, which may be a distribution. Giving both
     is an error.

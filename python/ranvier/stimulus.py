@@ -1,12 +1,14 @@
 """Input from outside the network. Names and units are NEST's."""
 
 from collections.abc import Sequence
-from dataclasses import KW_ONLY, dataclass
+from dataclasses import KW_ONLY, dataclass, replace
 from typing import Any, TypeAlias
 
+import numpy as np
 from numpy.typing import ArrayLike
 
 from ranvier._indices import Indices, indices_tree
+from ranvier.errors import ModelError
 from ranvier.values import NeuronValue, Part
 
 
@@ -23,7 +25,7 @@ class Schedule(Part):
 
 @dataclass(frozen=True)
 class Sampled(Part):
-    """The same, but each of `values` holds for `interval` ms, from the input's `start`. After the last it is 0."""
+    """The same, but each of `values` holds for `interval` ms, from the input's `start`. Then it is 0."""
 
     values: ArrayLike | Sequence[NeuronValue]
     interval: float
@@ -31,7 +33,7 @@ class Sampled(Part):
 
 @dataclass(frozen=True)
 class Sine(Part):
-    """`offset + amplitude * sin(2π * frequency * t + phase)`, with the frequency in Hz and the phase in degrees.
+    """`offset + amplitude * sin(2π * frequency * t + phase)`, in Hz and degrees.
 
     The time t counts from 0, whenever the input starts. A rate is 0 while its sine is below that.
     """
@@ -76,7 +78,7 @@ class _Input(Part):
 class Poisson(_Input):
     """Gives each neuron its own Poisson train at `rate` (Hz), from `start` to `stop` (ms).
 
-    With `neurons`, which is a slice, ascending indices or a mask, only those get it, and arrays are for those.
+    With `neurons` (a slice, ascending indices or a mask) only those get it, and arrays are for those.
     """
 
     rate: Signal
@@ -89,7 +91,7 @@ class Poisson(_Input):
 
 @dataclass(frozen=True)
 class Current(_Input):
-    """Adds `amplitude` (pA) and any `noise` to `I_e`, from `start` to `stop` (ms). `neurons` is as for `Poisson`."""
+    """Adds `amplitude` (pA) and any `noise` to `I_e`, as `Poisson` gives its events."""
 
     amplitude: Signal | None = None
     start: float | None = None
@@ -97,3 +99,18 @@ class Current(_Input):
     _: KW_ONLY
     noise: GaussianNoise | OrnsteinUhlenbeck | None = None
     neurons: Indices | None = None
+
+
+def share_of(value: Any, own: slice, size: int) -> Any:
+    """Return an input for `size` neurons, or a piece of it, with its arrays cut to the `own` ones."""
+    if isinstance(value, Schedule | Sampled):
+        return replace(value, values=[share_of(it, own, size) for it in value.values])  # type: ignore[union-attr]
+    if isinstance(value, Poisson | Current | Sine | GaussianNoise | OrnsteinUhlenbeck):
+        return replace(value, **{key: share_of(it, own, size) for key, it in vars(value).items()})
+    if np.ndim(value) == 0:
+        return value
+    if len(value) != size:
+        raise ModelError(
+            f"there are {len(value)} numbers for {size} neurons; give one for each, or one for all"
+        )
+    return value[own]

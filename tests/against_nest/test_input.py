@@ -113,7 +113,9 @@ def test_spikes_in_one_step(tmp_path: Path, kind: str) -> None:
 
 def assert_voltages_alike(ours: Outcome, theirs: Outcome, size: int, skipped: int = 0) -> None:
     """At each sample after the `skipped` ones, and in how they change from one to the next."""
-    for our_sample, their_sample in zip(*(it[1].reshape(-1, size)[skipped:] for it in (ours, theirs)), strict=True):
+    for our_sample, their_sample in zip(
+        *(it[1].reshape(-1, size)[skipped:] for it in (ours, theirs)), strict=True
+    ):
         assert_alike(our_sample.round(9), their_sample.round(9))
     assert_alike(*(np.diff(it[1].reshape(-1, size)[-2:], axis=0)[0] for it in (ours, theirs)))
 

@@ -150,7 +150,6 @@ MISTAKES: list[tuple[Callable[[rv.Model], object], type[rv.RanvierError], str]] 
     (lambda m: join(m, rv.AllToAll(), "v2/E"), rv.UnknownNameError, 'mean "V2/E"'),
     (lambda m: join(m, rv.AllToAll(), "cue"), rv.ModelError, "V1/E->cue: target"),
     (lambda m: join(m, rv.AllToAll(), delay=0.01), rv.ModelError, "V1/E->V2/E: delay"),
-    (lambda m: join(m, rv.AllToAll(), m.populations["V2/E"][:5]), rv.ModelError, "only all"),
     (lambda m: join(m, rv.OneToOne()), rv.ModelError, "160"),
     (lambda m: join(m, rv.FromArrays([0, -1], [0, 0])), rv.ModelError, r"source\[1\] is -1"),
     (lambda m: join(m, rv.FromArrays([0], [0.5])), rv.ModelError, r"target\[0\] is 0.5"),

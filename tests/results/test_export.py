@@ -67,7 +67,7 @@ def read_nwb(path: Path) -> Spikes:
         units = io.read().units
         counts = np.diff(units.spike_times_index.data[:].astype(int), prepend=0)
         times_s, neurons = units.spike_times.data[:], np.repeat(units.id[:], counts)
-    assert np.all((np.diff(times_s) > 0) | (np.diff(neurons) > 0))
+    assert np.all((np.diff(times_s) >= 0) | (np.diff(neurons) > 0))
     return in_order(np.round(times_s * 1000, 9), neurons)
 
 
@@ -104,6 +104,17 @@ def assert_exports_its_spikes(store: Path, path: Path, *options: object, steps_a
 )
 def test_a_file_holds_the_spikes_asked_for(awkward: Path, tmp_path: Path, suffix: str, options: str) -> None:
     assert assert_exports_its_spikes(awkward, tmp_path / f"out{suffix}", *options.split()) > 20
+
+
+@every_format
+def test_a_recorded_part_and_repeated_spikes_are_exported(tmp_path: Path, suffix: str) -> None:
+    twice = {"name": "twice", "size": 1, "model": "spike_source", "params": {"times": [[1.0, 1.0]]}}
+    part = sources("part", 50, 200, record={"spikes": {"neurons": [2, 3, 40]}})
+    store = run(tmp_path, {"populations": [sources("all", 2, 200), part, twice]}, 100)
+    assert assert_exports_its_spikes(store, tmp_path / f"out{suffix}") > 50
+    if suffix == ".nwb":
+        with pynwb.NWBHDF5IO(tmp_path / "out.nwb") as io:
+            assert io.read().units.id[:].tolist() == [0, 1, 4, 5, 42, 52]
 
 
 @every_format

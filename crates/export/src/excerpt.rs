@@ -103,11 +103,13 @@ impl Excerpt {
         self.store.read(self.log.clone(), &query).with_commits(&self.commits)
     }
 
-    /// How many spikes it has, for each population of the model. Only windows that it cuts are read.
+    /// How many spikes it has, for each population of the model. Windows are read only if it cuts them, or if the log
+    /// has also counted spikes that were not kept.
     pub(crate) async fn spike_counts(&self) -> Result<Vec<u64>, StoreError> {
         let mut counts = vec![0; self.log.genesis().populations.len()];
+        let is_counted = self.recorded().all(|(_, population)| population.is_wholly_recorded());
         for (commit, common) in self.windows() {
-            if common == (commit.start..commit.end()) {
+            if is_counted && common == (commit.start..commit.end()) {
                 self.recorded().for_each(|(index, _)| counts[index] += commit.activity.counts[index]);
                 continue;
             }
@@ -126,8 +128,11 @@ impl Excerpt {
     /// What every file says of its origin. Silent neurons, and the span, cannot be told from spikes alone.
     pub(crate) fn provenance(&self) -> Value {
         let genesis = self.log.genesis();
-        let populations = self.recorded().map(|(_, Roster { name, neurons, .. })| {
-            json!({ "name": name, "first_neuron": neurons.start, "size": neurons.len() })
+        let populations = self.recorded().map(|(_, Roster { name, neurons, recorded_part, .. })| {
+            let mut population =
+                json!({ "name": name, "first_neuron": neurons.start, "size": neurons.len() });
+            recorded_part.iter().for_each(|part| population["recorded_part"] = json!(part));
+            population
         });
         json!({
             "version": genesis.version,

@@ -121,7 +121,8 @@ impl Section {
     fn population(&mut self, population: &Population, network: &Network) {
         self.prefix = format!("populations.{}.", population.name);
         self.circuit("size", population.neurons.len());
-        self.experiment("record.spikes", population.record_spikes);
+        let part = population.recorded_part.as_ref();
+        self.experiment("record.spikes", part.map_or(population.record_spikes.to_string(), View::to_string));
         let trace = population.trace.iter().map(|trace| {
             let local = trace.neurons.iter().map(|neuron| u64::from(neuron - population.neurons.start));
             let (count, interval_ms) = (trace.neurons.len(), network.time_ms(trace.interval_steps));

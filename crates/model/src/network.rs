@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::rule::Candidates;
 use crate::{
     Current, Digest, Drive, End, Ends, NeuronId, NeuronValue, Overlap, RenewalProcess, Rule, Span,
-    SpikeTrains, Step, Value,
+    SpikeTrains, Step, Value, View,
 };
 
 /// Populations and the projections between them.
@@ -37,6 +37,8 @@ pub struct Population {
     pub dynamics: Dynamics,
     /// Whether their spikes are kept for readers.
     pub record_spikes: bool,
+    /// Whose, unless they are those of all.
+    pub recorded_part: Option<View>,
     /// Whose voltage is kept.
     pub trace: Option<Trace>,
 }

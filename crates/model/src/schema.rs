@@ -17,6 +17,7 @@ pub(crate) const NOISES: Keys = &["gaussian", "ornstein_uhlenbeck"];
 pub(crate) const GAUSSIAN: Keys = &["std", "interval"];
 pub(crate) const ORNSTEIN_UHLENBECK: Keys = &["std", "tau"];
 pub(crate) const PART: Keys = &["population", "neurons"];
+pub(crate) const RECORDED_PART: Keys = &["neurons"];
 pub(crate) const SLICE: Keys = &["start", "stop", "step"];
 pub(crate) const RECORD: Keys = &["spikes", "V_m"];
 pub(crate) const TRACE: Keys = &["neurons", "interval"];

@@ -11,11 +11,12 @@ use crate::Digest;
 /// Some neurons of one population, in ascending order, and at least one.
 ///
 /// A neuron's *index* counts within the population, and its *position* within the view. Views of the same
-/// neurons are equal, however they were written.
+/// neurons are equal, however they were written. Stores hold one where spikes were recorded of a part.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View(Indices);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 enum Indices {
     Slice { start: u32, step: u32, len: u32 },
     Listed(Arc<[u32]>),

@@ -35,7 +35,12 @@ pub struct Raster {
 impl Raster {
     pub async fn of(excerpt: &Excerpt) -> Result<Self, StoreError> {
         let (mut span, spikes) = affordable_end(excerpt);
-        let bands = Band::by_population(excerpt.recorded(), MOST_BANDS);
+        let mut bands = Band::by_population(excerpt.recorded(), MOST_BANDS);
+        let populations = &excerpt.log().genesis().populations;
+        for band in &mut bands {
+            band.neurons =
+                band.populations.iter().map(|&it| u64::from(populations[it].recorded_view().size())).sum();
+        }
         let all = bands.iter().map(|band| band.neurons).sum::<u64>() as f64;
         let wanted = (AIMED_DOTS * all / spikes.max(1.0)).clamp(ROWS.start, ROWS.end);
         // Even the smallest population gets a third of an equal share, so that it can be seen.
@@ -80,9 +85,12 @@ fn affordable_end(excerpt: &Excerpt) -> (Range<Step>, f64) {
     (start..end, spikes)
 }
 
-/// So many of a band's neurons, evenly spaced.
+/// So many of a band's recorded neurons, evenly spaced.
 fn spread(excerpt: &Excerpt, band: &Band, count: u64) -> Vec<NeuronId> {
     let populations = &excerpt.log().genesis().populations;
-    let neurons = band.populations.iter().flat_map(|&index| populations[index].neurons.clone());
+    let neurons = band.populations.iter().flat_map(|&index| {
+        let (first, view) = (populations[index].neurons.start, populations[index].recorded_view());
+        (0..view.size()).map(move |position| first + view.index(position))
+    });
     neurons.step_by((band.neurons as f64 / count as f64).round().max(1.0) as usize).collect()
 }

@@ -26,7 +26,7 @@ pub struct Rates {
     edges_ms: Vec<f64>,
     /// Whether a band is an area, and not a population.
     by_area: bool,
-    /// Whether spikes were read. If not, and for what was not recorded, a window's count is spread evenly.
+    /// Whether spikes were read. If not, and for what was not all recorded, a window's count is spread evenly.
     from_spikes: bool,
     /// Whether the span cuts a window whose count is spread evenly, so that some means are only estimates.
     estimated: bool,
@@ -60,7 +60,9 @@ impl Rates {
         let mut histogram = Histogram::new(excerpt, &bands, from_spikes);
         let mut estimated = false;
         for (commit, common) in excerpt.windows() {
-            for (index, _) in excerpt.populations().filter(|(_, it)| !(from_spikes && it.recorded)) {
+            for (index, _) in
+                excerpt.populations().filter(|(_, it)| !(from_spikes && it.is_wholly_recorded()))
+            {
                 let each_step = commit.activity.counts[index] as f64 / f64::from(commit.end() - commit.start);
                 histogram.add(index, common.clone(), each_step);
                 estimated |= common != (commit.start..commit.end());
@@ -70,7 +72,10 @@ impl Rates {
             let mut reader = excerpt.read::<Spike>(excerpt.span());
             while let Some(batch) = reader.next_batch().await? {
                 for Spike { step, neuron } in batch.events {
-                    histogram.add(excerpt.population_of(neuron), step - 1..step, 1.0);
+                    let population = excerpt.population_of(neuron);
+                    if excerpt.log().genesis().populations[population].is_wholly_recorded() {
+                        histogram.add(population, step - 1..step, 1.0);
+                    }
                 }
             }
         }

@@ -27,6 +27,8 @@ const HUGE_PAGE_HEAP_SHARE: f64 = 0.05;
 const HUGE_PAGE_HEAP_TURNS: u32 = 4;
 /// The share of the memory that `auto` may fill with synapses. The rest is for bursts and for saving.
 const AUTO_SHARE: f64 = 0.8;
+/// A rank has the network as a message from its machine, and as what that is decoded to.
+const NETWORK_COPIES: u64 = 2;
 /// A thread with fewer has less to do than it costs to meet the others.
 const LEAST_NEURONS_A_THREAD: u32 = 64;
 
@@ -76,6 +78,8 @@ pub struct Resources {
     /// Whether every thread has a core to itself, and so may spin while it waits.
     pub own_cores: bool,
     pub window_steps: Step,
+    /// What each rank's copies of the network take. That is little, unless it has values by neuron or given spikes.
+    network_bytes: u64,
 }
 
 /// What one rank will hold.
@@ -107,7 +111,10 @@ impl Resources {
         let threads = layout.threads.unwrap_or((cores.min(useful) / ranks).max(1));
         let memory_bytes = layout.usable_memory_bytes();
         let machine = Machine::new(ranks, threads, cores, memory_bytes);
-        Ok(Self { machine, synapses, own_cores: ranks.saturating_mul(threads) <= cores, window_steps })
+        let network_bytes =
+            NETWORK_COPIES * postcard::experimental::serialized_size(network).unwrap_or(0) as u64;
+        let own_cores = ranks.saturating_mul(threads) <= cores;
+        Ok(Self { machine, synapses, own_cores, window_steps, network_bytes })
     }
 
     /// The plan that a run begins with on as many machines like this one as `layout` expects.
@@ -164,9 +171,11 @@ impl Resources {
         };
         let window_bytes = windows.total_bytes();
         Need {
-            least_bytes: least.saturating_add(self.process_bytes()).saturating_add(window_bytes),
+            least_bytes: least
+                .saturating_add(self.process_bytes() + self.network_bytes)
+                .saturating_add(window_bytes),
             expected_bytes: expected
-                .saturating_add(self.process_bytes() + PROGRAM_BYTES)
+                .saturating_add(self.process_bytes() + self.network_bytes + PROGRAM_BYTES)
                 .saturating_add(windows.rank_bytes),
             window_bytes,
             synapses: engine.synapses,

@@ -20,6 +20,7 @@ fn network() -> Network {
         neurons: index * 4_000..(index + 1) * 4_000,
         dynamics: Dynamics::PoissonSource(Vec::new()),
         record_spikes: true,
+        recorded_part: None,
         trace: None,
     };
     let populations = (0..256).map(population).collect();

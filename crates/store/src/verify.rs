@@ -152,10 +152,10 @@ impl Store {
         let mut damage = self.inspect_parts(&commit.spikes, Content::Spikes, inspect).await?;
 
         let mut expected = commit.activity.clone();
-        for (count, _) in expected.counts.iter_mut().zip(&genesis.populations).filter(|(_, it)| !it.recorded)
-        {
-            // Spikes that were not kept cannot be digested again.
-            (*count, expected.digest) = (0, found.digest);
+        let populations = expected.counts.iter_mut().zip(&found.counts).zip(&genesis.populations);
+        for ((count, &kept), population) in populations.filter(|(_, it)| !it.is_wholly_recorded()) {
+            // Spikes that were not kept cannot be counted or digested again.
+            (*count, expected.digest) = (if population.recorded { kept } else { 0 }, found.digest);
         }
         if damage.is_empty() && found != expected {
             let (key, why) =

@@ -1,7 +1,7 @@
 //! A window's way into the store: encoded by each rank, joined by their machine, saved as two parts.
 
 use futures::future::try_join;
-use ranvier_model::{Digest, Network, NeuronStates, Sample, Spike, Step};
+use ranvier_model::{Digest, Network, NeuronStates, Population, Sample, Spike, Step};
 use serde::{Deserialize, Serialize};
 
 use crate::layout::{SPIKES, STATE, part_key};
@@ -49,8 +49,13 @@ impl RankWindow {
             let digest = Digest::of_spikes(&spikes);
             activity.counts.push(spikes.len() as u64);
             activity.digest = activity.digest + digest;
-            if network.populations[index].record_spikes {
-                activity.kept_digest = activity.kept_digest + digest;
+            let Population { record_spikes, recorded_part, neurons, .. } = &network.populations[index];
+            if let Some(part) = recorded_part {
+                spikes.retain(|spike| part.position(spike.neuron - neurons.start).is_some());
+            }
+            if *record_spikes {
+                let kept = if recorded_part.is_some() { Digest::of_spikes(&spikes) } else { digest };
+                activity.kept_digest = activity.kept_digest + kept;
                 encoded.spikes.extend(Section::of_events(&mut spikes).map(|section| (index, section)));
             }
         }

@@ -52,7 +52,7 @@ def raster(
         neurons: About how many to show. Each population gives its first, in proportion to its size.
         ax: Where.
     """
-    chosen = select(run.populations, run.recorded if populations is None else populations)
+    chosen = run._with_spikes(populations)
     ax = axes(ax, height=5 if len(chosen) < 40 else 7)
     if start is None:
         start = min(run.committed, np.inf if stop is None else stop) - RASTER_MS
@@ -64,7 +64,7 @@ def raster(
 
     sizes = [it.size for it in sample]
     place, named = locate(sample, spikes.neurons), bands(sample, sizes)
-    rows = (np.cumsum(sizes) - [it.neurons.stop for it in sample])[place] + spikes.neurons + 0.5
+    rows = np.searchsorted([neuron for it in sample for neuron in it.neurons], spikes.neurons) + 0.5
     # The more dots there are, the smaller, so that they cover about the same share of the axes.
     size_pt = float(np.clip(np.sqrt(15_000 / max(len(spikes), 1)), 0.5, 3))
     synapses, weight = run.model.connectivity()
@@ -169,8 +169,8 @@ def voltages(
     owners = [found.populations[place] for place in locate(found.populations, shown)]
     for row, (neuron, owner, colour) in enumerate(zip(shown.tolist(), owners, cycle(SERIES))):
         ax.plot(*traces[neuron], color=colour, lw=0.9, label=f"{owner.name} [{neuron - owner.first}]")
-        if owner.name in run.recorded:
-            times = run.spikes(owner[neuron - owner.neurons.start :][:1], found.start, found.stop).times
+        if owner.name in run.recorded and neuron in run._recorded_parts.get(owner.name, owner).neurons:
+            times = run.spikes(owner[owner.neurons.index(neuron)], found.start, found.stop).times
             ax.plot(
                 times, np.full(len(times), top + 0.04 * height * (len(shown) - row)), "|", color=colour, ms=5
             )
@@ -192,7 +192,7 @@ def _whole_windows(run: Run, start: float | None, stop: float | None) -> tuple[f
 def _bin_ms(run: Run, chosen: list[Population], start: float | None, stop: float | None) -> float | None:
     coarse = run.rates(chosen, *_whole_windows(run, start, stop))
     spikes = np.array([it.size for it in chosen]) @ coarse.hz @ np.diff(coarse.edges) / 1e3
-    if spikes > MOST_SPIKES_TO_BIN or not set(coarse.names).issubset(run.recorded):
+    if spikes > MOST_SPIKES_TO_BIN or set(coarse.names) - (set(run.recorded) - set(run._recorded_parts)):
         return None
     first, last = coarse.edges[[0, -1]]
     length = min(last, last if stop is None else stop) - max(first, start or first)

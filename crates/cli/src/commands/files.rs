@@ -32,7 +32,7 @@ pub async fn report(Write { selection, file }: Write) -> Result<Exit> {
     // Most of a report is about the whole run, so this is one reader that needs all of the log.
     let store = Store::open(&selection.store)?;
     let history = store.existing_history().await?;
-    let excerpt = Excerpt::of_history(store, &history, &selection.query(history.genesis(), false)?);
+    let excerpt = Excerpt::of_history(store, &history, &selection.whole_query(history.genesis(), false)?);
     unless_interrupted(async {
         let draft = Draft::of(&file)?;
         draft.file().write_all(ranvier_report::page(&excerpt, &history).await?.as_bytes())?;
@@ -46,7 +46,7 @@ pub async fn report(Write { selection, file }: Write) -> Result<Exit> {
 async fn excerpt(selection: &Selection, needs_recording: bool) -> Result<Excerpt> {
     let store = Store::open(&selection.store)?;
     let log = store.existing_summary().await?;
-    let query = selection.query(log.genesis(), needs_recording)?;
+    let query = selection.whole_query(log.genesis(), needs_recording)?;
     Ok(Excerpt::new(store, log, &query).await?)
 }
 

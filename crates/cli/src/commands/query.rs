@@ -1,7 +1,9 @@
 //! `--from`, `--to` and `--population`, which mean the same to every command that reads results.
 
-use anyhow::{Result, bail, ensure};
-use ranvier_model::{Model, ModelError};
+use std::ops::Range;
+
+use anyhow::{Result, anyhow, bail, ensure};
+use ranvier_model::{Model, ModelError, NeuronId, View};
 use ranvier_store::{Genesis, Query};
 
 use crate::args::Selection;
@@ -12,25 +14,23 @@ impl Selection {
         let (from_ms, to_ms) = (self.from.unwrap_or(0.0), self.to.unwrap_or(f64::INFINITY));
         ensure!(from_ms <= to_ms, "--from {from_ms} is later than --to {to_ms}; swap them");
         let last_step_by = |ms| genesis.time_grid().last_step_by(ms);
-        let neurons = self.population.iter().map(|name| {
-            let Some(population) = genesis.population(name) else {
-                let names: Vec<_> = genesis.populations.iter().map(|it| it.name.as_str()).collect();
-                bail!(
-                    "the run has no population {name:?}; {}",
-                    ModelError::unknown("population", name, &names).fix
-                );
-            };
-            ensure!(
-                population.recorded || !needs_recording,
-                "the model did not record the spikes of {name:?}"
-            );
-            Ok(population.neurons.clone())
-        });
+        let neurons = self.population.iter().map(|text| neurons(text, genesis, needs_recording));
         Ok(Query {
             steps: last_step_by(from_ms).saturating_add(1)..=last_step_by(to_ms),
-            neurons: Some(neurons.collect::<Result<Vec<_>>>()?).filter(|ranges| !ranges.is_empty()),
+            neurons: Some(neurons.collect::<Result<Vec<_>>>()?.concat()).filter(|ranges| !ranges.is_empty()),
             follow: false,
         })
+    }
+
+    /// The same for a command that takes only whole populations.
+    pub(super) fn whole_query(&self, genesis: &Genesis, needs_recording: bool) -> Result<Query> {
+        let query = self.query(genesis, needs_recording)?;
+        match self.population.iter().find(|text| genesis.population(text).is_none()) {
+            Some(part) => {
+                bail!("{part} is a part, and this command takes whole populations; give the name alone")
+            }
+            None => Ok(query),
+        }
     }
 
     /// As [`Self::query`], but refuses a population without traces.
@@ -38,8 +38,11 @@ impl Selection {
         const FIX: &str = "set record.V_m in the model, and run it into a new store";
         let query = self.query(genesis, false)?;
         let traced = Model::from_tree(genesis.model.clone())?.traced_neurons()?;
-        for (name, neurons) in self.population.iter().zip(query.neurons.iter().flatten()) {
-            let has_trace = traced.iter().any(|neuron| neurons.contains(neuron));
+        for name in &self.population {
+            let is_traced = |range: &Range<NeuronId>| {
+                traced.get(traced.partition_point(|it| *it < range.start)).is_some_and(|it| *it < range.end)
+            };
+            let has_trace = neurons(name, genesis, false)?.iter().any(is_traced);
             ensure!(has_trace, "the model did not record any voltage of {name:?}; {FIX}");
         }
         // This is no error, so that a script can ask any run for all that it has.
@@ -48,4 +51,25 @@ impl Selection {
         }
         Ok(query)
     }
+}
+
+/// The neurons that one `--population` stands for: a name, or a part such as `E[10:50]`, `E[::2]` or `E[3,17]`.
+fn neurons(text: &str, genesis: &Genesis, needs_recording: bool) -> Result<Vec<Range<NeuronId>>> {
+    let split = text.strip_suffix(']').and_then(|text| text.rsplit_once('['));
+    let (name, part) = split.filter(|_| genesis.population(text).is_none()).unzip();
+    let name = name.unwrap_or(text);
+    let Some(population) = genesis.population(name) else {
+        let names: Vec<_> = genesis.populations.iter().map(|it| it.name.as_str()).collect();
+        bail!("the run has no population {name:?}; {}", ModelError::unknown("population", name, &names).fix);
+    };
+    ensure!(population.recorded || !needs_recording, "the model did not record the spikes of {name:?}");
+    let Some(part) = part else { return Ok(vec![population.neurons.clone()]) };
+
+    let (first, recorded) = (population.neurons.start, population.recorded_view());
+    let view = View::parse(part, population.neurons.len() as u32)
+        .map_err(|error| anyhow!("in --population {text}: {}; {}", error.problem, error.fix))?;
+    if let Some(index) = view.indices().find(|&index| needs_recording && recorded.position(index).is_none()) {
+        bail!("the model did not record the spikes of neuron {index} of {name:?}; leave it out");
+    }
+    Ok(view.indices().map(|index| first + index..first + index + 1).collect())
 }

@@ -14,6 +14,32 @@ fn spikes(lab: &Lab, options: &str) -> Vec<(u32, u32)> {
 }
 
 #[test]
+fn a_part_of_a_population_is_recorded_and_read() {
+    let lab = Lab::new();
+    lab.run("whole", 100.0, "");
+    lab.run(
+        "partly",
+        100.0,
+        r#"--ranks 3 --set populations.A/E.record.spikes={"neurons":{"start":1,"step":2}}"#,
+    );
+    let everyone = lab.stdout("spikes whole --population A/E");
+    let those = |wanted: fn(u32) -> bool| {
+        let is_wanted = |line: &&str| line.split_once(',').unwrap().1.parse().ok().is_none_or(wanted);
+        everyone.lines().filter(is_wanted).map(|line| format!("{line}\n")).collect::<String>()
+    };
+    assert!(those(|neuron| neuron % 2 == 1).lines().count() > 50);
+    assert_eq!(lab.stdout("spikes partly --population A/E"), those(|neuron| neuron % 2 == 1));
+    assert_eq!(lab.stdout("spikes whole --population A/E[1::2]"), those(|neuron| neuron % 2 == 1));
+    let two_parts = lab.stdout("spikes whole --population A/E[:30] --population A/E[29,40,41]");
+    assert_eq!(two_parts, those(|neuron| matches!(neuron, ..30 | 40 | 41)));
+    lab.stdout("verify partly");
+
+    assert!(lab.refusal("spikes partly --population A/E[3:5]").contains("neuron 4"));
+    assert!(lab.refusal("spikes whole --population A/E[5,3]").contains("ascending"));
+    assert!(lab.refusal("export whole out.h5 --population A/E[:3]").contains("whole populations"));
+}
+
+#[test]
 fn spikes_are_ordered_and_selected_by_time_and_population() {
     let lab = Lab::new();
     let summary = lab.run("store", 100.0, "--ranks 3 --window 15");

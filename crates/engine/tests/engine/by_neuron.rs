@@ -132,9 +132,9 @@ fn ornstein_uhlenbeck_noise_has_its_law_in_every_step() {
                 .zip(&pa[step - 1])
                 .map(move |(now, last)| (now - kept * last) / (1.0 - kept * kept).sqrt())
         };
-        for step in 2..70 {
+        for (step, now) in pa.iter().enumerate().skip(2) {
             let what = format!("tau {tau_ms} in step {step}");
-            assert_follows(&what, pa[step].iter().copied(), standard);
+            assert_follows(&what, now.iter().copied(), standard);
             assert_follows(&what, added(step), standard);
             let correlation = mean(added(step).zip(added(step - 1)).map(|(a, b)| a * b));
             assert!(correlation.abs() < 0.04, "{what}: {correlation}");

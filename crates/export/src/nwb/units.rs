@@ -2,7 +2,7 @@
 
 use std::{fs::File, ops::Range};
 
-use ranvier_model::{Spike, Step};
+use ranvier_model::{Spike, Step, View};
 use rust_hdf5::{DatatypeMessage, H5Dataset, H5Group};
 
 use super::transpose::Transpose;
@@ -53,27 +53,31 @@ pub async fn write(excerpt: &Excerpt, table: &H5Group, scratch: File) -> Result<
 /// Where each neuron is in the table.
 struct Rows<'a> {
     excerpt: &'a Excerpt,
-    /// For each population, how many neurons before it have no row.
-    skipped: Vec<u32>,
+    /// For each population, its recorded neurons and the row of the first.
+    recorded: Vec<(View, u32)>,
     count: u64,
 }
 
 impl<'a> Rows<'a> {
     fn of(excerpt: &'a Excerpt) -> Self {
-        let (mut skipped, mut count) = (vec![0; excerpt.log().genesis().populations.len()], 0);
-        for (index, population) in excerpt.recorded() {
-            skipped[index] = population.neurons.start - count;
-            count += population.neurons.len() as u32;
+        let populations = excerpt.log().genesis().populations.iter();
+        let (mut recorded, mut count) = (Vec::from_iter(populations.map(|it| (it.recorded_view(), 0))), 0);
+        for (index, _) in excerpt.recorded() {
+            recorded[index].1 = count;
+            count += recorded[index].0.size();
         }
-        Self { excerpt, skipped, count: count.into() }
+        Self { excerpt, recorded, count: count.into() }
     }
 
     fn of_spike(&self, spike: &Spike) -> usize {
-        (spike.neuron - self.skipped[self.excerpt.population_of(spike.neuron)]) as usize
+        let population = self.excerpt.population_of(spike.neuron);
+        let (view, first_row) = &self.recorded[population];
+        let index = spike.neuron - self.excerpt.log().genesis().populations[population].neurons.start;
+        (first_row + view.positions(&(index..index)).start) as usize
     }
 }
 
-fn describe_neurons(&Rows { excerpt, ref skipped, count }: &Rows, table: &H5Group) -> Result<()> {
+fn describe_neurons(&Rows { excerpt, ref recorded, count }: &Rows, table: &H5Group) -> Result<()> {
     let ids = hdf5::array::<i64>(table, "id", &[count])?;
     declare_column(&ids, "ElementIdentifiers", "The neuron's number in the network.")?;
     let names = table.new_dataset::<u8>().datatype(DatatypeMessage::vlen_string_utf8());
@@ -86,9 +90,11 @@ fn describe_neurons(&Rows { excerpt, ref skipped, count }: &Rows, table: &H5Grou
     let Range { start, end } = excerpt.span();
     let span_s = [start, end].map(|step| excerpt.time_grid().seconds(step));
     for (index, population) in excerpt.recorded() {
-        for first in population.neurons.clone().step_by(PIECE_ROWS) {
-            let neurons: Vec<_> = (first..population.neurons.end).take(PIECE_ROWS).map(i64::from).collect();
-            let (row, length) = (u64::from(first - skipped[index]), neurons.len());
+        let (view, first_row) = &recorded[index];
+        for first in (0..view.size()).step_by(PIECE_ROWS) {
+            let neuron = |position| i64::from(population.neurons.start + view.index(position));
+            let neurons: Vec<_> = (first..view.size()).take(PIECE_ROWS).map(neuron).collect();
+            let (row, length) = (u64::from(first_row + first), neurons.len());
             hdf5::write_at(&ids, row, &neurons)?;
             names.write_vlen_strings_slice(row, &vec![population.name.as_str(); length])?;
             intervals.write_slice(&[row, 0], &[length as u64, 2], &span_s.repeat(length))?;

@@ -169,16 +169,19 @@ fn neurons(dt: f64, must_fire: bool) -> impl Strategy<Value = Json> {
         let trace = weighted(0.25, (1..4, 1..12));
         let parts =
             (size(), iaf_params(model, i_e_pa), Spread::of_neurons(), vec(drive, 0..3), vec(current, 0..3));
-        (parts, trace, prop::bool::weighted(0.85)).prop_map(move |(parts, trace, recorded)| {
-            let (size, params, initial, drives, currents) = parts;
-            let initial = initial.between(-54.0, if must_fire { -50.0 } else { -72.0 });
-            let mut record = json!({"spikes": recorded || must_fire});
-            if let Some((neurons, steps)) = trace {
-                record["V_m"] = json!({"neurons": neurons, "interval": f64::from(steps) * dt});
-            }
-            json!({"size": size, "model": model, "params": params, "initial": {"V_m": initial},
+        (parts, trace, (prop::bool::weighted(0.85), weighted(0.2, parts::view()))).prop_map(
+            move |(parts, trace, (recorded, part))| {
+                let (size, params, initial, drives, currents) = parts;
+                let initial = initial.between(-54.0, if must_fire { -50.0 } else { -72.0 });
+                let mut record = json!({"spikes": recorded || must_fire});
+                part.inspect(|part| record["spikes"] = json!({"neurons": part}));
+                if let Some((neurons, steps)) = trace {
+                    record["V_m"] = json!({"neurons": neurons, "interval": f64::from(steps) * dt});
+                }
+                json!({"size": size, "model": model, "params": params, "initial": {"V_m": initial},
                 "poisson": drives, "currents": currents, "record": record})
-        })
+            },
+        )
     })
 }
 

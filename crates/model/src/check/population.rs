@@ -1,7 +1,7 @@
 //! Populations: their neurons, their input from outside, and what is recorded of them.
 
 use super::value::{LARGEST, neuron_value, neuron_value_within, reaches};
-use super::{stimulus, time};
+use super::{stimulus, time, view};
 use crate::error::Result;
 use crate::node::Node;
 use crate::{Dynamics, Iaf, IafParams, Network, NeuronId, NeuronValue, Population, PscShape, Trace, schema};
@@ -24,11 +24,18 @@ pub(super) fn population(node: Node, network: &Network) -> Result<Population> {
 
     let record = node.optional("record", |record| record.table(schema::RECORD))?;
     let [spikes, traced] = ["spikes", "V_m"].map(|key| record.and_then(|record| record.get(key)));
+    let (record_spikes, recorded_part) = match spikes {
+        Some(part) if part.json.is_object() => {
+            (true, view::chosen(part.table(schema::RECORDED_PART)?, end - first)?)
+        }
+        _ => (spikes.map_or(Ok(true), Node::flag)?, None),
+    };
     Ok(Population {
         name: name.text()?.to_owned(),
         neurons: first..end,
         dynamics: dynamics(node, end - first, network)?,
-        record_spikes: spikes.map_or(Ok(true), Node::flag)?,
+        record_spikes,
+        recorded_part,
         trace: traced.map_or(Ok(None), |traced| trace(traced, first, end - first, network))?,
     })
 }
@@ -119,6 +126,8 @@ fn trace(node: Node, first: NeuronId, size: u32, network: &Network) -> Result<Op
     let chosen = node.table(schema::TRACE)?.require("neurons")?;
     let mut neurons = if chosen.json.is_array() {
         chosen.each(|index| Ok(first + index.whole(0..=u64::from(size) - 1)? as u32))?
+    } else if chosen.json.is_object() {
+        view::view(chosen, size)?.indices().map(|index| first + index).collect()
     } else {
         (first..first + size.min(chosen.whole(0..=MOST_TRACED_NEURONS)? as u32)).collect()
     };

@@ -1,8 +1,26 @@
 //! Parts of populations: slices and lists of indices.
 
+use serde_json::Value as Json;
+
 use crate::error::Result;
 use crate::node::Node;
 use crate::{View, schema};
+
+impl View {
+    /// Reads what Python would have between square brackets, for a population of this `size`: `10:50`, `::2` or `3,17`.
+    pub fn parse(text: &str, size: u32) -> Result<Self> {
+        let number = |word: &str| word.trim().parse::<i64>().map_or_else(|_| Json::from(word), Json::from);
+        let tree = match text.contains(':') {
+            true => {
+                let given =
+                    schema::SLICE.iter().zip(text.splitn(3, ':')).filter(|(_, word)| !word.is_empty());
+                given.map(|(key, word)| (*key, number(word))).collect()
+            }
+            false => text.split(',').map(number).collect(),
+        };
+        view(Node::root(&tree), size)
+    }
+}
 
 /// A table's `neurons`, out of a population of this `size`. `None` if that is all of them.
 pub(super) fn chosen(table: Node, size: u32) -> Result<Option<View>> {

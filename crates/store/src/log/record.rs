@@ -2,7 +2,7 @@
 
 use std::ops::{AddAssign, Range};
 
-use ranvier_model::{Digest, ListId, Network, NeuronId, Seeds, Step, TimeGrid};
+use ranvier_model::{Digest, ListId, Network, NeuronId, Seeds, Step, TimeGrid, View};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -62,6 +62,7 @@ impl Genesis {
             name: population.name.clone(),
             neurons: population.neurons.clone(),
             recorded: population.record_spikes,
+            recorded_part: population.recorded_part.clone(),
         });
         let version = env!("CARGO_PKG_VERSION").into();
         let populations = populations.collect();
@@ -104,6 +105,21 @@ pub struct Roster {
     pub neurons: Range<NeuronId>,
     /// Whether its spikes are kept, or only counted and digested.
     pub recorded: bool,
+    /// Whose spikes are kept, unless those of all or of none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recorded_part: Option<View>,
+}
+
+impl Roster {
+    /// Whether the log's counts of its spikes are also those of the spikes that can be read.
+    pub fn is_wholly_recorded(&self) -> bool {
+        self.recorded && self.recorded_part.is_none()
+    }
+
+    /// The neurons whose spikes are kept, if any are.
+    pub fn recorded_view(&self) -> View {
+        self.recorded_part.clone().unwrap_or_else(|| View::slice(0..self.neurons.len() as u32, 1))
+    }
 }
 
 /// Where a forked run came from.

@@ -37,6 +37,7 @@ impl Script {
                 neurons,
                 dynamics,
                 record_spikes: true,
+                recorded_part: None,
                 trace: None,
             });
         }

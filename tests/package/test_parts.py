@@ -1,0 +1,122 @@
+"""Parts of populations and unions of them: to connect, stimulate, record and read."""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+
+import ranvier as rv
+
+
+def two_populations() -> tuple[rv.Model, rv.Population, rv.Population]:
+    model = rv.Model()
+    return model, model.add_population("E", 80), model.add_population("I", 20)
+
+
+def test_parts_are_chosen_as_from_an_array() -> None:
+    _, exc, inh = two_populations()
+    numbers = np.arange(80, 100)
+    ways: list[Any] = [slice(3, -2, 4), [1, 5, -1], numbers % 3 == 0, range(2, 9), 7]
+    for indices in ways:
+        assert list(inh[indices].neurons) == np.atleast_1d(numbers[indices]).tolist()
+    assert list(inh[5:][::2][[0, 3]].indices) == [5, 11]
+    assert inh[:] == inh
+    ways = [slice(70, 90, 3), [0, 79, 80, 99], slice(85, None)]
+    for indices in ways:
+        chosen = [neuron for member in (exc + inh)[indices] for neuron in member.neurons]
+        assert chosen == np.arange(100)[indices].tolist()
+
+
+def test_a_rule_takes_a_union_as_one_population() -> None:
+    model, exc, inh = two_populations()
+    sources, targets = exc[70:] + inh[::2], [exc[[1, 71, 75]], inh]
+    model.connect(
+        sources, targets, rv.FixedIndegree(19), weight=1, delay=1, allow_autapses=False, allow_multapses=False
+    )
+    source, target, *_ = model.synapses()
+    assert np.unique(source).tolist() == [*range(70, 80), *range(80, 100, 2)]
+    assert np.array(np.unique(target, return_counts=True)).T.tolist() == [
+        [it, 19] for it in (1, 71, 75, *range(80, 100))
+    ]
+    assert not np.any(source == target)
+    assert model.connectivity().synapses.sum() == 19 * 23
+    assert len(model.synapses(exc[[1, 2, 75]]).target) == 2 * 19
+
+
+def test_arrays_count_within_the_parts_and_may_leave_weights_to_be_drawn(tmp_path: Path) -> None:
+    model, exc, inh = two_populations()
+    model.connect(exc[10:20], exc[78:] + inh[5:], rv.FromArrays([0, 9], [1, 2]), weight=rv.Gamma(2), delay=1)
+    model.save(tmp_path / "model.toml")
+    source, target, weight, _ = rv.Model.load(tmp_path / "model.toml").synapses()
+    assert (source.tolist(), target.tolist()) == ([10, 19], [79, 85])
+    assert 0 < weight[0] != weight[1]
+
+
+def test_a_stimulus_reaches_only_its_neurons_with_their_own_numbers(tmp_path: Path) -> None:
+    model, exc, inh = two_populations()
+    model.stimulate(
+        inh[[3]] + exc[4:6], rv.Current(rv.Schedule([0, 50], np.array([[900, 0, 0], [0, 0, 900]])))
+    )
+    model.stimulate(exc[np.arange(80) == 9], rv.Poisson(20_000, 50))
+    run = rv.run(model, tmp_path / "store", 100, progress=False)
+    assert set(run.spikes(stop=50).neurons) == {9, 83}
+    assert set(run.spikes(start=50).neurons) == {5, 9}
+
+
+def test_parts_are_recorded_and_read(tmp_path: Path) -> None:
+    def run(name: str, recorded: bool | slice) -> rv.Run:
+        model = rv.Model()
+        model.add_poisson_source("P", 10, 100)
+        currents = np.linspace(400, 900, 60)
+        model.add_population(
+            "E", 60, params={"I_e": currents}, record_spikes=recorded, record_V_m=slice(5, 8)
+        )
+        return rv.run(model, tmp_path / name, 100, ranks=2, threads=1, window=30, progress=False)
+
+    whole, partly = run("whole", True), run("partly", slice(1, None, 4))
+    exc = whole.populations["E"]
+    assert partly.digest == whole.digest
+    assert partly.traced == [15, 16, 17]
+    partly.verify()
+    for ours, theirs in [("E", exc[1::4]), (exc[[5, 13]], exc[5] + exc[13]), (None, ["P", exc[1::4]])]:
+        seen, expected = partly.spikes(ours), whole.spikes(theirs)  # type: ignore[arg-type]
+        assert [it.tolist() for it in seen.trains()] == [it.tolist() for it in expected.trains()]
+        assert seen.rate == expected.rate > 0
+    every = whole.spikes(exc)
+    assert whole.spikes(exc[[2, 3, 40]]).indices.tolist() == [it for it in every.indices if it in (2, 3, 40)]
+    np.testing.assert_array_equal(partly.rates().hz, whole.rates().hz)
+    np.testing.assert_array_equal(partly.rates("E", bin=10).hz, whole.rates(exc[1::4], bin=10).hz)
+    with pytest.raises(rv.UsageError, match=r"neuron 2 .* not recorded"):
+        partly.spikes(exc[1:4])
+    with pytest.raises(rv.UsageError, match="only whole windows"):
+        partly.rates("E", stop=45)
+    assert rv.plot.raster(partly, "E").get_ylim() == (15, 0)
+
+
+MISTAKES: list[tuple[Callable[[rv.Model, rv.Population, rv.Population], object], str]] = [
+    (lambda m, exc, inh: exc[80:], "none of the 80 neurons"),
+    (lambda m, exc, inh: exc[[]], "none of the 80 neurons"),
+    (lambda m, exc, inh: exc[[5, 2]], "ascending"),
+    (lambda m, exc, inh: exc[::-1], "ascending"),
+    (lambda m, exc, inh: inh[[20]], "below 20"),
+    (lambda m, exc, inh: inh[[True, False]], "a mask"),
+    (
+        lambda m, exc, inh: m.connect(inh + exc, exc + inh, rv.OneToOne(), weight=1, delay=1),
+        "order of the model",
+    ),
+    (lambda m, exc, inh: m.connect(exc[:3], inh[:4], rv.OneToOne(), weight=1, delay=1), "3 neurons to 4"),
+    (lambda m, exc, inh: m.stimulate(exc[:2] + inh[:2], rv.Current([1, 2, 3])), "3 numbers for 4 neurons"),
+    (lambda m, exc, inh: m.stimulate(exc[:2], rv.Current(1, neurons=[0])), "twice"),
+    (lambda m, exc, inh: m.stimulate(exc + inh, rv.Poisson([1] * 99 + [-1], 1)), "0 or more"),
+]
+
+
+@pytest.mark.parametrize(("mistake", "message"), MISTAKES)
+def test_mistakes_are_explained_and_change_nothing(mistake: Callable[..., object], message: str) -> None:
+    model, exc, inh = two_populations()
+    before = model.to_dict()
+    with pytest.raises(rv.RanvierError, match=message):
+        mistake(model, exc, inh)
+    assert model.to_dict() == before
