@@ -5,7 +5,7 @@ BIN := $(CURDIR)/.venv/bin
 RANVIER := target/release/ranvier
 CORES ?= $(shell nproc)
 
-.PHONY: demo test test-rust test-python test-s3 test-mpi test-mpich test-slurm mutants lint docs validate bench bench-mpi build package
+.PHONY: demo test test-rust test-python test-s3 test-cephfs test-mpi test-mpich test-slurm mutants lint docs validate bench bench-mpi build package
 
 demo: build
 	rm -rf scratch/demo
@@ -25,6 +25,10 @@ test-s3: build package
 	tools/ceph/with-ceph.sh cargo test --locked -p ranvier-store --test store s3 -- --ignored
 	tools/ceph/with-ceph.sh $(BIN)/pytest tests/package/test_s3.py
 	tools/ceph/with-ceph.sh $(BIN)/pytest tests/under_faults -k ceph
+
+# As root, with /dev/fuse.
+test-cephfs: build package
+	tools/ceph/with-cephfs.sh 3 $(BIN)/pytest tests/under_faults/test_cephfs.py
 
 # These three take Open MPI and libclang, and the last two also MPICH and Slurm: see docs/clusters.md.
 test-mpi:

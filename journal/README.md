@@ -35,6 +35,7 @@ One entry for each decision: the problem, what was tried, the numbers, and the w
 - [Finding groups, and routing between them](finding-groups.md)
 - [Placement and patterns, measured](placement-and-patterns.md)
 - [A slow network](a-slow-network.md)
+- [A network that loses packets](packet-loss.md)
 - [Estimating cost, measuring it, and knowing when to re-plan](estimating-and-measuring-cost.md)
 - [The balancer meets real runs](balancing-real-runs.md)
 - [Planning for machines, not only for ranks](planning-for-machines.md)
@@ -57,6 +58,7 @@ One entry for each decision: the problem, what was tried, the numbers, and the w
 - [A store owns its connection lists](owning-the-lists.md)
 - [Spike files](spike-files.md)
 - [S3: failing over without a fixed timeout](s3-gateways.md)
+- [A frozen client stalls CephFS](cephfs.md)
 - [A clock that is hours off](clocks-that-disagree.md)
 - [Parts of more than 5 GB on S3](multipart-upload.md)
 - [Control through the store, not a second mesh](control-through-the-store.md)

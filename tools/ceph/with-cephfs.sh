@@ -5,7 +5,7 @@
 #
 # The command gets in RANVIER_TEST_CEPHFS a folder with the mounts 0/, 1/, ... and each client's pid in 0.pid, 1.pid, ...
 # A client that is stopped with SIGSTOP looks to the others like a machine that is frozen or cut off.
-# The program `ceph` is on the command's PATH. CEPH_FUSE_OPTIONS is passed to every ceph-fuse.
+# The program `ceph` is on the command's PATH.
 set -euo pipefail
 
 (($# >= 2)) || { echo "usage: with-cephfs.sh CLIENTS COMMAND..." >&2 && exit 2; }
@@ -42,11 +42,10 @@ unmount() {
   rm -rf --one-file-system "$RANVIER_TEST_CEPHFS"
 }
 trap unmount EXIT
-read -ra options <<<"${CEPH_FUSE_OPTIONS:-}"
 for ((client = 0; client < $1; client++)); do
   mount=$RANVIER_TEST_CEPHFS/$client
   mkdir "$mount"
-  ceph-fuse -f --name "client.$client" "${options[@]}" "$mount" &
+  ceph-fuse -f --name "client.$client" --client_reconnect_stale=true "$mount" &
   echo $! >"$mount.pid"
   until mountpoint --quiet "$mount"; do
     # Ends the script if the mount was refused.

@@ -18,6 +18,9 @@ use bytes::Bytes;
 use super::{Backend, BackendError, Creation};
 use crate::layout::{DRAFT_MARK, SECRET};
 
+/// Linux's number for the error that ceph-fuse gives once its server has evicted it.
+const ESHUTDOWN: i32 = 108;
+
 /// A directory, which is made at the first write.
 #[derive(Clone, Debug)]
 pub struct Directory {
@@ -56,6 +59,9 @@ impl Directory {
             | InvalidFilename | InvalidInput | FileTooLarge | Unsupported => {
                 BackendError::Permanent(format!("{failure}; check the path and your rights to it"))
             }
+            _ if error.raw_os_error() == Some(ESHUTDOWN) => BackendError::Transient(format!(
+                "the file system has shut this machine out; mount it again if this lasts ({failure})"
+            )),
             _ => BackendError::Transient(failure),
         }
     }

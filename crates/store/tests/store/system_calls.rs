@@ -258,7 +258,11 @@ fn a_call_fails_if_any_of_its_syncs_does() {
 #[test]
 fn contents_that_could_not_be_synced_get_no_name() {
     for call in ["put log/0", "create log/0"] {
-        for (error, expected) in [("EIO", "Transient"), ("ENOSPC", "Transient(\"the store is full")] {
+        for (error, expected) in [
+            ("EIO", "Transient"),
+            ("ENOSPC", "Transient(\"the store is full"),
+            ("ESHUTDOWN", "Transient(\"the file system has shut"),
+        ] {
             let tracer = Tracer::new("run");
             let answer = tracer.answer_with_fault(call, &format!("fdatasync:error={error}"), None);
             assert!(answer.starts_with(expected), "{call}: {answer}");
