@@ -20,12 +20,15 @@ pub struct Machine {
     /// How much longer than usual a message to or from it takes, because its link is poor.
     #[serde(default)]
     pub extra_latency_s: f64,
+    /// Whether another program takes much of its cores.
+    #[serde(default)]
+    pub is_contended: bool,
 }
 
 impl Machine {
     /// One of which nothing has been measured yet.
     pub fn new(ranks: u32, threads: u32, cores: u32, memory_bytes: u64) -> Self {
-        Self { ranks, threads, cores, memory_bytes, speed: 1.0, extra_latency_s: 0.0 }
+        Self { ranks, threads, cores, memory_bytes, speed: 1.0, extra_latency_s: 0.0, is_contended: false }
     }
 
     /// How many of its ranks take turns on a core.

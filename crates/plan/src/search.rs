@@ -23,6 +23,9 @@ const MESSAGE_HANDICAP: f64 = 0.05;
 const HEAD_SHARE: f64 = 0.75;
 /// A machine below this speed may hold the others up more than it helps them.
 const DOUBTFUL_SPEED: f64 = 0.75;
+/// A machine that shares its cores is given only this share of what it could do. Its ranks lose their cores for
+/// milliseconds at a time, and hold up all the others unless they can catch up at once.
+const CONTENDED_LOAD: f64 = 0.6;
 
 pub(crate) struct Search<'a> {
     pub forecaster: &'a Forecaster<'a>,
@@ -98,9 +101,11 @@ impl Search<'_> {
 
         let mut layouts: Vec<Layout> = Vec::new();
         for count in self.machine_counts() {
-            let mut is_used = vec![false; machines.len()];
-            best_first[..count].iter().for_each(|&machine| is_used[machine] = true);
-            for layout in self.layouts_on(&is_used, &groupings) {
+            let mut loads = vec![0.0; machines.len()];
+            for &machine in &best_first[..count] {
+                loads[machine] = if machines[machine].is_contended { CONTENDED_LOAD } else { 1.0 };
+            }
+            for layout in self.layouts_on(&loads, &groupings) {
                 let is_allowed = self.options.placement == Placement::Auto
                     || !layout.working_machines(machines).contains(&false);
                 // The first is plain balance, which leaves a machine idle only if there are too few neurons.
@@ -129,15 +134,16 @@ impl Search<'_> {
         counts
     }
 
-    fn layouts_on(&self, is_used: &[bool], groupings: &[Grouping]) -> Vec<Layout> {
+    /// `loads` gives, for each machine, the share of its power that neurons may take.
+    fn layouts_on(&self, loads: &[f64], groupings: &[Grouping]) -> Vec<Layout> {
         let Forecaster { wiring, machines, hosts, workload, costs } = self.forecaster;
         let Options { placement, exchange, .. } = *self.options;
-        let if_used = |host: usize, power: f64| if is_used[host] { power } else { 0.0 };
-        let working_machines = is_used.iter().filter(|&&is_used| is_used).count();
+        let working_machines = loads.iter().filter(|&&load| load > 0.0).count();
         let heads_are_busy = working_machines > 1 && costs.has_slow_network();
         let power = |(rank, &host): (usize, &usize)| {
             let is_head = machines[host].ranks > 1 && (rank == 0 || hosts[rank - 1] != host);
-            if_used(host, machines[host].rank_power())
+            loads[host]
+                * machines[host].rank_power()
                 * if is_head && heads_are_busy { HEAD_SHARE } else { 1.0 }
         };
         let powers: Vec<f64> = hosts.iter().enumerate().map(power).collect();
@@ -156,7 +162,7 @@ impl Search<'_> {
             .map(|(host, it)| Unit {
                 ranks: it.ranks as usize,
                 threads: it.ranks * it.threads,
-                power: if_used(host, it.power()),
+                power: loads[host] * it.power(),
             })
             .collect();
         let working_ranks = powers.iter().filter(|&&power| power > 0.0).count();

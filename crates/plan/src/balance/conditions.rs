@@ -40,20 +40,6 @@ pub struct Measured {
     pub rebuild_s: f64,
 }
 
-impl Measured {
-    /// For each machine of `plan`, whether another program took much of its cores.
-    pub(super) fn contended_machines(&self, plan: &Plan) -> Vec<bool> {
-        let queued_share = |machine: usize| {
-            let total_s =
-                |times_s: &[f64]| plan.ranks_of(machine).map(|rank| times_s[rank as usize]).sum::<f64>();
-            total_s(&self.queued_s) / total_s(&self.busy_s)
-        };
-        let shares: Vec<f64> = (0..plan.machines().len()).map(queued_share).collect();
-        let usual = lower_median(shares.iter().copied().filter(|share| share.is_finite())).unwrap_or(0.0);
-        shares.iter().map(|&share| share > usual + CONTENDED_SHARE).collect()
-    }
-}
-
 /// All that decides how fast a plan runs.
 #[derive(Clone, Debug)]
 pub(super) struct Conditions {
@@ -74,6 +60,7 @@ impl Conditions {
             *rate_hz = measured.spikes[population] as f64 / f64::from(wiring.size(population)) / duration_s;
         }
         conditions.fit_speeds(wiring, model, plan, measured);
+        conditions.find_contention(plan, measured);
         conditions.fit_links(measured.round_trips_s.clone());
         conditions
     }
@@ -96,6 +83,20 @@ impl Conditions {
         self.costs.work_factor = bounded(self.costs.work_factor * usual);
         for (machine, slowdown) in slowdowns {
             self.machines[machine].speed = bounded(usual / slowdown);
+        }
+    }
+
+    fn find_contention(&mut self, plan: &Plan, measured: &Measured) {
+        let queued_share = |machine: usize| {
+            let total_s =
+                |times_s: &[f64]| plan.ranks_of(machine).map(|rank| times_s[rank as usize]).sum::<f64>();
+            Some((machine, total_s(&measured.queued_s) / total_s(&measured.busy_s)))
+                .filter(|(_, share)| share.is_finite())
+        };
+        let shares: Vec<(usize, f64)> = (0..self.machines.len()).filter_map(queued_share).collect();
+        let Some(usual) = lower_median(shares.iter().map(|&(_, share)| share)) else { return };
+        for (machine, share) in shares {
+            self.machines[machine].is_contended = share > usual + CONTENDED_SHARE;
         }
     }
 

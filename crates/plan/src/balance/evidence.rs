@@ -25,9 +25,6 @@ const CHANGES_OF_SPEED: &[(f64, usize)] = &[(1.8, 1), (1.6, 3), (1.3, 8)];
 const FIRST_CHANGES_OF_SPEED: &[(f64, usize)] = &[(1.6, 1), (1.1, 3)];
 /// The least change that counts if the kernel says that another program has the machine's cores.
 const CHANGE_BY_CONTENTION: f64 = 1.3;
-/// Such a machine is given only this share of what it could do. Its ranks lose their cores for milliseconds at a time,
-/// and hold up all the others unless they can catch up at once.
-const CONTENDED_LOAD: f64 = 0.6;
 /// A latency that is off by this factor is believed as soon as the patience allows.
 const CHANGE_OF_LATENCY: f64 = 2.0;
 
@@ -43,8 +40,6 @@ pub(super) struct Evidence {
 pub(super) struct Window {
     pub conditions: Conditions,
     pub steps: Step,
-    /// By machine: whether another program took much of its cores.
-    pub is_contended: Vec<bool>,
 }
 
 impl Evidence {
@@ -89,10 +84,9 @@ impl Evidence {
                 let count = (patiences * self.patience()).min(MEMORY);
                 self.agreed_change(machine.speed, count, factor, |it| it.machines[index].speed)
             });
-            // While the other program is there, being quicker than planned is just what was intended.
-            let believed =
-                believed.filter(|&speed| speed < machine.speed || !self.windows[0].is_contended[index]);
             machine.speed = self.contended_speed(index).or(believed).unwrap_or(machine.speed);
+            machine.is_contended =
+                machine.speed < 1.0 && recent().any(|window| window.machines[index].is_contended);
             let extra_latencies_s = recent().map(|window| window.machines[index].extra_latency_s);
             machine.extra_latency_s = extra_latencies_s.fold(f64::INFINITY, f64::min);
         }
@@ -104,12 +98,13 @@ impl Evidence {
         (0..self.plan.machines().len()).any(|machine| self.contended_speed(machine).is_some())
     }
 
-    /// The speed to plan with for such a machine. It takes half as many windows as any other change.
+    /// The speed of such a machine. It takes half as many windows as any other change.
     fn contended_speed(&self, machine: usize) -> Option<f64> {
         let (count, assumed) = (self.patience() / 2, self.plan.machines()[machine].speed);
-        let is_contended = self.windows.iter().take(count).all(|window| window.is_contended[machine]);
+        let is_contended =
+            self.windows.iter().take(count).all(|window| window.conditions.machines[machine].is_contended);
         let speed = self.agreed_change(assumed, count, CHANGE_BY_CONTENTION, |it| it.machines[machine].speed);
-        speed.filter(|&speed| is_contended && speed < assumed).map(|speed| CONTENDED_LOAD * speed)
+        speed.filter(|&speed| is_contended && speed < assumed)
     }
 
     /// If in each of the last `count` windows a value was `factor` times above what is `assumed`, or in each as far

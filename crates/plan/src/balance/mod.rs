@@ -68,8 +68,8 @@ impl<'a> Balancer<'a> {
         });
         let as_known = |&(machine, place): &(Machine, Option<usize>)| match known.as_ref().zip(place) {
             Some((known, place)) => {
-                let Machine { speed, extra_latency_s, .. } = known.machines[place];
-                Machine { speed, extra_latency_s, ..machine }
+                let Machine { speed, extra_latency_s, is_contended, .. } = known.machines[place];
+                Machine { speed, extra_latency_s, is_contended, ..machine }
             }
             None => machine,
         };
@@ -112,7 +112,6 @@ impl<'a> Balancer<'a> {
         evidence.add(Window {
             conditions: Conditions::of(&planner.wiring, planner.model(), plan, measured),
             steps: measured.steps,
-            is_contended: measured.contended_machines(plan),
         });
 
         let (patience, steps_left) = (evidence.patience(), f64::from(steps_left));
@@ -177,7 +176,12 @@ impl Planner<'_> {
         let (mut hoped, is_working) = (evidence.consensus(plan.patience), plan.working_machines());
         for (machine, _) in hoped.machines.iter_mut().zip(&is_working).filter(|(_, is_working)| !**is_working)
         {
-            (machine.speed, machine.extra_latency_s) = (machine.speed.max(1.0), 0.0);
+            *machine = Machine {
+                speed: machine.speed.max(1.0),
+                extra_latency_s: 0.0,
+                is_contended: false,
+                ..*machine
+            };
         }
         if plan.working_machine_count() == 1 {
             hoped.costs = hoped.costs.over(self.carrier);
