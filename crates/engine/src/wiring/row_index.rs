@@ -29,6 +29,15 @@ struct Word {
     rows_before: u32,
 }
 
+impl Word {
+    /// The number of rows through that of `source`, and whether it has one.
+    #[inline(always)]
+    fn rank(self, source: u32) -> (usize, bool) {
+        let through = self.present << (31 - source % 32);
+        ((self.rows_before + through.count_ones()) as usize, through >> 31 == 1)
+    }
+}
+
 impl RowIndex {
     /// No rows yet, in the form that is smallest for about this many synapses.
     pub fn new(sources: u32, synapses: f64) -> Self {
@@ -96,14 +105,34 @@ impl RowIndex {
         }
     }
 
+    /// Asks for all the memory that [`Self::of`] will read for `sources`. If that shows that some have no row, the
+    /// others are moved to the front, each with its step. Says how many are left.
+    ///
+    /// A branch on the bitmap would often be mispredicted, and each time the core would give up the reads after it.
+    #[inline(always)]
+    pub fn prefetch_and_filter(&self, sources: &mut [u32], steps: &mut [u32]) -> usize {
+        sources.iter().for_each(|&source| self.prefetch(source));
+        let Sources::Bitmap(words) = &self.sources else { return sources.len() };
+        let mut kept = 0;
+        for at in 0..sources.len() {
+            let source = sources[at];
+            let (rows, has_row) =
+                words.get(source as usize / 32).map_or((0, false), |word| word.rank(source));
+            hints::prefetch(&self.starts, rows * usize::from(has_row));
+            (sources[kept], steps[kept]) = (source, steps[at]);
+            kept += usize::from(has_row);
+        }
+        kept
+    }
+
     /// The numbers of a source's synapses.
     #[inline(always)]
     pub fn of(&self, source: u32) -> Range<u32> {
         let row = match &self.sources {
             Sources::All => Some(source as usize),
             Sources::Bitmap(words) => words.get(source as usize / 32).and_then(|word| {
-                let through = word.present << (31 - source % 32);
-                (through >> 31 == 1).then(|| (word.rows_before + through.count_ones() - 1) as usize)
+                let (rows, has_row) = word.rank(source);
+                has_row.then(|| rows - 1)
             }),
             Sources::Sorted(sources) => sources.binary_search(&source).ok(),
         };

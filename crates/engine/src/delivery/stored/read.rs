@@ -123,7 +123,7 @@ impl StoredRows {
     #[inline(always)]
     fn find(&self, rows: &mut RowBatch) -> usize {
         let len = rows.len.min(BATCH);
-        rows.sources[..len].iter().for_each(|&source| self.index.prefetch(source));
+        let len = self.index.prefetch_and_filter(&mut rows.sources[..len], &mut rows.steps[..len]);
         let mut found = 0;
         for at in 0..len {
             let words = self.index.of(rows.sources[at]);
