@@ -6,6 +6,7 @@ use fearless_simd::prelude::*;
 use fearless_simd::{dispatch, mask32x16, u32x16};
 
 use super::batch::{BATCH, Column, RowBatch, RowCursor, SynapseBatch};
+use super::lengths::BAND_SHIFT;
 use super::pairs::PairBatch;
 use super::targets::TargetSampler;
 use super::tile::{Tile, TileSynapse};
@@ -68,9 +69,20 @@ impl Tile {
         scratch: &mut Scratch,
         consume: &mut dyn FnMut(&mut SynapseBatch),
     ) {
-        if !matches!(self.sampler, TargetSampler::Uniform) {
-            return self.generate(Request { block, is_rest: false, whole_groups: false }, scratch, consume);
+        match self.sampler {
+            TargetSampler::Uniform => self.generate_pairs::<false>(block, scratch, consume),
+            _ => self.generate(Request { block, is_rest: false, whole_groups: false }, scratch, consume),
         }
+    }
+
+    /// The quick way through rows with single delays and uniform targets. It gives each synapse's entry, and if
+    /// it is to be `IDENTIFIED` also its source and number.
+    fn generate_pairs<const IDENTIFIED: bool>(
+        &self,
+        block: &Range<u32>,
+        scratch: &mut Scratch,
+        consume: &mut dyn FnMut(&mut SynapseBatch),
+    ) {
         let Scratch { rows, pairs, batch, .. } = scratch;
         self.lengths.find(self.level, rows);
         dispatch!(self.level, simd => {
@@ -82,7 +94,7 @@ impl Tile {
                 for at in (0..whole).step_by(WIDE) {
                     let (sources, lasts) = pairs.load(simd, at);
                     kept = pairs.store_earlier(sources, lasts, kept);
-                    self.draw_pairs(block, sources, lasts, WIDE, batch);
+                    self.draw_pairs::<_, IDENTIFIED>(block, sources, lasts, WIDE, batch);
                     if batch.len > BATCH - 2 * WIDE {
                         consume(batch);
                         batch.len = 0;
@@ -93,7 +105,7 @@ impl Tile {
             // The last few rows are taken one after the other.
             while pairs.len > 0 {
                 let (sources, lasts, count) = pairs.pop_rows(simd);
-                self.draw_pairs(block, sources, lasts, count, batch);
+                self.draw_pairs::<_, IDENTIFIED>(block, sources, lasts, count, batch);
                 if batch.len > BATCH - 2 * WIDE {
                     consume(batch);
                     batch.len = 0;
@@ -138,14 +150,36 @@ impl Tile {
                 let delay = if is_rest { 0 } else { all.delays.start() + band };
                 for sources in sources.chunks(BATCH) {
                     if scratch.rows.len + sources.len() > BATCH {
-                        self.generate(request, scratch, consume);
+                        self.generate_with_delays(request, scratch, consume);
                         scratch.rows.len = 0;
                     }
                     scratch.rows.extend(sources, band, delay);
                 }
             }
-            self.generate(request, scratch, consume);
+            self.generate_with_delays(request, scratch, consume);
         }
+    }
+
+    /// As [`Self::generate`], for rows whose steps are their delays.
+    fn generate_with_delays(
+        &self,
+        request: Request,
+        scratch: &mut Scratch,
+        consume: &mut dyn FnMut(&mut SynapseBatch),
+    ) {
+        let bands = self.bands();
+        if request.is_rest || bands.shares.len() == 1 || !matches!(self.sampler, TargetSampler::Uniform) {
+            return self.generate(request, scratch, consume);
+        }
+        // Where there are several bands, a synapse's number begins with its own.
+        let shortest = *bands.delays.start();
+        self.generate_pairs::<true>(request.block, scratch, &mut |batch| {
+            dispatch!(self.level, simd => for at in (0..batch.len).step_by(LANES) {
+                let bands = simd::load(simd, &batch.numbers[..], at) >> BAND_SHIFT;
+                simd::store(bands + shortest, &mut batch.steps[..], at);
+            });
+            consume(batch);
+        });
     }
 
     /// The replacements of `sources` onto `block`.
@@ -230,7 +264,7 @@ impl Tile {
 
     /// Appends the entries of the first `count` of these pairs to `batch`.
     #[inline(always)]
-    fn draw_pairs<S: Simd>(
+    fn draw_pairs<S: Simd, const IDENTIFIED: bool>(
         &self,
         block: &Range<u32>,
         sources: Wide<u32x16<S>>,
@@ -245,18 +279,27 @@ impl Tile {
         let firsts = wide!(|i| self.entry(block, first_targets[i], first_bits[i]));
         let seconds = wide!(|i| self.entry(block, second_targets[i], second_bits[i]));
         let mut has_second = wide!(|i| lasts[i].simd_eq(counters[i]));
-        if count == WIDE && !self.is_sifted(block) {
+        macro_rules! append {
+            ($i:expr, $keep:expr, $numbers:expr, $entries:expr) => {{
+                if IDENTIFIED {
+                    simd::store_kept(sources[$i], $keep, &mut batch.sources[..], len);
+                    simd::store_kept($numbers, $keep, &mut batch.numbers[..], len);
+                }
+                len += simd::store_kept($entries, $keep, &mut batch.entries[..], len);
+            }};
+        }
+        if !IDENTIFIED && count == WIDE && !self.is_sifted(block) {
             simd::store_wide(firsts, &mut batch.entries[..], len);
             len += WIDE;
         } else {
             wide!(|i| {
                 let present = (simd::lane_numbers(simd) + (i * LANES) as u32).simd_lt(count as u32);
                 let keep = present & self.wanted(block, sources[i], first_targets[i]);
-                len += simd::store_kept(firsts[i], keep, &mut batch.entries[..], len);
+                append!(i, keep, counters[i] - 1, firsts[i]);
                 has_second[i] &= present & self.wanted(block, sources[i], second_targets[i]);
             });
         }
-        wide!(|i| len += simd::store_kept(seconds[i], has_second[i], &mut batch.entries[..], len));
+        wide!(|i| append!(i, has_second[i], counters[i], seconds[i]));
         batch.len = len;
     }
 

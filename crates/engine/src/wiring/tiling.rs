@@ -109,7 +109,7 @@ impl Tiling {
         targets: usize,
     ) -> impl Iterator<Item = Range<u32>> + use<> {
         let group = 1 << self.group_bits();
-        let len = ((16_384.0 / self.mean_row(targets)) as u32).clamp(group, 1 << 12).next_power_of_two();
+        let len = ((8192.0 / self.mean_row(targets)) as u32).clamp(group, 1 << 12).next_power_of_two();
         let end =
             sources.end.checked_next_multiple_of(group).map_or(self.sources, |end| end.min(self.sources));
         (sources.start / group * group..end)

@@ -193,9 +193,16 @@ fn scatter<T: Copy, const WORDS: usize>(
     places: &mut [u32],
     words: &mut [u16],
 ) {
-    for (&cell, &item) in cells.iter().zip(items) {
-        let place = places[cell as usize];
-        places[cell as usize] = place + WORDS as u32;
-        words[place as usize..place as usize + WORDS].copy_from_slice(&words_of(item));
+    let mut take_place = |cell: u32| {
+        places[cell as usize] += WORDS as u32;
+        places[cell as usize] as usize - WORDS
+    };
+    let mut write = |place: usize, item: T| words[place..][..WORDS].copy_from_slice(&words_of(item));
+    // The processor has learnt that a read here may depend on a write, so it waits for the addresses of all writes
+    // before it. That is far shorter if several places are found before any is written to.
+    let (eights, rest) = items.as_chunks::<8>();
+    for (cells, items) in cells.as_chunks::<8>().0.iter().zip(eights) {
+        cells.map(&mut take_place).into_iter().zip(items).for_each(|(place, &item)| write(place, item));
     }
+    cells[8 * eights.len()..].iter().zip(rest).for_each(|(&cell, &item)| write(take_place(cell), item));
 }
