@@ -19,6 +19,8 @@ use crate::sums::{FixedPointScale, Sums};
 /// Reading the clock would cost a tiny network much of its time, so a small block times only one step in so many.
 /// A prime is out of step with the batches of any input.
 const TIMED_EVERY: Step = 17;
+/// The same for the parts of a block of small populations, which are timed several steps at once.
+const PARTS_TIMED_EVERY: Step = 67;
 /// A step with the work of this many events takes far longer than it takes to move a block between cores.
 const LARGE_STEP_EVENTS: u64 = 8000;
 /// With one event for more neurons than this, most cache lines of a step's sums get none.
@@ -77,8 +79,8 @@ pub struct Counters {
 pub struct Scratch {
     delivery: delivery::Scratch,
     neurons: neurons::Scratch,
-    /// Room for the sums of several steps.
-    all_sums: Vec<Sums>,
+    /// Room for the sums of several steps of a small population.
+    all_sums: [Sums; STEPS_AHEAD as usize],
     /// Whether a block's state has left the cache by the time that the thread comes back to it. If so, it is
     /// fetched while the block's input is added up.
     state_exceeds_cache: bool,
@@ -221,25 +223,21 @@ impl Block {
         neurons: &mut Neurons,
         scratch: &mut Scratch,
     ) -> u64 {
-        let (mut events, mut all_sums) = (0, std::mem::take(&mut scratch.all_sums));
-        for first in steps.clone().step_by(STEPS_AHEAD as usize) {
-            let few = first..=(first + STEPS_AHEAD - 1).min(*steps.end());
+        let (Scratch { delivery, neurons: own_scratch, all_sums, .. }, mut events) = (scratch, 0);
+        for first in steps.clone().step_by(all_sums.len()) {
+            let count = STEPS_AHEAD.min(steps.end() + 1 - first);
+            let all_sums = &mut all_sums[..count as usize];
             // If one of these steps is a sample for the clock, it is timed with the others, and counts for less.
-            let weight = if few.clone().any(is_sample) {
-                TIMED_EVERY as f32 / few.clone().count() as f32
-            } else {
-                0.0
-            };
-            timed(weight, &self.counters.deliver_ns, || {
-                part.inputs.gather(few.clone(), &mut all_sums, &mut scratch.delivery)
-            });
+            let has_sample = (first + count + PARTS_TIMED_EVERY - 2) % PARTS_TIMED_EVERY < count;
+            let weight = if has_sample { PARTS_TIMED_EVERY as f32 / count as f32 } else { 0.0 };
+            timed(weight, &self.counters.deliver_ns, || part.inputs.gather(first, all_sums, delivery));
             timed(weight, &self.counters.update_ns, || {
-                for (step, sums) in few.zip(all_sums.drain(..)) {
-                    events += part.update(step, sums, neurons, scratch);
+                for (step, sums) in (first..).zip(all_sums) {
+                    neurons.step(step, sums, part.scale, own_scratch, &mut delivery.weights.prefetcher);
+                    events += sums.events;
                 }
             });
         }
-        scratch.all_sums = all_sums;
         events
     }
 
@@ -280,7 +278,7 @@ impl Block {
     /// Does some `work` of `step`, and adds its time to `total_ns`, or else its share of a sample's.
     #[inline]
     fn timed<T>(&self, step: Step, total_ns: &AtomicU64, work: impl FnOnce() -> T) -> T {
-        let weight = if self.is_large() { 1 } else { TIMED_EVERY * Step::from(is_sample(step)) };
+        let weight = if self.is_large() { 1 } else { TIMED_EVERY * Step::from(step % TIMED_EVERY == 1) };
         timed(weight as f32, total_ns, work)
     }
 }
@@ -295,10 +293,6 @@ impl Part {
         delivery.sums.give_back(sums);
         events
     }
-}
-
-fn is_sample(step: Step) -> bool {
-    step % TIMED_EVERY == 1
 }
 
 /// Does some `work`, and adds its time to `total_ns` with a `weight`, unless that is 0.

@@ -126,6 +126,7 @@ impl DirectInput {
 
 impl BufferedInput {
     /// If `step` may need spikes later than `after`: all that are known up to `step`, and the step of the last.
+    #[inline(always)]
     pub fn due(&self, after: Step, step: Step) -> Option<(Step, Spikes<'_>)> {
         if after + self.lookahead >= step {
             return None;

@@ -20,7 +20,6 @@ mod queue;
 mod spike_ring;
 mod stored;
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use fearless_simd::Level;
@@ -123,24 +122,16 @@ impl Inputs {
         sums
     }
 
-    /// Appends to `all_sums` the whole input of each of `steps`, which are within the horizon and of which nothing
-    /// has been prepared.
-    pub fn gather(&self, steps: RangeInclusive<Step>, all_sums: &mut Vec<Sums>, scratch: &mut Scratch) {
-        for step in steps.clone() {
-            let mut sums = self.shape.sums(&mut scratch.sums);
-            for input in &self.direct {
-                input.add(
-                    self.shape.level,
-                    step,
-                    &mut 0,
-                    &mut sums,
-                    &mut scratch.wiring,
-                    &mut scratch.weights,
-                );
+    /// Sets `all_sums`, which are zero, to the whole input of each step from the `first` on. Those steps are within
+    /// the horizon, and nothing of them has been prepared.
+    pub fn gather(&self, first: Step, all_sums: &mut [Sums], scratch: &mut Scratch) {
+        all_sums.iter_mut().for_each(|sums| sums.reshape(self.shape.neurons, self.shape.receptors));
+        for input in &self.direct {
+            for (step, sums) in (first..).zip(&mut *all_sums) {
+                input.add(self.shape.level, step, &mut 0, sums, &mut scratch.wiring, &mut scratch.weights);
             }
-            all_sums.push(sums);
         }
-        self.queues.iter().for_each(|queue| queue.add_steps(&self.shape, *steps.start(), all_sums, scratch));
+        self.queues.iter().for_each(|queue| queue.add_steps(&self.shape, first, all_sums, scratch));
     }
 
     /// Asks for what other cores have written about the spikes that `step` is the first to need. Those of many small

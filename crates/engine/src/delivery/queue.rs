@@ -11,11 +11,12 @@ use ranvier_model::{Receptor, Step};
 
 use super::delay_buffer::DelayBuffer;
 use super::input::BufferedInput;
+use super::spike_ring::Spikes;
 use super::{BlockShape, Scratch};
 use crate::lock::lock;
-use crate::simd;
-use crate::sums::Sums;
-use crate::wiring::{SynapseBatch, WeightScratch, Weights};
+use crate::simd::{self, LANES};
+use crate::sums::{Sums, SumsPool};
+use crate::wiring::{self, SynapseBatch, WeightScratch, Weights};
 
 pub struct InputQueue {
     inputs: Vec<BufferedInput>,
@@ -32,6 +33,18 @@ struct State {
     buffered_through: Vec<Step>,
     /// The last step for which the buffer has all of its events.
     horizon: Step,
+}
+
+impl State {
+    #[inline(always)]
+    fn add_overflow(&mut self, place: usize, sums: &mut Sums, pool: &mut SumsPool) {
+        if !self.overflow.is_empty()
+            && let Some(mut overflow) = self.overflow.remove(&place)
+        {
+            sums.take_from(&mut overflow);
+            pool.give_back(overflow);
+        }
+    }
 }
 
 impl InputQueue {
@@ -51,15 +64,30 @@ impl InputQueue {
         self.add_locked(&mut lock(&self.state), block, step, sums, scratch);
     }
 
-    /// The same for the sums of each step from the `first` on.
+    /// The same for the sums of each step from the `first` on, which are within the horizon.
+    ///
+    /// A small population gets an event or two in a step, and finding their weights takes as long as it does for a
+    /// whole vector. So such events of all the steps are collected, and get their weights together.
     pub fn add_steps(&self, block: &BlockShape, first: Step, all_sums: &mut [Sums], scratch: &mut Scratch) {
-        let mut state = lock(&self.state);
-        for (step, sums) in (first..).zip(all_sums) {
-            if state.horizon < step {
-                self.fill(block, step, &mut state, scratch);
-            }
-            self.drain(&mut state, block, step, sums, scratch);
+        let (mut state, last) = (lock(&self.state), first + all_sums.len() as Step - 1);
+        if state.horizon < last {
+            self.fill(block, last, &mut state, scratch);
         }
+        let Scratch { wiring: wiring::Scratch { batch: few, .. }, weights, sums: pool, .. } = scratch;
+        few.len = 0;
+        for (nth, sums) in (0..).zip(&mut *all_sums) {
+            let place = state.buffer.place_of(first + nth);
+            state.buffer.drain(place, |entries| {
+                if entries.len > LANES {
+                    return self.weights.add(block.level, entries, self.receptor, sums, weights);
+                }
+                few.entries[few.len..][..LANES].copy_from_slice(&entries.room[..LANES]);
+                few.steps[few.len..][..LANES].fill(nth);
+                few.len += entries.len;
+            });
+            state.add_overflow(place, sums, pool);
+        }
+        self.weights.add_to_steps(block.level, few, self.receptor, all_sums, weights);
     }
 
     /// As [`Self::add`], unless another thread is at the queue.
@@ -85,7 +113,9 @@ impl InputQueue {
         scratch: &mut Scratch,
     ) {
         self.fill_if_due(state, block, step, scratch);
-        self.drain(state, block, step, sums, scratch);
+        let place = state.buffer.place_of(step);
+        self.add_up(block, &mut state.buffer, place, sums, &mut scratch.weights);
+        state.add_overflow(place, sums, &mut scratch.sums);
     }
 
     #[inline(always)]
@@ -93,23 +123,6 @@ impl InputQueue {
         if state.horizon < step {
             BufferedInput::prefetch_all(self.inputs.iter().zip(state.buffered_through.iter().copied()), step);
             self.fill(block, step, state, scratch);
-        }
-    }
-
-    #[inline(always)]
-    fn drain(
-        &self,
-        state: &mut State,
-        block: &BlockShape,
-        step: Step,
-        sums: &mut Sums,
-        scratch: &mut Scratch,
-    ) {
-        let place = state.buffer.place_of(step);
-        self.add_up(block, &mut state.buffer, place, sums, &mut scratch.weights);
-        if let Some(mut overflow) = state.overflow.remove(&place) {
-            sums.take_from(&mut overflow);
-            scratch.sums.give_back(overflow);
         }
     }
 
@@ -141,11 +154,12 @@ impl InputQueue {
                 );
             }
         };
-        for (input, after) in self.inputs.iter().zip(&mut *buffered_through) {
-            let Some((through, mut spikes)) = input.due(*after, step) else { continue };
+        *horizon = Step::MAX;
+        for (input, after) in self.inputs.iter().zip(buffered_through) {
+            let (through, mut spikes) = input.due(*after, step).unwrap_or((*after, Spikes::NONE));
             // After a restart, the events that had arrived by then are part of the restored state.
             let has_past = *after + input.lookahead < block.start;
-            while input.next_rows(&mut spikes, &mut wiring.rows) {
+            while spikes.len() > 0 && input.next_rows(&mut spikes, &mut wiring.rows) {
                 match input.stored() {
                     Some(rows) if rows.has_runs() && !has_past => rows.write_runs(&mut wiring.rows, buffer, sorter),
                     _ => input.events(wiring, &mut |batch| {
@@ -158,13 +172,10 @@ impl InputQueue {
                 }
                 add_up_overfull(buffer);
             }
-            *after = through;
+            (*after, *horizon) = (through, (through + input.lookahead).min(*horizon));
         }
         buffer.finish(block.level, sorter);
         add_up_overfull(buffer);
-        let horizons =
-            self.inputs.iter().zip(&*buffered_through).map(|(input, after)| after + input.lookahead);
-        *horizon = horizons.min().unwrap_or(Step::MAX);
     }
 }
 

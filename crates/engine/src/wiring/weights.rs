@@ -13,7 +13,7 @@ use std::ops::Range;
 use fearless_simd::{Level, dispatch};
 use ranvier_model::{Receptor, Value};
 
-use super::batch::BATCH;
+use super::batch::{BATCH, SynapseBatch};
 use crate::hints::{self, Prefetcher};
 use crate::random::{Draws, InverseCdf};
 use crate::simd::{self, Aligned, LANES};
@@ -124,6 +124,30 @@ impl Weights {
                     sums.of(receptor.index(count < 0))[target as usize] += count;
                 }
             }
+        }
+    }
+
+    /// The same for events of several steps. The step of each is a place in `all_sums`.
+    pub fn add_to_steps(
+        &self,
+        level: Level,
+        events: &SynapseBatch,
+        receptor: Receptor,
+        all_sums: &mut [Sums],
+        scratch: &mut WeightScratch,
+    ) {
+        if let Self::Drawn(inverse_cdf) = self {
+            let entries = Entries { room: &events.entries[..], len: events.len, next: &[] };
+            draw_counts(level, inverse_cdf, entries, scratch);
+        }
+        for at in 0..events.len {
+            let (target, count) = match self {
+                Self::Drawn(_) => (events.entries[at] & TARGET_MASK, scratch.counts[at]),
+                _ => self.decode(events.entries[at]),
+            };
+            let sums = &mut all_sums[events.steps[at] as usize];
+            sums.of(receptor.index(count < 0))[target as usize] += count;
+            sums.events += 1;
         }
     }
 }
