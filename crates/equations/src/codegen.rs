@@ -1,0 +1,160 @@
+//! From expressions to instructions and registers.
+
+use std::collections::{BTreeSet, HashMap};
+
+use crate::graph::{Graph, Id, Node, Substitution, Varies};
+use crate::machine::{Instruction, Operand, Operation, Program, Routine, Slot};
+
+/// What a program does: it gives each slot a new value, all of which follow from the old ones.
+pub type Assignments = Vec<(Slot, Id)>;
+
+/// Takes out of `programs` all that depends on a neuron's parameters alone, and leaves a [`Slot::Derived`] in the
+/// place of each. Gives the assignments that fill those slots.
+pub fn hoist(graph: &mut Graph, programs: &mut [Assignments]) -> Assignments {
+    let roots = || programs.iter().flatten().map(|&(_, value)| value);
+    let changing = graph.reachable(roots()).into_iter().filter(|&id| graph.varies(id) == Varies::InTime);
+    let needed = changing.flat_map(|id| graph.operands(id).iter().copied()).chain(roots());
+    let hoisted: BTreeSet<_> = needed.filter(|&id| graph.varies(id) == Varies::ByNeuron).collect();
+
+    let derived: Assignments =
+        hoisted.into_iter().enumerate().map(|(nth, id)| (Slot::Derived(nth), id)).collect();
+    let substitution: Substitution = derived.iter().map(|&(slot, id)| (id, graph.slot(slot))).collect();
+    for program in programs {
+        let values: Vec<_> = program.iter().map(|&(_, value)| value).collect();
+        for ((_, old), new) in program.iter_mut().zip(graph.substitute_all(&values, &substitution)) {
+            *old = new;
+        }
+    }
+    derived
+}
+
+pub fn routine(graph: &Graph, programs: &[Assignments]) -> Routine {
+    let read = graph.reachable(programs.iter().flatten().map(|&(_, value)| value)).into_iter();
+    let read = read.filter_map(|id| if let Node::Slot(slot) = *graph.node(id) { Some(slot) } else { None });
+    let mut slots = Vec::new();
+    for slot in programs.iter().flatten().map(|&(slot, _)| slot).chain(read) {
+        if !slots.contains(&slot) {
+            slots.push(slot);
+        }
+    }
+    let mut allocator = Allocator { graph, slots: &slots, registers: slots.len() as u32, free: Vec::new() };
+    let programs = programs.iter().map(|assignments| allocator.program(assignments)).collect();
+    Routine { registers: allocator.registers as usize, slots, programs }
+}
+
+/// The nodes that need an instruction, in order, each with its operation and operands.
+fn schedule(graph: &Graph, roots: &[Id]) -> Vec<(Id, Operation, Vec<Id>)> {
+    use Operation::{Add, Multiply, MultiplyAdd, MultiplySubtract, Subtract, SubtractMultiply};
+    let nodes = graph.reachable(roots.iter().copied());
+    let mut uses = HashMap::<Id, usize>::new();
+    for &id in nodes.iter().flat_map(|&id| graph.operands(id)).chain(roots) {
+        *uses.entry(id).or_default() += 1;
+    }
+    let is_only_use_of = |id: Id, wanted: Operation| {
+        uses[&id] == 1 && matches!(graph.node(id), Node::Apply(operation, _) if *operation == wanted)
+    };
+
+    // From the last to the first, so that a node is met after the one that may have absorbed it.
+    let (mut absorbed, mut schedule) = (BTreeSet::new(), Vec::new());
+    for &id in nodes.iter().rev() {
+        let Node::Apply(operation, operands) = graph.node(id) else { continue };
+        if absorbed.contains(&id) {
+            continue;
+        }
+        let (pair, inner, other) = match (operation, &operands[..]) {
+            (Add, &[a, b] | &[b, a]) if is_only_use_of(a, Multiply) => (MultiplyAdd, a, b),
+            (Subtract, &[a, b]) if is_only_use_of(b, Multiply) => (MultiplySubtract, b, a),
+            (Multiply, &[a, b] | &[b, a]) if is_only_use_of(a, Subtract) => (SubtractMultiply, a, b),
+            _ => {
+                schedule.push((id, *operation, operands.clone()));
+                continue;
+            }
+        };
+        absorbed.insert(inner);
+        schedule.push((id, pair, [graph.operands(inner), &[other]].concat()));
+    }
+    schedule.reverse();
+    schedule
+}
+
+struct Allocator<'a> {
+    graph: &'a Graph,
+    slots: &'a [Slot],
+    registers: u32,
+    /// The last to come back is the first to go out, while it is still in the cache.
+    free: Vec<u32>,
+}
+
+impl Allocator<'_> {
+    fn program(&mut self, assignments: &Assignments) -> Program {
+        let is_change = |&&(slot, value): &&(Slot, Id)| *self.graph.node(value) != Node::Slot(slot);
+        let changes: Assignments = assignments.iter().filter(is_change).copied().collect();
+        let roots: Vec<_> = changes.iter().map(|&(_, value)| value).collect();
+        let schedule = schedule(self.graph, &roots);
+
+        // When each node is last read. The new values are read after all instructions.
+        let reads = schedule.iter().enumerate().flat_map(|(at, step)| step.2.iter().map(move |&id| (id, at)));
+        let last_read: HashMap<_, _> = reads.chain(roots.iter().map(|&id| (id, usize::MAX))).collect();
+        let is_read_after = |slot: Slot, now: usize| {
+            last_read.iter().any(|(&id, &at)| at > now && *self.graph.node(id) == Node::Slot(slot))
+        };
+        let direct: HashMap<Id, u32> = (schedule.iter().enumerate())
+            .filter_map(|(at, &(id, ..))| {
+                let &(slot, _) =
+                    changes.iter().find(|&&(slot, value)| value == id && !is_read_after(slot, at))?;
+                Some((id, self.register_of(slot)))
+            })
+            .collect();
+
+        self.free = (self.slots.len() as u32..self.registers).rev().collect();
+        let (mut instructions, mut held) = (Vec::new(), HashMap::new());
+        for (at, (id, operation, ids)) in schedule.iter().enumerate() {
+            let operands: Vec<_> = ids.iter().map(|&id| self.operand(id, &held)).collect();
+            self.free.extend(ids.iter().filter(|id| last_read[id] == at).filter_map(|id| held.remove(id)));
+            // A new value goes straight to its slot if the old one is not needed any more.
+            let result = direct.get(id).copied().unwrap_or_else(|| self.take());
+            held.insert(*id, result);
+            instructions.push(instruction(*operation, &operands, result));
+        }
+
+        // The others are copied. One that is another slot's old value has to be put aside first, as in a swap.
+        let mut copies = Vec::new();
+        for &(slot, value) in &changes {
+            let (mut source, target) = (self.operand(value, &held), self.register_of(slot));
+            if matches!(self.graph.node(value), Node::Slot(_)) {
+                let aside = self.take();
+                instructions.push(instruction(Operation::Copy, &[source], aside));
+                source = Operand::Register(aside);
+            }
+            if source != Operand::Register(target) {
+                copies.push(instruction(Operation::Copy, &[source], target));
+            }
+        }
+        Program([instructions, copies].concat())
+    }
+
+    fn operand(&self, id: Id, held: &HashMap<Id, u32>) -> Operand {
+        match *self.graph.node(id) {
+            Node::Constant(bits) => Operand::Constant(f64::from_bits(bits)),
+            Node::Slot(slot) => Operand::Register(self.register_of(slot)),
+            Node::Apply(..) => Operand::Register(held[&id]),
+        }
+    }
+
+    fn register_of(&self, slot: Slot) -> u32 {
+        self.slots.iter().position(|other| *other == slot).expect("each slot that is used has a register")
+            as u32
+    }
+
+    fn take(&mut self) -> u32 {
+        self.free.pop().unwrap_or_else(|| {
+            self.registers += 1;
+            self.registers - 1
+        })
+    }
+}
+
+fn instruction(operation: Operation, operands: &[Operand], result: u32) -> Instruction {
+    let operands = std::array::from_fn(|at| operands.get(at).copied().unwrap_or(Operand::Constant(0.0)));
+    Instruction { operation, operands, result }
+}

@@ -1,0 +1,116 @@
+//! What the compiler gives back.
+
+use serde::{Deserialize, Serialize};
+
+use crate::codegen::{self, Assignments};
+use crate::definition::{Definition, Usage};
+use crate::error::Result;
+use crate::graph::{Graph, Id, Substitution};
+use crate::machine::{Routine, Slot};
+use crate::step::{self, StepRoutine};
+use crate::system::System;
+
+/// A neuron model for one population: with its step, and with the parameters that all its neurons share built in.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Compiled {
+    /// The names of the model's variables, which come first in a neuron's state.
+    pub variables: Vec<String>,
+    /// How many numbers that state has in all.
+    pub state_len: usize,
+    /// How many [`Slot::Derived`] there are.
+    pub derived_len: usize,
+    /// The names of the receptors.
+    pub receptors: Vec<String>,
+    /// The variables, and then the subexpressions that follow from the state and the parameters.
+    pub recordables: Vec<Recordable>,
+    /// What the parameters must meet.
+    pub requirements: Vec<Requirement>,
+    /// Works out each [`Slot::Derived`] from a neuron's parameters.
+    pub derive: Routine,
+    /// Sets each [`Slot::State`] for time 0.
+    pub initialize: Routine,
+    /// Takes a step.
+    pub step: StepRoutine,
+}
+
+/// A quantity that can be recorded.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Recordable {
+    /// As in the equations. The items of a list `g` are `g_1`, `g_2` and so on.
+    pub name: String,
+    /// Empty for a pure number.
+    pub unit: String,
+    /// Gives it from [`Slot::State`], [`Slot::Derived`] and [`Slot::Time`].
+    pub routine: Routine,
+}
+
+/// A condition on the parameters.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Requirement {
+    /// As it was written.
+    pub text: String,
+    /// The names that it mentions.
+    pub names: Vec<String>,
+    /// Gives 0 from the [`Slot::Parameter`]s of a neuron that does not meet it.
+    pub routine: Routine,
+}
+
+impl Definition {
+    /// Compiles the model for one population, or reports the first thing that is wrong with it.
+    pub fn compile(&self, usage: Usage) -> Result<Compiled> {
+        let graph = &mut Graph::default();
+        let system = System::new(graph, self, usage)?;
+        let (step, hidden) = step::programs(graph, &system, self)?;
+
+        // These depend on something that is gone when the step is over.
+        let is_fleeting = |slot| matches!(slot, Slot::Current | Slot::Uniform(_) | Slot::Local(_));
+        let named: Vec<_> =
+            system.named.iter().filter(|(.., value)| !graph.reads(*value, is_fleeting)).collect();
+        let mut programs = Vec::from(step);
+        programs.extend(named.iter().map(|&&(.., value)| vec![(Slot::Result, value)]));
+        let derived = codegen::hoist(graph, &mut programs);
+        let initial = initial_state(graph, &system, usage, &hidden);
+
+        let (step, observations) = programs.split_at(3);
+        let recordables = named.iter().zip(observations.chunks(1)).map(|((name, unit, _), program)| {
+            Recordable { name: name.clone(), unit: unit.clone(), routine: codegen::routine(graph, program) }
+        });
+        let requirements = system.requirements.iter().map(|(text, names, holds)| Requirement {
+            text: text.clone(),
+            names: names.clone(),
+            routine: codegen::routine(graph, &[vec![(Slot::Result, *holds)]]),
+        });
+        Ok(Compiled {
+            variables: system.variables.iter().map(|variable| variable.name.clone()).collect(),
+            state_len: initial.len(),
+            derived_len: derived.len(),
+            receptors: system.receptors.iter().map(|(name, _)| name.clone()).collect(),
+            recordables: recordables.collect(),
+            requirements: requirements.collect(),
+            derive: codegen::routine(graph, &[derived]),
+            initialize: codegen::routine(graph, &[initial]),
+            step: StepRoutine(codegen::routine(graph, step)),
+        })
+    }
+}
+
+impl Compiled {
+    /// Whether a current from outside the network has any effect on it.
+    pub fn takes_current(&self) -> bool {
+        self.step.0.register_of(Slot::Current).is_some()
+    }
+}
+
+/// A variable begins at the population's value for it. If there is none it begins at 0, and the definition may set it.
+fn initial_state(graph: &mut Graph, system: &System, usage: Usage, hidden: &[f64]) -> Assignments {
+    let is_given = |variable: usize| usage.initialised.contains(&system.variables[variable].name.as_str());
+    let first_value = |nth| if is_given(nth) { graph.slot(Slot::Initial(nth)) } else { graph.constant(0.0) };
+    let mut values: Vec<Id> = (0..system.variables.len()).map(first_value).collect();
+    for &(variable, value) in system.initial.iter().filter(|(variable, _)| !is_given(*variable)) {
+        let now: Substitution =
+            system.variables.iter().map(|variable| variable.value).zip(values.clone()).collect();
+        values[variable] = graph.substitute(value, &now);
+    }
+    values.extend(hidden.iter().map(|&value| graph.constant(value)));
+    values.into_iter().enumerate().map(|(nth, value)| (Slot::State(nth), value)).collect()
+}

@@ -1,0 +1,257 @@
+//! Expressions, as one graph in which equal parts are shared and constant parts are already worked out.
+//!
+//! A node's operands are always older than the node, so going through nodes in order needs no recursion.
+
+use std::collections::{BTreeSet, HashMap};
+
+use crate::machine::{Operation, Slot};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Id(usize);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Node {
+    /// The bits of a number.
+    Constant(u64),
+    Slot(Slot),
+    Apply(Operation, Vec<Id>),
+}
+
+/// How often a node's value has to be worked out.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Varies {
+    Never,
+    ByNeuron,
+    InTime,
+}
+
+/// Nodes, and what is to stand in their place.
+pub type Substitution = HashMap<Id, Id>;
+
+/// A node, or a number that stands for one.
+pub trait Term: Copy {
+    fn id(self, graph: &mut Graph) -> Id;
+}
+
+impl Term for Id {
+    fn id(self, _: &mut Graph) -> Id {
+        self
+    }
+}
+
+impl Term for f64 {
+    fn id(self, graph: &mut Graph) -> Id {
+        graph.constant(self)
+    }
+}
+
+#[derive(Default)]
+pub struct Graph {
+    nodes: Vec<(Node, Varies)>,
+    ids: HashMap<Node, Id>,
+}
+
+macro_rules! builders {
+    ($($name:ident($($operand:ident),*) = $operation:ident;)*) => {
+        $(pub fn $name(&mut self, $($operand: impl Term),*) -> Id {
+            let operands = [$($operand.id(self)),*];
+            self.apply(Operation::$operation, &operands)
+        })*
+    };
+}
+
+impl Graph {
+    builders! {
+        negate(a) = Negate;
+        abs(a) = Abs;
+        sqrt(a) = Sqrt;
+        floor(a) = Floor;
+        exp(a) = Exp;
+        expm1(a) = Expm1;
+        log(a) = Log;
+        sin(a) = Sin;
+        cos(a) = Cos;
+        add(a, b) = Add;
+        subtract(a, b) = Subtract;
+        multiply(a, b) = Multiply;
+        divide(a, b) = Divide;
+        min(a, b) = Min;
+        max(a, b) = Max;
+        less(a, b) = Less;
+        less_or_equal(a, b) = LessOrEqual;
+        equal(a, b) = Equal;
+        select(condition, a, b) = Select;
+    }
+
+    pub fn constant(&mut self, value: f64) -> Id {
+        // CPUs differ in the sign that they give a NaN.
+        let value = if value.is_nan() { f64::NAN } else { value };
+        self.intern(Node::Constant(value.to_bits()), Varies::Never)
+    }
+
+    pub fn slot(&mut self, slot: Slot) -> Id {
+        let varies = if matches!(slot, Slot::Parameter(_)) { Varies::ByNeuron } else { Varies::InTime };
+        self.intern(Node::Slot(slot), varies)
+    }
+
+    /// `a * b + c`
+    pub fn multiply_add(&mut self, a: impl Term, b: impl Term, c: impl Term) -> Id {
+        let product = self.multiply(a, b);
+        self.add(product, c)
+    }
+
+    pub fn sum(&mut self, terms: impl IntoIterator<Item = Id>) -> Id {
+        let zero = self.constant(0.0);
+        terms.into_iter().fold(zero, |sum, term| self.add(sum, term))
+    }
+
+    /// The sum of the products of some pairs.
+    pub fn dot(&mut self, pairs: impl IntoIterator<Item = (impl Term, impl Term)>) -> Id {
+        let zero = self.constant(0.0);
+        pairs.into_iter().fold(zero, |sum, (a, b)| self.multiply_add(a, b, sum))
+    }
+
+    pub fn ceil(&mut self, a: Id) -> Id {
+        let negative = self.negate(a);
+        let floor = self.floor(negative);
+        self.subtract(0.0, floor)
+    }
+
+    /// `(exp(a) - 1) / a`, which is 1 at 0.
+    pub fn exprel(&mut self, a: Id) -> Id {
+        let excess = self.expm1(a);
+        let ratio = self.divide(excess, a);
+        self.select(a, ratio, 1.0)
+    }
+
+    pub fn node(&self, id: Id) -> &Node {
+        &self.nodes[id.0].0
+    }
+
+    pub fn operands(&self, id: Id) -> &[Id] {
+        if let Node::Apply(_, operands) = self.node(id) { operands } else { &[] }
+    }
+
+    pub fn varies(&self, id: Id) -> Varies {
+        self.nodes[id.0].1
+    }
+
+    /// Its value, if it is a constant.
+    pub fn value(&self, id: Id) -> Option<f64> {
+        if let Node::Constant(bits) = *self.node(id) { Some(f64::from_bits(bits)) } else { None }
+    }
+
+    /// The `roots` and all that they are made of, with operands first.
+    pub fn reachable(&self, roots: impl IntoIterator<Item = Id>) -> BTreeSet<Id> {
+        let (mut found, mut open) = (BTreeSet::new(), Vec::from_iter(roots));
+        while let Some(id) = open.pop() {
+            if found.insert(id) {
+                open.extend(self.operands(id));
+            }
+        }
+        found
+    }
+
+    /// Whether `root` depends on any slot of which `holds` is true.
+    pub fn reads(&self, root: Id, holds: impl Fn(Slot) -> bool) -> bool {
+        self.reachable([root]).into_iter().any(|id| matches!(*self.node(id), Node::Slot(slot) if holds(slot)))
+    }
+
+    /// The `roots` with all of a substitution made at once.
+    pub fn substitute_all(&mut self, roots: &[Id], substitution: &Substitution) -> Vec<Id> {
+        let mut new = Substitution::new();
+        for id in self.reachable(roots.iter().copied()) {
+            let replacement = match (substitution.get(&id), self.node(id)) {
+                (Some(&replacement), _) => replacement,
+                (None, Node::Apply(operation, operands)) => {
+                    let operands: Vec<_> = operands.iter().map(|operand| new[operand]).collect();
+                    self.apply(*operation, &operands)
+                }
+                (None, _) => id,
+            };
+            new.insert(id, replacement);
+        }
+        roots.iter().map(|root| new[root]).collect()
+    }
+
+    pub fn substitute(&mut self, root: Id, substitution: &Substitution) -> Id {
+        self.substitute_all(&[root], substitution)[0]
+    }
+
+    /// `root` as `slope * x + offset`, where neither depends on `x`. `None` if it is not linear in `x`.
+    pub fn linear(&mut self, root: Id, x: Id) -> Option<(Id, Id)> {
+        use Operation::{Add, Divide, Multiply, Negate, Select, Subtract};
+        let (zero, one) = (self.constant(0.0), self.constant(1.0));
+        // The slope and the offset of each node that depends on `x`.
+        let mut parts = HashMap::from([(x, [one, zero])]);
+        for id in self.reachable([root]) {
+            let Node::Apply(operation, operands) = self.node(id).clone() else { continue };
+            let depends: Vec<_> = operands.iter().map(|operand| parts.contains_key(operand)).collect();
+            // The operand that must not depend on `x`, and goes into both parts whole.
+            let whole = match (operation, &depends[..]) {
+                _ if !depends.contains(&true) => continue,
+                (Add | Subtract | Negate, _) => None,
+                (Multiply | Select, [false, ..]) => Some(0),
+                (Multiply | Divide, [true, false]) => Some(1),
+                _ => return None,
+            };
+            let split = [0, 1].map(|part| {
+                let part_of = |(at, &operand): (usize, &Id)| match Some(at) == whole {
+                    true => operand,
+                    false => parts.get(&operand).unwrap_or(&[zero, operand])[part],
+                };
+                self.apply(operation, &operands.iter().enumerate().map(part_of).collect::<Vec<_>>())
+            });
+            parts.insert(id, split);
+        }
+        Some(parts.get(&root).map_or((zero, root), |&[slope, offset]| (slope, offset)))
+    }
+
+    fn apply(&mut self, operation: Operation, operands: &[Id]) -> Id {
+        let varies = operands.iter().map(|&operand| self.varies(operand)).max().unwrap_or(Varies::Never);
+        if varies == Varies::Never {
+            let value_at = |at| operands.get(at).and_then(|&operand| self.value(operand)).unwrap_or(0.0);
+            return self.constant(operation.apply(std::array::from_fn(value_at)));
+        }
+        self.simplified(operation, operands)
+            .unwrap_or_else(|| self.intern(Node::Apply(operation, operands.to_vec()), varies))
+    }
+
+    /// A cheaper node for an operation. These rules decide the bits of results, so they are part of the numerics.
+    fn simplified(&mut self, operation: Operation, operands: &[Id]) -> Option<Id> {
+        use Operation::{Add, Divide, Multiply, Negate, Select, Subtract};
+        let is = |id: Id, value: f64| self.value(id) == Some(value);
+        let is_steady = |id: Id| self.varies(id) < Varies::InTime;
+        let is_negation = |id: Id| matches!(self.node(id), Node::Apply(Negate, _));
+        Some(match (operation, operands) {
+            (Add | Subtract, &[a, b]) if is(b, 0.0) => a,
+            (Add, &[a, b]) if is(a, 0.0) => b,
+            (Add, &[a, b]) if is_negation(a) => self.subtract(b, self.operands(a)[0]),
+            (Multiply, &[a, b] | &[b, a]) if is(b, 1.0) => a,
+            (Multiply, &[zero, _] | &[_, zero]) if is(zero, 0.0) => zero,
+            (Multiply, &[a, b]) if is_negation(a) && !is_steady(a) && is_steady(b) => {
+                let negative = self.negate(b);
+                self.multiply(self.operands(a)[0], negative)
+            }
+            (Divide, &[a, _]) if is(a, 0.0) => a,
+            // Division is many times slower than multiplication, and this inverse is worked out only once.
+            (Divide, &[a, b]) if !is_steady(a) && is_steady(b) => {
+                let inverse = self.divide(1.0, b);
+                self.multiply(a, inverse)
+            }
+            (Select, &[_, a, b]) if a == b => a,
+            (Select, &[condition, a, b]) => match self.value(condition)? {
+                0.0 => b,
+                _ => a,
+            },
+            _ => return None,
+        })
+    }
+
+    fn intern(&mut self, node: Node, varies: Varies) -> Id {
+        *self.ids.entry(node).or_insert_with_key(|node| {
+            self.nodes.push((node.clone(), varies));
+            Id(self.nodes.len() - 1)
+        })
+    }
+}

@@ -1,0 +1,27 @@
+//! Neuron models written as equations, in the notation of Brian 2. `docs/equations.md` describes the language.
+//!
+//! [`Definition::compile`] turns the texts of a model into straight-line programs: the solver, the input, the
+//! threshold and the reset all become plain arithmetic on one neuron's numbers. The interpreter then runs a program
+//! on many neurons at once. Nothing here knows of model files, networks or random number generators.
+//!
+//! ```text
+//! texts ─► syntax ─► system ─► solvers, step ─► codegen ─► machine
+//!           trees    └──── expressions in one `graph` ────┘   programs, and their interpreter
+//! ```
+
+mod codegen;
+mod compiled;
+mod definition;
+mod error;
+mod graph;
+mod machine;
+mod solvers;
+mod step;
+mod syntax;
+mod system;
+
+pub use compiled::{Compiled, Recordable, Requirement};
+pub use definition::{Definition, Method, Parameter, Usage};
+pub use error::{Error, Part, misspelt_name};
+pub use machine::{LANES, Program, Register, Routine, Slot};
+pub use step::{MOST_SUBSTEPS, Outcome, StepRoutine};

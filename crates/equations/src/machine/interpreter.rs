@@ -1,0 +1,118 @@
+//! Runs each instruction on all lanes before the next, so that the cost of interpreting is shared among them.
+
+use fearless_simd::prelude::*;
+use fearless_simd::{Level, dispatch, f64x8};
+
+use super::{Instruction, Operand, Operation, Program, Routine, Slot, math};
+
+/// The most neurons that a program runs on at once. The registers of a large model then just fit the fastest cache.
+pub const LANES: usize = 64;
+const VECTOR: usize = 8;
+
+/// One number for each lane.
+#[derive(Clone, Copy)]
+#[repr(align(64))]
+pub struct Register(pub [f64; LANES]);
+
+impl Default for Register {
+    fn default() -> Self {
+        Self([0.0; LANES])
+    }
+}
+
+impl Program {
+    /// Runs on the first so many `lanes`, and perhaps on a few more. `level` chooses only the speed.
+    pub fn run(&self, level: Level, registers: &mut [Register], lanes: usize) {
+        dispatch!(level, simd => for instruction in &self.0 {
+            execute(simd, instruction, registers, lanes.div_ceil(VECTOR).min(LANES / VECTOR));
+        });
+    }
+}
+
+impl Routine {
+    /// Runs each of its programs once, as [`Program::run`] does.
+    pub fn run(&self, level: Level, registers: &mut [Register], lanes: usize) {
+        self.programs.iter().for_each(|program| program.run(level, registers, lanes));
+    }
+
+    /// The [`Slot::Result`] for one neuron, whose numbers `input` gives.
+    pub fn evaluate(&self, input: impl Fn(Slot) -> f64) -> f64 {
+        let mut registers = vec![0.0; self.registers];
+        for (register, &slot) in
+            registers.iter_mut().zip(&self.slots).filter(|(_, slot)| **slot != Slot::Result)
+        {
+            *register = input(slot);
+        }
+        for instruction in self.programs.iter().flat_map(|program| &program.0) {
+            registers[instruction.result as usize] =
+                instruction.operation.apply(instruction.operands.map(|operand| match operand {
+                    Operand::Register(register) => registers[register as usize],
+                    Operand::Constant(constant) => constant,
+                }));
+        }
+        self.register_of(Slot::Result).map_or(0.0, |register| registers[register])
+    }
+}
+
+impl Operation {
+    /// Its result for one neuron. The interpreter itself works it out, so the two cannot disagree.
+    pub fn apply(self, operands: [f64; 3]) -> f64 {
+        let instruction =
+            Instruction { operation: self, operands: operands.map(Operand::Constant), result: 0 };
+        let mut registers = [Register::default()];
+        dispatch!(Level::baseline(), simd => execute(simd, &instruction, &mut registers, 1));
+        registers[0].0[0]
+    }
+}
+
+#[inline(always)]
+fn execute<S: Simd>(simd: S, instruction: &Instruction, registers: &mut [Register], vectors: usize) {
+    let Instruction { operation, operands: [first, second, third], result } = *instruction;
+    let (zero, one) = (f64x8::splat(simd, 0.0), f64x8::splat(simd, 1.0));
+
+    // Expands to a loop of its own for each mix of registers and constants, so that no loop has to ask which it has.
+    macro_rules! each {
+        ($($name:ident = $operand:ident),* => $value:expr) => { each!(@bind [] $($name = $operand),* => $value) };
+        (@bind [$($bound:ident)*] $name:ident = $operand:ident $(, $names:ident = $operands:ident)* => $value:expr) => {
+            match $operand {
+                Operand::Register($name) => each!(@bind [$($bound)* $name] $($names = $operands),* => $value),
+                Operand::Constant(constant) => {
+                    let $name = f64x8::splat(simd, constant);
+                    each!(@bind [$($bound)*] $($names = $operands),* => $value)
+                }
+            }
+        };
+        (@bind [$($bound:ident)*] => $value:expr) => {
+            for at in 0..vectors {
+                $(let $bound = f64x8::load_array(simd, registers[$bound as usize].0.as_chunks().0[at]);)*
+                let value: f64x8<S> = $value;
+                registers[result as usize].0.as_chunks_mut().0[at] = value.to_array();
+            }
+        };
+    }
+    match operation {
+        Operation::Copy => each!(a = first => a),
+        Operation::Negate => each!(a = first => -a),
+        Operation::Abs => each!(a = first => a.abs()),
+        Operation::Sqrt => each!(a = first => a.sqrt()),
+        Operation::Floor => each!(a = first => a.floor()),
+        Operation::Exp => each!(a = first => math::exp(a)),
+        Operation::Expm1 => each!(a = first => math::expm1(a)),
+        Operation::Log => each!(a = first => math::log(a)),
+        Operation::Sin => each!(a = first => math::sin(a)),
+        Operation::Cos => each!(a = first => math::cos(a)),
+        Operation::Add => each!(a = first, b = second => a + b),
+        Operation::Subtract => each!(a = first, b = second => a - b),
+        Operation::Multiply => each!(a = first, b = second => a * b),
+        Operation::Divide => each!(a = first, b = second => a / b),
+        Operation::Min => each!(a = first, b = second => (b.simd_lt(a) | b.is_nan()).select(b, a)),
+        Operation::Max => each!(a = first, b = second => (b.simd_gt(a) | b.is_nan()).select(b, a)),
+        Operation::Less => each!(a = first, b = second => a.simd_lt(b).select(one, zero)),
+        Operation::LessOrEqual => each!(a = first, b = second => a.simd_le(b).select(one, zero)),
+        Operation::Equal => each!(a = first, b = second => a.simd_eq(b).select(one, zero)),
+        Operation::Select => each!(a = first, b = second, c = third => a.simd_eq(zero).select(c, b)),
+        Operation::MultiplyAdd => each!(a = first, b = second, c = third => a * b + c),
+        Operation::MultiplySubtract => each!(a = first, b = second, c = third => c - a * b),
+        Operation::SubtractMultiply => each!(a = first, b = second, c = third => (a - b) * c),
+    }
+}

@@ -1,0 +1,111 @@
+//! Elementary functions, made of additions, multiplications and operations on bits. Those of a system's library differ
+//! between systems in the last bit, and cannot work on vectors.
+//!
+//! Each reduces its argument to a small range, and sums a Taylor series there.
+
+use std::f64::consts::{FRAC_1_PI, FRAC_1_SQRT_2, LOG2_E};
+
+use fearless_simd::f64x8;
+use fearless_simd::prelude::*;
+
+/// Adding this rounds a number to a whole one, and leaves that in the low bits of the sum.
+const ROUNDER: f64 = (3u64 << 51) as f64;
+/// ln 2 and π, in parts. All but the last have so few bits that their products with a whole number are exact.
+const LN_2: [f64; 2] = [0.693_147_180_369_123_8, 1.908_214_929_270_587_7e-10];
+const PI: [f64; 3] = [3.141_592_621_803_283_7, 3.178_650_942_459_171_3e-8, 1.224_646_799_147_353_2e-16];
+/// Above this `exp` gives infinity, and below its negative 0. That keeps clear of the slow subnormal numbers.
+const LARGEST_EXPONENT: f64 = 708.0;
+
+/// `1 / n!` for each `n`.
+const INVERSE_FACTORIALS: [f64; 22] = {
+    let (mut inverses, mut factorial, mut n) = ([1.0; 22], 1.0, 1);
+    while n < inverses.len() {
+        factorial *= n as f64;
+        inverses[n] = 1.0 / factorial;
+        n += 1;
+    }
+    inverses
+};
+
+/// The polynomial in `x` whose coefficients are `coefficient` at these places, from the highest power down.
+macro_rules! horner {
+    ($x:expr, |$n:ident| $coefficient:expr; $highest:literal $($lower:literal)*) => {{
+        let coefficient = |$n: usize| $coefficient;
+        let sum = f64x8::splat($x.simd, coefficient($highest));
+        $(let sum = sum * $x + coefficient($lower);)*
+        sum
+    }};
+}
+
+#[inline(always)]
+pub fn exp<S: Simd>(x: f64x8<S>) -> f64x8<S> {
+    let (scale, excess) = split_exp(x);
+    saturate(x, (excess + 1.0) * scale, 0.0)
+}
+
+#[inline(always)]
+pub fn expm1<S: Simd>(x: f64x8<S>) -> f64x8<S> {
+    let (scale, excess) = split_exp(x);
+    saturate(x, excess * scale + (scale - 1.0), -1.0)
+}
+
+/// `exp(x)` as `scale * (1 + excess)`, where the scale is the nearest power of two.
+#[inline(always)]
+fn split_exp<S: Simd>(x: f64x8<S>) -> (f64x8<S>, f64x8<S>) {
+    let rounded = x * LOG2_E + ROUNDER;
+    let (doublings, scale) = (rounded - ROUNDER, f64x8::from_bits((rounded.to_bits() + 1023) << 52));
+    let r = x - doublings * LN_2[0] - doublings * LN_2[1];
+    // Odd and even powers are summed apart, which halves the chain of operations that wait for each other.
+    let square = r * r;
+    let even = horner!(square, |n| INVERSE_FACTORIALS[n]; 12 10 8 6 4 2);
+    let odd = horner!(square, |n| INVERSE_FACTORIALS[n]; 13 11 9 7 5 3);
+    (scale, (odd * r + even) * square + r)
+}
+
+#[inline(always)]
+fn saturate<S: Simd>(x: f64x8<S>, value: f64x8<S>, least: f64) -> f64x8<S> {
+    let value = x.simd_gt(LARGEST_EXPONENT).select(f64x8::splat(x.simd, f64::INFINITY), value);
+    x.simd_lt(-LARGEST_EXPONENT).select(f64x8::splat(x.simd, least), value)
+}
+
+/// Subnormal numbers count as 0.
+#[inline(always)]
+pub fn log<S: Simd>(x: f64x8<S>) -> f64x8<S> {
+    // x = 2^doublings * (1 + f), with 1 + f between the roots of a half and of two.
+    const FRACTION: u64 = (1 << 52) - 1;
+    let shifted = x.to_bits() + (1f64.to_bits() - FRAC_1_SQRT_2.to_bits());
+    let doublings = f64x8::from_bits((shifted >> 52) + ROUNDER.to_bits()) - (ROUNDER + 1023.0);
+    let f = f64x8::from_bits((shifted & FRACTION) + FRAC_1_SQRT_2.to_bits()) - 1.0;
+    // log(1 + f) = 2 atanh(s) = 2s + s * series, and 2s = f - s f.
+    let s = f / (f + 2.0);
+    let square = s * s;
+    let series = horner!(square, |n| 2.0 / n as f64; 21 19 17 15 13 11 9 7 5 3) * square;
+    let value = doublings * LN_2[0] + (f - (s * (f - series) - doublings * LN_2[1]));
+
+    let value = x.simd_lt(f64::INFINITY).select(value, x);
+    let value = x.simd_lt(f64::MIN_POSITIVE).select(f64x8::splat(x.simd, f64::NEG_INFINITY), value);
+    x.simd_lt(0.0).select(f64x8::splat(x.simd, f64::NAN), value)
+}
+
+#[inline(always)]
+pub fn sin<S: Simd>(x: f64x8<S>) -> f64x8<S> {
+    shifted_sin(x, 0.0)
+}
+
+#[inline(always)]
+pub fn cos<S: Simd>(x: f64x8<S>) -> f64x8<S> {
+    shifted_sin(x, 0.5)
+}
+
+/// `sin(x + shift * π)`. Beyond 10⁸ its error grows to that of `x` itself.
+#[inline(always)]
+fn shifted_sin<S: Simd>(x: f64x8<S>, shift: f64) -> f64x8<S> {
+    let rounded = x * FRAC_1_PI + shift + ROUNDER;
+    let half_turns = rounded - ROUNDER - shift;
+    let r = x - half_turns * PI[0] - half_turns * PI[1] - half_turns * PI[2];
+    let minus_square = -(r * r);
+    let sine =
+        horner!(minus_square, |n| INVERSE_FACTORIALS[n]; 21 19 17 15 13 11 9 7 5 3) * minus_square * r + r;
+    // Each half turn changes the sign.
+    f64x8::from_bits(sine.to_bits() ^ (rounded.to_bits() << 63))
+}

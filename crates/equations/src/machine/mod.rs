@@ -1,0 +1,126 @@
+//! Programs without branches, and the machine that runs them on many neurons at once.
+//!
+//! A register holds one number for each neuron, in its *lane*. Lanes never meet, so a neuron gets the same bits
+//! whichever others it is run with. Every operation is made of IEEE arithmetic and none is fused, so it also gets
+//! the same bits on every CPU.
+
+mod interpreter;
+mod math;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::interpreter::{LANES, Register};
+
+/// A number with a meaning outside a program, which the caller puts into its register or takes from it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Slot {
+    /// A part of the neuron's state: the model's variables, and then those of the solver and the refractory period.
+    State(usize),
+    /// An item of a parameter that differs between neurons. Items are counted through all parameters.
+    Parameter(usize),
+    /// A number that follows from such parameters, and is worked out once for each neuron.
+    Derived(usize),
+    /// The initial value that the population gives this variable.
+    Initial(usize),
+    /// The sum of the weights that arrive at this receptor in this step.
+    Weight(usize),
+    /// The current from outside the network, in pA.
+    Current,
+    /// The time at which the step begins, in ms.
+    Time,
+    /// A random number strictly between 0 and 1, from the stream with this number.
+    Uniform(usize),
+    /// What a routine gives back.
+    Result,
+    /// Whether a neuron needs more substeps: 1 or 0.
+    Unfinished,
+    /// Something that one program of a routine leaves for the next. The caller only has to keep it.
+    Local(usize),
+}
+
+/// Programs that share their registers.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Routine {
+    /// What the first registers hold. The others hold nothing from one program to the next.
+    pub slots: Vec<Slot>,
+    /// How many registers it needs in all.
+    pub registers: usize,
+    pub(crate) programs: Vec<Program>,
+}
+
+impl Routine {
+    /// The register that holds `slot`, if any program reads or writes it.
+    pub fn register_of(&self, slot: Slot) -> Option<usize> {
+        self.slots.iter().position(|other| *other == slot)
+    }
+}
+
+/// A list of instructions.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Program(pub(crate) Vec<Instruction>);
+
+impl Program {
+    /// Its time, in units of one addition.
+    pub fn cost(&self) -> f64 {
+        self.0.iter().map(|instruction| instruction.operation.cost()).sum()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Instruction {
+    pub operation: Operation,
+    /// Those that the operation does not take are ignored.
+    pub operands: [Operand; 3],
+    pub result: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Operand {
+    Register(u32),
+    Constant(f64),
+}
+
+/// An operation on `a`, `b` and `c`. A condition is 1 or 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Operation {
+    Copy,
+    Negate,
+    Abs,
+    Sqrt,
+    Floor,
+    Exp,
+    /// `exp(a) - 1`
+    Expm1,
+    Log,
+    Sin,
+    Cos,
+    Add,
+    Subtract,
+    Multiply,
+    Divide,
+    /// These two give NaN if either operand is NaN.
+    Min,
+    Max,
+    Less,
+    LessOrEqual,
+    Equal,
+    /// `b` if `a` is not 0, and else `c`.
+    Select,
+    /// `a * b + c`. This and the next two save a trip through memory. They round twice, like the plain pair.
+    MultiplyAdd,
+    /// `c - a * b`
+    MultiplySubtract,
+    /// `(a - b) * c`
+    SubtractMultiply,
+}
+
+impl Operation {
+    fn cost(self) -> f64 {
+        match self {
+            Self::Divide | Self::Sqrt => 8.0,
+            Self::Exp | Self::Expm1 | Self::Sin | Self::Cos => 12.0,
+            Self::Log => 14.0,
+            _ => 1.0,
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! From texts to trees. Nothing here knows what a name means.
+
+mod expression;
+mod lexer;
+mod parser;
+mod units;
+
+pub use self::parser::{declared_name, equations, expression, expressions, statements};
+pub use self::units::{unit_names, unit_value};
+
+/// A name, perhaps of an item of a list: `g` or `g[k]`.
+#[derive(Clone, Copy, Debug)]
+pub struct Name<'a> {
+    pub name: &'a str,
+    pub index: Option<&'a str>,
+}
+
+#[derive(Debug)]
+pub struct Expression<'a> {
+    pub line: usize,
+    pub form: Form<'a>,
+}
+
+#[derive(Debug)]
+pub enum Form<'a> {
+    Number(f64),
+    Name(Name<'a>),
+    /// A function or an operator, with its arguments. `a if c else b` is the operator `if` with `c`, `a` and `b`.
+    Call(&'a str, Vec<Expression<'a>>),
+}
+
+impl<'a> Expression<'a> {
+    /// All names that it mentions, from left to right.
+    pub fn names(&self) -> Vec<Name<'a>> {
+        match &self.form {
+            Form::Number(_) => Vec::new(),
+            Form::Name(name) => vec![*name],
+            Form::Call(_, arguments) => arguments.iter().flat_map(Self::names).collect(),
+        }
+    }
+
+    /// The index of the first list that it mentions.
+    pub fn index(&self) -> Option<&'a str> {
+        self.names().iter().find_map(|name| name.index)
+    }
+}
+
+/// One entry of a model's equations.
+#[derive(Debug)]
+pub struct Equation<'a> {
+    pub line: usize,
+    pub name: Name<'a>,
+    pub kind: EquationKind<'a>,
+    /// In the units in which values are held, such as `mV` for `volt`. Empty for a pure number.
+    pub unit: String,
+    pub unless_refractory: bool,
+}
+
+#[derive(Debug)]
+pub enum EquationKind<'a> {
+    /// `dx/dt = ... : unit`
+    Differential(Expression<'a>),
+    /// `x = ... : unit`
+    Subexpression(Expression<'a>),
+    /// `x : unit`, a variable that only statements change.
+    Variable,
+}
+
+/// `target = value`. The parser spells out `x += y` as `x = x + y`.
+#[derive(Debug)]
+pub struct Statement<'a> {
+    pub line: usize,
+    pub target: Name<'a>,
+    pub value: Expression<'a>,
+}

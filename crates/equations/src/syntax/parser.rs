@@ -1,0 +1,233 @@
+//! The grammar of each kind of text.
+
+use super::lexer::{self, Kind, Token};
+use super::{Equation, EquationKind, Expression, Form, Name, Statement, units};
+use crate::error::{Origin, Result};
+
+/// Equations, each of which goes on until its unit, over any number of lines.
+pub fn equations(origin: Origin<'_>) -> Result<Vec<Equation<'_>>> {
+    Parser::new(origin)?.each(Parser::equation)
+}
+
+/// Assignments, on lines of their own or separated by `;`.
+pub fn statements(origin: Origin<'_>) -> Result<Vec<Statement<'_>>> {
+    Parser::new(origin)?.each(Parser::statement)
+}
+
+/// Expressions, separated in the same way.
+pub fn expressions(origin: Origin<'_>) -> Result<Vec<Expression<'_>>> {
+    Parser::new(origin)?.each(Parser::expression)
+}
+
+/// One expression over any number of lines, unless the text is blank.
+pub fn expression(origin: Origin<'_>) -> Result<Option<Expression<'_>>> {
+    let mut parser = Parser::new(origin)?;
+    parser.tokens.retain(|token| token.kind != Kind::LineEnd);
+    let mut all = parser.each(Parser::expression)?;
+    match all.get(1) {
+        Some(second) => origin.at(second.line).refuse("there are several expressions", "keep one"),
+        None => Ok(all.pop()),
+    }
+}
+
+/// The name of a parameter or of a receptor.
+pub fn declared_name(origin: Origin<'_>) -> Result<Name<'_>> {
+    match Parser::new(origin).and_then(|mut parser| parser.each(Parser::name)).as_deref() {
+        Ok(&[name]) if !origin.text.contains([' ', '\t', '\r', '\n', ';', '#']) => Ok(name),
+        _ => origin.refuse(
+            format!("{:?} is not a name", origin.text),
+            "write it as in \"tau_m\", or for a list as in \"tau_syn[k]\"",
+        ),
+    }
+}
+
+pub(super) struct Parser<'a> {
+    origin: Origin<'a>,
+    tokens: Vec<Token<'a>>,
+    next: usize,
+    /// Whether a line break is passed over like a space.
+    joins_lines: bool,
+    /// How many operators and brackets the present entry has so far. That bounds the depth of its tree.
+    pub operators: usize,
+}
+
+impl<'a> Parser<'a> {
+    fn new(origin: Origin<'a>) -> Result<Self> {
+        Ok(Self { origin, tokens: lexer::tokens(origin)?, next: 0, joins_lines: false, operators: 0 })
+    }
+
+    pub fn peek(&self) -> Option<Token<'a>> {
+        let mut rest = self.tokens[self.next..].iter().copied();
+        rest.find(|token| !self.joins_lines || token.kind != Kind::LineEnd)
+    }
+
+    pub fn take_if(&mut self, is_wanted: impl FnOnce(&Token) -> bool) -> Option<Token<'a>> {
+        let token = self.peek().filter(is_wanted)?;
+        while self.joins_lines && self.tokens[self.next].kind == Kind::LineEnd {
+            self.next += 1;
+        }
+        self.next += 1;
+        Some(token)
+    }
+
+    /// Takes the next token if it is one of these.
+    pub fn take(&mut self, texts: &[&str]) -> Option<Token<'a>> {
+        self.take_if(|token| texts.contains(&token.text))
+    }
+
+    /// The line of the last token that was taken, or else of the first that is to come.
+    pub fn here(&self) -> Origin<'a> {
+        let last = self.tokens[..self.next].last().filter(|token| token.kind != Kind::LineEnd);
+        self.origin.at(last.copied().or(self.peek()).map_or(0, |token| token.line))
+    }
+
+    /// Refuses the next token, where something else was `wanted`.
+    pub fn expected<T>(&self, wanted: &str, fix: &str) -> Result<T> {
+        let problem =
+            match self.peek().filter(|token| token.line == self.here().line && !token.text.is_empty()) {
+                Some(token) => format!("{wanted} is missing before {:?}", token.text),
+                None => format!("{wanted} is missing at the end"),
+            };
+        self.here().refuse(problem, fix)
+    }
+
+    /// Reads all entries of the text.
+    fn each<T>(&mut self, entry: fn(&mut Self) -> Result<T>) -> Result<Vec<T>> {
+        let is_separator = |token: &Token| token.kind == Kind::LineEnd || token.text == ";";
+        let mut entries = Vec::new();
+        loop {
+            while self.take_if(is_separator).is_some() {}
+            if self.peek().is_none() {
+                return Ok(entries);
+            }
+            self.operators = 0;
+            entries.push(entry(self)?);
+            match self.peek() {
+                Some(Token { text: "=", .. }) => {
+                    return self.here().refuse("\"=\" cannot stand here", "compare with \"==\"");
+                }
+                Some(token) if !is_separator(&token) => {
+                    return self.expected("an operator", "add one, such as \"*\", or begin a new line");
+                }
+                _ => {}
+            }
+        }
+    }
+
+    pub fn word(&mut self) -> Option<&'a str> {
+        const KEYWORDS: [&str; 5] = ["and", "or", "not", "if", "else"];
+        self.take_if(|token| token.kind == Kind::Word && !KEYWORDS.contains(&token.text))
+            .map(|token| token.text)
+    }
+
+    pub fn name(&mut self) -> Result<Name<'a>> {
+        let Some(name) = self.word() else { return self.expected("a name", "begin with a variable's name") };
+        Ok(Name { name, index: self.index()? })
+    }
+
+    /// The `[k]` that may follow a name.
+    pub fn index(&mut self) -> Result<Option<&'a str>> {
+        if self.take(&["["]).is_none() {
+            return Ok(None);
+        }
+        match (self.word(), self.take(&["]"])) {
+            (Some(index), Some(_)) => Ok(Some(index)),
+            _ => self
+                .here()
+                .refuse("this is no index", "write the index that a list was declared with, as in g[k]"),
+        }
+    }
+
+    fn statement(&mut self) -> Result<Statement<'a>> {
+        let target = self.name()?;
+        let Some(Token { text, line, .. }) = self.take(&["=", "+=", "-=", "*=", "/="]) else {
+            return self.expected("\"=\"", "write statements as in \"v = V_reset\" or \"w += b\"");
+        };
+        let mut value = self.expression()?;
+        if let Some(operator) = text.strip_suffix('=').filter(|operator| !operator.is_empty()) {
+            let old = Expression { line, form: Form::Name(target) };
+            value = Expression { line, form: Form::Call(operator, vec![old, value]) };
+        }
+        Ok(Statement { line, target, value })
+    }
+
+    fn equation(&mut self) -> Result<Equation<'a>> {
+        const FORMS: &str = "write \"dx/dt = ... : unit\", \"x = ... : unit\" or \"x : unit\"";
+        let mut name = self.name()?;
+        let line = self.here().line;
+        let is_differential = self.take(&["/"]).is_some();
+        if is_differential {
+            let is_name = |name: &&str| name.starts_with(|first: char| !first.is_ascii_digit());
+            match (name.name.strip_prefix('d').filter(is_name), self.take(&["dt"])) {
+                (Some(variable), Some(_)) => name.name = variable,
+                _ => return self.here().refuse("this is no derivative", FORMS),
+            }
+        }
+        let kind = if self.take(&["="]).is_some() {
+            self.joins_lines = true;
+            let value = self.expression()?;
+            if is_differential {
+                EquationKind::Differential(value)
+            } else {
+                EquationKind::Subexpression(value)
+            }
+        } else if is_differential || self.peek().is_none_or(|token| token.text != ":") {
+            return self.expected("\"=\"", FORMS);
+        } else {
+            EquationKind::Variable
+        };
+        if self.take(&[":"]).is_none() {
+            return match self.peek() {
+                Some(token) if token.line == self.here().line => {
+                    self.expected("an operator", "add one, such as \"*\"")
+                }
+                _ => self.expected("the unit", "add it as in \": mV\", or \": 1\" for a pure number"),
+            };
+        }
+        self.joins_lines = false;
+        let (unit, unless_refractory) = (self.unit()?, self.flag()?);
+        if unless_refractory && matches!(kind, EquationKind::Subexpression(_)) {
+            return self
+                .here()
+                .refuse("only a variable can be held", "move the flag to the variable's equation");
+        }
+        Ok(Equation { line, name, kind, unit, unless_refractory })
+    }
+
+    /// Such as `volt`, `1` or `nS/ms**2`.
+    fn unit(&mut self) -> Result<String> {
+        let mut unit = String::new();
+        loop {
+            match self.take_if(|token| matches!(token.kind, Kind::Word | Kind::Number(_))) {
+                Some(token) if token.kind == Kind::Word => unit += units::held_as(self.here(), token.text)?,
+                Some(token) if token.text == "1" || unit.ends_with("**") => unit += token.text,
+                _ => {
+                    return self
+                        .here()
+                        .refuse("this is no unit", "write it as in \": mV\", \": nS/ms\" or \": 1\"");
+                }
+            }
+            match self.take(&["*", "/", "**"]) {
+                Some(operator) => unit += operator.text,
+                None => return Ok(if unit == "1" { String::new() } else { unit }),
+            }
+        }
+    }
+
+    /// Says whether `(unless refractory)` follows, which is the only flag.
+    fn flag(&mut self) -> Result<bool> {
+        if self.take(&["("]).is_none() {
+            return Ok(false);
+        }
+        let flag = std::iter::from_fn(|| self.word()).collect::<Vec<_>>().join(" ");
+        let fix = match flag.as_str() {
+            "unless refractory" if self.take(&[")"]).is_some() => return Ok(true),
+            "constant" | "shared" => {
+                "remove this line and make it one of the params, which may differ by neuron"
+            }
+            "constant over dt" => "make it a variable, and set it in \"update\"",
+            _ => "the only flag is (unless refractory)",
+        };
+        self.here().refuse(format!("there is no flag ({flag})"), fix)
+    }
+}

@@ -1,0 +1,234 @@
+//! What a definition means: its variables, and each of its texts as expressions in the graph.
+
+mod functions;
+mod scope;
+
+use self::scope::{Binding, Scope};
+use crate::definition::{Definition, Usage};
+use crate::error::{Origin, Part, Result};
+use crate::graph::{Graph, Id, Substitution, Varies};
+use crate::machine::Slot;
+use crate::syntax::{self, Equation, EquationKind, Statement};
+
+/// NEST's, for all models but the adaptive exponential ones.
+const DEFAULT_TOLERANCE: f64 = 1e-3;
+
+/// Variables by their numbers, each with its new value. Each sees the effect of those before it.
+pub type Statements = Vec<(usize, Id)>;
+
+pub struct System<'a> {
+    pub dt_ms: f64,
+    /// The `n`th is [`Slot::State`] `n`.
+    pub variables: Vec<Variable<'a>>,
+    /// The variables and then the subexpressions, each with its name and unit.
+    pub named: Vec<(String, String, Id)>,
+    /// Stands for `not_refractory`, until the step puts in what that is.
+    pub not_refractory: Id,
+    pub tolerance: Id,
+    pub slope_tolerance: Id,
+    pub receptors: Vec<(String, Statements)>,
+    pub update: Statements,
+    pub threshold: Id,
+    pub reset: Statements,
+    pub refractory: Option<Refractory>,
+    pub initial: Statements,
+    /// Each with its text, and the parameters that it mentions.
+    pub requirements: Vec<(String, Vec<String>, Id)>,
+}
+
+pub struct Variable<'a> {
+    pub name: String,
+    pub origin: Origin<'a>,
+    pub value: Id,
+    /// Stands for its value at the beginning of the step.
+    pub previous: Id,
+    pub derivative: Option<Id>,
+    /// Whether only the reset changes it while the neuron is refractory.
+    pub is_held: bool,
+}
+
+#[derive(Clone, Copy)]
+pub enum Refractory {
+    /// For so many ms.
+    For(Id),
+    /// As long as this condition holds.
+    While(Id),
+}
+
+impl<'a> System<'a> {
+    pub fn new(graph: &mut Graph, definition: &'a Definition, usage: Usage<'a>) -> Result<Self> {
+        let origin = Origin::field("equations", &definition.equations);
+        let equations = syntax::equations(origin)?;
+        let mut scope = Scope::new(graph, usage, origin, &equations)?;
+        let (variables, named) = variables(&mut scope, origin, &equations)?;
+
+        let mut statements = |name, text| {
+            let origin = Origin::field(name, text);
+            scope.statements(origin, &syntax::statements(origin)?, None)
+        };
+        let (update, reset) =
+            (statements("update", &definition.update)?, statements("reset", &definition.reset)?);
+        Ok(Self {
+            dt_ms: usage.dt_ms,
+            update,
+            reset,
+            not_refractory: scope.not_refractory,
+            tolerance: tolerance(&mut scope, "tolerance", &definition.tolerance, DEFAULT_TOLERANCE)?,
+            slope_tolerance: tolerance(&mut scope, "slope_tolerance", &definition.slope_tolerance, 0.0)?,
+            receptors: receptors(&mut scope, &definition.receptors)?,
+            threshold: threshold(&mut scope, definition)?,
+            refractory: refractory(&mut scope, &definition.refractory)?,
+            initial: initial(&mut scope, &definition.initial, &variables)?,
+            requirements: requirements(&mut scope, &definition.requires)?,
+            variables,
+            named,
+        })
+    }
+}
+
+type Named = Vec<(String, String, Id)>;
+
+fn variables<'a>(
+    scope: &mut Scope<'a, '_>,
+    origin: Origin<'a>,
+    equations: &[Equation<'a>],
+) -> Result<(Vec<Variable<'a>>, Named)> {
+    let (mut variables, mut named, mut subexpressions) = (Vec::new(), Vec::new(), Vec::new());
+    for equation in equations {
+        let origin = origin.at(equation.line);
+        for binding in scope.bindings(origin, equation.name.index)? {
+            let name = item_name(equation.name.name, binding);
+            let value = scope.name(origin, equation.name, binding)?.id;
+            let derivative = match &equation.kind {
+                EquationKind::Differential(slope) => Some(scope.lower(origin, slope, binding)?.id),
+                EquationKind::Variable => None,
+                EquationKind::Subexpression(_) => {
+                    subexpressions.push((name, equation.unit.clone(), value));
+                    continue;
+                }
+            };
+            named.push((name.clone(), equation.unit.clone(), value));
+            let (previous, is_held) = (scope.previous(variables.len()), equation.unless_refractory);
+            variables.push(Variable { name, origin, value, previous, derivative, is_held });
+        }
+    }
+    Ok((variables, [named, subexpressions].concat()))
+}
+
+/// The items of a list `g` are `g_1`, `g_2` and so on, as in NEST.
+fn item_name(name: &str, binding: Binding) -> String {
+    binding.map_or(name.to_owned(), |(_, item)| format!("{name}_{}", item + 1))
+}
+
+fn tolerance<'a>(scope: &mut Scope<'a, '_>, name: &'static str, text: &'a str, default: f64) -> Result<Id> {
+    let origin = Origin::field(name, text);
+    let Some(expression) = syntax::expression(origin)? else { return Ok(scope.graph.constant(default)) };
+    let tolerance = scope.lower(origin, &expression, None)?.id;
+    match scope.graph.value(tolerance) {
+        Some(value) if value < 0.0 || (value == 0.0 && default > 0.0) => {
+            origin.refuse(format!("no substep can meet a {name} of {value}"), "make it above 0")
+        }
+        _ => Ok(tolerance),
+    }
+}
+
+fn receptors<'a>(
+    scope: &mut Scope<'a, '_>,
+    texts: &'a [(String, String)],
+) -> Result<Vec<(String, Statements)>> {
+    let mut receptors: Vec<(String, Statements)> = Vec::new();
+    for (at, (name, text)) in texts.iter().enumerate() {
+        let [declaration, origin] = [name, text].map(|text| Origin::new(Part::Receptor(at), text));
+        let (name, parsed) = (syntax::declared_name(declaration)?, syntax::statements(origin)?);
+        for binding in scope.bindings(declaration, name.index)? {
+            let name = item_name(name.name, binding);
+            if receptors.iter().any(|(other, _)| *other == name) {
+                return declaration.refuse(format!("two receptors are called {name}"), "rename one of them");
+            }
+            let weight = scope.graph.slot(Slot::Weight(receptors.len()));
+            let mut statements = Vec::new();
+            for statement in &parsed {
+                statements.extend(receptor_statement(scope, origin, statement, binding, weight)?);
+            }
+            receptors.push((name, statements));
+        }
+    }
+    Ok(receptors)
+}
+
+/// A receptor is given the sum of a step's weights, also if that is 0. So each statement has to add
+/// something that is proportional to the weight.
+fn receptor_statement<'a>(
+    scope: &mut Scope<'a, '_>,
+    origin: Origin<'a>,
+    statement: &Statement<'a>,
+    binding: Binding<'a>,
+    weight: Id,
+) -> Result<Statements> {
+    scope.weight = Some(weight);
+    let statements = scope.statements(origin, std::slice::from_ref(statement), binding)?;
+    scope.weight = None;
+    for &(variable, value) in &statements {
+        let old = scope.graph.slot(Slot::State(variable));
+        if scope.graph.linear(value, weight).is_none_or(|(_, without_spikes)| without_spikes != old) {
+            return origin.at(statement.line).refuse(
+                "a receptor can only add a multiple of the weight",
+                "write it as in \"g += weight\" or \"g += weight * e/tau\", and give the strength as the weight",
+            );
+        }
+    }
+    Ok(statements)
+}
+
+fn threshold<'a>(scope: &mut Scope<'a, '_>, definition: &'a Definition) -> Result<Id> {
+    let origin = Origin::field("threshold", &definition.threshold);
+    let Some(expression) = syntax::expression(origin)? else {
+        if [&definition.reset, &definition.refractory].iter().any(|text| !text.trim().is_empty()) {
+            return origin
+                .refuse("a neuron without a threshold never fires", "add one, such as \"v > V_th\"");
+        }
+        return Ok(scope.graph.constant(0.0));
+    };
+    match scope.lower(origin, &expression, None)? {
+        value if value.is_condition => Ok(value.id),
+        _ => origin
+            .at(expression.line)
+            .refuse("this is a number, not a condition", "write it as in \"v > V_th\""),
+    }
+}
+
+fn refractory<'a>(scope: &mut Scope<'a, '_>, text: &'a str) -> Result<Option<Refractory>> {
+    let origin = Origin::field("refractory", text);
+    let Some(expression) = syntax::expression(origin)? else { return Ok(None) };
+    let value = scope.lower(origin, &expression, None)?;
+    Ok(Some(if value.is_condition { Refractory::While(value.id) } else { Refractory::For(value.id) }))
+}
+
+fn initial<'a>(scope: &mut Scope<'a, '_>, text: &'a str, variables: &[Variable]) -> Result<Statements> {
+    let origin = Origin::field("initial", text);
+    let mut statements = scope.statements(origin, &syntax::statements(origin)?, None)?;
+    let mut at_start = Substitution::from([(scope.not_refractory, scope.graph.constant(1.0))]);
+    at_start
+        .extend([Slot::Time, Slot::Current].map(|slot| (scope.graph.slot(slot), scope.graph.constant(0.0))));
+    at_start.extend(variables.iter().map(|variable| (variable.previous, variable.value)));
+    statements.iter_mut().for_each(|(_, value)| *value = scope.graph.substitute(*value, &at_start));
+    Ok(statements)
+}
+
+fn requirements<'a>(scope: &mut Scope<'a, '_>, text: &'a str) -> Result<Vec<(String, Vec<String>, Id)>> {
+    let mut requirements = Vec::new();
+    let origin = Origin::field("requires", text);
+    for expression in syntax::expressions(origin)? {
+        let origin = origin.at(expression.line);
+        for binding in scope.bindings(origin, expression.index())? {
+            let value = scope.lower(origin, &expression, binding)?;
+            if !value.is_condition || scope.graph.varies(value.id) == Varies::InTime {
+                return origin
+                    .refuse("this is not a condition on the parameters", "write it as in \"tau > 0\"");
+            }
+            let names = expression.names().iter().map(|name| name.name.to_owned()).collect();
+            requirements.push((origin.quote().unwrap_or_default().to_owned(), names, value.id));
+        }
+    }
+    Ok(requirements)
+}

@@ -1,0 +1,88 @@
+//! Each mistake gets its line and its fix.
+
+use expect_test::expect_file;
+use ranvier_equations::{Definition, Method};
+
+use crate::{compile, equations};
+
+const LEAKY: &str = "dv/dt = -v/tau : mV\nI = 2*v : pA\ng[k] : nS";
+
+fn definition(part: &str, text: &str) -> Definition {
+    let mut definition = Definition { threshold: "v > 1".into(), ..equations(LEAKY) };
+    let field = match part {
+        "threshold" => &mut definition.threshold,
+        "reset" => &mut definition.reset,
+        "tolerance" => &mut definition.tolerance,
+        "requires" => &mut definition.requires,
+        "receptor" => return Definition { receptors: vec![("ex".into(), text.into())], ..definition },
+        _ => {
+            let method = Method::NAMED.iter().find(|(name, _)| *name == part).map(|named| named.1);
+            return Definition { method: method.unwrap_or_default(), ..equations(text) };
+        }
+    };
+    *field = text.into();
+    definition
+}
+
+#[test]
+fn mistakes_are_explained() {
+    let deep = format!("x = {}1{} : 1", "(".repeat(300), ")".repeat(300));
+    let cases = [
+        ("equations", "dv/dt = -v/tau : mV\n\n  dw/dt = -w/tua : pA  # slow"),
+        ("equations", "dv/dt = (E_rest - v)/tau : mV"),
+        ("equations", "dv/dt = -v/tau\ndw/dt = 1 : pA"),
+        ("equations", "dv/dt = -v/tau"),
+        ("equations", "dv/dt = (1 - v/tau : mV\nw : 1"),
+        ("equations", "dv/dt = 1 - v)/tau : mV"),
+        ("equations", "dv/dt = 2 v : mV"),
+        ("equations", "dv/dt = 2(1 - v) : mV"),
+        ("equations", "dv/dt = -v/10ms : mV"),
+        ("equations", "dv/dt = v^2 : mV"),
+        ("equations", "dv/dt = v * : mV"),
+        ("equations", "v' = -v : mV"),
+        ("equations", "v/dt = -v : mV"),
+        ("equations", "dv/dt = -v : nA"),
+        ("equations", "dv/dt = -v : volts"),
+        ("equations", "dv/dt = -v : mV (unless refactory)"),
+        ("equations", "I = 1 : pA (unless refractory)"),
+        ("equations", "C : farad (constant)"),
+        ("equations", "tau : ms"),
+        ("equations", "t : ms"),
+        ("equations", "a = b : 1\nb = a + 1 : 1"),
+        ("equations", "x = epx(1) : 1"),
+        ("equations", "x = clip(1, 2) : 1"),
+        ("equations", "x = weight : 1"),
+        ("equations", "x = i/N : 1"),
+        ("equations", "x = E : 1"),
+        ("equations", "x = E[k] : 1"),
+        ("equations", "x = E[1] : 1"),
+        ("equations", "x = tau[k] : 1"),
+        ("equations", "x[j] : 1"),
+        ("equations", "x[k] = sum(E[k]) : 1"),
+        ("equations", "x[k] : 1\nx_2 : 1"),
+        ("equations", &deep),
+        ("exact", "dv/dt = -g*v : mV\ndg/dt = -g : nS"),
+        ("exact", "dv/dt = sin(t) - v : mV"),
+        ("exponential_euler", "dv/dt = exp(v) : mV"),
+        ("threshold", "v"),
+        ("threshold", "v = 1"),
+        ("threshold", "0 < v < 1"),
+        ("threshold", "v > 1 && v < 2"),
+        ("reset", "v = 0\nw += 1"),
+        ("reset", "I = 0"),
+        ("reset", "tau *= 2"),
+        ("reset", "v == 0"),
+        ("reset", "v = 1 if v > 2"),
+        ("receptor", "v += 1"),
+        ("receptor", "v += weight**2"),
+        ("receptor", "v = weight"),
+        ("tolerance", "0"),
+        ("requires", "tau > 0\nv > 0"),
+    ];
+    let explain = |&(part, text): &(&str, &str)| {
+        let error =
+            compile(&definition(part, text), &[("tau", &[10.0]), ("E[k]", &[0.0, -80.0])]).expect_err(text);
+        format!("{:?}: {}\n", error.part, error.to_string().replace(&deep, "..."))
+    };
+    expect_file!["errors.txt"].assert_eq(&cases.iter().map(explain).collect::<String>());
+}

@@ -1,0 +1,112 @@
+//! The language on its own: definitions go in, and single neurons are stepped.
+
+mod errors;
+mod fuzz;
+mod language;
+mod math;
+mod methods;
+
+use fearless_simd::Level;
+use ranvier_equations::{Compiled, Definition, Error, Outcome, Parameter, Register, Routine, Slot, Usage};
+
+const DT_MS: f64 = 0.1;
+
+fn equations(text: &str) -> Definition {
+    Definition { equations: text.into(), ..Definition::default() }
+}
+
+fn compile(definition: &Definition, parameters: &[(&str, &[f64])]) -> Result<Compiled, Error> {
+    let parameter = |&(name, items): &(&str, &[f64])| Parameter {
+        name: name.into(),
+        items: items.iter().copied().map(Some).collect(),
+    };
+    let parameters: Vec<_> = parameters.iter().map(parameter).collect();
+    definition.compile(Usage { dt_ms: DT_MS, parameters: &parameters, initialised: &[] })
+}
+
+/// One neuron, alone in its registers.
+struct Neuron {
+    model: Compiled,
+    state: Vec<f64>,
+    steps: u32,
+    /// How often a substep has been tried.
+    tries: u32,
+}
+
+impl Neuron {
+    fn new(definition: &Definition, parameters: &[(&str, &[f64])]) -> Self {
+        Self::of(compile(definition, parameters).unwrap_or_else(|error| panic!("{error}")))
+    }
+
+    fn of(model: Compiled) -> Self {
+        let mut neuron = Self { state: vec![0.0; model.state_len], model: model.clone(), steps: 0, tries: 0 };
+        let mut registers = neuron.load(&model.initialize, &[]);
+        model.initialize.run(Level::baseline(), &mut registers, 1);
+        neuron.store(&model.initialize, &registers);
+        neuron
+    }
+
+    /// Takes a step in which these `weights` arrive at the first receptors.
+    fn step(&mut self, weights: &[f64]) -> Outcome {
+        let (step, level) = (self.model.step.clone(), Level::baseline());
+        let mut registers = self.load(&step.0, weights);
+        step.begin().run(level, &mut registers, 1);
+        while let Some((substep, _)) =
+            step.substep().filter(|&(_, unfinished)| registers[unfinished].0[0] != 0.0)
+        {
+            substep.run(level, &mut registers, 1);
+            self.tries += 1;
+        }
+        step.end().run(level, &mut registers, 1);
+        self.store(&step.0, &registers);
+        self.steps += 1;
+        Outcome::of(registers[step.0.register_of(Slot::Result).unwrap()].0[0])
+    }
+
+    /// Takes so many steps without input, and gives those in which it fires.
+    fn run(&mut self, steps: u32) -> Vec<u32> {
+        let fired = (0..steps).filter_map(|_| match self.step(&[]) {
+            Outcome::Silent => None,
+            Outcome::Fired => Some(self.steps),
+            other => panic!("{other:?} in step {}", self.steps),
+        });
+        fired.collect()
+    }
+
+    fn get(&self, name: &str) -> f64 {
+        let recordable = self.model.recordables.iter().find(|it| it.name == name).expect(name);
+        recordable.routine.evaluate(|slot| self.input(slot, &[]))
+    }
+
+    fn input(&self, slot: Slot, weights: &[f64]) -> f64 {
+        match slot {
+            Slot::State(nth) => self.state[nth],
+            Slot::Weight(receptor) => weights.get(receptor).copied().unwrap_or(0.0),
+            Slot::Time => f64::from(self.steps) * DT_MS,
+            Slot::Current => 0.0,
+            Slot::Uniform(_) => 0.25,
+            // Nothing may depend on what these held before.
+            _ => f64::NAN,
+        }
+    }
+
+    fn load(&self, routine: &Routine, weights: &[f64]) -> Vec<Register> {
+        let mut registers = vec![Register::default(); routine.registers];
+        registers
+            .iter_mut()
+            .zip(&routine.slots)
+            .for_each(|(register, &slot)| register.0[0] = self.input(slot, weights));
+        registers
+    }
+
+    fn store(&mut self, routine: &Routine, registers: &[Register]) {
+        for (nth, value) in self.state.iter_mut().enumerate() {
+            *value = registers[routine.register_of(Slot::State(nth)).unwrap()].0[0];
+        }
+    }
+}
+
+#[track_caller]
+fn assert_close(found: f64, wanted: f64, within: f64) {
+    assert!((found - wanted).abs() <= within, "{found} is not within {within} of {wanted}");
+}

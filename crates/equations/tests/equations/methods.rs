@@ -1,0 +1,121 @@
+//! Each method against solutions that are known in closed form.
+
+use std::f64::consts::E;
+
+use ranvier_equations::{Definition, Method, Outcome};
+
+use crate::{DT_MS, Neuron, assert_close, equations};
+
+fn solved(method: Method, text: &str, initial: &str) -> Definition {
+    Definition { method, initial: initial.into(), ..equations(text) }
+}
+
+#[test]
+fn each_method_has_the_error_of_its_order() {
+    // A damped rotation, whose radius falls as exp(-t / 5).
+    let text = "dx/dt = -x/5 - y : 1\ndy/dt = x - y/5 : 1";
+    let errors = [
+        (Method::Euler, 0.01..0.2),
+        (Method::ExponentialEuler, 0.01..0.2),
+        (Method::Rk4, 1e-7..1e-5),
+        (Method::Rkf45, 1e-9..1e-7),
+        (Method::Exact, 0.0..1e-14),
+    ];
+    for (method, range) in errors {
+        let mut neuron = Neuron::new(&solved(method, text, "x = 1"), &[]);
+        neuron.run(50);
+        let error = (neuron.get("x") - 5f64.cos() / E).hypot(neuron.get("y") - 5f64.sin() / E);
+        assert!(range.contains(&error), "{method:?} errs by {error:e}");
+    }
+}
+
+#[test]
+fn stages_see_their_own_time() {
+    for method in [Method::Rk4, Method::Rkf45] {
+        let mut neuron = Neuron::new(&solved(method, "dx/dt = t**3 : 1", ""), &[]);
+        neuron.run(20);
+        assert_close(neuron.get("x"), 4.0, 1e-13);
+    }
+}
+
+#[test]
+fn the_exact_method_takes_equal_and_very_short_time_constants() {
+    let definition = solved(Method::Exact, "dv/dt = -v/10 + I : mV\ndI/dt = -I/tau : 1", "I = 1");
+    for tau in [10.0, 10.0 + 1e-11, 2.0, 1e-4] {
+        let mut neuron = Neuron::new(&definition, &[("tau", &[tau])]);
+        neuron.run(100);
+        let rate = 0.1 - 1.0 / tau;
+        let wanted = if rate == 0.0 { 10.0 } else { (10.0 * rate).exp_m1() / rate } / E;
+        assert_close(neuron.get("v") / wanted, 1.0, 1e-12);
+    }
+}
+
+#[test]
+fn exponential_euler_is_exact_for_one_variable_however_fast() {
+    let mut neuron = Neuron::new(&solved(Method::ExponentialEuler, "dm/dt = 30*(1 - m) - 10*m : 1", ""), &[]);
+    neuron.run(1);
+    assert_close(neuron.get("m"), 0.75 * (1.0 - (-4f64).exp()), 1e-15);
+}
+
+#[test]
+fn substeps_shrink_to_meet_the_tolerance_and_grow_again() {
+    let definition =
+        Definition { tolerance: "tol".into(), ..solved(Method::Rkf45, "dx/dt = -x**3 : 1", "x = 100") };
+    let tries = [1e-3, 1e-9].map(|tolerance| {
+        let mut neuron = Neuron::new(&definition, &[("tol", &[tolerance])]);
+        neuron.run(1);
+        // The tolerance is for each substep.
+        let allowed = tolerance * f64::from(neuron.tries);
+        assert_close(neuron.get("x"), (1e-4 + 2.0 * DT_MS).powf(-0.5), allowed);
+        let first = neuron.tries;
+        neuron.run(500);
+        neuron.tries = 0;
+        neuron.run(10);
+        assert_eq!(neuron.tries, 10);
+        first
+    });
+    assert!(10 < tries[0] && 5 * tries[0] < tries[1], "{tries:?}");
+}
+
+#[test]
+fn a_held_variable_stays_while_the_others_go_on_from_its_value() {
+    let text = "dv/dt = 1 + g : mV (unless refractory)\ndg/dt = -g/2 : 1\ndw/dt = v : 1";
+    for (_, method) in Method::NAMED {
+        let definition = Definition {
+            threshold: "v > 0".into(),
+            reset: "v = -3; w = 0; g = 1".into(),
+            refractory: "0.95*ms".into(),
+            ..solved(method, text, "")
+        };
+        let mut neuron = Neuron::new(&definition, &[]);
+        assert_eq!(neuron.run(11), [1]);
+        assert_eq!(neuron.get("v"), -3.0);
+        assert_close(neuron.get("w"), -3.0, 1e-14);
+        assert_close(neuron.get("g"), (-0.5f64).exp(), 0.01);
+        neuron.run(1);
+        assert_close(neuron.get("v"), -2.84, 0.002);
+    }
+}
+
+#[test]
+fn what_cannot_be_solved_is_reported() {
+    let outcome = |definition: Definition| {
+        let mut neuron = Neuron::new(&definition, &[]);
+        (0..100).map(|_| neuron.step(&[])).find(|outcome| *outcome != Outcome::Silent)
+    };
+    for method in [Method::Euler, Method::Rk4, Method::Rkf45] {
+        assert_eq!(outcome(solved(method, "dx/dt = log(x) - 1 : 1", "x = 1")), Some(Outcome::NotFinite));
+        assert_eq!(outcome(solved(method, "dx/dt = exp(x) : 1", "x = 1")), Some(Outcome::NotFinite));
+    }
+    assert_eq!(
+        outcome(solved(Method::Rkf45, "dx/dt = -1e9*(x - sin(t)) : 1", "x = 1")),
+        Some(Outcome::TooStiff)
+    );
+    let racing = Definition {
+        threshold: "x > 1".into(),
+        reset: "x = 1".into(),
+        reset_within_step: true,
+        ..solved(Method::Rkf45, "dx/dt = 1000*x : 1", "x = 1")
+    };
+    assert_eq!(outcome(racing), Some(Outcome::FiredAgain));
+}
