@@ -4,6 +4,8 @@ Where NEST departs from docs/model-format.md:
 - A generator's events take a delay to arrive, so Poisson input that should start at 0 starts one
   shortest delay late. Later starts are exact.
 - A poisson_source is a parrot neuron, which can fire twice in a step.
+- A model without I_e gets its currents from devices, so they too start one shortest delay late at 0.
+- A model's own neuron_models cannot be run.
 - fixed_total_number cannot ban multapses.
 - There is no gamma distribution, and a list takes no distribution.
 - All spikes are kept in memory, and nothing is saved: the times include no writes to disk.
@@ -58,6 +60,22 @@ def parameter(value: Json | float) -> Any:
     return nest.math.redraw(drawn, low, high) if keys.keys() & {"min", "max"} else drawn
 
 
+def is_list_in(model: str, parameter: str) -> bool:
+    """Whether one neuron has several values of this parameter."""
+    return isinstance(nest.GetDefaults(model).get(parameter), np.ndarray)
+
+
+def receptor(table: Json) -> Json:
+    """What a projection or a drive adds to NEST's description of its synapses. Receptors go by number."""
+    return (
+        {"synapse_model": "static_synapse", "receptor_type": table["receptor"]} if "receptor" in table else {}
+    )
+
+
+def has_own_current(population: Json) -> bool:
+    return population["model"].endswith("_source") or "I_e" in nest.GetDefaults(population["model"])
+
+
 def list_columns(projection: Json) -> dict[str, Any]:
     """A connection list, with the projection's constants in the place of missing columns."""
     import pyarrow.parquet  # Only here, so that it adds nothing to the memory of other models.
@@ -95,7 +113,7 @@ class Network:
         self.synapses = int(nest.num_connections)
 
         self.recorder = nest.Create("spike_recorder", params={"time_in_steps": True})
-        self.meters: list[Any] = []
+        self.meters: defaultdict[str, list[Any]] = defaultdict(list)
         for population in model["populations"]:
             self._attach_devices(population)
         nest.Prepare()
@@ -108,8 +126,17 @@ class Network:
             trains = [sorted(map(float, times)) for times in params["times"]]
             each = [{"spike_times": train, "allow_offgrid_times": True} for train in trains]
             return nest.Create("spike_generator", size, each)
+        # NEST wants lists that belong together in one call, and must not deal them out to the neurons.
+        lists = {
+            key: [float(item) for item in value] for key, value in params.items() if is_list_in(kind, key)
+        }
+        flags = {key: value for key, value in params.items() if isinstance(value, bool)}
         nodes = nest.Create(kind, size)
-        values = params | {"V_m": -70} | population.get("initial", {})
+        if lists or flags:
+            nodes.set([lists | flags] * size)
+        values = {key: value for key, value in params.items() if key not in lists} | population.get(
+            "initial", {}
+        )
         nodes.set({key: parameter(value) for key, value in values.items()})
         return nodes
 
@@ -127,6 +154,7 @@ class Network:
     def _connect(self, projection: Json) -> None:
         source, target = self.nodes[projection["source"]], self.nodes[projection["target"]]
         rule, synapse = projection["rule"], {"synapse_model": self.synapse_models[projection["source"]]}
+        synapse |= receptor(projection)
         if "list" in rule:
             columns = list_columns(projection)
             sources = np.asarray(source.tolist())[columns.pop("source")]
@@ -153,18 +181,35 @@ class Network:
             if not isinstance(weight, float):
                 weight = np.array([[weight.GetValue()] for _ in range(len(nodes))])
             for generator in self._generators(drive):
-                nest.Connect(generator, nodes, syn_spec=synapse | {"weight": weight})
+                nest.Connect(generator, nodes, syn_spec=synapse | receptor(drive) | {"weight": weight})
         nest.Connect(nodes, self.recorder, syn_spec=synapse)
-        if trace := population.get("record", {}).get("V_m"):
+        for variable, trace in population.get("record", {}).items():
+            if variable == "spikes":
+                continue
             chosen, interval_ms = trace["neurons"], float(trace.get("interval", self.dt_ms))
             traced = nodes[sorted(chosen)] if isinstance(chosen, list) else nodes[: min(chosen, len(nodes))]
-            meter = nest.Create("voltmeter", params={"interval": interval_ms, "time_in_steps": True})
+            meter = nest.Create(
+                "multimeter",
+                params={"record_from": [variable], "interval": interval_ms, "time_in_steps": True},
+            )
             nest.Connect(meter, traced, syn_spec=delay)
-            self.meters.append(meter)
+            self.meters[variable].append(meter)
+        for current in population.get("currents", []) if not has_own_current(population) else []:
+            source = {"amplitude": float(current["amplitude"]), **self._early_span(current, self.lead_steps)}
+            nest.Connect(nest.Create("dc_generator", params=source), nodes, syn_spec=delay)
 
     def _first_step(self, ms: float) -> float:
         """How many steps begin before a time."""
         return math.ceil(ms / self.dt_ms - 1e-6) if math.isfinite(ms) else ms
+
+    def _early_span(self, span: Json, by_steps: int) -> Json:
+        """The start and the stop of a device, earlier by the time that its events travel."""
+        steps = {
+            key: self._first_step(span[key])
+            for key in ("start", "stop")
+            if math.isfinite(span.get(key, math.inf))
+        }
+        return {key: max(0, step - by_steps) * self.dt_ms for key, step in steps.items()}
 
     def _generators(self, drive: Json) -> Iterator[Any]:
         """One for each span of constant rate, started early by the time that its events travel."""
@@ -175,14 +220,15 @@ class Network:
                 "stop": min(stop, drive.get("stop", math.inf)),
             }
             if hz > 0 and span["start"] < span["stop"]:
-                steps = {key: self._first_step(ms) for key, ms in span.items() if math.isfinite(ms)}
-                early = {key: max(0, step - self.lead_steps - 1) * self.dt_ms for key, step in steps.items()}
-                yield nest.Create("poisson_generator", params={"rate": float(hz), **early})
+                yield nest.Create(
+                    "poisson_generator",
+                    params={"rate": float(hz), **self._early_span(span, self.lead_steps + 1)},
+                )
 
     def run(self, steps: int) -> None:
         """Step currents are changes to I_e, which unlike a dc_generator are exact from time 0."""
         changes: defaultdict[float, list[tuple[Any, float]]] = defaultdict(list)
-        for population in self.model["populations"]:
+        for population in filter(has_own_current, self.model["populations"]):
             for current in population.get("currents", []):
                 nodes, amplitude_pa = self.nodes[population["name"]], current["amplitude"]
                 changes[self._first_step(current.get("start", 0))].append((nodes, amplitude_pa))
@@ -192,10 +238,10 @@ class Network:
                 nodes.set([{"I_e": float(pa + change_pa)} for pa in np.atleast_1d(nodes.I_e)])
             nest.Run((stop - start) * self.dt_ms)
 
-    def finish(self, steps: int) -> tuple[Spikes, Voltages]:
+    def finish(self, steps: int) -> tuple[Spikes, dict[str, Voltages]]:
         """All that was recorded through `steps`."""
         if self.meters:
-            nest.Run(2 * nest.min_delay)  # A voltmeter lags behind.
+            nest.Run(2 * nest.min_delay)  # A multimeter lags behind.
         nest.Cleanup()
 
         def columns(devices: list[Any], *names: str) -> list[Any]:
@@ -208,7 +254,7 @@ class Network:
             return [column[order] for column in (step.astype(np.int64), sender.astype(np.int64) - 1, *rest)]
 
         spikes = Spikes.of_run(self.model, steps * self.dt_ms, *columns([self.recorder]))
-        return spikes, Voltages(*columns(self.meters, "V_m"))
+        return spikes, {name: Voltages(*columns(self.meters[name], name)) for name in {"V_m", *self.meters}}
 
     def listing(self) -> dict[str, Any]:
         """The synapses between neurons, in the columns of `ranvier synapses`."""
@@ -229,6 +275,7 @@ def parse_arguments() -> argparse.Namespace:
         parser.add_argument(
             f"--{what}", type=Path, metavar="FILE.npz", help=f"save the columns of `ranvier {what}`"
         )
+    parser.add_argument("--samples", type=Path, metavar="FILE.npz", help="save the values of each variable")
     return parser.parse_args()
 
 
@@ -242,11 +289,13 @@ def main() -> None:
     wall_s = time.perf_counter() - built
     peak_rss_mib = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1024
 
-    spikes, voltages = network.finish(steps)
+    spikes, samples = network.finish(steps)
     if args.spikes:
         np.savez_compressed(args.spikes, step=spikes.step, neuron=spikes.neuron)
     if args.voltages:
-        np.savez(args.voltages, **vars(voltages))
+        np.savez(args.voltages, **vars(samples["V_m"]))
+    if args.samples:
+        np.savez(args.samples, **{name: each.v_m_mv for name, each in samples.items()}, allow_pickle=False)
     if args.synapses:
         np.savez(args.synapses, **network.listing())
     rates_hz = spikes.rates_hz()

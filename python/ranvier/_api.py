@@ -1,7 +1,8 @@
 """All that `import ranvier` offers."""
 
 import ranvier.plot as plot
-from ranvier.activity import Events, Rates, Spikes, Voltages
+from ranvier.activity import Events, Rates, Samples, Spikes, Voltages
+from ranvier.equations import NeuronModel
 from ranvier.errors import (
     DamagedStoreError,
     DifferentRunError,
@@ -67,6 +68,7 @@ __all__ = [
     "LogNormal",
     "Model",
     "ModelError",
+    "NeuronModel",
     "NeuronValue",
     "Neurons",
     "NoRunError",
@@ -84,6 +86,7 @@ __all__ = [
     "RunError",
     "RunawayError",
     "Sampled",
+    "Samples",
     "Schedule",
     "Selection",
     "Signal",

@@ -19,7 +19,7 @@ if TYPE_CHECKING:
 
 @dataclass(frozen=True, eq=False, repr=False)
 class Events:
-    """What spikes and voltage samples share. They are ordered by time, and then by neuron.
+    """What spikes and samples share. They are ordered by time, and then by neuron.
 
     Attributes:
         steps: The step at whose end each happened.
@@ -106,25 +106,39 @@ class Spikes(Events):
 
 
 @dataclass(frozen=True, eq=False, repr=False)
-class Voltages(Events):
-    """Committed samples of the membrane potential.
+class Samples(Events):
+    """Committed samples of one recorded variable.
 
     Attributes:
-        V_m: The value of each, in mV.
+        values: The value of each.
+        variable: Its name.
+        unit: Such as `nS`. It is empty for a pure number.
     """
 
-    V_m: NDArray[np.float64]
+    values: NDArray[np.float64]
+    variable: str = "V_m"
+    unit: str = "mV"
 
     def traces(self) -> dict[int, tuple[NDArray[np.float64], NDArray[np.float64]]]:
-        """Return the times and voltages of each neuron that was recorded, by its model-wide number."""
+        """Return the times and values of each neuron that was recorded, by its model-wide number."""
         order = np.argsort(self.neurons, kind="stable")
         neurons, firsts = np.unique(self.neurons[order], return_index=True)
         pairs = zip(neurons.tolist(), np.split(order, firsts)[1:], strict=True)
-        return {neuron: (self.times[own], self.V_m[own]) for neuron, own in pairs}
+        return {neuron: (self.times[own], self.values[own]) for neuron, own in pairs}
 
     def to_dataframe(self) -> pandas.DataFrame:
-        """Return the table that spikes give, with the column `V_m` as well."""
-        return super().to_dataframe().assign(V_m=self.V_m)
+        """Return the table that spikes give, with a column that is named after the variable as well."""
+        return super().to_dataframe().assign(**{self.variable: self.values})
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class Voltages(Samples):
+    """Committed samples of the membrane potential."""
+
+    @property
+    def V_m(self) -> NDArray[np.float64]:
+        """The value of each, in mV."""
+        return self.values
 
 
 @dataclass(frozen=True, eq=False)

@@ -16,6 +16,7 @@ from ranvier import _native
 from ranvier._indices import Indices, indices_tree
 from ranvier._lists import Lists
 from ranvier._tree import Tree, checked, given, parse, to_json
+from ranvier.equations import NeuronModel
 from ranvier.errors import ModelError
 from ranvier.population import (
     Neurons,
@@ -31,6 +32,8 @@ from ranvier.population import (
 from ranvier.rules import FromArrays, Rule
 from ranvier.stimulus import Current, Poisson, Signal, share_of
 from ranvier.values import NeuronValue, Value
+
+_ANY_POPULATION = {"name": "any", "size": 1, "model": "iaf_psc_exp"}
 
 
 class Synapses(NamedTuple):
@@ -64,7 +67,7 @@ class Model:
     """
 
     def __init__(self, name: str = "model", *, dt: float = 0.1, rate_limit: float | None = None) -> None:
-        tree = checked(given(name=name, dt=dt, rate_limit=rate_limit, populations=[_stand_in("any", 1)]))
+        tree = checked(given(name=name, dt=dt, rate_limit=rate_limit, populations=[_ANY_POPULATION]))
         self._lists = Lists()
         self._adopt({**tree, "populations": [], "projections": []})
 
@@ -113,39 +116,47 @@ class Model:
         self,
         name: str,
         size: int,
-        model: str = "iaf_psc_exp",
-        params: Mapping[str, NeuronValue] | None = None,
+        model: str | NeuronModel = "iaf_psc_exp",
+        params: Mapping[str, NeuronValue | Sequence[NeuronValue]] | None = None,
         *,
         V_m: NeuronValue | None = None,
+        initial: Mapping[str, NeuronValue] | None = None,
         poisson: Poisson | Sequence[Poisson] | None = None,
         currents: Current | Sequence[Current] | None = None,
         record_spikes: bool | Indices = True,
         record_V_m: int | Indices | None = None,
+        record: Mapping[str, int | Indices] | None = None,
         record_interval: float | None = None,
     ) -> Population:
-        """Add leaky integrate-and-fire neurons.
+        """Add neurons.
 
         Args:
             name: Unique. In `"V1/E"`, `V1` is an area, by which plots group populations.
             size: How many neurons.
-            model: `iaf_psc_exp`, `iaf_psc_alpha` or `iaf_psc_delta`.
+            model: The name of one of NEST's models, such as `aeif_cond_exp`, or your own equations.
             params: With NEST's names, units and defaults. Each may be a distribution, or an array by neuron.
-            V_m: The voltage at time 0, in mV. The default is -70, whatever `E_L` is.
+            V_m: The voltage at time 0, in mV. The default is NEST's, whatever `E_L` is.
+            initial: The same for any variables, by name.
             poisson: Background input.
             currents: Injected currents.
             record_spikes: Whether spikes are kept, or whose: a slice, indices or a mask. All are counted.
             record_V_m: Whose voltage is kept: a slice or indices within the population, or n for the first n.
-            record_interval: The time between voltage samples, in ms. The default is `dt`.
+            record: The same for any variables, by name, as in `{"g_ex": 5, "w": [0, 17]}`.
+            record_interval: The time between samples, in ms. The default is `dt`.
         """
+        traced = {**given(V_m=record_V_m), **(record or {})}
+        if record_interval is not None and not traced:
+            raise ModelError("there is a record_interval but no neurons to record; give record_V_m or record")
         return self._add(
+            {model.name: model.to_tree()} if isinstance(model, NeuronModel) else None,
             name=name,
             size=size,
-            model=model,
+            model=model.name if isinstance(model, NeuronModel) else model,
             params=params,
-            initial=given(V_m=V_m) or None,
+            initial={**given(V_m=V_m), **(initial or {})} or None,
             poisson=[poisson] if isinstance(poisson, Poisson) else poisson,
             currents=[currents] if isinstance(currents, Current) else currents,
-            record=_record(record_spikes, neurons=record_V_m, interval=record_interval),
+            record=_record(record_spikes, traced, record_interval),
         )
 
     def add_poisson_source(
@@ -199,6 +210,7 @@ class Model:
         *,
         weight: Value | None = None,
         delay: Value | None = None,
+        receptor: str | int | None = None,
         allow_autapses: bool = True,
         allow_multapses: bool = True,
     ) -> None:
@@ -208,8 +220,9 @@ class Model:
             source: The presynaptic neurons: a population, a part like `E[:50]`, or a union like `E + I`.
             target: The postsynaptic ones. The rule is drawn once, between all sources and all targets.
             rule: Who connects to whom.
-            weight: In pA, or mV onto `iaf_psc_delta`. Negative inhibits. Not for a list with its own.
+            weight: In pA, nS or mV, by the target's model. Negative inhibits. Not for a list with its own.
             delay: In ms, rounded to the nearest step. Not for a list with its own.
+            receptor: Its name, or its number from 1, if the target has several and the sign does not choose.
             allow_autapses: Whether a neuron may connect to itself.
             allow_multapses: Whether the `Fixed` rules may connect a pair twice.
         """
@@ -223,11 +236,12 @@ class Model:
             rule=self._storable(rule),
             weight=weight,
             delay=delay,
+            receptor=receptor,
             allow_autapses=allow_autapses and None,
             allow_multapses=allow_multapses and None,
         )
         # Checking only what it touches keeps a model of ten thousand projections quick to write.
-        alone = checked({"dt": self.dt, "populations": ends, "projections": [projection]})
+        alone = self._checked_alone(ends, projections=[projection])
         if ignored := _native.ignored_keys(to_json(alone)):
             raise ModelError(ignored[0])
         self._tree.setdefault("projections", []).extend(alone["projections"])
@@ -298,22 +312,35 @@ class Model:
     def _adopt(self, tree: Tree) -> Self:
         self._tree, self._lists = tree, self._lists.of(tree)
         self._populations: dict[str, Population] = {}
-        self._kinds: dict[str, str] = {}
+        self._entries: dict[str, Tree] = {}
         for entry in tree["populations"]:
             self._enrol(entry)
         return self
 
-    def _add(self, *, name: str, **entries: object) -> Population:
-        [entry] = checked({"dt": self.dt, "populations": [given(name=name, **entries)]})["populations"]
+    def _checked_alone(self, populations: list[Tree], own: Tree | None = None, **rest: object) -> Tree:
+        """Check some populations apart from the others, with the neuron models that they may use."""
+        neuron_models = {**self._tree.get("neuron_models", {}), **(own or {})} or None
+        return checked(given(dt=self.dt, neuron_models=neuron_models, populations=populations, **rest))
+
+    def _add(self, own: Tree | None = None, *, name: str, **entries: object) -> Population:
+        """Add a population, and the neuron model of its `own` that it may bring."""
+        known = self._tree.get("neuron_models", {})
+        for model, definition in (own or {}).items():
+            is_used = any(entry["model"] == model for entry in self._entries.values())
+            if known.get(model, None if is_used else definition) != definition:
+                raise ModelError(f'there is another neuron model "{model}" already; choose another name')
+        [entry] = self._checked_alone([given(name=name, **entries)], own)["populations"]
         if name in self._populations:
             raise ModelError(f'there is a population "{name}" already; choose another name')
+        if own:
+            self._tree["neuron_models"] = {**known, **own}
         self._tree["populations"].append(entry)
         return self._enrol(entry)
 
     def _enrol(self, entry: Tree) -> Population:
         name, first = entry["name"], self._size()
         self._populations[name] = Population(name, range(first, first + int(entry["size"])))
-        self._kinds[name] = entry["model"]
+        self._entries[name] = entry
         return self._populations[name]
 
     def _size(self) -> int:
@@ -329,7 +356,7 @@ class Model:
         return [same_part(self._populations[name_of(it)], it) for it in wanted]
 
     def _stand_in(self, name: str) -> Tree:
-        return _stand_in(name, self._populations[name].size, self._kinds[name])
+        return _stand_in(self._entries[name])
 
     def _storable(self, value: object) -> object:
         return self._lists.add(value) if isinstance(value, FromArrays) else value
@@ -351,14 +378,14 @@ def _with_warnings(tree: Tree) -> Tree:
     return tree
 
 
-def _record(spikes: bool | Indices, **trace: Any) -> Tree | None:
+def _record(spikes: bool | Indices, traced: Tree | None = None, interval: float | None = None) -> Tree | None:
     kept = (False if not spikes else None) if np.isscalar(spikes) else {"neurons": indices_tree(spikes)}
-    trace["neurons"] = None if trace.get("neurons") is None else indices_tree(trace["neurons"])
-    return given(spikes=kept, V_m=given(**trace) or None) or None
+    traces = {name: given(neurons=indices_tree(it), interval=interval) for name, it in (traced or {}).items()}
+    return {**given(spikes=kept), **traces} or None
 
 
-def _stand_in(name: str, size: int, model: str = "iaf_psc_exp") -> Tree:
-    """All of a population that a projection's checks look at."""
-    if model.endswith("_source"):
-        return {"name": name, "size": size, "model": "poisson_source", "params": {"rate": 0}}
-    return {"name": name, "size": size, "model": model}
+def _stand_in(entry: Tree) -> Tree:
+    """All of a population that a projection's checks look at. Parameters can add receptors."""
+    kept = {key: entry[key] for key in ("name", "size", "model", "params") if key in entry}
+    is_source = entry["model"] in ("poisson_source", "spike_source")
+    return {**kept, "model": "poisson_source", "params": {"rate": 0}} if is_source else kept

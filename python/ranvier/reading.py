@@ -16,7 +16,7 @@ from ranvier._clock import Clock
 from ranvier._indices import Indices
 from ranvier._lists import point_to_store
 from ranvier._tree import parse
-from ranvier.activity import Rates, Spikes, Voltages
+from ranvier.activity import Rates, Samples, Spikes, Voltages
 from ranvier.errors import DamagedStoreError, NoRunError, StoreError, StoreUnavailableError, UsageError
 from ranvier.history import Epoch, Timing, Window
 from ranvier.model import Model
@@ -72,9 +72,17 @@ class Run:
         return Model.from_dict(point_to_store(parse(self._log.model()), self.store))
 
     @cached_property
+    def variables(self) -> dict[str, list[int]]:
+        """For each recorded variable, the neurons of which it is kept, by their model-wide numbers."""
+        variables: dict[str, list[int]] = {}
+        for variable, _, neurons in self._traces:
+            variables.setdefault(variable, []).extend(neurons)
+        return variables
+
+    @property
     def traced(self) -> list[int]:
         """The neurons whose voltage is kept, by their model-wide numbers."""
-        return self._log.traced()
+        return self.variables.get("V_m", [])
 
     @property
     def committed(self) -> float:
@@ -116,11 +124,25 @@ class Run:
 
         It is an error to ask for a population, an area or a pattern in which no neuron was traced.
         """
-        chosen, (after, through) = self._with_traces(populations), self._span(start, stop)
-        steps, neurons, values = self._log.samples(after, through, bounds(chosen))
-        return Voltages(
-            steps, neurons, chosen, self._clock.ms(after), self._clock.ms(through), self.dt, values
-        )
+        return Voltages(**vars(self.samples("V_m", populations, start, stop)))
+
+    def samples(
+        self,
+        variable: str,
+        populations: Selection = None,
+        start: float | None = None,
+        stop: float | None = None,
+    ) -> Samples:
+        """Read a variable that the model asked for with `record`, as `voltages` reads `V_m`."""
+        chosen, (after, through) = self._with_traces(variable, populations), self._span(start, stop)
+        units = {
+            unit for name, unit, neurons in self._traces if name == variable and hold_any(chosen, neurons)
+        }
+        if len(units) > 1:
+            raise UsageError(f"these populations hold {variable} in different units; read them one at a time")
+        steps, neurons, values = self._log.samples(after, through, bounds(chosen), self._numbers[variable])
+        span = self._clock.ms(after), self._clock.ms(through)
+        return Samples(steps, neurons, chosen, *span, self.dt, values, variable, min(units, default=""))
 
     def rates(
         self,
@@ -286,14 +308,24 @@ class Run:
             )
         return part if part and not self._has_slice([chosen]) else chosen
 
-    def _with_traces(self, selection: Selection) -> list[Population]:
-        fix = "give the population `record_V_m`, and run the model into a new store"
-        if not self.traced:
-            raise UsageError(f"no voltage of any neuron was recorded; {fix}")
+    @cached_property
+    def _traces(self) -> list[tuple[str, str, list[int]]]:
+        return self._log.traces()
+
+    @cached_property
+    def _numbers(self) -> dict[str, int]:
+        return {variable: number for number, variable in enumerate(self._log.recorded_variables())}
+
+    def _with_traces(self, variable: str, selection: Selection) -> list[Population]:
+        what, option = ("voltage", "`record_V_m`") if variable == "V_m" else (variable, "it in `record`")
+        fix = f"give the population {option}, and run the model into a new store"
+        if variable not in self.variables:
+            others = f" (`samples` can read {', '.join(self.variables)})" if self.variables else ""
+            raise UsageError(f"no {what} of any neuron was recorded{others}; {fix}")
         wanted = None if selection is None else terms(selection)
         for term in wanted or []:
-            if not hold_any(select(self.populations, term), self.traced):
-                raise UsageError(f'no voltage of the chosen neurons of "{name_of(term)}" was recorded; {fix}')
+            if not hold_any(select(self.populations, term), self.variables[variable]):
+                raise UsageError(f'no {what} of the chosen neurons of "{name_of(term)}" was recorded; {fix}')
         return select(self.populations, wanted)
 
     def _spikes(self, chosen: list[Population], after: int, through: int) -> Spikes:

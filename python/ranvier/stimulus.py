@@ -79,6 +79,7 @@ class Poisson(_Input):
     """Gives each neuron its own Poisson train at `rate` (Hz), from `start` to `stop` (ms).
 
     With `neurons` (a slice, ascending indices or a mask) only those get it, and arrays are for those.
+    A neuron model with several receptors needs the name of one as `receptor`, or its number from 1.
     """
 
     rate: Signal
@@ -87,6 +88,7 @@ class Poisson(_Input):
     stop: float | None = None
     _: KW_ONLY
     neurons: Indices | None = None
+    receptor: str | int | None = None
 
 
 @dataclass(frozen=True)

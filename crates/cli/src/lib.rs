@@ -63,6 +63,7 @@ fn dispatch(subcommand: Command, command: Vec<OsString>, launched: Instant) -> R
         Command::Status(args) => block_on(commands::status(args)),
         Command::Spikes(args) => block_on(commands::spikes(args)),
         Command::Voltages(args) => block_on(commands::voltages(args)),
+        Command::Samples(args) => block_on(commands::samples(args)),
         Command::Synapses(args) => block_on(commands::synapses(args)),
         Command::Plan(args) => block_on(commands::plan(args, command)),
         Command::Verify(args) => block_on(commands::verify(args)),

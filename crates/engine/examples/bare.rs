@@ -30,9 +30,9 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut engine = CpuEngine::build(Arc::clone(&network), 1, &[everyone], &config, None)?;
     let (build_s, mut fired) = (launch.elapsed().as_secs_f64(), Vec::new());
     let half = config.steps_left / 2;
-    engine.advance(half, &mut fired);
+    engine.advance(half, &mut fired).unwrap();
     let (midway, before) = (Instant::now(), engine.tally());
-    engine.advance(2 * half, &mut fired);
+    engine.advance(2 * half, &mut fired).unwrap();
     let (run_s, after) = (midway.elapsed().as_secs_f64(), engine.tally());
 
     let bio_s = f64::from(half) * network.dt_ms / 1000.0;

@@ -32,7 +32,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut engine = CpuEngine::build(Arc::clone(&network), 1, &[owned], &config, None)?;
     let (build_s, mut fired) = (launch.elapsed().as_secs_f64(), Vec::new());
     for (step, spikes) in (1..).zip(&heard) {
-        engine.advance(step, &mut fired);
+        engine.advance(step, &mut fired).unwrap();
         engine.receive(spikes);
     }
     let (run_s, tally) = (launch.elapsed().as_secs_f64() - build_s, engine.tally());

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use ranvier_model::{NeuronStates, Sample, Spike, Step};
 
+use crate::NeuronFault;
+
 /// Some neurons of a network, with their incoming synapses.
 ///
 /// In turn, let it [`receive`](Self::receive) what other engines have fired and [`advance`](Self::advance).
@@ -28,13 +30,16 @@ pub trait Engine {
 
     /// Takes the steps through `until` and appends their spikes, in order.
     /// It must have received all others' spikes that can affect those steps.
-    fn advance(&mut self, until: Step, fired: &mut Vec<Spike>);
+    ///
+    /// After an error it is of no more use, and nothing that it has given since the call began may be kept.
+    fn advance(&mut self, until: Step, fired: &mut Vec<Spike>) -> Result<(), NeuronFault>;
 
     /// The state of its neurons, in their order.
     fn states(&mut self) -> Vec<NeuronStates>;
 
-    /// The voltages recorded since the last call, by step and then by neuron.
-    fn take_samples(&mut self) -> Vec<Sample>;
+    /// What was recorded since the last call: for each of `Network::recorded_variables`, its samples by step and then
+    /// by neuron.
+    fn take_samples(&mut self) -> Vec<Vec<Sample>>;
 
     /// Counts and times.
     fn tally(&self) -> Tally;

@@ -15,6 +15,7 @@ mod config;
 mod cpu;
 mod delivery;
 mod engine;
+mod fault;
 mod hints;
 mod layout;
 mod limits;
@@ -29,9 +30,11 @@ mod wiring;
 pub use config::{BuildError, Config, SynapseMode};
 pub use cpu::CpuEngine;
 pub use engine::{Checkpoint, Engine, Tally};
+pub use fault::{FaultKind, NeuronFault};
 pub use layout::{CostModel, Footprint, LinearCost, PopulationCost, footprint};
 pub use limits::check;
 pub use listing::{Method, synapse_digest, synapses, synapses_by};
+pub use neurons::state_bytes;
 pub use simd::Instructions;
 
 /// Raised by any change to the bits of a synapse, a spike or a saved state.

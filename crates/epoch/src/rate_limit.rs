@@ -1,6 +1,6 @@
 //! The model's `rate_limit`: whether a population has run away.
 
-use ranvier_model::{Dynamics, Network, Step, TimeGrid};
+use ranvier_model::{Network, Step, TimeGrid};
 use ranvier_store::Commit;
 
 use crate::Error;
@@ -28,7 +28,7 @@ pub(crate) fn check(network: &Network, limit_hz: f64, window: Step, commits: &[C
         (population, spikes as f64 / population.neurons.len() as f64)
     });
     let fastest = spikes_per_neuron
-        .filter(|(population, _)| matches!(population.dynamics, Dynamics::Iaf(_)))
+        .filter(|(population, _)| !population.dynamics.is_source())
         .max_by(|(_, a), (_, b)| a.total_cmp(b));
     let Some((population, spikes_per_neuron)) = fastest else { return Ok(()) };
     let rate_hz = spikes_per_neuron / grid.seconds(last.end() - first.start);

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 /// The texts of a neuron model. An empty one is left out.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Definition {
     /// Differential equations, named expressions and further state variables.
     pub equations: String,

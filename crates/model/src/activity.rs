@@ -20,15 +20,15 @@ pub struct Spike {
     pub neuron: NeuronId,
 }
 
-/// One point of a voltage trace.
+/// One point of the trace of a variable.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Sample {
-    /// The step at whose end the voltage was read.
+    /// The step at whose end the variable was read.
     pub step: Step,
-    /// Whose voltage.
+    /// Whose variable.
     pub neuron: NeuronId,
-    /// The membrane potential.
-    pub v_m_mv: f64,
+    /// In the unit of its [`Trace`](crate::Trace).
+    pub value: f64,
 }
 
 /// The saved state of consecutive neurons of one population: equally long records, opaque outside the engine.

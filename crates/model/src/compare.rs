@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::ops::Range;
 
+use ranvier_equations::Definition;
+
 use crate::error::{ModelError, Result};
 use crate::{
-    Current, Digest, Drive, Dynamics, End, Iaf, Intervals, Model, Network, Noise, NoiseProcess, Population,
-    Projection, PscShape, Rule, Span, SpikeTrains, Step, View,
+    Current, Digest, Drive, Dynamics, End, EquationModel, Iaf, Intervals, Model, Network, Noise,
+    NoiseProcess, Population, Projection, PscShape, Receptor, Rule, Span, SpikeTrains, Step, View,
 };
 
 impl Model {
@@ -88,6 +90,10 @@ fn facts(model: &Model) -> Result<Vec<Vec<Fact>>> {
         wiring.circuit("allow_multapses", projection.allow_multapses);
         wiring.circuit("weight", projection.weight);
         wiring.circuit("delay", projection.delay_ms);
+        let receptors = pairs
+            .iter()
+            .filter_map(|it| receptor_name(&network.populations[it.target].dynamics, it.receptor));
+        wiring.circuit("receptor", joined(receptors.map(str::to_owned), ", "));
     }
 
     let populations = network.populations.iter().enumerate().map(|(index, population)| {
@@ -123,14 +129,21 @@ impl Section {
         self.circuit("size", population.neurons.len());
         let part = population.recorded_part.as_ref();
         self.experiment("record.spikes", part.map_or(population.record_spikes.to_string(), View::to_string));
-        let trace = population.trace.iter().map(|trace| {
+        let traces = population.traces.iter().map(|trace| {
             let local = trace.neurons.iter().map(|neuron| u64::from(neuron - population.neurons.start));
             let (count, interval_ms) = (trace.neurons.len(), network.time_ms(trace.interval_steps));
-            format!("{count} neurons (digest {}) every {interval_ms} ms", digest(local))
+            format!("{} of {count} neurons (digest {}) every {interval_ms} ms", trace.variable, digest(local))
         });
-        self.experiment("record.V_m", joined(trace, ""));
+        self.experiment("record", joined(traces, " and "));
         match &population.dynamics {
-            Dynamics::Iaf(iaf) => self.iaf(iaf, network),
+            Dynamics::Iaf(iaf) => {
+                self.iaf(iaf);
+                self.stimulus(&population.dynamics, &iaf.drives, &iaf.currents, network);
+            }
+            Dynamics::Equations(model) => {
+                self.equations(model);
+                self.stimulus(&population.dynamics, &model.drives, &model.currents, network);
+            }
             Dynamics::PoissonSource(rates) => {
                 self.circuit("model", "poisson_source");
                 self.experiment("params.rate", spans_text(rates, "Hz", network));
@@ -160,8 +173,8 @@ impl Section {
         }
     }
 
-    fn iaf(&mut self, iaf: &Iaf, network: &Network) {
-        let Iaf { shape, params, initial_v_m_mv, drives, currents } = iaf;
+    fn iaf(&mut self, iaf: &Iaf) {
+        let Iaf { shape, params, initial_v_m_mv, .. } = iaf;
         let model = match shape {
             PscShape::Exp => "iaf_psc_exp",
             PscShape::Alpha => "iaf_psc_alpha",
@@ -180,14 +193,57 @@ impl Section {
         self.circuit("params.V_min", &params.v_min_mv);
         self.experiment("params.I_e", &params.i_e_pa);
         self.experiment("initial.V_m", initial_v_m_mv);
-        self.stimulus(drives, currents, network);
     }
 
-    fn stimulus(&mut self, drives: &[Drive], currents: &[Current], network: &Network) {
+    fn equations(&mut self, model: &EquationModel) {
+        let Definition {
+            equations,
+            method,
+            tolerance,
+            slope_tolerance,
+            receptors,
+            update,
+            threshold,
+            reset,
+            reset_within_step,
+            refractory,
+            initial,
+            requires: _,
+        } = &model.definition;
+        self.circuit("model", &model.name);
+        let receptors = receptors.iter().map(|(name, text)| format!("{name}: {text}"));
+        let texts = [
+            ("equations", equations),
+            ("tolerance", tolerance),
+            ("slope_tolerance", slope_tolerance),
+            ("receptors", &joined(receptors, "\n")),
+            ("update", update),
+            ("threshold", threshold),
+            ("reset", reset),
+            ("refractory", refractory),
+        ];
+        for (key, text) in texts {
+            self.circuit(&format!("model.{key}"), without_layout(text));
+        }
+        self.circuit("model.method", format_args!("{method:?}"));
+        self.circuit("model.reset_within_step", reset_within_step);
+        self.experiment("model.initial", without_layout(initial));
+        self.circuit("params", joined(model.params.iter().map(|(name, _)| name.clone()), ", "));
+        for (name, value) in &model.params {
+            let aspect = if name == "I_e" { Aspect::Experiment } else { Aspect::Circuit };
+            self.add(aspect, &format!("params.{name}"), value);
+        }
+        for (name, value) in model.compiled.variables.iter().zip(&model.initial) {
+            self.experiment(&format!("initial.{name}"), joined(value.iter().map(ToString::to_string), ""));
+        }
+    }
+
+    fn stimulus(&mut self, dynamics: &Dynamics, drives: &[Drive], currents: &[Current], network: &Network) {
         let whose =
             |neurons: &Option<View>| neurons.as_ref().map_or(String::new(), |view| format!(" for {view}"));
-        let drives = drives.iter().map(|Drive { neurons, rate_hz, weight, .. }| {
-            format!("{} with weight {weight}{}", spans_text(rate_hz, "Hz", network), whose(neurons))
+        let drives = drives.iter().map(|Drive { neurons, rate_hz, weight, receptor }| {
+            let at = receptor_name(dynamics, *receptor).map_or(String::new(), |name| format!(" at {name}"));
+            format!("{} with weight {weight}{at}{}", spans_text(rate_hz, "Hz", network), whose(neurons))
         });
         self.experiment("poisson", joined(drives, " and "));
         let currents = currents.iter().map(|Current { neurons, amplitude_pa, noise }| {
@@ -207,6 +263,26 @@ fn end_text(pairs: &[Projection], network: &Network, end: impl Fn(&Projection) -
         },
     );
     joined(members, "+")
+}
+
+/// `None` where it follows from the weight.
+fn receptor_name(target: &Dynamics, receptor: Receptor) -> Option<&str> {
+    match (target, receptor) {
+        (Dynamics::Equations(model), Receptor::Index(index))
+            if model.compiled.receptors != EquationModel::SIGNED_RECEPTORS =>
+        {
+            Some(&model.compiled.receptors[index])
+        }
+        _ => None,
+    }
+}
+
+/// A text of a neuron model without its comments, spaces and empty lines, in quotes.
+fn without_layout(text: &str) -> String {
+    let lines = text
+        .lines()
+        .map(|line| line.split('#').next().unwrap_or(line).split_whitespace().collect::<String>());
+    format!("{:?}", lines.filter(|line| !line.is_empty()).collect::<Vec<_>>().join(";"))
 }
 
 fn rule_text(rule: &Rule, list_digest: impl Display) -> String {

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::path::PathBuf;
 
+use ranvier_equations::misspelt_name;
 use serde::Serialize;
 
 pub(crate) type Result<T, E = ModelError> = std::result::Result<T, E>;
@@ -89,19 +90,6 @@ impl ModelError {
         self.place.file = file;
         self
     }
-}
-
-/// The candidate that `name` is most likely a misspelling of; the first, if there is a tie.
-fn misspelt_name<'a>(name: &str, candidates: &[&'a str]) -> Option<&'a str> {
-    /// At most two letters in five may be wrong.
-    const LEAST_LIKENESS: f64 = 0.6;
-    let scored = candidates.iter().map(|&candidate| (likeness(name, candidate), candidate));
-    let close = scored.filter(|(likeness, _)| *likeness >= LEAST_LIKENESS);
-    close.min_by(|a, b| b.0.total_cmp(&a.0)).map(|(_, candidate)| candidate)
-}
-
-fn likeness(a: &str, b: &str) -> f64 {
-    strsim::normalized_damerau_levenshtein(&a.to_lowercase(), &b.to_lowercase())
 }
 
 impl fmt::Display for Key {

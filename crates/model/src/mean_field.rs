@@ -11,6 +11,8 @@ const HORIZON_MS: f64 = 2000.0;
 /// Currents and drives are averaged only over the time that it takes to count the true rates. Neurons are far from
 /// linear, so the mean of a longer protocol gives rates that they never have.
 const STIMULUS_HORIZON_MS: f64 = 200.0;
+/// The theory holds for none but the `iaf_psc` models, so the others are taken to fire at this rate.
+const ASSUMED_HZ: f64 = 10.0;
 /// Few, because a model can have ten thousand projections.
 const WEIGHT_QUANTILES: u32 = 12;
 const ITERATIONS: u32 = 600;
@@ -29,6 +31,7 @@ pub fn stationary_rates_hz(network: &Network) -> Vec<f64> {
     for (index, population) in network.populations.iter().enumerate() {
         match &population.dynamics {
             Dynamics::Iaf(iaf) => cells.push(Cell::new(network, index, iaf, stimulus_horizon)),
+            Dynamics::Equations(_) => rates_hz[index] = ASSUMED_HZ.min(max_hz),
             Dynamics::PoissonSource(spans) => rates_hz[index] = horizon.mean_hz(spans).min(max_hz),
             Dynamics::RenewalSource(process) => {
                 rates_hz[index] = horizon.mean_hz(&process.rate_hz).min(max_hz)

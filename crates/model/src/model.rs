@@ -7,7 +7,7 @@ use serde_json::Value as Json;
 
 use crate::error::{ErrorKind, ModelError, Result};
 use crate::node::Node;
-use crate::{Network, NeuronId, check, list, syntax};
+use crate::{Network, check, list, syntax};
 
 /// The contents of a model file (see `docs/model-format.md`), right or wrong until [`Model::check`] is called.
 ///
@@ -91,11 +91,9 @@ impl Model {
         check::network(Node::root(&self.tree)).map_err(|error| error.in_file(self.file.clone()))
     }
 
-    /// The neurons whose voltage is recorded, in ascending order. Only the populations are checked for this.
-    pub fn traced_neurons(&self) -> Result<Vec<NeuronId>> {
-        let (network, _) = check::unconnected(Node::root(&self.tree))?;
-        let traces = network.populations.into_iter().filter_map(|population| population.trace);
-        Ok(traces.flat_map(|trace| trace.neurons).collect())
+    /// The network without its projections, which takes far less time to check. It tells what is recorded.
+    pub fn check_populations(&self) -> Result<Network> {
+        Ok(check::unconnected(Node::root(&self.tree))?.0)
     }
 }
 

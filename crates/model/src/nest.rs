@@ -18,7 +18,8 @@ const fn advice(names: &'static str, problem: &'static str, fix: &'static str) -
     Advice { names, problem, fix }
 }
 
-const OUR_NEURONS: &str = "the neuron models are iaf_psc_exp, iaf_psc_alpha and iaf_psc_delta";
+const OUR_NEURONS: &str =
+    "write its equations under \"neuron_models\", or choose one from docs/neuron-models.md";
 
 const MODELS: &[Advice] = &[
     advice(
@@ -55,40 +56,40 @@ const MODELS: &[Advice] = &[
         "give the population record.V_m (record_V_m= in Python)",
     ),
     advice(
-        "parrot_neuron*",
-        "repeats its input, which no model does here",
-        "use a poisson_source or a spike_source",
-    ),
-    advice("*_cond_* *_cond", "has conductance-based synapses, which Ranvier does not have", OUR_NEURONS),
-    advice(
-        "iaf_psc_exp_* iaf_psc_alpha_* iaf_psc_delta_* iaf_bw_* iaf_ch* iaf_tum_* aeif_* eprop_* gif_* glif_* hh_* \
-         *mat2_* pp_* ht_neuron izhikevich",
+        "iaf_psc_exp_* iaf_psc_alpha_* iaf_psc_delta_* iaf_cond_beta iaf_cond_exp_* iaf_cond_alpha_* iaf_bw_* iaf_ch* \
+         iaf_tum_* aeif_psc_alpha aeif_psc_delta* aeif_cond_alpha_* eprop_* gif_cond_* gif_pop_* gif_psc_exp_* glif_cond \
+         glif_psc_* hh_cond_beta_* hh_psc_alpha_* *mat2_* pp_* ht_neuron parrot_neuron_*",
         "is a neuron model of NEST that Ranvier does not have",
         OUR_NEURONS,
     ),
 ];
 
-const NEURON_PARAMS: &[Advice] = &[
-    advice("V_m", "is a state, not a parameter", "give its first value as initial.V_m (V_m= in Python)"),
+/// What NEST gives every neuron model.
+const COMMON_PARAMS: &[Advice] = &[
     advice(
         "tau_minus* tau_Ca beta_Ca Ca post_trace",
         "serves plasticity, and synapses here are static",
         "remove it",
     ),
-    advice("g_L", "is a parameter of NEST's conductance-based models", "give tau_m, which is C_m / g_L"),
-    advice("E_ex E_in E_rev", "is a reversal potential, and synapses here are current-based", "remove it"),
+    advice("t_spike", "is the time of the last spike, which cannot be set", "remove it"),
+];
+
+/// What is wrong for the `iaf_psc` models.
+const NEURON_PARAMS: &[Advice] = &[
+    advice("V_m", "is a state, not a parameter", "give its first value as initial.V_m (V_m= in Python)"),
+    advice("g_L", "is a parameter of conductance-based models", "give tau_m, which is C_m / g_L"),
+    advice(
+        "E_ex E_in E_rev",
+        "is a reversal potential, and this model has currents",
+        "remove it, or use iaf_cond_exp",
+    ),
     advice("I_syn_ex I_syn_in", "is a synaptic current, which always starts at 0", "remove it"),
     advice(
         "rho delta",
         "sets the escape noise of NEST's iaf_psc_exp, and thresholds here are sharp",
         "remove it",
     ),
-    advice(
-        "V_peak Delta_T tau_w a b w",
-        "belongs to NEST's adaptive models, which Ranvier does not have",
-        "remove it",
-    ),
-    advice("t_spike", "is the time of the last spike, which cannot be set", "remove it"),
+    advice("V_peak Delta_T tau_w a b w", "belongs to the adaptive models", "remove it, or use aeif_psc_exp"),
 ];
 
 const SOURCE_PARAMS: &[Advice] = &[
@@ -130,7 +131,7 @@ const PROJECTION_KEYS: &[Advice] = &[
         "write it as in \"rule\": {\"fixed_indegree\": 100}",
     ),
     advice("synapse_model", "has no use, since all synapses are static", "remove it"),
-    advice("receptor_type", "has no use, since the sign of the weight chooses the receptor", "remove it"),
+    advice("receptor_type", "is the name in NEST", "give \"receptor\""),
     advice("autapses multapses", "is the name in NEST 2", "give \"allow_autapses\" or \"allow_multapses\""),
 ];
 
@@ -154,11 +155,16 @@ pub(crate) fn explain_key(path: &[&str], key: &str) -> Option<ModelError> {
     match path {
         [] => explain(TOP_KEYS, key),
         ["populations"] | ["populations", "params"] => {
-            explain(NEURON_PARAMS, key).or_else(|| explain(SOURCE_PARAMS, key))
+            [COMMON_PARAMS, NEURON_PARAMS, SOURCE_PARAMS].iter().find_map(|table| explain(table, key))
         }
         ["projections"] => explain(PROJECTION_KEYS, key),
         _ => None,
     }
+}
+
+/// The error for a parameter of a model made of equations, if it is one that NEST gives every model.
+pub(crate) fn explain_common_parameter(key: &str) -> Option<ModelError> {
+    explain(COMMON_PARAMS, key)
 }
 
 /// The first entry that matches wins.

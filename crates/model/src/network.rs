@@ -1,5 +1,6 @@
 //! A model that has passed its checks: names resolved, defaults filled in, times put on the grid.
 
+use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 use std::path::PathBuf;
 
@@ -7,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::rule::Candidates;
 use crate::{
-    Current, Digest, Drive, End, Ends, NeuronId, NeuronValue, Overlap, RenewalProcess, Rule, Span,
+    Current, Digest, Drive, End, Ends, EquationModel, NeuronId, NeuronValue, Overlap, RenewalProcess, Rule, Span,
     SpikeTrains, Step, Value, View,
 };
 
@@ -39,13 +40,17 @@ pub struct Population {
     pub record_spikes: bool,
     /// Whose, unless they are those of all.
     pub recorded_part: Option<View>,
-    /// Whose voltage is kept.
-    pub trace: Option<Trace>,
+    /// Which variables are kept, in the order of their names.
+    pub traces: Vec<Trace>,
 }
 
-/// The neurons of a population whose membrane potential is recorded.
+/// A variable, and the neurons of one population of which it is recorded.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Trace {
+    /// Such as `V_m`.
+    pub variable: String,
+    /// Such as `mV`. Empty for a pure number.
+    pub unit: String,
     /// Network-wide numbers, ascending.
     pub neurons: Vec<NeuronId>,
     /// A sample is taken at every multiple of this.
@@ -57,6 +62,8 @@ pub struct Trace {
 pub enum Dynamics {
     /// Leaky integrate-and-fire neurons.
     Iaf(Box<Iaf>),
+    /// Neurons that follow equations.
+    Equations(Box<EquationModel>),
     /// Each neuron fires in a step with probability `rate * dt`.
     PoissonSource(Vec<Span>),
     /// Each neuron fires at random intervals.
@@ -136,7 +143,7 @@ pub struct Projection {
     pub number: usize,
     /// An index into [`Network::populations`].
     pub source: usize,
-    /// The same. Its dynamics are [`Dynamics::Iaf`].
+    /// The same. It has receptors.
     pub target: usize,
     /// Which of their neurons it joins, unless that is all of them and no others. [`Network::ends`] has both cases.
     pub parts: Option<Box<Ends>>,
@@ -146,7 +153,7 @@ pub struct Projection {
     pub allow_autapses: bool,
     /// Whether the `Fixed*` rules may connect a pair twice. True for the other rules.
     pub allow_multapses: bool,
-    /// In pA, or mV onto delta neurons. For a list's column: uniform between its extremes.
+    /// In the unit of the target's model. For a list's column: uniform between its extremes.
     pub weight: Value,
     /// Rounds to between 1 and [`MAX_DELAY_STEPS`] steps. For a list's column: uniform between its extremes.
     pub delay_ms: Value,
@@ -164,6 +171,15 @@ pub enum Receptor {
 }
 
 impl Receptor {
+    /// Receptor 0 for positive weights and 1 for negative ones, where all lie between these extremes.
+    pub(crate) fn by_sign(extremes: (f64, f64)) -> Self {
+        match extremes {
+            (least, _) if least >= 0.0 => Self::Index(0),
+            (_, most) if most <= 0.0 => Self::Index(1),
+            _ => Self::BySign,
+        }
+    }
+
     /// The number of the receptor for one weight.
     #[inline]
     pub fn index(self, is_negative: bool) -> usize {
@@ -208,7 +224,7 @@ pub struct Synapse {
     pub source: NeuronId,
     /// The postsynaptic neuron.
     pub target: NeuronId,
-    /// In pA, or mV onto delta neurons.
+    /// In the unit of the target's model.
     pub weight: f64,
     /// At least 1.
     pub delay_steps: Step,
@@ -232,6 +248,15 @@ impl Network {
             (index, all.neurons.start.max(neurons.start)..all.neurons.end.min(neurons.end))
         })
         .take_while(|(_, piece)| !piece.is_empty())
+    }
+
+    /// The names of the recorded variables. Engines and stores know each by its place in this list, where `V_m` comes
+    /// first even if it is not recorded.
+    pub fn recorded_variables(&self) -> Vec<&str> {
+        let traces = self.populations.iter().flat_map(|population| &population.traces);
+        let others: BTreeSet<_> =
+            traces.map(|trace| &*trace.variable).filter(|name| *name != "V_m").collect();
+        ["V_m"].into_iter().chain(others).collect()
     }
 
     /// The neurons that a projection joins.
@@ -300,10 +325,24 @@ impl Iaf {
 
     /// Where weights with these extremes go. As in NEST, the sign of each weight decides.
     pub fn receptor_for(&self, extremes: (f64, f64)) -> Receptor {
-        match extremes {
-            (least, _) if least >= 0.0 || self.receptors() == 1 => Receptor::Index(0),
-            (_, most) if most <= 0.0 => Receptor::Index(1),
-            _ => Receptor::BySign,
+        if self.receptors() == 1 { Receptor::Index(0) } else { Receptor::by_sign(extremes) }
+    }
+}
+
+impl Dynamics {
+    /// Whether they fire by themselves, whatever the network does.
+    pub fn is_source(&self) -> bool {
+        !matches!(self, Self::Iaf(_) | Self::Equations(_))
+    }
+
+    /// The name and the unit of each quantity that can be recorded.
+    pub fn recordables(&self) -> Vec<(&str, &str)> {
+        match self {
+            Self::Iaf(_) => vec![("V_m", "mV")],
+            Self::Equations(model) => {
+                model.compiled.recordables.iter().map(|it| (&*it.name, &*it.unit)).collect()
+            }
+            _ => Vec::new(),
         }
     }
 }
@@ -311,7 +350,16 @@ impl Iaf {
 impl Population {
     /// How many inputs each neuron sums apart from each other. A source has none.
     pub fn receptors(&self) -> usize {
-        if let Dynamics::Iaf(iaf) = &self.dynamics { iaf.receptors() } else { 0 }
+        match &self.dynamics {
+            Dynamics::Iaf(iaf) => iaf.receptors(),
+            Dynamics::Equations(model) => model.compiled.receptors.len(),
+            _ => 0,
+        }
+    }
+
+    /// What is recorded of this `variable`, if anything.
+    pub fn trace(&self, variable: &str) -> Option<&Trace> {
+        self.traces.iter().find(|trace| trace.variable == variable)
     }
 
     /// The most spikes that one of its neurons can fire in one step.

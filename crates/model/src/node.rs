@@ -20,6 +20,11 @@ impl<'a> Node<'a> {
         Self { root, json: root }
     }
 
+    /// The whole model that this is a part of.
+    pub fn top(self) -> Self {
+        Self::root(self.root)
+    }
+
     /// Puts this place on an error.
     pub fn blame(self, error: ModelError) -> ModelError {
         let path = path_to(self.json, self.root).unwrap_or_default();
@@ -78,7 +83,7 @@ impl<'a> Node<'a> {
         Ok((self.one_of(what, kind, kinds)?, Self { json, ..self }))
     }
 
-    pub fn one_of(self, what: &str, name: &'a str, valid: Keys) -> Result<&'a str> {
+    pub fn one_of(self, what: &str, name: &'a str, valid: &[&str]) -> Result<&'a str> {
         if valid.contains(&name) {
             return Ok(name);
         }
@@ -114,6 +119,13 @@ impl<'a> Node<'a> {
     /// Reads every item of the list at `key`. A list that is left out is empty.
     pub fn each_of<T>(self, key: &str, read: impl FnMut(Self) -> Result<T>) -> Result<Vec<T>> {
         Ok(self.optional(key, |list| list.each(read))?.unwrap_or_default())
+    }
+
+    /// The keys and the values of the table at `key`, whatever they are. A table that is left out is empty.
+    pub fn entries_of(self, key: &str) -> Result<Vec<(&'a str, Self)>> {
+        let Some(node) = self.get(key) else { return Ok(Vec::new()) };
+        let Json::Object(table) = node.json else { return node.expected("a table") };
+        Ok(table.iter().map(|(key, json)| (key.as_str(), Self { json, ..self })).collect())
     }
 
     pub fn text(self) -> Result<&'a str> {

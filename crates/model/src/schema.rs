@@ -5,11 +5,28 @@ use crate::nest;
 
 pub(crate) type Keys = &'static [&'static str];
 
-pub(crate) const MODEL: Keys = &["name", "dt", "populations", "projections", "rate_limit"];
+pub(crate) const MODEL: Keys = &["name", "dt", "neuron_models", "populations", "projections", "rate_limit"];
+pub(crate) const NEURON_MODEL: Keys = &[
+    "equations",
+    "params",
+    "method",
+    "tolerance",
+    "slope_tolerance",
+    "receptors",
+    "weights",
+    "update",
+    "threshold",
+    "reset",
+    "reset_within_step",
+    "refractory",
+    "initial",
+    "requires",
+];
+pub(crate) const WEIGHTS: Keys = &["min", "max"];
 pub(crate) const NEURONS: Keys =
     &["name", "size", "model", "params", "record", "initial", "poisson", "currents"];
 pub(crate) const INITIAL: Keys = &["V_m"];
-pub(crate) const DRIVE: Keys = &["rate", "weight", "start", "stop", "neurons"];
+pub(crate) const DRIVE: Keys = &["rate", "weight", "receptor", "start", "stop", "neurons"];
 pub(crate) const SCHEDULE: Keys = &["times", "values", "interval"];
 pub(crate) const SINE: Keys = &["offset", "amplitude", "frequency", "phase"];
 pub(crate) const CURRENT: Keys = &["amplitude", "noise", "start", "stop", "neurons"];
@@ -22,7 +39,7 @@ pub(crate) const SLICE: Keys = &["start", "stop", "step"];
 pub(crate) const RECORD: Keys = &["spikes", "V_m"];
 pub(crate) const TRACE: Keys = &["neurons", "interval"];
 pub(crate) const PROJECTION: Keys =
-    &["source", "target", "rule", "weight", "delay", "allow_autapses", "allow_multapses"];
+    &["source", "target", "rule", "weight", "delay", "receptor", "allow_autapses", "allow_multapses"];
 
 pub(crate) const DISTRIBUTIONS: Keys = &["uniform", "normal", "lognormal", "exponential", "gamma"];
 pub(crate) const WAVEFORMS: Keys = &["sine", "uniform", "normal", "lognormal", "exponential", "gamma"];
@@ -49,6 +66,7 @@ pub(crate) const RULES: Keys = &[
     "list",
 ];
 
+/// Those that are written in Rust. The others are made of equations, and know their own keys.
 pub(crate) const POPULATION_MODELS: Keys = &[
     "iaf_psc_exp",
     "iaf_psc_alpha",
@@ -90,7 +108,9 @@ pub(crate) fn keys_at(path: &[&str], model: &str) -> Keys {
         ["populations", "currents"] => CURRENT,
         ["populations", "record"] if is_source => &["spikes"],
         ["populations", "record"] => RECORD,
-        ["populations", "record", "V_m"] => TRACE,
+        ["populations", "record", _] => TRACE,
+        ["neuron_models", _] => NEURON_MODEL,
+        ["neuron_models", _, "weights"] => WEIGHTS,
         ["projections"] => PROJECTION,
         ["projections", "source" | "target"] => PART,
         [.., "sine"] => SINE,

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use numpy::{IntoPyArray, PyArray1};
 use pyo3::prelude::*;
 use pythonize::pythonize;
-use ranvier_model::{Model, NeuronId, Sample, Spike, Step};
+use ranvier_model::{Model, Network, NeuronId, Sample, Spike, Step};
 use ranvier_run::{Results, Status};
-use ranvier_store::{Commit, Event, History, LogSummary, Query, Store};
+use ranvier_store::{Commit, Event, History, LogSummary, Query, Reader, Store};
 use serde::Serialize;
 use tokio::sync::Mutex;
 
@@ -62,8 +62,15 @@ impl Log {
         self.summary(py).genesis().model.to_string()
     }
 
-    fn traced(&self, py: Python) -> Result<Vec<NeuronId>> {
-        Ok(Model::from_tree(self.summary(py).genesis().model.clone())?.traced_neurons()?)
+    /// The variable, the unit and the neurons of each trace.
+    fn traces(&self, py: Python) -> Result<Vec<(String, String, Vec<NeuronId>)>> {
+        let traces = self.populations(py)?.populations.into_iter().flat_map(|population| population.traces);
+        Ok(traces.map(|trace| (trace.variable, trace.unit, trace.neurons)).collect())
+    }
+
+    /// In the order of their numbers.
+    fn recorded_variables(&self, py: Python) -> Result<Vec<String>> {
+        Ok(self.populations(py)?.recorded_variables().into_iter().map(str::to_owned).collect())
     }
 
     fn results<'py>(&self, py: Python<'py>) -> Result<Bound<'py, PyAny>> {
@@ -104,27 +111,44 @@ impl Log {
         neurons: Neurons,
     ) -> Result<(Column<'py, Step>, Column<'py, NeuronId>)> {
         let mut columns = (Vec::new(), Vec::new());
-        self.read(py, after, through, neurons, |it: Spike| columns.extend([(it.step, it.neuron)]))?;
+        self.read(
+            py,
+            after,
+            through,
+            neurons,
+            |all| all,
+            |it: Spike| columns.extend([(it.step, it.neuron)]),
+        )?;
         Ok((column(py, columns.0), column(py, columns.1)))
     }
 
-    /// The same for voltage samples, with their values.
+    /// The same for the samples of the recorded variable with this number, with their values.
     fn samples<'py>(
         &self,
         py: Python<'py>,
         after: Step,
         through: Step,
         neurons: Neurons,
+        variable: usize,
     ) -> Result<(Column<'py, Step>, Column<'py, NeuronId>, Column<'py, f64>)> {
         let mut columns = (Vec::new(), Vec::new(), Vec::new());
-        self.read(py, after, through, neurons, |it: Sample| {
-            columns.extend([(it.step, it.neuron, it.v_m_mv)])
-        })?;
+        self.read(
+            py,
+            after,
+            through,
+            neurons,
+            |all| all.of_variable(variable),
+            |it: Sample| columns.extend([(it.step, it.neuron, it.value)]),
+        )?;
         Ok((column(py, columns.0), column(py, columns.1), column(py, columns.2)))
     }
 }
 
 impl Log {
+    fn populations(&self, py: Python) -> Result<Network> {
+        Ok(Model::from_tree(self.summary(py).genesis().model.clone())?.check_populations()?)
+    }
+
     fn summary(&self, py: Python) -> LogSummary {
         // Whoever holds the lock may need the interpreter before it lets go.
         py.detach(|| self.summary.blocking_lock().clone())
@@ -147,6 +171,7 @@ impl Log {
         after: Step,
         through: Step,
         neurons: Neurons,
+        choose: impl FnOnce(Reader<E>) -> Reader<E> + Send,
         mut keep: impl FnMut(E) + Send,
     ) -> Result<()> {
         let neurons = Some(neurons.into_iter().map(|(start, end)| start..end).collect());
@@ -154,7 +179,7 @@ impl Log {
         let log = self.summary(py);
         wait(py, async || {
             let windows = self.windows.lock().await.clone();
-            let mut reader = Store::open(&self.location)?.read(log, &query).with_commits(&windows);
+            let mut reader = choose(Store::open(&self.location)?.read(log, &query)).with_commits(&windows);
             while let Some(batch) = reader.next_batch().await? {
                 batch.events.into_iter().for_each(&mut keep);
                 // Decoding never waits, and so would never see a signal.

@@ -104,7 +104,7 @@ fn by_routes(
             continue;
         }
         spikes.clear();
-        engine.advance(until, &mut spikes);
+        engine.advance(until, &mut spikes).unwrap();
         exchange.publish(until, &spikes);
         transmit(&mut exchange, links)?;
         (fired, wait) = (fired + spikes.partition_point(|spike| spike.step <= steps) as u64, Duration::ZERO);
@@ -129,7 +129,7 @@ fn in_turn(
     let (mut slots, mut own, mut fired) = (Slots::default(), Vec::new(), 0);
     while engine.step() < steps {
         own.clear();
-        engine.advance((engine.step() + period).min(steps), &mut own);
+        engine.advance((engine.step() + period).min(steps), &mut own).unwrap();
         fired += own.len() as u64;
         if counted {
             engine.receive(&by_counts(group, &own));
@@ -151,7 +151,7 @@ fn overlapped(engine: &mut CpuEngine, group: &SimpleCommunicator, steps: Step, p
         slots.fill(group, &last);
         mpi::request::scope(|scope| {
             let gather = group.immediate_all_gather_into(scope, &slots.mine[..], &mut slots.all[..]);
-            engine.advance((engine.step() + period).min(steps), &mut own);
+            engine.advance((engine.step() + period).min(steps), &mut own).unwrap();
             gather.wait();
         });
         engine.receive(&slots.empty(group, &last));

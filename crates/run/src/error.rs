@@ -2,7 +2,7 @@
 
 use std::io;
 
-use ranvier_engine::BuildError;
+use ranvier_engine::{BuildError, NeuronFault};
 use ranvier_model::ModelError;
 use ranvier_store::StoreError;
 
@@ -18,6 +18,9 @@ pub enum Error {
     /// The network cannot be built.
     #[error(transparent)]
     Build(#[from] BuildError),
+    /// A neuron's equations cannot be followed.
+    #[error(transparent)]
+    Neuron(#[from] NeuronFault),
     /// The store cannot be used.
     #[error(transparent)]
     Store(#[from] StoreError),

@@ -57,7 +57,7 @@ pub async fn repair(store: &Store, verdict: &Verdict, mut on_window: impl FnMut(
     let mut recorder = Recorder::new(&network, tail);
     let mut latest = history.clone();
     for end in history.commits().iter().map(|commit| commit.end()).take_while(|&end| end <= last_damaged) {
-        engine.advance(end, &mut recorder.spikes);
+        engine.advance(end, &mut recorder.spikes)?;
         let window = recorder.cut(&mut engine);
         if damage.iter().any(|damage| damage.end == end) {
             store.repair(&mut latest, end, &window.encode(&network)).await?;

@@ -12,13 +12,11 @@ const DEFAULT_WINDOW_MS: f64 = 100.0;
 const SMALL_NETWORK_WINDOW_MS: f64 = 500.0;
 /// In synapses, with each neuron counted as a thousand.
 const SMALL_NETWORK: f64 = 1e9;
-/// What the default falls back on, in turn, while a window's voltage samples would take too much memory.
+/// What the default falls back on, in turn, while a window's samples would take too much memory.
 const SHORTER_WINDOWS_MS: [f64; 8] = [200.0, 100.0, 50.0, 20.0, 10.0, 5.0, 2.0, 1.0];
-/// The share of a machine's memory that the default window lets voltage samples take.
+/// The share of a machine's memory that the default window lets samples take.
 const SAMPLES_SHARE: f64 = 0.25;
 
-/// About the saved state of one neuron.
-const STATE_BYTES: f64 = 24.0;
 /// A rank holds a window's states as they were saved, as a message to its machine, and in the socket's buffer.
 const STATE_COPIES_IN_RANK: f64 = 3.0;
 /// A rank fills one window with spikes while it groups, sorts and encodes those of the last.
@@ -66,7 +64,7 @@ impl WindowMemory {
         let (mut state_bytes, mut spike_bytes, mut sample_bytes) = (0.0, 0.0, 0.0);
         for (population, neurons) in owned.iter().flat_map(|range| network.pieces(range.clone())) {
             let count = neurons.len() as f64;
-            state_bytes += count * STATE_BYTES;
+            state_bytes += count * ranvier_engine::state_bytes(&network.populations[population]) as f64;
             spike_bytes += count * rates_hz[population] * spikes_s * size_of::<Spike>() as f64;
             sample_bytes += sample_bytes_a_step(network, &neurons) * f64::from(window_steps);
         }
@@ -83,13 +81,14 @@ impl WindowMemory {
     }
 }
 
-/// The voltage samples that `neurons` give in a step, on average.
+/// The samples that `neurons` give in a step, on average.
 fn sample_bytes_a_step(network: &Network, neurons: &Range<NeuronId>) -> f64 {
-    let samples = network.pieces(neurons.clone()).filter_map(|(population, _)| {
-        let trace = network.populations[population].trace.as_ref()?;
+    let traces =
+        network.pieces(neurons.clone()).flat_map(|(population, _)| &network.populations[population].traces);
+    let samples = traces.map(|trace| {
         let traced_before = |end| trace.neurons.partition_point(|&neuron| neuron < end);
         let traced = traced_before(neurons.end) - traced_before(neurons.start);
-        Some(traced as f64 / f64::from(trace.interval_steps))
+        traced as f64 / f64::from(trace.interval_steps)
     });
     samples.sum::<f64>() * size_of::<Sample>() as f64
 }

@@ -21,7 +21,7 @@ fn network() -> Network {
         dynamics: Dynamics::PoissonSource(Vec::new()),
         record_spikes: true,
         recorded_part: None,
-        trace: None,
+        traces: Vec::new(),
     };
     let populations = (0..256).map(population).collect();
     Network { name: "noise".into(), dt_ms: 0.1, populations, projections: Vec::new(), rate_limit_hz: None }

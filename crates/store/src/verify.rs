@@ -1,7 +1,7 @@
 //! Reading everything that the log names, and holding it against what the log says.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use ranvier_model::{NeuronId, Sample, Spike, Step};
+use ranvier_model::{Digest, NeuronId, Sample, Spike, Step};
 use serde::Serialize;
 
 use crate::layout::{SPIKES, STATE, checkpoint_key, list_key, window_glob};
@@ -139,12 +139,12 @@ impl Store {
             Kind::Spikes => all_events(section, |spike: Spike| {
                 let population =
                     genesis.populations.partition_point(|roster| roster.neurons.end <= spike.neuron);
-                let digest = spike.digest();
+                let digest = Digest::of_spikes([&spike]);
                 (found.digest, found.kept_digest) = (found.digest + digest, found.kept_digest + digest);
                 found.counts.get_mut(population).map(|count| *count += 1).is_some() && in_window(spike.step)
             }),
-            Kind::Samples => all_events(section, |sample: Sample| {
-                found.kept_digest = found.kept_digest + sample.digest();
+            kind @ (Kind::Samples | Kind::SamplesOf(_)) => all_events(section, |sample: Sample| {
+                found.kept_digest = found.kept_digest + kind.digest(&sample);
                 in_window(sample.step)
             }),
             Kind::States => false,
@@ -170,7 +170,7 @@ impl Store {
         let inspect = |section: Section| match section.header.kind {
             Kind::States => section.into_states().map(|states| held.push(states.neurons)).is_some(),
             Kind::Spikes => all_events(section, |spike: Spike| spike.step <= parts.end),
-            Kind::Samples => false,
+            Kind::Samples | Kind::SamplesOf(_) => false,
         };
         let mut damage = self.inspect_parts(parts, content, inspect).await?;
         held.sort_by_key(|neurons| neurons.start);
@@ -190,7 +190,7 @@ impl Store {
         content: Content,
         mut is_sound: impl FnMut(Section) -> bool,
     ) -> Result<Vec<Damage>> {
-        let everything = Selection::all(&[Kind::Spikes, Kind::Samples, Kind::States]);
+        let everything = Selection::everything();
         let folder = if content == Content::Spikes { SPIKES } else { STATE };
         let mut damage = Vec::new();
         for (key, part) in parts.files(folder).collect::<Vec<_>>() {

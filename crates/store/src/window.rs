@@ -5,7 +5,7 @@ use ranvier_model::{Digest, Network, NeuronStates, Population, Sample, Spike, St
 use serde::{Deserialize, Serialize};
 
 use crate::layout::{SPIKES, STATE, part_key};
-use crate::part::{Event, Section};
+use crate::part::{Event, Kind, Section};
 use crate::{Activity, Author, Result, Share, Store};
 
 /// The most state in one section, and so the most that a resuming machine fetches in vain at a border.
@@ -22,8 +22,8 @@ const STRAY_SPIKES: usize = 12;
 pub struct RankWindow {
     /// The spikes of all its neurons. All are counted and digested; only recorded ones are kept.
     pub spikes: Vec<Spike>,
-    /// Its voltage samples.
-    pub samples: Vec<Sample>,
+    /// Its samples of each of [`Network::recorded_variables`].
+    pub samples: Vec<Vec<Sample>>,
     /// All its neurons' states at the window's end.
     pub states: Vec<NeuronStates>,
     /// Its spikes that may still be on their way at the window's end.
@@ -59,8 +59,12 @@ impl RankWindow {
                 encoded.spikes.extend(Section::of_events(&mut spikes).map(|section| (index, section)));
             }
         }
-        activity.kept_digest = activity.kept_digest + self.samples.iter().map(Event::digest).sum();
-        encoded.samples = sections(network, &self.samples).collect();
+        for (variable, samples) in self.samples.iter().enumerate() {
+            let kind = Kind::samples_of(variable);
+            activity.kept_digest =
+                activity.kept_digest + samples.iter().map(|sample| kind.digest(sample)).sum();
+            encoded.samples.extend(sections(network, samples).map(|section| section.of_kind(kind)));
+        }
         encoded.state =
             self.states.iter().flat_map(state_sections).chain(sections(network, &self.tail)).collect();
         encoded

@@ -3,8 +3,8 @@
 Each function draws on the axes that it is given, or on a new figure, and returns the axes.
 """
 
-from ranvier.plot._activity import raster, rates, voltages
+from ranvier.plot._activity import raster, rates, samples, voltages
 from ranvier.plot._effort import recoveries, timing
 from ranvier.plot._wiring import wiring
 
-__all__ = ["raster", "rates", "recoveries", "timing", "voltages", "wiring"]
+__all__ = ["raster", "rates", "recoveries", "samples", "timing", "voltages", "wiring"]

@@ -145,10 +145,25 @@ def voltages(
     neurons: int = 4,
     ax: Axes | None = None,
 ) -> Axes:
-    """Draw the membrane potential of a few recorded neurons, with a tick above for each of their spikes.
+    """Draw the membrane potential of a few recorded neurons, as `samples` draws any variable."""
+    return samples(run, "V_m", populations, start, stop, neurons=neurons, ax=ax)
+
+
+def samples(
+    run: Run,
+    variable: str,
+    populations: Selection = None,
+    start: float | None = None,
+    stop: float | None = None,
+    *,
+    neurons: int = 4,
+    ax: Axes | None = None,
+) -> Axes:
+    """Draw a variable of a few recorded neurons, with a tick above for each of their spikes.
 
     Args:
         run: Whose.
+        variable: Its name, such as `"g_ex"`.
         populations: Which.
         start: From when, in ms.
         stop: Until when.
@@ -156,13 +171,16 @@ def voltages(
         ax: Where.
     """
     ax = axes(ax, height=3.5)
-    chosen = [it for it in select(run.populations, populations) if hold_any([it], run.traced)]
+    what, option = ("voltage", "record_V_m") if variable == "V_m" else (variable, "record")
+    chosen = [
+        it for it in select(run.populations, populations) if hold_any([it], run.variables.get(variable, []))
+    ]
     if not chosen:
-        return say_empty(ax, "no voltage was recorded here; see record_V_m")
-    found = run.voltages(chosen, start, stop)
+        return say_empty(ax, f"no {what} was recorded here; see {option}")
+    found = run.samples(variable, chosen, start, stop)
     traces = found.traces()
     if not traces:
-        return say_empty(ax, "no voltage sample is committed in this range")
+        return say_empty(ax, f"no {what} sample is committed in this range")
     recorded = np.array(list(traces), np.uint32)
     shown = recorded[np.linspace(0, len(recorded) - 1, min(neurons, len(recorded))).round().astype(int)]
     top, height = max(traces[it][1].max() for it in shown), max(np.ptp(traces[it][1]) for it in shown) or 1
@@ -174,7 +192,8 @@ def voltages(
             ax.plot(
                 times, np.full(len(times), top + 0.04 * height * (len(shown) - row)), "|", color=colour, ms=5
             )
-    ax.set(xlim=(found.start, found.stop), xlabel="time (ms)", ylabel="$V_m$ (mV)")
+    label = ("$V_m$" if variable == "V_m" else variable) + (f" ({found.unit})" if found.unit else "")
+    ax.set(xlim=(found.start, found.stop), xlabel="time (ms)", ylabel=label)
     legend(ax)
     return ax
 

@@ -31,6 +31,8 @@ pub enum Command {
     Spikes(Read),
     /// Print committed voltage traces as CSV, ordered by step and neuron
     Voltages(Read),
+    /// Print the committed traces of any recorded variable, in the same way
+    Samples(Samples),
     /// Print a model's synapses as CSV, or their digest
     Synapses(Synapses),
     /// Say what a run would need, before anything is allocated
@@ -218,6 +220,14 @@ pub struct Read {
     /// Keep printing as windows are committed, until the run ends
     #[arg(long)]
     pub follow: bool,
+}
+
+#[derive(Debug, Args)]
+pub struct Samples {
+    #[command(flatten)]
+    pub read: Read,
+    /// Its name in the model's `record`, such as g_ex
+    pub variable: String,
 }
 
 #[derive(Debug, Args)]

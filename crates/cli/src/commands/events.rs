@@ -1,34 +1,42 @@
-//! `ranvier spikes` and `ranvier voltages`
+//! `ranvier spikes`, `ranvier voltages` and `ranvier samples`
 
 use std::io;
 use std::time::Duration;
 
 use anyhow::Result;
 use ranvier_model::{Sample, Spike};
-use ranvier_store::{Event, Genesis, Query, Store, StoreError};
+use ranvier_store::{Event, LogSummary, Query, Reader, Store, StoreError};
 
 use crate::Exit;
-use crate::args::{Read, Selection};
+use crate::args::{Read, Samples};
 use crate::output::{Csv, note};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 pub async fn spikes(args: Read) -> Result<Exit> {
     let row = |csv: &mut Csv, spike: Spike| csv.row([spike.step, spike.neuron], &[]);
-    print(args, "step,neuron", |selection, genesis| selection.query(genesis, true), row).await
+    let (store, log) = open(&args).await?;
+    let query = Query { follow: args.follow, ..args.selection.query(log.genesis(), true)? };
+    print(&args, store.read(log, &query), "step,neuron", row).await
 }
 
 pub async fn voltages(args: Read) -> Result<Exit> {
-    let row = |csv: &mut Csv, sample: Sample| csv.row([sample.step, sample.neuron], &[sample.v_m_mv]);
-    print(args, "step,neuron,v_m", Selection::voltage_query, row).await
+    print_samples(args, "V_m", "v_m").await
 }
 
-async fn print<E: Event>(
-    args: Read,
-    header: &str,
-    query: impl FnOnce(&Selection, &Genesis) -> Result<Query>,
-    row: impl Fn(&mut Csv, E) -> io::Result<()>,
-) -> Result<Exit> {
+pub async fn samples(args: Samples) -> Result<Exit> {
+    print_samples(args.read, &args.variable, &args.variable).await
+}
+
+async fn print_samples(args: Read, variable: &str, column: &str) -> Result<Exit> {
+    let row = |csv: &mut Csv, sample: Sample| csv.row([sample.step, sample.neuron], &[sample.value]);
+    let (store, log) = open(&args).await?;
+    let query = Query { follow: args.follow, ..args.selection.query(log.genesis(), false)? };
+    let number = args.selection.recorded_variable(log.genesis(), variable)?;
+    print(&args, store.read(log, &query).of_variable(number), &format!("step,neuron,{column}"), row).await
+}
+
+async fn open(args: &Read) -> Result<(Store, LogSummary)> {
     let store = Store::open(&args.selection.store)?;
     let log = match patiently(args.follow, async || store.existing_summary().await).await {
         Err(StoreError::NoRun(location)) if args.follow => {
@@ -37,8 +45,15 @@ async fn print<E: Event>(
         }
         log => log?,
     };
-    let query = Query { follow: args.follow, ..query(&args.selection, log.genesis())? };
-    let mut reader = store.read(log, &query);
+    Ok((store, log))
+}
+
+async fn print<E: Event>(
+    args: &Read,
+    mut reader: Reader<E>,
+    header: &str,
+    row: impl Fn(&mut Csv, E) -> io::Result<()>,
+) -> Result<Exit> {
     let mut csv = Csv::new(header)?;
     csv.flush()?;
     while let Some(batch) = patiently(args.follow, async || reader.next_batch().await).await? {

@@ -13,7 +13,7 @@ use anyhow::Result;
 use ranvier_plan::Options;
 use ranvier_run::ModelSource;
 
-pub use self::events::{spikes, voltages};
+pub use self::events::{samples, spikes, voltages};
 pub use self::files::{export, report};
 pub use self::plan::plan;
 pub use self::run::run;

@@ -33,23 +33,32 @@ impl Selection {
         }
     }
 
-    /// As [`Self::query`], but refuses a population without traces.
-    pub(super) fn voltage_query(&self, genesis: &Genesis) -> Result<Query> {
-        const FIX: &str = "set record.V_m in the model, and run it into a new store";
-        let query = self.query(genesis, false)?;
-        let traced = Model::from_tree(genesis.model.clone())?.traced_neurons()?;
+    /// The number by which the store knows a variable. Refuses a chosen population that has no trace of it.
+    pub(super) fn recorded_variable(&self, genesis: &Genesis, variable: &str) -> Result<usize> {
+        let network = Model::from_tree(genesis.model.clone())?.check_populations()?;
+        let what = if variable == "V_m" { "voltage" } else { variable };
+        let fix = format!("set record.{variable} in the model, and run it into a new store");
+        let mut recorded = network.recorded_variables();
+        let number = recorded.iter().position(|name| *name == variable);
+        recorded.retain(|name| network.populations.iter().any(|population| population.trace(name).is_some()));
+        let others =
+            if recorded.is_empty() { String::new() } else { format!(" (it has {})", recorded.join(", ")) };
+        let Some(number) = number else { bail!("the model did not record any {what}{others}; {fix}") };
+
+        let traces = network.populations.iter().filter_map(|population| population.trace(variable));
+        let traced: Vec<_> = traces.flat_map(|trace| &trace.neurons).copied().collect();
         for name in &self.population {
             let is_traced = |range: &Range<NeuronId>| {
                 traced.get(traced.partition_point(|it| *it < range.start)).is_some_and(|it| *it < range.end)
             };
             let has_trace = neurons(name, genesis, false)?.iter().any(is_traced);
-            ensure!(has_trace, "the model did not record any voltage of {name:?}; {FIX}");
+            ensure!(has_trace, "the model did not record any {what} of {name:?}; {fix}");
         }
-        // This is no error, so that a script can ask any run for all that it has.
-        if traced.is_empty() {
-            note(format_args!("note: the model did not record any voltage; {FIX}"));
+        // This is no error, so that a script can ask any run for all the voltages that it has.
+        if !recorded.contains(&variable) {
+            note(format_args!("note: the model did not record any {what}{others}; {fix}"));
         }
-        Ok(query)
+        Ok(number)
     }
 }
 

@@ -23,10 +23,20 @@ fn live_run(lab: &Lab, options: &str) -> Job {
 
 #[test]
 fn kill_9_at_random_moments_loses_and_repeats_nothing() {
+    kill_at_random_moments(&Lab::new());
+}
+
+#[test]
+fn nor_does_it_with_neurons_that_follow_equations() {
+    let lab = crate::equations::lab();
+    kill_at_random_moments(&lab);
+    assert!(lab.stdout("samples store w") == lab.stdout("samples reference w"));
+}
+
+fn kill_at_random_moments(lab: &Lab) {
     let seed = fastrand::u64(..);
     println!("faults are drawn from the seed {seed}");
     let mut random = fastrand::Rng::with_seed(seed);
-    let lab = Lab::new();
     let mut follower = lab.start("spikes store --follow", "followed");
     for round in 0..18 {
         let mut job = lab.start_run("store", &format!("{BUSY} --ranks {}", random.u32(1..6)));

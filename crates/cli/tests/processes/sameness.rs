@@ -109,6 +109,10 @@ proptest! {
         // The first store changes hands on the way.
         lab.run("store-0", pause_ms.into(), &layouts[1]);
         assert_all_give_the_same(&lab, 60.0, layouts);
+        for variable in &model.check().unwrap().recorded_variables()[1..] {
+            let read = |store| lab.stdout(&format!("samples {store} {variable}"));
+            prop_assert!(read("store-0") == read("reference") && read("store-1") == read("reference"), "{variable}");
+        }
         prop_assert_eq!(lab.stdout("synapses model --digest --ranks 7"), lab.stdout("synapses model --digest"));
     }
 }

@@ -20,7 +20,7 @@ use self::sources::{LONGEST_ADVANCE, Sources};
 use crate::delivery::{BufferSizes, InputsBuilder, KnownWeights};
 use crate::layout::{self, Layout, Piece};
 use crate::neurons::Neurons;
-use crate::{BuildError, Checkpoint, Config, Engine, Tally};
+use crate::{BuildError, Checkpoint, Config, Engine, NeuronFault, Tally};
 
 /// The [`Engine`] for CPUs. The thread that calls it is one of those that work.
 pub struct CpuEngine {
@@ -110,8 +110,13 @@ impl CpuEngine {
 
     /// Moves the blocks' spikes, which are of the `steps` after `now`, to `fired`. A counting sort by step puts
     /// them in order, since the blocks are in the order of their neurons.
-    fn collect_spikes(&self, now: Step, steps: Step, fired: &mut Vec<Spike>) {
+    fn collect_spikes(&self, now: Step, steps: Step, fired: &mut Vec<Spike>) -> Result<(), NeuronFault> {
         let mut blocks: Vec<_> = self.scheduler.blocks.iter().map(Block::neurons).collect();
+        let faults =
+            blocks.iter().flat_map(|parts| parts.iter()).filter_map(|neurons| neurons.fault(&self.network));
+        if let Some(first) = faults.min_by_key(|fault| fault.step) {
+            return Err(first);
+        }
         let mut places = vec![0; steps as usize];
         blocks
             .iter()
@@ -129,6 +134,7 @@ impl CpuEngine {
             fired[*place] = spike;
             *place += 1;
         }
+        Ok(())
     }
 }
 
@@ -149,14 +155,15 @@ impl Engine for CpuEngine {
         self.scheduler.prepare(&mut self.own_worker)
     }
 
-    fn advance(&mut self, until: Step, fired: &mut Vec<Spike>) {
+    fn advance(&mut self, until: Step, fired: &mut Vec<Spike>) -> Result<(), NeuronFault> {
         while self.step < until {
             let now = self.step;
             self.step = until.min(now + LONGEST_ADVANCE);
             self.sources.permit(now, self.step);
             self.scheduler.advance(self.step, &mut self.own_worker);
-            self.collect_spikes(now, self.step - now, fired);
+            self.collect_spikes(now, self.step - now, fired)?;
         }
+        Ok(())
     }
 
     fn states(&mut self) -> Vec<NeuronStates> {
@@ -164,12 +171,16 @@ impl Engine for CpuEngine {
         self.scheduler.blocks.iter().flat_map(Block::take_saved).collect()
     }
 
-    fn take_samples(&mut self) -> Vec<Sample> {
-        let mut samples = Vec::new();
+    fn take_samples(&mut self) -> Vec<Vec<Sample>> {
+        let variables = self.network.recorded_variables();
+        let mut samples = vec![Vec::new(); variables.len()];
         for block in &self.scheduler.blocks {
-            block.neurons().iter_mut().for_each(|neurons| samples.append(&mut neurons.samples));
+            for probe in block.neurons().iter_mut().flat_map(|neurons| &mut neurons.probes) {
+                let number = variables.iter().position(|name| *name == probe.variable);
+                samples[number.expect("each trace's variable is listed")].append(&mut probe.samples);
+            }
         }
-        samples.sort_by_key(|sample| sample.step);
+        samples.iter_mut().for_each(|samples| samples.sort_by_key(|sample| sample.step));
         samples
     }
 

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ranvier_model::{Network, NeuronId};
+use ranvier_model::{Dynamics, Network, NeuronId, Population};
 
 use crate::Config;
 use crate::delivery::{DelayFormat, Format, InputSpec};
@@ -10,7 +10,10 @@ use crate::sums::MOST_NEURONS;
 use crate::wiring::{TargetRule, Tiling};
 
 /// One neuron for one step.
-pub const NEURON_NS: f64 = 1.3;
+const NEURON_NS: f64 = 1.3;
+/// One interpreted addition for one neuron, and how often the adaptive solver usually tries a substep in a step.
+const INSTRUCTION_NS: f64 = 0.09;
+const SUBSTEPS: f64 = 1.5;
 /// Taking up a block for a step, looking at one of its inputs, and at one tile of a procedural one, whatever they bring.
 const BLOCK_NS: f64 = 600.0;
 const INPUT_NS: f64 = 150.0;
@@ -47,20 +50,33 @@ pub struct LinearCost {
 
 impl LinearCost {
     /// A step of one block of at most so many `neurons`. That is nearly linear in its size, so two sizes tell it.
-    pub(super) fn of_block(network: &Network, inputs: &[InputSpec], neurons: usize, config: &Config) -> Self {
+    pub(super) fn of_block(
+        network: &Network,
+        population: &Population,
+        inputs: &[InputSpec],
+        neurons: usize,
+        config: &Config,
+    ) -> Self {
         let large = neurons.clamp(2, MOST_NEURONS as usize);
         let block_ns = |len: usize| {
             BLOCK_NS + inputs.iter().map(|spec| step_ns(network, spec, len, config)).sum::<f64>()
         };
         let (large_ns, small_ns) = (block_ns(large), block_ns(large.div_ceil(4)));
         let fixed_ns = (small_ns - (large_ns - small_ns) / 3.0).max(0.0);
-        Self { fixed_ns, neuron_ns: NEURON_NS + (large_ns - fixed_ns) / large as f64 }
+        Self { fixed_ns, neuron_ns: neuron_ns(population) + (large_ns - fixed_ns) / large as f64 }
     }
 
     /// The same for a range that may be several of the largest blocks, each of which pays the fixed cost again.
     pub(super) fn repeated(self) -> Self {
         Self { neuron_ns: self.neuron_ns + self.fixed_ns / f64::from(MOST_NEURONS), ..self }
     }
+}
+
+fn neuron_ns(population: &Population) -> f64 {
+    let Dynamics::Equations(model) = &population.dynamics else { return NEURON_NS };
+    let step = &model.compiled.step;
+    let substep = step.substep().map_or(0.0, |(program, _)| program.cost());
+    NEURON_NS + INSTRUCTION_NS * (step.begin().cost() + SUBSTEPS * substep + step.end().cost())
 }
 
 /// The time that `spec` takes in a step on a block of so many `neurons`, if its edges waste nothing.

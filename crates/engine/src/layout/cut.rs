@@ -111,7 +111,8 @@ impl Stretch {
         config: &Config,
     ) -> Self {
         let first = network.populations[population].neurons.start;
-        let block = LinearCost::of_block(network, inputs, neurons.len(), config);
+        let block =
+            LinearCost::of_block(network, &network.populations[population], inputs, neurons.len(), config);
         let line = if neurons.len() > MOST_NEURONS as usize { block.repeated() } else { block };
         let edge_ns = |grain_bits: u32| {
             inputs.iter().map(|spec| cost::edge_ns(network, spec, 1 << grain_bits, config)).sum::<f64>()

@@ -58,8 +58,8 @@ impl CostModel {
                 .map(|spec| memory::stored_bytes(network, spec, spec.targets_among(network, block)))
                 .sum();
             PopulationCost {
-                procedural: LinearCost::of_block(network, inputs, block, config).repeated(),
-                stored: LinearCost::of_block(network, &stored, block, config).repeated(),
+                procedural: LinearCost::of_block(network, population, inputs, block, config).repeated(),
+                stored: LinearCost::of_block(network, population, &stored, block, config).repeated(),
                 tile_neurons: widths.max().unwrap_or(1),
                 cut_tile_ns: inputs.iter().map(|spec| cost::edge_ns(network, spec, 1, config)).sum(),
                 stored_bytes_each: stored_bytes / block as f64,

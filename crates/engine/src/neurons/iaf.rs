@@ -9,7 +9,7 @@ use std::ops::Range;
 use fearless_simd::{Level, dispatch};
 use ranvier_model::{Iaf, Network, NeuronValue, PscShape, Step};
 
-use super::model::{Input, NeuronModel};
+use super::model::{Input, NeuronModel, Output};
 use super::propagators::{Propagators, Synaptic};
 use super::state::{Column, STRIP, Strip};
 use super::values;
@@ -114,7 +114,7 @@ impl NeuronModel for IafNeurons {
         }
     }
 
-    fn step(&self, neurons: Range<usize>, state: Strip, input: &Input, fired: &mut Vec<u32>) {
+    fn step(&self, neurons: Range<usize>, state: Strip, input: &Input, Output { fired, .. }: &mut Output) {
         let common_pa = input.current_pa;
         match input.own_currents_pa {
             None => self.step_with(move |_| common_pa, neurons, state, input, fired),
@@ -122,8 +122,8 @@ impl NeuronModel for IafNeurons {
         }
     }
 
-    fn v_m_mv(&self, neuron: usize, variable: &dyn Fn(usize) -> f64) -> Option<f64> {
-        Some(variable(0) + self.rest_mv(neuron))
+    fn observe(&self, _: usize, neuron: usize, _: Step, variable: &dyn Fn(usize) -> f64) -> f64 {
+        variable(0) + self.rest_mv(neuron)
     }
 }
 

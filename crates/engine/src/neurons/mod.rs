@@ -1,10 +1,12 @@
 //! What makes a block's neurons fire: a model, its state, and the input from outside the network.
 
 mod drive;
+mod equations;
 mod iaf;
 mod keys;
 mod model;
 mod noise;
+mod probe;
 mod propagators;
 mod renewal;
 mod signal;
@@ -18,14 +20,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use fearless_simd::{Level, dispatch};
-use ranvier_model::{
-    Dynamics, Network, NeuronId, NeuronStates, Population, Sample, Seeds, Span, Spike, Step,
-};
+use ranvier_model::{Dynamics, Network, NeuronId, NeuronStates, Population, Seeds, Span, Spike, Step};
 
 use self::drive::DriveSampler;
+use self::equations::EquationNeurons;
 use self::iaf::IafNeurons;
 use self::keys::PopulationKeys;
-use self::model::{Input, NeuronModel};
+use self::model::{Input, NeuronModel, Output};
+use self::probe::Probe;
 use self::renewal::RenewalSource;
 use self::signal::Signal;
 use self::sources::{PoissonSource, SourceRates, SpikeSource};
@@ -33,11 +35,11 @@ use self::state::{Column, STRIP, State};
 use self::stimulus::Stimulus;
 use self::values::Members;
 use self::varying::VaryingInput;
-use crate::BuildError;
 use crate::hints::Prefetcher;
 use crate::random::{Key, Purpose, Words};
 use crate::simd::{self, Aligned, LANES};
 use crate::sums::{FixedPointScale, Sums};
+use crate::{BuildError, FaultKind, NeuronFault};
 
 /// How often variables that have all but decayed are set to 0.
 const FLUSH_EVERY: Step = 256;
@@ -51,11 +53,11 @@ pub struct Neurons {
     drive: Option<DriveSampler>,
     varying: Option<Box<VaryingInput>>,
     receptors: usize,
-    traced: Vec<NeuronId>,
-    trace_interval: Step,
-    /// What they have fired and what was recorded of them, each in order, until the engine takes it.
+    /// What they have fired, in order, until the engine takes it.
     pub spikes: Vec<Spike>,
-    pub samples: Vec<Sample>,
+    pub probes: Vec<Probe>,
+    /// The first step of theirs that had no valid result, with its neuron. They take no more.
+    fault: Option<(Step, NeuronId, FaultKind)>,
 }
 
 /// A thread's working space.
@@ -64,7 +66,7 @@ pub struct Scratch {
     synaptic: Vec<Column<f64>>,
     drive: Vec<Column<f64>>,
     words: Words<{ STRIP + Key::FILL }>,
-    fired: Vec<u32>,
+    output: Output,
 }
 
 impl Neurons {
@@ -91,18 +93,25 @@ impl Neurons {
             });
             neurons.collect()
         };
+        let with_input = |drives, currents, model: &dyn Fn(Range<u32>) -> Box<dyn NeuronModel>| {
+            let stimulus = Arc::new(Stimulus::new(drives, currents));
+            let local_blocks: Vec<_> = blocks.iter().map(local).collect();
+            let varying = VaryingInput::build(level, keys, dt_ms, drives, currents, &local_blocks);
+            let neurons = blocks.iter().zip(varying).map(|(ids, varying)| {
+                let drive = DriveSampler::new(Arc::clone(&stimulus), keys, dt_ms, local(ids));
+                Self { varying: varying.map(Box::new), ..make(ids, model(local(ids)), Some(drive)) }
+            });
+            neurons.collect()
+        };
         match &population.dynamics {
-            Dynamics::Iaf(iaf) => {
-                let stimulus = Arc::new(Stimulus::new(&iaf.drives, &iaf.currents));
-                let local_blocks: Vec<_> = blocks.iter().map(local).collect();
-                let varying =
-                    VaryingInput::build(level, keys, dt_ms, &iaf.drives, &iaf.currents, &local_blocks);
-                let neurons = blocks.iter().zip(varying).map(|(ids, varying)| {
-                    let drive = DriveSampler::new(Arc::clone(&stimulus), keys, dt_ms, local(ids));
-                    let model = Box::new(IafNeurons::new(level, network, keys.fixed, iaf, local(ids)));
-                    Self { varying: varying.map(Box::new), ..make(ids, model, Some(drive)) }
-                });
-                neurons.collect()
+            Dynamics::Iaf(iaf) => with_input(&iaf.drives, &iaf.currents, &|neurons| {
+                Box::new(IafNeurons::new(level, network, keys.fixed, iaf, neurons))
+            }),
+            Dynamics::Equations(model) => {
+                let shared = Arc::new(model.as_ref().clone());
+                with_input(&model.drives, &model.currents, &|neurons| {
+                    Box::new(EquationNeurons::new(level, Arc::clone(&shared), keys, dt_ms, neurons))
+                })
             }
             Dynamics::PoissonSource(rate_hz) => sources(rate_hz, &|members, rates| {
                 Box::new(PoissonSource { level, key: firing_keys.noise, first: members.first_index, rates })
@@ -128,7 +137,6 @@ impl Neurons {
     ) -> Self {
         let mut state = State::new(ids.len(), model.variables());
         strips(ids.len()).for_each(|strip| model.initialize(strip.clone(), state.strip(strip.start)));
-        let traced = population.trace.iter().flat_map(|trace| &trace.neurons);
         Self {
             level,
             ids: ids.clone(),
@@ -137,23 +145,21 @@ impl Neurons {
             drive,
             varying: None,
             receptors: population.receptors(),
-            traced: traced.copied().filter(|neuron| ids.contains(neuron)).collect(),
-            trace_interval: population.trace.as_ref().map_or(Step::MAX, |trace| trace.interval_steps),
             spikes: Vec::new(),
-            samples: Vec::new(),
+            probes: Probe::all(population, ids),
+            fault: None,
         }
     }
 
     /// The memory that a block of this many neurons takes.
     pub fn bytes(population: &Population, neurons: usize) -> usize {
-        let (variables, parameter_bytes) = match &population.dynamics {
-            Dynamics::Iaf(iaf) => (IafNeurons::variables_of(iaf), IafNeurons::parameter_bytes(iaf)),
-            Dynamics::RenewalSource(process) => {
-                (RenewalSource::variables_of(&process.intervals), size_of::<f64>())
-            }
-            Dynamics::PoissonSource(_) | Dynamics::SpikeSource(_) => (0, 0),
+        let parameter_bytes = match &population.dynamics {
+            Dynamics::Iaf(iaf) => IafNeurons::parameter_bytes(iaf),
+            Dynamics::Equations(model) => model.compiled.derived_len * size_of::<f64>(),
+            Dynamics::RenewalSource(_) => size_of::<f64>(),
+            Dynamics::PoissonSource(_) | Dynamics::SpikeSource(_) => 0,
         };
-        neurons.next_multiple_of(STRIP) * State::record_bytes(variables) + neurons * parameter_bytes
+        neurons.next_multiple_of(STRIP) * state_bytes(population) + neurons * parameter_bytes
     }
 
     /// The memory for the rates and currents of the block with these `ids`.
@@ -165,10 +171,19 @@ impl Neurons {
         };
         match &population.dynamics {
             Dynamics::Iaf(iaf) => VaryingInput::bytes(dt_ms, &iaf.drives, &iaf.currents, &block),
+            Dynamics::Equations(model) => VaryingInput::bytes(dt_ms, &model.drives, &model.currents, &block),
             Dynamics::PoissonSource(rate_hz) => of_source(rate_hz),
             Dynamics::RenewalSource(process) => of_source(&process.rate_hz),
             Dynamics::SpikeSource(_) => 0,
         }
+    }
+
+    /// What has stopped them, if anything.
+    pub fn fault(&self, network: &Network) -> Option<NeuronFault> {
+        let (step, neuron, kind) = self.fault.clone()?;
+        let Population { name, neurons, .. } = &network.populations[network.population_of(neuron)];
+        let (time_ms, index) = (network.time_ms(step), neuron - neurons.start);
+        Some(NeuronFault { step, time_ms, neuron, population: name.clone(), index, kind })
     }
 
     pub fn len(&self) -> usize {
@@ -190,7 +205,10 @@ impl Neurons {
         scratch: &mut Scratch,
         prefetcher: &mut Prefetcher,
     ) {
-        let Scratch { synaptic, drive, words, fired } = scratch;
+        if self.fault.is_some() {
+            return (0..self.receptors).for_each(|receptor| sums.of(receptor).fill(0));
+        }
+        let Scratch { synaptic, drive, words, output } = scratch;
         let [synaptic, drive] = [synaptic, drive].map(|columns| {
             columns.resize_with(columns.len().max(self.receptors), || Aligned([0.0; STRIP]));
             &mut columns[..self.receptors]
@@ -220,19 +238,17 @@ impl Neurons {
                 varying.currents_pa(&strip)
             });
             let input = Input { step, current_pa, own_currents_pa, synaptic, drive };
-            self.model.step(strip.clone(), self.state.strip(strip.start), &input, fired);
+            self.model.step(strip.clone(), self.state.strip(strip.start), &input, output);
         }
-        self.spikes.extend(fired.drain(..).map(|at| Spike { step, neuron: self.ids.start + at }));
+        self.model.finish_step(&mut self.state, output);
+        self.fault = output.fault.take().map(|(at, kind)| (step, self.ids.start + at, kind));
+        self.spikes.extend(output.fired.drain(..).map(|at| Spike { step, neuron: self.ids.start + at }));
 
         if step.is_multiple_of(FLUSH_EVERY) {
             self.state.flush_tiny_values();
         }
-        if !self.traced.is_empty() && step.is_multiple_of(self.trace_interval) {
-            self.samples.extend(self.traced.iter().filter_map(|&neuron| {
-                let at = (neuron - self.ids.start) as usize;
-                let v_m_mv = self.model.v_m_mv(at, &|variable| self.state.variable(at, variable))?;
-                Some(Sample { step, neuron, v_m_mv })
-            }));
+        for probe in &mut self.probes {
+            probe.sample(step, self.ids.start, &*self.model, &self.state);
         }
     }
 
@@ -260,6 +276,16 @@ impl Neurons {
         }
         if next == self.ids.end { Ok(()) } else { Err(misfit) }
     }
+}
+
+/// The size of one neuron's state, in memory and in a checkpoint.
+pub fn state_bytes(population: &Population) -> usize {
+    State::record_bytes(match &population.dynamics {
+        Dynamics::Iaf(iaf) => IafNeurons::variables_of(iaf),
+        Dynamics::Equations(model) => model.compiled.state_len,
+        Dynamics::RenewalSource(process) => RenewalSource::variables_of(&process.intervals),
+        Dynamics::PoissonSource(_) | Dynamics::SpikeSource(_) => 0,
+    })
 }
 
 fn strips(neurons: usize) -> impl Iterator<Item = Range<usize>> {

@@ -4,7 +4,9 @@ use std::ops::Range;
 
 use ranvier_model::Step;
 
-use super::state::{Column, Strip};
+use super::equations::Workspace;
+use super::state::{Column, State, Strip};
+use crate::FaultKind;
 
 /// The equations of some neurons of one population.
 ///
@@ -19,13 +21,32 @@ pub trait NeuronModel: Send {
     /// Here and below, neurons are counted from the first that the model was made for.
     fn initialize(&self, _neurons: Range<usize>, _state: Strip) {}
 
-    /// Takes one step, and appends those of `neurons` that fire to `fired`, in order.
-    fn step(&self, neurons: Range<usize>, state: Strip, input: &Input, fired: &mut Vec<u32>);
+    /// Takes one step, and notes those of `neurons` that fire, in order.
+    fn step(&self, neurons: Range<usize>, state: Strip, input: &Input, output: &mut Output);
 
-    /// The membrane potential of one `neuron`, whose variables `variable` gives by number.
-    fn v_m_mv(&self, _neuron: usize, _variable: &dyn Fn(usize) -> f64) -> Option<f64> {
-        None
+    /// Does what [`Self::step`] has put off until all strips have had their turn, and keeps the spikes in order.
+    fn finish_step(&self, _state: &mut State, _output: &mut Output) {}
+
+    /// The value after `step` of one of the population's recordables, for a `neuron` whose variables `variable` gives.
+    fn observe(
+        &self,
+        _recordable: usize,
+        _neuron: usize,
+        _step: Step,
+        _variable: &dyn Fn(usize) -> f64,
+    ) -> f64 {
+        unreachable!("only a model with recordables is recorded")
     }
+}
+
+/// What a block's neurons have done so far in a step.
+#[derive(Default)]
+pub struct Output {
+    pub fired: Vec<u32>,
+    /// The first neuron whose step has no valid result.
+    pub fault: Option<(u32, FaultKind)>,
+    /// For models that are made of equations.
+    pub workspace: Workspace,
 }
 
 /// What reaches a strip of neurons in one step.

@@ -6,7 +6,7 @@ use fearless_simd::{Level, dispatch};
 use ranvier_model::{Distribution, Family, Intervals, Network, Value};
 
 use super::keys::PopulationKeys;
-use super::model::{Input, NeuronModel};
+use super::model::{Input, NeuronModel, Output};
 use super::sources::SourceRates;
 use super::state::{STRIP, Strip};
 use super::values::{Members, Values};
@@ -94,7 +94,7 @@ impl NeuronModel for GammaSource {
         }
     }
 
-    fn step(&self, neurons: Range<usize>, state: Strip, input: &Input, fired: &mut Vec<u32>) {
+    fn step(&self, neurons: Range<usize>, state: Strip, input: &Input, Output { fired, .. }: &mut Output) {
         let ([ages, intervals, trials], source) = (state.variables, &self.source) else { return };
         // Trials that begin from one state share its past, and must not also share each neuron's next spike.
         if trials[0] != self.trial {
@@ -158,7 +158,7 @@ impl NeuronModel for RefractorySource {
         });
     }
 
-    fn step(&self, neurons: Range<usize>, state: Strip, input: &Input, fired: &mut Vec<u32>) {
+    fn step(&self, neurons: Range<usize>, state: Strip, input: &Input, Output { fired, .. }: &mut Output) {
         let (source, step) = (&self.source, f64::from(input.step));
         source.rates.with(&neurons, input.step, |rates_hz| {
             let mut words = Words::<{ STRIP + Key::FILL }>::default();

@@ -32,6 +32,9 @@ pub enum Purpose {
     Current = 33,
     Waveform = 34,
     Interval = 35,
+    InitialValue = 48,
+    InitialNoise = 49,
+    EquationNoise = 50,
 }
 
 /// What Threefry asks of a number, or of a row of numbers.

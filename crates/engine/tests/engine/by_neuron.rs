@@ -16,7 +16,7 @@ fn measured(size: u32, keys: Json, steps: Step) -> Vec<Vec<f64>> {
     let samples =
         run_alone(&network(json!({"populations": [with(with(meters(size), params), keys)]})), 1, steps)
             .samples;
-    samples.chunks(size as usize).map(|step| step.iter().map(|sample| sample.v_m_mv).collect()).collect()
+    samples.chunks(size as usize).map(|step| step.iter().map(|sample| sample.value).collect()).collect()
 }
 
 fn mean(values: impl IntoIterator<Item = f64>) -> f64 {
@@ -215,5 +215,5 @@ fn spikes_in_one_step_all_count() {
     let source = json!({"name": "S", "size": 2, "model": "spike_source", "params": {"times": times}});
     let run = run_alone(&network(json!({"populations": [source, meters(2)], "projections": [wire]})), 1, 4);
     assert_eq!(run.spikes.len(), 20_004);
-    assert!(run.samples.iter().map(|it| it.v_m_mv).eq([0.0, 0.0, 0.0, 0.0, 4.5, 30_000.0, 1.5, 0.0]));
+    assert!(run.samples.iter().map(|it| it.value).eq([0.0, 0.0, 0.0, 0.0, 4.5, 30_000.0, 1.5, 0.0]));
 }

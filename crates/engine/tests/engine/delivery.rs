@@ -40,7 +40,7 @@ fn assert_delivered(network: &Network, run: &Record) {
     });
     defined.unwrap();
     for (sample, sum) in run.samples.iter().zip(expected) {
-        assert!((sample.v_m_mv - sum).abs() < 1e-9 * sum.abs().max(100.0), "{sample:?}, not {sum}");
+        assert!((sample.value - sum).abs() < 1e-9 * sum.abs().max(100.0), "{sample:?}, not {sum}");
     }
 }
 

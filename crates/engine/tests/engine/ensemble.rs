@@ -39,7 +39,9 @@ impl Member {
 pub struct Record {
     pub step: Step,
     pub spikes: Vec<Spike>,
+    /// Of `V_m`, and of the other variables with their numbers.
     pub samples: Vec<Sample>,
+    pub other_samples: Vec<(usize, Sample)>,
     pub states: Vec<NeuronStates>,
     /// Of the last engines.
     pub synapses: u64,
@@ -79,7 +81,15 @@ impl Record {
 
         self.step = until;
         self.spikes.sort();
-        self.samples.extend(engines.iter_mut().flat_map(Engine::take_samples));
+        for (variable, samples) in
+            engines.iter_mut().flat_map(|engine| engine.take_samples().into_iter().enumerate())
+        {
+            match variable {
+                0 => self.samples.extend(samples),
+                _ => self.other_samples.extend(samples.into_iter().map(|sample| (variable, sample))),
+            }
+        }
+        self.other_samples.sort_by_key(|&(variable, sample)| (variable, sample.step, sample.neuron));
         self.samples.sort_by_key(|sample| (sample.step, sample.neuron));
         self.states = engines.iter_mut().flat_map(Engine::states).collect();
         self.states.sort_by_key(|states| states.neurons.start);
@@ -98,6 +108,7 @@ impl Record {
     pub fn assert_same(&self, other: &Self, what: &str) {
         assert_same_spikes(&self.spikes, &other.spikes, what);
         assert!(self.samples == other.samples, "{what}: the voltages differ");
+        assert!(self.other_samples == other.other_samples, "{what}: other variables differ");
         assert!(self.state_bytes() == other.state_bytes(), "{what}: the last states differ");
         assert_eq!(self.synapses, other.synapses, "{what}: the synapses counted");
     }
@@ -123,7 +134,7 @@ fn turn(
     };
     let furthest = until.min(engines[at].step().saturating_add(members[at].stride));
     let (furthest, mut fired) = (others.clone().map(horizon).fold(furthest, Step::min), Vec::new());
-    engines[at].advance(furthest, &mut fired);
+    engines[at].advance(furthest, &mut fired).unwrap();
     assert!(fired.is_sorted());
     fired.reverse();
     for other in others {

@@ -26,8 +26,7 @@ fn no_sum_overflows_when_everyone_fires_at_once() {
     ] {
         for weight in [weight, -weight, 1e8, 1e-30] {
             let wire = json!({"rule": rule, "weight": weight, "delay": 0.1});
-            let seen =
-                run_alone(&network(volleys(sources, 1, &[wire.clone(), wire])), 1, 2).samples[1].v_m_mv;
+            let seen = run_alone(&network(volleys(sources, 1, &[wire.clone(), wire])), 1, 2).samples[1].value;
             let expected = 2.0 * f64::from(indegree) * weight;
             assert!((seen / expected - 1.0).abs() < 1e-9, "{rule}: {seen}, not {expected}");
         }
@@ -50,7 +49,7 @@ fn a_burst_on_long_delays_loses_no_event() {
         let member = Member::sole(&network, Config { synapses, ..Config::default() });
         let seen = Record::default().continued(&network, 1, &[member], 630);
         assert_eq!(seen.synaptic_events, 10 * 500 * 1000);
-        assert!(seen.samples.iter().zip(&expected).all(|(sample, sum)| (sample.v_m_mv - sum).abs() < 1e-9));
+        assert!(seen.samples.iter().zip(&expected).all(|(sample, sum)| (sample.value - sum).abs() < 1e-9));
     }
 }
 
@@ -61,7 +60,7 @@ fn a_delay_of_any_length_arrives_on_time() {
             let wire = json!({"rule": "all_to_all", "weight": 1, "delay": f64::from(steps) * 0.1});
             let samples = run_alone(&network(volleys(1, targets, &[wire])), 1, 2 * steps + 20).samples;
             let on_time = |step| f64::from((steps + 1..=steps + 10).contains(&step));
-            assert!(samples.iter().all(|sample| sample.v_m_mv == on_time(sample.step)), "{steps} steps");
+            assert!(samples.iter().all(|sample| sample.value == on_time(sample.step)), "{steps} steps");
         }
     }
 }
@@ -143,6 +142,6 @@ fn a_spike_heard_too_late_is_never_ignored() {
     let network = projection(1, Some(1), json!({"rule": "one_to_one"}));
     let owned = [network.populations[1].neurons.clone()];
     let mut engine = CpuEngine::build(network, 1, &owned, &Config::default(), None).unwrap();
-    engine.advance(12, &mut Vec::new());
+    engine.advance(12, &mut Vec::new()).unwrap();
     engine.receive(&[Spike { step: 1, neuron: 0 }]);
 }

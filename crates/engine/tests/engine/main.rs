@@ -3,6 +3,7 @@
 mod by_neuron;
 mod delivery;
 mod ensemble;
+mod equations;
 mod extremes;
 mod golden;
 mod invariance;

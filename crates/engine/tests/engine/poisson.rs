@@ -13,7 +13,7 @@ const NEURONS: usize = 1001;
 /// Each neuron's input in each step.
 fn input(drives: Json, steps: Step) -> Vec<f64> {
     let model = json!({"populations": [with(meters(NEURONS as u32), json!({"poisson": drives}))]});
-    run_alone(&network(model), 1, steps).samples.iter().map(|sample| sample.v_m_mv).collect()
+    run_alone(&network(model), 1, steps).samples.iter().map(|sample| sample.value).collect()
 }
 
 fn assert_poisson(what: &str, input: &[f64], mean: f64) {
@@ -55,7 +55,7 @@ fn drive_that_becomes_a_current_moves_the_voltage_one_step_later() {
     for (model, first_moved) in [("iaf_psc_delta", 6), ("iaf_psc_exp", 7), ("iaf_psc_alpha", 7)] {
         let keys = json!({"model": model, "poisson": [{"rate": 1e6, "weight": 1, "start": 0.5}]});
         let samples = run_alone(&network(json!({"populations": [with(meters(1), keys)]})), 1, 10).samples;
-        assert_eq!(samples.iter().find(|sample| sample.v_m_mv != 0.0).unwrap().step, first_moved, "{model}");
+        assert_eq!(samples.iter().find(|sample| sample.value != 0.0).unwrap().step, first_moved, "{model}");
     }
 }
 

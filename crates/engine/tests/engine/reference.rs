@@ -155,7 +155,8 @@ fn without_hidden_draws(mut network: Network) -> Network {
         }
         drives.clear();
         let neurons = population.neurons.clone().step_by(37).collect();
-        population.trace = Some(Trace { neurons, interval_steps: 3 });
+        population.traces =
+            vec![Trace { variable: "V_m".into(), unit: "mV".into(), neurons, interval_steps: 3 }];
     }
     network
 }
@@ -199,9 +200,9 @@ fn assert_matches_reference(network: Network, seed: u64, steps: Step) -> usize {
             }
         }
         while let Some(sample) = samples.next_if(|sample| sample.step == step) {
-            let neuron = neurons[sample.neuron as usize].as_ref().unwrap();
+            let Some(neuron) = &neurons[sample.neuron as usize] else { continue };
             let expected = neuron.v_m_mv();
-            assert!((sample.v_m_mv - expected).abs() < neuron.allowed_error_mv, "{sample:?}, not {expected}");
+            assert!((sample.value - expected).abs() < neuron.allowed_error_mv, "{sample:?}, not {expected}");
         }
     }
     assert_same_spikes(&engine.spikes, &spikes, "the engine and the reference");

@@ -116,10 +116,10 @@ fn long_schedules_are_followed_step_by_step() {
     ]);
     let run = run_alone(&network(json!({"populations": populations})), 1, STEPS);
 
-    let mv_per_pa = run.samples[0].v_m_mv;
+    let mv_per_pa = run.samples[0].value;
     for (step, samples) in (1..).zip(run.samples.chunks(3)) {
-        assert!((samples[0].v_m_mv / mv_per_pa - f64::from(step)).abs() < 1e-6, "step {step}");
-        assert!(samples[1..].iter().all(|sample| (sample.v_m_mv > 0.0) == (step % 2 == 1)), "step {step}");
+        assert!((samples[0].value / mv_per_pa - f64::from(step)).abs() < 1e-6, "step {step}");
+        assert!(samples[1..].iter().all(|sample| (sample.value > 0.0) == (step % 2 == 1)), "step {step}");
     }
     assert!(run.spikes.iter().map(|spike| spike.step).eq((1..=STEPS).step_by(2)));
 }

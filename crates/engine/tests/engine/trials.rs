@@ -41,14 +41,14 @@ fn a_drive_has_other_events_and_the_same_weights() {
     let drive = json!({"rate": 1000, "weight": {"uniform": {"min": 1, "max": 2}}});
     let network = network(json!({"populations": [with(meters(100), json!({"poisson": [drive]}))]}));
     let [a, b] = [0, 1].map(|number| run_alone(&network, trial(number), 1000).samples);
-    let both = a.iter().zip(&b).filter(|(a, b)| a.v_m_mv > 0.0 && b.v_m_mv > 0.0).count();
+    let both = a.iter().zip(&b).filter(|(a, b)| a.value > 0.0 && b.value > 0.0).count();
     assert_count("events in both trials", both, a.len(), (-0.1f64).exp_m1().powi(2));
 
     // The smallest input that a neuron gets is one event.
     let [a, b] = [a, b].map(|samples| {
         let mut weights = [f64::INFINITY; 100];
-        for sample in samples.iter().filter(|sample| sample.v_m_mv > 0.0) {
-            weights[sample.neuron as usize] = sample.v_m_mv.min(weights[sample.neuron as usize]);
+        for sample in samples.iter().filter(|sample| sample.value > 0.0) {
+            weights[sample.neuron as usize] = sample.value.min(weights[sample.neuron as usize]);
         }
         weights
     });

@@ -241,7 +241,7 @@ fn parameters_are_drawn_for_each_neuron_and_apart_from_each_other() {
     let voltages = |keys: Json| {
         let samples =
             run_alone(&network(json!({"populations": [with(meters(200_000), keys)]})), 3, 1).samples;
-        samples.iter().map(|sample| sample.v_m_mv).collect::<Vec<_>>()
+        samples.iter().map(|sample| sample.value).collect::<Vec<_>>()
     };
     // The first neurons keep their initial voltage, and the others go straight to their rest.
     let initial = voltages(json!({"initial": {"V_m": normal}, "params": {"tau_m": 1e15, "V_th": 1e9}}));

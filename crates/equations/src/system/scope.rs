@@ -108,8 +108,8 @@ impl<'a, 'b> Scope<'a, 'b> {
             let wanted = name.index.map_or(1, |index| *self.lengths.entry(index).or_insert(len));
             if len != wanted {
                 let alike = self.declared.iter().find(|(_, other)| other.index == name.index);
-                let problem =
-                    format!("this has {len} items, and {} has {wanted}", alike.map_or("a number", |it| it.0));
+                let other = alike.map_or("a number", |(other, _)| other);
+                let problem = format!("{} has the length {len}, and {other} the length {wanted}", name.name);
                 return origin.refuse(problem, "give lists that belong together the same length");
             }
             if len > MOST_ITEMS {

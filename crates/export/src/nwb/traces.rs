@@ -1,4 +1,4 @@
-//! Voltage traces: for each traced population, a time series with a column for each neuron.
+//! Recorded variables: for each trace of each population, a time series with a column for each neuron.
 
 use std::collections::HashMap;
 
@@ -10,12 +10,37 @@ use super::declare;
 use crate::lanes::Lanes;
 use crate::{Excerpt, Result, hdf5};
 
+/// NWB wants SI units, and the factor that turns the numbers into them.
+const SI_UNITS: [(&str, &str, f64); 7] = [
+    ("mV", "volts", 1e-3),
+    ("pA", "amperes", 1e-12),
+    ("nS", "siemens", 1e-9),
+    ("pF", "farads", 1e-12),
+    ("ms", "seconds", 1e-3),
+    ("kHz", "hertz", 1e3),
+    ("", "dimensionless", 1.0),
+];
+
 pub async fn write(excerpt: &Excerpt, network: &Network, acquisition: &H5Group) -> Result<()> {
+    for variable in network.recorded_variables().into_iter().enumerate() {
+        write_variable(excerpt, network, variable, acquisition).await?;
+    }
+    Ok(())
+}
+
+async fn write_variable(
+    excerpt: &Excerpt,
+    network: &Network,
+    (number, variable): (usize, &str),
+    acquisition: &H5Group,
+) -> Result<()> {
     let names = hdf5::group_names(&excerpt.log().genesis().populations);
     let (mut series, mut lengths) = (HashMap::new(), vec![0; names.len()]);
     for (index, population) in excerpt.populations() {
-        let Some(trace) = &network.populations[index].trace else { continue };
-        let group = acquisition.create_group(&format!("V_m_{}", names[index]))?;
+        let Some(trace) = network.populations[index].trace(variable) else { continue };
+        // No variable's name has a dot, so no two of these are alike. Voltages keep the name that scripts know.
+        let separator = if variable == "V_m" { '_' } else { '.' };
+        let group = acquisition.create_group(&format!("{variable}{separator}{}", names[index]))?;
         let data = lay_out(&group, excerpt, &population.name, trace)?;
         lengths[index] = data.total_elements()?;
         series.insert(index, (data, trace.neurons.len() as u64));
@@ -25,17 +50,14 @@ pub async fn write(excerpt: &Excerpt, network: &Network, acquisition: &H5Group) 
     }
 
     // A batch holds whole steps, and so whole rows.
-    let write = |index, offset, v_m_mv: &[f64]| {
+    let write = |index, offset, values: &[f64]| {
         let (data, width) = &series[&index];
-        Ok(data.write_slice(&[offset / width, 0], &[v_m_mv.len() as u64 / width, *width], v_m_mv)?)
+        Ok(data.write_slice(&[offset / width, 0], &[values.len() as u64 / width, *width], values)?)
     };
     let mut lanes = Lanes::new(lengths);
-    let mut reader = excerpt.read::<Sample>(excerpt.span());
+    let mut reader = excerpt.read::<Sample>(excerpt.span()).of_variable(number);
     while let Some(batch) = reader.next_batch().await? {
-        batch
-            .events
-            .iter()
-            .for_each(|sample| lanes.push(excerpt.population_of(sample.neuron), sample.v_m_mv));
+        batch.events.iter().for_each(|sample| lanes.push(excerpt.population_of(sample.neuron), sample.value));
         lanes.relieve(write)?;
     }
     lanes.finish(write)
@@ -43,7 +65,7 @@ pub async fn write(excerpt: &Excerpt, network: &Network, acquisition: &H5Group) 
 
 fn lay_out(group: &H5Group, excerpt: &Excerpt, population: &str, trace: &Trace) -> Result<H5Dataset> {
     declare(group, "core", "TimeSeries")?;
-    let description = format!("Membrane potentials in {population}. The comments name each column's neuron.");
+    let description = format!("{} in {population}. The comments name each column's neuron.", trace.variable);
     group.set_attr_string("description", &description)?;
     // Neo takes comments that are JSON for its own, and fails unless they name a block and a segment.
     // It puts the spike trains into those called "default".
@@ -58,8 +80,10 @@ fn lay_out(group: &H5Group, excerpt: &Excerpt, population: &str, trace: &Trace) 
 
     let samples = span.end / interval - span.start / interval;
     let data = hdf5::array::<f64>(group, "data", &[samples.into(), trace.neurons.len() as u64])?;
-    hdf5::set_text(&data, "unit", "volts")?;
-    for (name, number) in [("conversion", 1e-3), ("offset", 0.0), ("resolution", -1.0)] {
+    let si_unit = SI_UNITS.iter().find(|(ours, ..)| *ours == trace.unit);
+    let (unit, conversion) = si_unit.map_or((&*trace.unit, 1.0), |&(_, unit, factor)| (unit, factor));
+    hdf5::set_text(&data, "unit", unit)?;
+    for (name, number) in [("conversion", conversion), ("offset", 0.0), ("resolution", -1.0)] {
         hdf5::set_number(&data, name, number)?;
     }
     Ok(data)

@@ -4,6 +4,7 @@
 //! that the format allows, except for connection lists, which need files. Strengths are chosen in mV, so
 //! that input matters.
 
+mod equations;
 mod parts;
 mod stimulus;
 
@@ -33,10 +34,16 @@ fn any_model(with_lists: bool) -> impl Strategy<Value = Model> {
             stimulus::renewal_source(dt),
             stimulus::spike_source(dt)
         ];
-        let others = vec(prop_oneof![3 => neurons(dt, false), 2 => sources], 0..8);
-        (neurons(dt, true), others, 0..4usize, vec(wire(dt), 0..20)).prop_map(
-            move |(first, others, areas, wires)| {
-                assemble(dt, [vec![first], others].concat(), areas, &wires, with_lists)
+        let others =
+            vec(prop_oneof![3 => neurons(dt, false), 2 => equations::neurons(dt), 2 => sources], 0..8);
+        (neurons(dt, true), others, 0..4usize, vec(wire(dt), 0..20), equations::own_model()).prop_map(
+            move |(first, others, areas, wires, own)| {
+                let is_used = others.iter().any(|population| population["model"] == "own");
+                let mut model = assemble(dt, [vec![first], others].concat(), areas, &wires, with_lists);
+                if is_used {
+                    model.tree["neuron_models"] = json!({"own": own});
+                }
+                model
             },
         )
     })
@@ -60,7 +67,13 @@ fn assemble(dt: f64, mut populations: Vec<Json>, areas: usize, wires: &[Wire], w
                 with_lists,
             )
         };
-        let (source, target) = (end(&wire.sources, &everyone), end(&wire.targets, &targets));
+        // The targets of one projection share their weights, so they need models that take the same.
+        let kind = |index: usize| {
+            populations[index]["model"].as_str().filter(|it| equations::weight_per_mv(it).is_some())
+        };
+        let chosen = kind(*wire.targets[0].0.get(&targets));
+        let alike: Vec<_> = targets.iter().copied().filter(|&index| kind(index) == chosen).collect();
+        let (source, target) = (end(&wire.sources, &everyone), end(&wire.targets, &alike));
         let is_distant = area_of(source.first_population) != area_of(target.first_population);
         let model = populations[target.first_population]["model"].as_str().unwrap_or_default();
         wire.projection(&source, &target, model, if is_distant { 2.0 } else { 0.0 }, with_lists)
@@ -127,7 +140,7 @@ fn weight_per_mv(model: &str) -> f64 {
     match model {
         "iaf_psc_delta" => 1.0,
         "iaf_psc_alpha" => 80.0,
-        _ => 200.0,
+        _ => equations::weight_per_mv(model).unwrap_or(200.0),
     }
 }
 
@@ -257,11 +270,13 @@ impl Wire {
         let scale = weight_per_mv(model) / indegree.max(1) as f64;
         let (spread, near, far) = self.volley_mv;
         let (delay, shortest, longest) = self.delay_ms;
-        json!({
+        let mut projection = json!({
             "source": source.spelt, "target": target.spelt, "rule": rule,
             "allow_autapses": autapses, "allow_multapses": multapses,
             "weight": spread.between(near * scale, far * scale),
             "delay": delay.between(shortest + extra_delay_ms, longest + extra_delay_ms),
-        })
+        });
+        equations::choose_receptor(&mut projection, model, self.indegree.is_multiple_of(2));
+        projection
     }
 }

@@ -1,8 +1,12 @@
 //! From a model's tree to a [`Network`], refusing all that could not be simulated as written.
 
 mod assembly;
+mod definition;
+mod equations;
 mod population;
 mod projection;
+mod receptor;
+mod record;
 mod signal;
 mod stimulus;
 mod time;
@@ -12,6 +16,7 @@ mod view;
 use std::collections::HashMap;
 
 pub(crate) use self::assembly::Assembly;
+pub(crate) use self::equations::OwnKeys;
 pub(crate) use self::value::value;
 use crate::error::Result;
 use crate::node::Node;
@@ -42,6 +47,7 @@ pub(crate) fn unconnected(model: Node<'_>) -> Result<(Network, HashMap<&str, usi
         rate_limit_hz: model.optional("rate_limit", limit)?,
     };
 
+    definition::check_own(model, network.dt_ms)?;
     let populations = model.require("populations")?;
     let mut indices = HashMap::new();
     for (index, node) in populations.each(Ok)?.into_iter().enumerate() {

@@ -1,12 +1,14 @@
 //! Populations: their neurons, their input from outside, and what is recorded of them.
 
+use super::equations::equation_model;
+use super::receptor::receptor;
 use super::value::{LARGEST, neuron_value, neuron_value_within, reaches};
-use super::{stimulus, time, view};
+use super::{record, stimulus};
 use crate::error::Result;
 use crate::node::Node;
-use crate::{Dynamics, Iaf, IafParams, Network, NeuronId, NeuronValue, Population, PscShape, Trace, schema};
-
-const MOST_TRACED_NEURONS: u64 = 1 << 24;
+use crate::{
+    Dynamics, Iaf, IafParams, Network, NeuronId, NeuronValue, Population, PscShape, library, schema,
+};
 
 /// The population that follows those already in `network`.
 pub(super) fn population(node: Node, network: &Network) -> Result<Population> {
@@ -22,30 +24,28 @@ pub(super) fn population(node: Node, network: &Network) -> Result<Population> {
         return size.refuse(format!("the model has more than {} neurons", NeuronId::MAX), "make it smaller");
     };
 
-    let record = node.optional("record", |record| record.table(schema::RECORD))?;
-    let [spikes, traced] = ["spikes", "V_m"].map(|key| record.and_then(|record| record.get(key)));
-    let (record_spikes, recorded_part) = match spikes {
-        Some(part) if part.json.is_object() => {
-            (true, view::chosen(part.table(schema::RECORDED_PART)?, end - first)?)
-        }
-        _ => (spikes.map_or(Ok(true), Node::flag)?, None),
-    };
-    Ok(Population {
-        name: name.text()?.to_owned(),
-        neurons: first..end,
-        dynamics: dynamics(node, end - first, network)?,
-        record_spikes,
-        recorded_part,
-        trace: traced.map_or(Ok(None), |traced| trace(traced, first, end - first, network))?,
-    })
+    let dynamics = dynamics(node, end - first, network)?;
+    let (record_spikes, recorded_part) = record::spikes(node, end - first)?;
+    let (name, neurons) = (name.text()?.to_owned(), first..end);
+    let mut population = Population { name, neurons, dynamics, record_spikes, recorded_part, traces: Vec::new() };
+    population.traces = record::traces(node, &population, network)?;
+    Ok(population)
 }
 
 fn dynamics(node: Node, size: u32, network: &Network) -> Result<Dynamics> {
-    let model = node.require("model")?;
-    let model = model.one_of("model", model.text()?, schema::POPULATION_MODELS)?;
+    if let Some(model) = equation_model(node, size, network.dt_ms)? {
+        return with_input(Dynamics::Equations(Box::new(model)), node, size, network);
+    }
+    let (model, own) = (node.require("model")?, node.top().entries_of("neuron_models")?);
+    let names = own
+        .iter()
+        .map(|(name, _)| *name)
+        .chain(schema::POPULATION_MODELS.iter().copied())
+        .chain(library::names());
+    let model = model.one_of("model", model.text()?, &names.collect::<Vec<_>>())?;
     node.optional("params", |params| params.table(schema::params(model)))?;
     if model.starts_with("iaf") {
-        return Ok(Dynamics::Iaf(Box::new(iaf(node, model, size, network)?)));
+        return with_input(Dynamics::Iaf(Box::new(iaf(node, model, size)?)), node, size, network);
     }
 
     let membrane = ["initial", "poisson", "currents"].map(|key| node.get(key));
@@ -58,12 +58,30 @@ fn dynamics(node: Node, size: u32, network: &Network) -> Result<Dynamics> {
     stimulus::source(node.require("params")?, model, size, network)
 }
 
-fn iaf(node: Node, model: &str, size: u32, network: &Network) -> Result<Iaf> {
+/// Gives neurons their input from outside the network.
+fn with_input(mut dynamics: Dynamics, node: Node, size: u32, network: &Network) -> Result<Dynamics> {
+    let currents = node.each_of("currents", |current| stimulus::current(current, size, network))?;
+    let drives = node.each_of("poisson", |drive| {
+        stimulus::drive(drive, size, network, |weight| receptor(drive, &dynamics, weight))
+    })?;
+    match &mut dynamics {
+        Dynamics::Iaf(iaf) => (iaf.drives, iaf.currents) = (drives, currents),
+        Dynamics::Equations(model) if !currents.is_empty() && !model.compiled.takes_current() => {
+            let problem = format!("no current has any effect on {}", model.name);
+            return node.require("currents")?.refuse(problem, "use I_stim in its equations, or remove this");
+        }
+        Dynamics::Equations(model) => (model.drives, model.currents) = (drives, currents),
+        _ => {}
+    }
+    Ok(dynamics)
+}
+
+fn iaf(node: Node, model: &str, size: u32) -> Result<Iaf> {
     let refractory_input = node.get("params").and_then(|params| params.get("refractory_input"));
     let initial = node.optional("initial", |initial| {
         initial.table(schema::INITIAL)?.optional("V_m", |v_m| neuron_value(v_m, size))
     })?;
-    let mut iaf = Iaf {
+    Ok(Iaf {
         shape: match model {
             "iaf_psc_exp" => PscShape::Exp,
             "iaf_psc_alpha" => PscShape::Alpha,
@@ -72,12 +90,8 @@ fn iaf(node: Node, model: &str, size: u32, network: &Network) -> Result<Iaf> {
         params: iaf_params(node, size)?,
         initial_v_m_mv: initial.flatten().unwrap_or(NeuronValue::constant(-70.0)),
         drives: Vec::new(),
-        currents: node.each_of("currents", |current| stimulus::current(current, size, network))?,
-    };
-    iaf.drives = node.each_of("poisson", |drive| {
-        stimulus::drive(drive, size, network, |weight| Ok(iaf.receptor_for(weight.extremes())))
-    })?;
-    Ok(iaf)
+        currents: Vec::new(),
+    })
 }
 
 /// The defaults are those of NEST 3.
@@ -120,20 +134,4 @@ fn iaf_params(population: Node, size: u32) -> Result<IafParams<NeuronValue>> {
         }
     }
     Ok(params)
-}
-
-fn trace(node: Node, first: NeuronId, size: u32, network: &Network) -> Result<Option<Trace>> {
-    let chosen = node.table(schema::TRACE)?.require("neurons")?;
-    let mut neurons = if chosen.json.is_array() {
-        chosen.each(|index| Ok(first + index.whole(0..=u64::from(size) - 1)? as u32))?
-    } else if chosen.json.is_object() {
-        view::view(chosen, size)?.indices().map(|index| first + index).collect()
-    } else {
-        (first..first + size.min(chosen.whole(0..=MOST_TRACED_NEURONS)? as u32)).collect()
-    };
-    neurons.sort_unstable();
-    neurons.dedup();
-
-    let interval_steps = node.optional("interval", |interval| time::interval_steps(interval, network))?;
-    Ok((!neurons.is_empty()).then_some(Trace { neurons, interval_steps: interval_steps.unwrap_or(1) }))
 }

@@ -3,14 +3,15 @@
 use std::collections::HashMap;
 
 use super::Assembly;
+use super::receptor::receptor;
 use super::value::{LARGEST, reaches, value};
 use crate::error::Result;
 use crate::list::Summary;
 use crate::node::Node;
 use crate::rule::Candidates;
 use crate::{
-    ConnectionList, Distribution, Dynamics, Ends, MAX_DELAY_STEPS, Network, Overlap, Projection, Rule, Value,
-    schema,
+    ConnectionList, Distribution, Ends, MAX_DELAY_STEPS, Network, NeuronValue, Overlap, Projection, Rule,
+    Value, schema,
 };
 
 /// Whole numbers are exact in JSON up to here.
@@ -66,15 +67,7 @@ pub(super) fn projections(
             allow_multapses,
             weight,
             delay_ms,
-            receptor: match &network.populations[target].dynamics {
-                Dynamics::Iaf(iaf) => iaf.receptor_for(weight.extremes()),
-                _ => {
-                    return node.require("target")?.refuse(
-                        "a source of spikes takes no input",
-                        "choose a population of iaf_psc neurons, or swap source and target",
-                    );
-                }
-            },
+            receptor: receptor(node, &network.populations[target].dynamics, &NeuronValue::Common(weight))?,
         })
     });
     projections.collect()

@@ -114,8 +114,11 @@ fn resize(population: &mut Json, size: u64) {
     if let Some(Json::Array(trains)) = population.pointer_mut("/params/times") {
         *trains = trains.iter().cycle().take(size as usize).cloned().collect();
     }
-    if let Some(Json::Array(traced)) = population.pointer_mut("/record/V_m/neurons") {
-        traced.retain(|index| index.as_f64() < Some(size as f64));
+    let traces = population.get_mut("record").and_then(Json::as_object_mut);
+    for trace in traces.into_iter().flat_map(|traces| traces.values_mut()) {
+        if let Some(Json::Array(traced)) = trace.get_mut("neurons") {
+            traced.retain(|index| index.as_f64() < Some(size as f64));
+        }
     }
 }
 

@@ -3,9 +3,10 @@
 use serde_json::{Map, Value as Json};
 use wildmatch::WildMatch;
 
+use crate::check::OwnKeys;
 use crate::error::{ErrorKind, ModelError, Result};
 use crate::list::Summarise;
-use crate::node::name_of;
+use crate::node::{Node, name_of};
 use crate::{Model, schema, syntax};
 
 impl Model {
@@ -28,7 +29,7 @@ impl Model {
         let path: Vec<_> = path.trim().split('.').collect();
 
         let mut edited = self.clone();
-        Walk { value: &value, keys: Vec::new(), model: "" }
+        Walk { value: &value, keys: Vec::new(), model: "", before: Node::root(&self.tree), population: None }
             .assign(&mut edited.tree, &path)
             .map_err(in_override)?;
         edited.summarise_lists(Summarise::New)?;
@@ -55,6 +56,9 @@ struct Walk<'a> {
     keys: Vec<&'a str>,
     /// Of the population that was entered.
     model: &'a str,
+    /// The model and that population, as they were before the override.
+    before: Node<'a>,
+    population: Option<Node<'a>>,
 }
 
 impl<'a> Walk<'a> {
@@ -75,11 +79,17 @@ impl<'a> Walk<'a> {
     }
 
     fn assign_in_table(&self, table: &mut Map<String, Json>, key: &'a str, rest: &[&'a str]) -> Result<()> {
-        let allowed = schema::keys_at(&self.keys, self.model);
+        let own_keys = self.own_keys();
+        let own_keys: Option<Vec<_>> =
+            own_keys.as_ref().map(|keys| keys.iter().map(String::as_str).collect());
+        let allowed = own_keys.as_deref().unwrap_or(schema::keys_at(&self.keys, self.model));
         if !table.contains_key(key) && !allowed.contains(&key) {
             let present: Vec<_> = table.keys().map(String::as_str).collect();
             let valid = if allowed.is_empty() { &present } else { allowed };
-            return Err(schema::unknown_key(&self.keys, self.model, key, valid));
+            return Err(match own_keys {
+                Some(_) => ModelError::unknown("key", key, valid),
+                None => schema::unknown_key(&self.keys, self.model, key, valid),
+            });
         }
         if rest.is_empty() && self.value.is_null() {
             table.shift_remove(key);
@@ -93,7 +103,7 @@ impl<'a> Walk<'a> {
         }
         let mut child = match key {
             "params" | "initial" | "record" => Json::Object(Map::new()),
-            "V_m" if self.keys.last() == Some(&"record") => Json::Object(Map::new()),
+            _ if self.keys.last() == Some(&"record") && key != "spikes" => Json::Object(Map::new()),
             _ if rest.is_empty() => Json::Null,
             _ => {
                 return Err(ModelError::invalid(
@@ -105,6 +115,19 @@ impl<'a> Walk<'a> {
         deeper.assign(&mut child, rest)?;
         table.insert(key.to_owned(), child);
         Ok(())
+    }
+
+    /// The keys that the table at hand may hold, if they follow from the equations of its population.
+    fn own_keys(&self) -> Option<Vec<String>> {
+        let of_population = || OwnKeys::of(self.population?);
+        match self.keys[..] {
+            ["populations", "params"] => Some(of_population()?.params),
+            ["populations", "initial"] => Some(of_population()?.initial),
+            ["populations", "record"] => {
+                Some([vec!["spikes".to_owned()], of_population()?.recordables].concat())
+            }
+            _ => None,
+        }
     }
 
     fn assign_in_list(&self, items: &mut [Json], path: &[&'a str]) -> Result<()> {
@@ -124,7 +147,9 @@ impl<'a> Walk<'a> {
 
         let outcomes = chosen.into_iter().map(|i| {
             let own_model = schema::POPULATION_MODELS.iter().find(|model| items[i]["model"] == **model);
-            Self { model: own_model.unwrap_or(&self.model), ..self.clone() }.assign(&mut items[i], rest)
+            let population = self.population.or_else(|| self.before.find(&format!("/populations/{i}")));
+            Self { model: own_model.unwrap_or(&self.model), population, ..self.clone() }
+                .assign(&mut items[i], rest)
         });
         outcomes.reduce(|first, next| if next.is_ok() { next } else { first }).unwrap_or_else(|| {
             let list = self.keys.last().unwrap_or(&"the model");

@@ -83,10 +83,10 @@ populations.V1/I.record.spikes=true
 populations.V1/I.record.spikes is true, not false
 
 populations.V1/I.record.V_m.neurons=[0, 2]
-populations.V1/I.record.V_m is 2 neurons
+populations.V1/I.record is V_m of 2 neurons
 
 populations.V1/I.record.V_m.interval=1
-populations.V1/I.record.V_m is 2 neurons
+populations.V1/I.record is V_m of 2 neurons
 "#;
 
 /// Why the model with these overrides may not continue the one with those of `parent`.

@@ -2,6 +2,7 @@
 
 mod continuing;
 mod edits;
+mod equations;
 mod errors;
 mod examples;
 mod lists;

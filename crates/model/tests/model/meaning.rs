@@ -51,8 +51,14 @@ fn choices_reach_the_network() {
     let network = network("");
     assert_eq!(network.rate_limit_hz, Some(300.0));
     assert_eq!(iaf(&network, 1).shape, PscShape::Delta { refractory_input: true });
-    assert_eq!(network.populations[0].trace, Some(Trace { neurons: vec![2, 7], interval_steps: 5 }));
-    assert_eq!(network.populations[1].trace, Some(Trace { neurons: vec![80, 81], interval_steps: 1 }));
+    let trace = |neurons, interval_steps| Trace {
+        variable: "V_m".into(),
+        unit: "mV".into(),
+        neurons,
+        interval_steps,
+    };
+    assert_eq!(network.populations[0].traces, [trace(vec![2, 7], 5)]);
+    assert_eq!(network.populations[1].traces, [trace(vec![80, 81], 1)]);
     assert!(!network.populations[1].record_spikes);
     assert_eq!(network.projections[3].rule, Rule::FixedTotalNumber(1000));
     assert!(network.projections[1].weight.extremes().1 < 0.0);

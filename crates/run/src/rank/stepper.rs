@@ -122,7 +122,9 @@ impl<'a> Stepper<'a> {
         let limit = self.horizon.min(lock(self.exchange).next_send()).min(self.run_ahead.limit());
         let until = limit.min(step.saturating_add(self.stride));
         let before = self.recorder.spikes.len();
-        self.engine.advance(until, &mut self.recorder.spikes);
+        // After a fault nothing is sent and no window is handed over, so neither a peer nor the store gets past it.
+        let advanced = self.engine.advance(until, &mut self.recorder.spikes);
+        advanced.map_err(|fault| Interruption::Failed(fault.to_string()))?;
         let took = self.lap(Phase::Advance);
 
         lock(self.exchange).publish(until, &self.recorder.spikes[before..]);
@@ -196,10 +198,9 @@ impl<'a> Stepper<'a> {
         self.lap(Phase::Exchange);
         let window = self.recorder.cut(self.engine);
         let RankWindow { spikes, samples, states, tail } = &window;
+        let sample_bytes: usize = samples.iter().map(|samples| size_of_val(&samples[..])).sum();
         let state_bytes: usize = states.iter().map(|states| states.records.len()).sum();
-        self.run_ahead.finish(
-            size_of_val(&spikes[..]) + size_of_val(&samples[..]) + size_of_val(&tail[..]) + state_bytes,
-        );
+        self.run_ahead.finish(size_of_val(&spikes[..]) + sample_bytes + size_of_val(&tail[..]) + state_bytes);
         let round_trips = self.progress.take_round_trips();
         let messages = lock(self.exchange).messages_sent();
         self.lap(Phase::Commit);

@@ -20,7 +20,8 @@ const CHEAP_BYTES: u64 = 64 << 10;
 
 /// Which sections to fetch.
 pub struct Selection {
-    kinds: Vec<Kind>,
+    /// `None` is all.
+    kinds: Option<Vec<Kind>>,
     /// Ascending, apart and not empty.
     neurons: Vec<Range<NeuronId>>,
 }
@@ -36,7 +37,11 @@ impl Selection {
             }
             touching
         });
-        Self { kinds: kinds.to_vec(), neurons }
+        Self { kinds: Some(kinds.to_vec()), neurons }
+    }
+
+    pub fn everything() -> Self {
+        Self { kinds: None, ..Self::all(&[]) }
     }
 
     pub fn all(kinds: &[Kind]) -> Self {
@@ -59,7 +64,8 @@ impl Selection {
     }
 
     fn wants(&self, header: &Header) -> bool {
-        self.kinds.contains(&header.kind) && !self.overlapping(&header.neurons()).is_empty()
+        self.kinds.as_ref().is_none_or(|kinds| kinds.contains(&header.kind))
+            && !self.overlapping(&header.neurons()).is_empty()
     }
 }
 

@@ -15,8 +15,26 @@ use super::rice::{self, Gaps};
 pub enum Kind {
     /// In a state part, these are the tail.
     Spikes,
+    /// Of `V_m`, the recorded variable with the number 0.
     Samples,
     States,
+    /// Of the recorded variable with this number, which is not 0.
+    SamplesOf(u32),
+}
+
+impl Kind {
+    pub fn samples_of(variable: usize) -> Self {
+        if variable == 0 { Self::Samples } else { Self::SamplesOf(variable as u32) }
+    }
+
+    /// A sample's share of [`Activity::kept_digest`](crate::Activity::kept_digest), in a section of this kind.
+    pub fn digest(self, sample: &Sample) -> Digest {
+        let place = u64::from(sample.step) << 32 | u64::from(sample.neuron);
+        match self {
+            Self::SamplesOf(variable) => Digest::of(&[place, sample.value.to_bits(), variable.into()]),
+            _ => Digest::of(&[place, sample.value.to_bits()]),
+        }
+    }
 }
 
 /// A section's entry in the index.
@@ -55,8 +73,6 @@ pub trait Event: Copy + Send {
     const VALUE_BYTES: usize;
     /// Its step and neuron, by which events are ordered.
     fn place(&self) -> (Step, NeuronId);
-    /// Its share of [`Activity::kept_digest`](crate::Activity::kept_digest).
-    fn digest(&self) -> Digest;
     #[doc(hidden)]
     fn put_value(&self, out: &mut Vec<u8>);
     #[doc(hidden)]
@@ -69,10 +85,6 @@ impl Event for Spike {
 
     fn place(&self) -> (Step, NeuronId) {
         (self.step, self.neuron)
-    }
-
-    fn digest(&self) -> Digest {
-        Digest::of_spikes([self])
     }
 
     fn put_value(&self, _: &mut Vec<u8>) {}
@@ -90,16 +102,12 @@ impl Event for Sample {
         (self.step, self.neuron)
     }
 
-    fn digest(&self) -> Digest {
-        Digest::of(&[u64::from(self.step) << 32 | u64::from(self.neuron), self.v_m_mv.to_bits()])
-    }
-
     fn put_value(&self, out: &mut Vec<u8>) {
-        out.extend(self.v_m_mv.to_le_bytes());
+        out.extend(self.value.to_le_bytes());
     }
 
     fn take(step: Step, neuron: NeuronId, values: &mut Bytes) -> Self {
-        Self { step, neuron, v_m_mv: values.get_f64_le() }
+        Self { step, neuron, value: values.get_f64_le() }
     }
 }
 
@@ -137,6 +145,12 @@ impl Section {
             events.iter().map(position).scan(0, |last, next| Some(next - std::mem::replace(last, next)));
         rice::encode(gaps, position(events.last()?) / events.len() as u64, &mut body);
         Some(Self::new(E::KIND, neurons, first_step, events.len(), body.into()))
+    }
+
+    /// The same samples, as those of another recorded variable than the first.
+    pub fn of_kind(mut self, kind: Kind) -> Self {
+        self.header.kind = kind;
+        self
     }
 
     /// `None` if the records cannot be equally long.

@@ -1,6 +1,6 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
-use ranvier_model::{Sample, Spike};
+use ranvier_model::{Digest, Sample, Spike};
 
 use super::file::{MAGIC, parse_index};
 use super::section::Header;
@@ -30,9 +30,9 @@ fn the_example_in_the_format_description_holds() {
 #[test]
 fn digests_are_those_of_the_format_description() {
     let (step, neuron) = (5, 13);
-    assert_eq!(Event::digest(&Spike { step, neuron }).to_string(), "ef280351e7e474f3695213d0e38bf714");
+    assert_eq!(Digest::of_spikes([&Spike { step, neuron }]).to_string(), "ef280351e7e474f3695213d0e38bf714");
     assert_eq!(
-        Sample { step, neuron, v_m_mv: -70.0 }.digest().to_string(),
+        Kind::Samples.digest(&Sample { step, neuron, value: -70.0 }).to_string(),
         "bd6659c2c813af4dfe8a2dd7f2f0cf6c"
     );
 }
@@ -51,9 +51,9 @@ proptest! {
     #[test]
     fn samples_keep_every_bit(points in vec((wide(), wide(), any::<u64>()), 1..100)) {
         let mut samples: Vec<_> =
-            points.iter().map(|&(step, neuron, bits)| Sample { step, neuron, v_m_mv: f64::from_bits(bits) }).collect();
+            points.iter().map(|&(step, neuron, bits)| Sample { step, neuron, value: f64::from_bits(bits) }).collect();
         let section = Section::of_events(&mut samples).unwrap();
-        let bits = |sample: Sample| (sample.place(), sample.v_m_mv.to_bits());
+        let bits = |sample: Sample| (sample.place(), sample.value.to_bits());
         prop_assert!(section.into_events().map(bits).eq(samples.into_iter().map(bits)));
     }
 }

@@ -7,12 +7,12 @@ use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use futures::future::join_all;
-use ranvier_model::{NeuronId, Step};
+use ranvier_model::{NeuronId, Sample, Step};
 
 use self::merge::Merge;
 use crate::layout::SPIKES;
 use crate::log::CommitCursor;
-use crate::part::{Event, Selection};
+use crate::part::{Event, Kind, Selection};
 use crate::store::CALLS_IN_FLIGHT;
 use crate::{Commit, LogSummary, Parts, Result, Store, StoreError};
 
@@ -54,7 +54,7 @@ pub struct Batch<E> {
     pub through: Step,
 }
 
-/// A stream of [`Spike`](ranvier_model::Spike)s or [`Sample`](ranvier_model::Sample)s.
+/// A stream of [`Spike`](ranvier_model::Spike)s or [`Sample`]s.
 ///
 /// It holds the wanted sections of a large window, or a few small ones, still encoded. A call that fails
 /// or is dropped gives nothing and loses nothing, so it can be made again.
@@ -101,6 +101,15 @@ impl Store {
                 None => tokio::time::sleep(POLL).await,
             }
         }
+    }
+}
+
+impl Reader<Sample> {
+    /// Has a new reader give the samples of another variable than `V_m`. Its number is its place in
+    /// [`Network::recorded_variables`](ranvier_model::Network::recorded_variables).
+    pub fn of_variable(mut self, variable: usize) -> Self {
+        self.selection = Selection::new(&[Kind::samples_of(variable)], self.selection.neurons());
+        self
     }
 }
 

@@ -1,6 +1,6 @@
 use std::fs;
 
-use ranvier_model::{Sample, Spike};
+use ranvier_model::{Digest, Sample, Spike};
 use ranvier_store::*;
 
 use crate::fixture::*;
@@ -31,7 +31,10 @@ async fn no_damage_to_a_part_passes_for_data() {
             );
             let error = match content {
                 Content::Spikes => {
-                    spikes(&store).await.and(read::<Sample>(&store, &Query::default()).await).err()
+                    let samples = async |number| {
+                        store.read(history.clone(), &Query::default()).of_variable(number).to_end().await
+                    };
+                    spikes(&store).await.and(samples(0).await).and(samples(2).await).err()
                 }
                 _ => store.load_state(&history, &script.everyone()).await.err(),
             };
@@ -47,7 +50,7 @@ async fn verify_recomputes_the_digest() {
     let mut history = store.found(script.genesis()).await.unwrap();
     begin(&store, &mut history, 1).await;
     let mut share = store.save(1, 0, WINDOW, &script.ranks(WINDOW, 1)[0]).await.unwrap();
-    share.activity.digest = share.activity.digest + script.spikes[0].digest();
+    share.activity.digest = share.activity.digest + Digest::of_spikes(&script.spikes[..1]);
     let commit = history.next_commit(&[share], ().into()).unwrap();
     assert_eq!(store.append(&mut history, Record::Commit(commit)).await, Ok(Appended::Won));
     assert_eq!(store.verify().await.unwrap().damage[0].key, "spikes/epoch-1/0000001000-*.part");
@@ -93,7 +96,7 @@ async fn a_repair_that_differs_is_refused() {
     let ((folder, store), mut script) = (temporary(), Script::small());
     let mut history = script.run(&store, 1).await;
     let before = files(folder.path());
-    script.samples[0].v_m_mv += 1e-9;
+    script.samples[0].value += 1e-9;
     let outcome = store.repair(&mut history, WINDOW, &script.ranks(WINDOW, 1)[0]).await;
     assert!(matches!(outcome, Err(StoreError::Refused(_))));
     assert_eq!(files(folder.path()), before);
@@ -108,7 +111,7 @@ async fn verify_finds_events_outside_their_window() {
         let empty =
             RankWindow { states: script.states(2 * WINDOW, &script.everyone()), ..Default::default() };
         let spike = RankWindow { spikes: vec![Spike { step, neuron: 3 }], ..empty.clone() };
-        let sample = RankWindow { samples: vec![Sample { step, neuron: 3, v_m_mv: -70.0 }], ..empty };
+        let sample = RankWindow { samples: vec![vec![Sample { step, neuron: 3, value: -70.0 }]], ..empty };
         for window in [spike, sample] {
             let (_folder, store) = temporary();
             let mut history = script.run(&store, 1).await;

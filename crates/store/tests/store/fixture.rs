@@ -38,7 +38,7 @@ impl Script {
                 dynamics,
                 record_spikes: true,
                 recorded_part: None,
-                trace: None,
+                traces: Vec::new(),
             });
         }
         let network = Network {
@@ -57,7 +57,7 @@ impl Script {
             }
         });
         let spikes = spikes.take_while(|spike| spike.step <= windows * WINDOW).collect();
-        let sample = |step, neuron| Sample { step, neuron, v_m_mv: -70.0 + f64::from(step ^ neuron).sqrt() };
+        let sample = |step, neuron| Sample { step, neuron, value: -70.0 + f64::from(step ^ neuron).sqrt() };
         let steps = (50..=windows * WINDOW).step_by(50);
         let samples = steps.flat_map(|step| [3, neurons - 1].map(|neuron| sample(step, neuron))).collect();
         Self { network, spikes, samples }
@@ -101,7 +101,10 @@ impl Script {
             window.tail.extend(Some(spike).filter(|spike| spike.step > end - TAIL_STEPS));
         }
         for sample in self.samples.iter().filter(|sample| end - WINDOW < sample.step && sample.step <= end) {
-            windows[owner(sample.neuron)].samples.push(*sample);
+            let samples = &mut windows[owner(sample.neuron)].samples;
+            samples.resize(3, Vec::new());
+            samples[0].push(*sample);
+            samples[2].push(Sample { value: -sample.value, ..*sample });
         }
         for (rank, window) in windows.iter_mut().enumerate() {
             let owned: Vec<_> =

@@ -1,0 +1,73 @@
+//! Neurons that follow equations keep the promises too, and a NaN ends a run with nothing false in its store.
+
+use std::fs;
+
+use crate::lab::{Lab, results};
+
+pub fn lab() -> Lab {
+    Lab::with_model(include_str!("equations.toml"))
+}
+
+fn all_of(lab: &Lab, store: &str, options: &str) -> [String; 4] {
+    ["spikes STORE", "voltages STORE", "samples STORE w", "samples STORE g"]
+        .map(|read| lab.stdout(&format!("{} {options}", read.replace("STORE", store))))
+}
+
+#[test]
+fn any_variable_is_read_back_and_repaired() {
+    let lab = lab();
+    lab.run("store", 20.0, "--ranks 3 --window 5");
+    let sound = all_of(&lab, "store", "");
+    let places: Vec<_> = sound[2].lines().take(4).map(|line| line.rsplit_once(',').unwrap().0).collect();
+    assert_eq!(places, ["step,neuron", "5,3", "5,149", "10,3"]);
+    assert!(sound[2].starts_with("step,neuron,w\n") && sound[3].lines().count() == 201);
+    assert!(lab.refusal("samples store g_ex").contains("did not record any g_ex (it has V_m, g, w)"));
+    assert!(lab.refusal("samples store w --population B/I").contains("any w of \"B/I\""));
+
+    fs::remove_dir_all(lab.path("store/spikes")).unwrap();
+    lab.stdout("verify store --repair");
+    assert!(all_of(&lab, "store", "") == sound);
+}
+
+#[test]
+fn a_fork_goes_on_as_the_run_would_have_and_may_record_more() {
+    let lab = lab();
+    let stimulus = r#"--set populations.A/E.currents=[{"amplitude":100,"start":60}] --set populations.A/E.record.g_in.neurons=1"#;
+    lab.run("warm", 50.0, "--ranks 2");
+    lab.run("fork", 120.0, &format!("--from warm --ranks 3 {stimulus}"));
+    lab.run("straight", 120.0, stimulus);
+    assert!(all_of(&lab, "fork", "") == all_of(&lab, "straight", "--from 50"));
+    assert_eq!(lab.stdout("samples fork g_in"), lab.stdout("samples straight g_in --from 50"));
+
+    lab.run("other-trial", 120.0, &format!("--from warm --trial 1 {stimulus}"));
+    assert_ne!(lab.stdout("samples other-trial g"), lab.stdout("samples fork g"));
+    let refusal = lab.refusal(
+        "run model --out changed --duration 99 --from warm --set neuron_models.noisy.params.sigma=1",
+    );
+    assert!(refusal.contains("B/I.params.sigma is 1, not 3"), "{refusal}");
+}
+
+#[test]
+fn a_nan_ends_the_run_and_nothing_after_it_is_committed() {
+    let (lab, doomed) = (lab(), "--set populations.B/I.initial.fuel=47.25");
+    for (store, layout) in [("one", "--ranks 1"), ("many", "--ranks 5 --placement area")] {
+        // The same command again gets no further.
+        for _ in 0..2 {
+            let complaint = lab.refusal(&format!(
+                "run model --out {store} --duration 100 --window 5 --threads 1 {layout} {doomed}"
+            ));
+            assert!(
+                complaint.contains("of \"B/I\" (number ") && complaint.contains("at 47.3 ms: g became NaN"),
+                "{complaint}"
+            );
+        }
+        let committed_ms = lab.committed_ms(store);
+        assert!(0.0 < committed_ms && committed_ms <= 45.0, "{committed_ms}");
+        lab.stdout(&format!("verify {store}"));
+
+        // All that came before can still be had, as if nothing had happened.
+        let summary = lab.run(store, 47.2, doomed);
+        assert_eq!(results(&summary), results(&lab.run("reference", 47.2, doomed)));
+        assert!(all_of(&lab, store, "") == all_of(&lab, "reference", ""));
+    }
+}

@@ -1,0 +1,40 @@
+//! Equations that cannot be followed any further.
+
+use ranvier_equations::MOST_SUBSTEPS;
+use ranvier_model::{NeuronId, Step};
+
+/// A step of one neuron that has no valid result. It recurs in any run of the same model with the same seeds.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[error("neuron {index} of {population:?} (number {neuron} of the model), at {time_ms} ms: {kind}")]
+pub struct NeuronFault {
+    /// The step that failed.
+    pub step: Step,
+    /// The time at its end.
+    pub time_ms: f64,
+    /// The neuron's network-wide number.
+    pub neuron: NeuronId,
+    /// The name of its population.
+    pub population: String,
+    /// Its place there.
+    pub index: u32,
+    /// What went wrong.
+    pub kind: FaultKind,
+}
+
+/// What can go wrong in a neuron's step.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages say it")]
+pub enum FaultKind {
+    #[error(
+        "{variable} became {value}; check the equations and their parameters, or shorten dt. \
+         If it runs away before its reset, bound it with min() and set reset_within_step"
+    )]
+    NotFinite { variable: String, value: f64 },
+    #[error(
+        "{MOST_SUBSTEPS} substeps did not reach the end of the step, and {variable} is {value:.3e}; check the equations \
+         and their parameters. If they are very stiff, choose the method exponential_euler or exact"
+    )]
+    TooStiff { variable: String, value: f64 },
+    #[error("it fired twice in one step; give it a refractory period or less input, or shorten dt")]
+    FiredTwice,
+}

@@ -1,0 +1,233 @@
+//! Neurons that follow compiled equations. This feeds the interpreter of `ranvier_equations`, a batch at a time.
+
+mod workspace;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use fearless_simd::{Level, dispatch};
+use ranvier_equations::{LANES, Outcome, Register, Routine, Slot};
+use ranvier_model::{EquationModel, NeuronValue, Step, Value};
+
+pub use self::workspace::Workspace;
+use self::workspace::nonzero_lanes;
+use super::keys::PopulationKeys;
+use super::model::{Input, NeuronModel, Output};
+use super::state::{STRIP, State, Strip};
+use super::values;
+use crate::FaultKind;
+use crate::random::{Key, Purpose, Words};
+use crate::simd::set_bits;
+
+pub struct EquationNeurons {
+    level: Level,
+    model: Arc<EquationModel>,
+    keys: PopulationKeys,
+    dt_ms: f64,
+    /// The first neuron, counted from the start of the population.
+    first: u32,
+    /// What follows from each neuron's own parameters: all of it for the first batch, then for the second, and so on.
+    derived: Vec<Register>,
+    /// Where a step leaves each part of the state, and its outcome.
+    state_registers: Vec<usize>,
+    outcome_register: usize,
+}
+
+impl EquationNeurons {
+    /// `neurons` are counted from the start of their population.
+    pub fn new(
+        level: Level,
+        model: Arc<EquationModel>,
+        keys: PopulationKeys,
+        dt_ms: f64,
+        neurons: Range<u32>,
+    ) -> Self {
+        let compiled = &model.compiled;
+        let mut this = Self {
+            level,
+            keys,
+            dt_ms,
+            first: neurons.start,
+            derived: Vec::new(),
+            state_registers: registers_of(&compiled.step.0, Slot::State, compiled.state_len),
+            outcome_register: compiled.step.0.register_of(Slot::Result).expect("a step has an outcome"),
+            model: Arc::clone(&model),
+        };
+        let (mut workspace, registers) =
+            (Workspace::default(), registers_of(&compiled.derive, Slot::Derived, compiled.derived_len));
+        this.derived.reserve_exact(neurons.len().div_ceil(LANES) * registers.len());
+        for batch in batches(0..neurons.len()) {
+            this.set_up(&compiled.derive, &batch, &mut workspace);
+            this.derived.extend(registers.iter().map(|&register| workspace.registers[register]));
+        }
+        this
+    }
+
+    /// Runs a routine on what is drawn once for each neuron of a `batch`.
+    fn set_up(&self, routine: &Routine, batch: &Range<usize>, workspace: &mut Workspace) {
+        let key = |purpose, index: usize| self.keys.fixed.child(purpose, index as u32);
+        let uniform = NeuronValue::Common(Value::uniform(0.0, 1.0));
+        workspace.load(routine, |slot, lanes| {
+            let (value, key) = match slot {
+                Slot::Parameter(item) => (&self.model.params[item].1, key(Purpose::Parameter, item)),
+                Slot::Initial(variable) => {
+                    let given = self.model.initial[variable].as_ref().expect("only a given value has a slot");
+                    (given, key(Purpose::InitialValue, variable))
+                }
+                Slot::Uniform(stream) => (&uniform, key(Purpose::InitialNoise, stream)),
+                _ => return,
+            };
+            for (lane, neuron) in lanes.iter_mut().zip(batch.clone()) {
+                *lane = values::draw(value, key, self.first + neuron as u32);
+            }
+        });
+        routine.run(self.level, &mut workspace.registers, batch.len());
+    }
+
+    fn derived(&self, neuron: usize, nth: usize) -> &[f64; LANES] {
+        &self.derived[neuron / LANES * self.model.compiled.derived_len + nth].0
+    }
+
+    /// Puts the state and the input of a `batch` of a strip into the registers.
+    fn load(&self, batch: &Range<usize>, state: &Strip, input: &Input, workspace: &mut Workspace) {
+        let at = batch.start % STRIP / LANES;
+        dispatch!(self.level, simd => workspace.load(&self.model.compiled.step.0, #[inline(always)] |slot, lanes| match slot {
+            Slot::State(nth) => *lanes = state.variables[nth].as_chunks().0[at],
+            Slot::Derived(nth) => *lanes = *self.derived(batch.start, nth),
+            Slot::Weight(receptor) => {
+                let [spikes, drive] = [input.synaptic, input.drive].map(|all| &all[receptor].as_chunks::<LANES>().0[at]);
+                for ((lane, spikes), drive) in lanes.iter_mut().zip(spikes).zip(drive) {
+                    *lane = spikes + drive;
+                }
+            }
+            Slot::Current => match input.own_currents_pa {
+                Some(own_pa) => *lanes = own_pa.as_chunks().0[at].map(|own_pa| input.current_pa + own_pa),
+                None => lanes.fill(input.current_pa),
+            },
+            Slot::Time => lanes.fill(f64::from(input.step - 1) * self.dt_ms),
+            Slot::Uniform(stream) => {
+                let key = self.keys.noise.child(Purpose::EquationNoise, stream as u32);
+                let mut words = Words::<{ LANES + Key::FILL }>::default();
+                let words = words.draw(simd, key, self.first + batch.start as u32, batch.len(), input.step);
+                for (lane, &word) in lanes.iter_mut().zip(&*words) {
+                    *lane = (f64::from(word) + 0.5) / (1u64 << 32) as f64;
+                }
+            }
+            _ => {}
+        }));
+    }
+
+    /// Notes the spikes and the faults of those of so many `lanes` that have finished their step.
+    fn note_outcomes(
+        &self,
+        lanes: usize,
+        unfinished: u64,
+        neuron_in: impl Fn(usize) -> u32,
+        output: &mut Output,
+    ) {
+        let registers = &output.workspace.registers;
+        for lane in set_bits(nonzero_lanes(&registers[self.outcome_register], lanes) & !unfinished) {
+            let worst = || self.worst_variable(|nth| registers[self.state_registers[nth]].0[lane]);
+            let fault = match Outcome::of(registers[self.outcome_register].0[lane]) {
+                Outcome::Silent => continue,
+                Outcome::Fired => {
+                    output.fired.push(neuron_in(lane));
+                    continue;
+                }
+                Outcome::FiredAgain => FaultKind::FiredTwice,
+                Outcome::NotFinite => {
+                    let (variable, value) = worst();
+                    FaultKind::NotFinite { variable, value }
+                }
+                Outcome::TooStiff => {
+                    let (variable, value) = worst();
+                    FaultKind::TooStiff { variable, value }
+                }
+            };
+            if output.fault.as_ref().is_none_or(|(first, _)| neuron_in(lane) < *first) {
+                output.fault = Some((neuron_in(lane), fault));
+            }
+        }
+    }
+
+    /// The first variable that is NaN, or else the largest, with its value.
+    fn worst_variable(&self, value_of: impl Fn(usize) -> f64) -> (String, f64) {
+        let variables =
+            self.model.compiled.variables.iter().enumerate().map(|(nth, name)| (name, value_of(nth)));
+        let worst = variables.min_by(|a, b| b.1.abs().total_cmp(&a.1.abs()));
+        worst.map_or(("the threshold".to_owned(), f64::NAN), |(name, value)| (name.clone(), value))
+    }
+}
+
+impl NeuronModel for EquationNeurons {
+    fn variables(&self) -> usize {
+        self.model.compiled.state_len
+    }
+
+    fn initialize(&self, neurons: Range<usize>, state: Strip) {
+        let (routine, mut workspace) = (&self.model.compiled.initialize, Workspace::default());
+        for (at, batch) in batches(neurons).enumerate() {
+            self.set_up(routine, &batch, &mut workspace);
+            for (column, register) in
+                state.variables.iter_mut().zip(registers_of(routine, Slot::State, self.variables()))
+            {
+                column.as_chunks_mut().0[at] = workspace.registers[register].0;
+            }
+        }
+    }
+
+    fn step(&self, neurons: Range<usize>, state: Strip, input: &Input, output: &mut Output) {
+        let step = &self.model.compiled.step;
+        for (at, batch) in batches(neurons).enumerate() {
+            let (workspace, neuron_in) = (&mut output.workspace, |lane| (batch.start + lane) as u32);
+            self.load(&batch, &state, input, workspace);
+            step.begin().run(self.level, &mut workspace.registers, batch.len());
+            let unfinished = workspace.advance(self.level, step, batch.len(), neuron_in);
+            // What this writes for the unfinished neurons is overwritten when they finish.
+            dispatch!(self.level, _simd => for (column, &register) in state.variables.iter_mut().zip(&self.state_registers) {
+                column.as_chunks_mut().0[at] = workspace.registers[register].0;
+            });
+            self.note_outcomes(batch.len(), unfinished, neuron_in, output);
+        }
+    }
+
+    fn finish_step(&self, state: &mut State, output: &mut Output) {
+        let (step, mut room) = (&self.model.compiled.step, [0; LANES]);
+        while let neurons @ [_, ..] = output.workspace.resume(step, &mut room) {
+            let unfinished = output.workspace.advance(self.level, step, neurons.len(), |lane| neurons[lane]);
+            for (lane, &neuron) in neurons.iter().enumerate().filter(|(lane, _)| unfinished >> lane & 1 == 0)
+            {
+                for (column, &register) in
+                    state.strip(neuron as usize).variables.iter_mut().zip(&self.state_registers)
+                {
+                    column[neuron as usize % STRIP] = output.workspace.registers[register].0[lane];
+                }
+            }
+            self.note_outcomes(neurons.len(), unfinished, |lane| neurons[lane], output);
+        }
+        output.fired.sort_unstable();
+    }
+
+    fn observe(&self, recordable: usize, neuron: usize, step: Step, variable: &dyn Fn(usize) -> f64) -> f64 {
+        let compiled = &self.model.compiled;
+        if recordable < compiled.variables.len() {
+            return variable(recordable);
+        }
+        let value = compiled.recordables[recordable].routine.evaluate(|slot| match slot {
+            Slot::State(nth) => variable(nth),
+            Slot::Derived(nth) => self.derived(neuron, nth)[neuron % LANES],
+            _ => f64::from(step) * self.dt_ms,
+        });
+        // A subexpression may be NaN while the state is sound, and CPUs differ in the bits that they give a NaN.
+        if value.is_nan() { f64::NAN } else { value }
+    }
+}
+
+fn batches(neurons: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+    neurons.clone().step_by(LANES).map(move |first| first..neurons.end.min(first + LANES))
+}
+
+/// The registers in which a routine leaves the first so many slots of a kind.
+fn registers_of(routine: &Routine, slot: fn(usize) -> Slot, count: usize) -> Vec<usize> {
+    (0..count).map(|nth| routine.register_of(slot(nth)).expect("the routine sets each of these")).collect()
+}

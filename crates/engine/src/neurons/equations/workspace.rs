@@ -1,0 +1,83 @@
+//! Registers for the interpreter, and the neurons whose step is put off.
+//!
+//! Most neurons need one substep in a step, but one that fires can need a hundred. If its whole batch waited for it,
+//! nearly all lanes would idle. So it is set aside, and goes on later in a batch of such neurons from all over the block.
+
+use fearless_simd::Level;
+use ranvier_equations::{LANES, Register, Routine, Slot, StepRoutine};
+
+/// So few lanes take no longer than one does.
+const FEW_LANES: usize = 8;
+
+#[derive(Default)]
+pub struct Workspace {
+    pub registers: Vec<Register>,
+    /// The neurons that were set aside, and for each the contents of all slots.
+    set_aside: Vec<u32>,
+    slots: Vec<f64>,
+}
+
+impl Workspace {
+    /// Makes room for a routine, and lets `fill` put each slot into its register.
+    pub fn load(&mut self, routine: &Routine, mut fill: impl FnMut(Slot, &mut [f64; LANES])) {
+        self.registers.resize(self.registers.len().max(routine.registers), Register::default());
+        routine
+            .slots
+            .iter()
+            .zip(&mut self.registers)
+            .for_each(|(&slot, register)| fill(slot, &mut register.0));
+    }
+
+    /// Takes substeps in so many `lanes` while most of them need more, and ends the step of those that do not.
+    /// The others are set aside, as the neuron that `neuron_in` each lane. Gives a bit for each of those lanes.
+    pub fn advance(
+        &mut self,
+        level: Level,
+        step: &StepRoutine,
+        lanes: usize,
+        neuron_in: impl Fn(usize) -> u32,
+    ) -> u64 {
+        let mut unfinished = 0;
+        if let Some((substep, register)) = step.substep() {
+            loop {
+                substep.run(level, &mut self.registers, lanes);
+                unfinished = nonzero_lanes(&self.registers[register], lanes);
+                if unfinished == 0 || (2 * unfinished.count_ones() as usize <= lanes && lanes > FEW_LANES) {
+                    break;
+                }
+            }
+            for lane in crate::simd::set_bits(unfinished) {
+                self.set_aside.push(neuron_in(lane));
+                self.slots
+                    .extend(self.registers[..step.0.slots.len()].iter().map(|register| register.0[lane]));
+            }
+        }
+        step.end().run(level, &mut self.registers, lanes);
+        unfinished
+    }
+
+    /// Puts a batch of the neurons that were set aside back into the registers, and gives them.
+    pub fn resume<'a>(&mut self, step: &StepRoutine, neurons: &'a mut [u32; LANES]) -> &'a [u32] {
+        let (kept, width) = (self.set_aside.len().saturating_sub(LANES), step.0.slots.len());
+        for (lane, slots) in self.slots[kept * width..].chunks_exact(width).enumerate() {
+            self.registers.iter_mut().zip(slots).for_each(|(register, &value)| register.0[lane] = value);
+        }
+        let neurons = &mut neurons[..self.set_aside.len() - kept];
+        neurons.copy_from_slice(&self.set_aside[kept..]);
+        self.set_aside.truncate(kept);
+        self.slots.truncate(kept * width);
+        neurons
+    }
+}
+
+/// A bit for each of the first so many `lanes` that does not hold 0.
+pub fn nonzero_lanes(register: &Register, lanes: usize) -> u64 {
+    // Mostly there is none, and this finds that out with vectors.
+    if register.0[..lanes].iter().fold(0, |bits, value| bits | value.to_bits()) == 0 {
+        return 0;
+    }
+    register.0[..lanes]
+        .iter()
+        .enumerate()
+        .fold(0, |bits, (lane, &value)| bits | u64::from(value != 0.0) << lane)
+}

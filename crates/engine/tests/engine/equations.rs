@@ -1,0 +1,179 @@
+//! Neurons that follow equations. `tests/against_nest` holds the library's models against NEST.
+
+use std::sync::Arc;
+
+use expect_test::expect_file;
+use ranvier_engine::{Config, CpuEngine, Engine, NUMERICS_VERSION, NeuronFault};
+use ranvier_model::{Digest, Network, Seeds};
+use serde_json::{Value as Json, json};
+
+use crate::ensemble::{Member, Record, assert_same_spikes, run_alone};
+use crate::invariance::INSTRUCTIONS;
+use crate::{network, with};
+
+fn own(definition: Json, keys: Json) -> Arc<Network> {
+    let population = with(json!({"name": "own", "size": 1000, "model": "own"}), keys);
+    network(json!({"neuron_models": {"own": definition}, "populations": [population]}))
+}
+
+fn values(run: &Record) -> Vec<f64> {
+    run.other_samples.iter().map(|(_, sample)| sample.value).collect()
+}
+
+/// The mean of the products, which for numbers around 0 is their covariance.
+fn mean_product(a: &[f64], b: &[f64]) -> f64 {
+    a.iter().zip(b).map(|(a, b)| a * b).sum::<f64>() / a.len().min(b.len()) as f64
+}
+
+/// If this fails, see `golden.rs`. A new file in the library only adds a line.
+#[test]
+fn each_model_of_the_library_has_the_bits_of_this_version_with_any_instructions() {
+    let files = std::fs::read_dir("../model/neuron-models").unwrap().map(|file| file.unwrap().path());
+    let mut models: Vec<_> =
+        files.map(|path| path.file_stem().unwrap().to_str().unwrap().to_owned()).collect();
+    models.sort();
+    let lines = models.iter().map(|model| {
+        let weight = match model {
+            _ if model.contains("psc") => 1000,
+            _ if model.contains("cond_exp") => 20,
+            _ if model.contains("cond") => 8,
+            _ => 1,
+        };
+        let drive = json!({"rate": 4000, "weight": weight});
+        let network = network(
+            json!({"populations": [{"name": "all", "size": 333, "model": model, "poisson": [drive]}]}),
+        );
+        let runs = INSTRUCTIONS.map(|instructions| {
+            let member = Member::sole(&network, Config { instructions, ..Config::default() });
+            Record::default().continued(&network, 1, &[member], 400)
+        });
+        runs.iter().for_each(|run| run.assert_same(&runs[0], model));
+        assert!(runs[0].spikes.len() > 30, "{model} is too quiet");
+        let state = (0..).zip(runs[0].state_bytes()).map(|(at, byte)| Digest::of(&[at, byte.into()]));
+        format!(
+            "{model:28} {:6} {}\n",
+            runs[0].spikes.len(),
+            Digest::of_spikes(&runs[0].spikes) + state.sum()
+        )
+    });
+    expect_file!["golden_library.txt"]
+        .assert_eq(&format!("numerics {NUMERICS_VERSION}\n{}", String::from_iter(lines)));
+}
+
+#[test]
+fn linear_equations_give_the_spikes_of_the_built_in_kernel() {
+    let definition = json!({
+        "equations": "dV_m/dt = (-70 - V_m)/10 + (I + I_stim)/250 : mV (unless refractory)\ndI/dt = -I/2 : pA",
+        "method": "exact", "receptors": {"input": "I += weight"}, "initial": "V_m = -70",
+        "threshold": "V_m >= -55", "reset": "V_m = -70", "refractory": 2,
+    });
+    let [built_in, written] = ["iaf_psc_exp", "own"].map(|model| {
+        let neurons = json!({"name": "E", "size": 700, "model": model, "poisson": [{"rate": 2400, "weight": 80}],
+            "currents": [{"amplitude": 100, "start": 20, "stop": 70}], "record": {"V_m": {"neurons": [3, 699]}}});
+        let recurrent = json!({"source": "E", "target": "E", "rule": {"fixed_indegree": 50},
+            "weight": {"normal": {"mean": -10, "std": 50}}, "delay": {"uniform": {"min": 0.1, "max": 3}}});
+        let model = json!({"neuron_models": {"own": definition}, "populations": [neurons], "projections": [recurrent]});
+        run_alone(&network(model), 1, 2000)
+    });
+    assert!(built_in.spikes.len() > 2000);
+    assert_same_spikes(&written.spikes, &built_in.spikes, "equations");
+    assert!(built_in.samples.iter().zip(&written.samples).all(|(a, b)| (a.value - b.value).abs() < 1e-10));
+}
+
+#[test]
+fn each_neuron_follows_its_own_parameters() {
+    let definition = json!({"equations": "dx/dt = -x/tau : 1\nx0 : 1\nerror = x - x0*exp(-t/tau) : 1\nown_tau = tau : ms",
+        "params": {"tau": 1}, "initial": "x0 = 1 + rand(); x = x0", "tolerance": 1e-10});
+    let every_neuron = json!({"neurons": 1000, "interval": 1});
+    // The shortest of these need many substeps, so that neurons finish their steps in different batches.
+    let keys = json!({"params": {"tau": {"lognormal": {"mean": -1, "std": 1.5, "min": 0.01}}},
+        "record": {"error": every_neuron, "own_tau": every_neuron}});
+    let values = values(&run_alone(&own(definition, keys), 1, 10));
+    let (errors, taus) = values.split_at(1000);
+    assert!(errors.iter().all(|error| error.abs() < 1e-8));
+    assert!(taus.iter().any(|&tau| tau < 0.02) && taus.iter().any(|&tau| tau > 10.0));
+}
+
+#[test]
+fn each_neuron_gets_its_own_numbers_and_currents() {
+    let definition = json!({"equations": "dx/dt = a + sum(b[k]) + I_stim : 1", "params": {"a": 0, "b[k]": []}, "method": "euler"});
+    let each = |factor: f64| Vec::from_iter((0..1000).map(|neuron| f64::from(neuron) * factor));
+    let currents =
+        json!([{"amplitude": 5}, {"amplitude": 7, "neurons": {"start": 300, "stop": 900, "step": 2}}]);
+    let keys = json!({"params": {"a": each(1.0), "b": [3, each(10.0)]}, "initial": {"x": each(100.0)},
+        "currents": currents, "record": {"x": {"neurons": 1000}}});
+    for (neuron, x) in (0..).zip(values(&run_alone(&own(definition, keys), 1, 1))) {
+        let own_pa = if (300..900).contains(&neuron) && neuron % 2 == 0 { 7.0 } else { 0.0 };
+        assert!((x - 101.1 * f64::from(neuron) - 0.1 * (8.0 + own_pa)).abs() < 1e-9, "{neuron}: {x}");
+    }
+}
+
+#[test]
+fn white_noise_has_its_variance_and_is_independent_where_it_should_be() {
+    for method in ["euler", "exact", "exponential_euler", "rk4", "rkf45"] {
+        let equations = ["x", "same"].map(|x| format!("d{x}/dt = -{x}/5 + sqrt(2/5)*xi : 1\n")).concat()
+            + "dy/dt = -y/5 + sqrt(2/5)*xi_2 : 1";
+        let all = json!({"neurons": 1000, "interval": 30});
+        let network = own(
+            json!({"equations": equations, "method": method}),
+            json!({"record": {"same": all, "x": all, "y": all}}),
+        );
+        let [values, other_trial] =
+            [0, 1].map(|trial| values(&run_alone(&network, Seeds { seed: 1, trial }, 6000)));
+        let [same, x, y] = [0, 1, 2].map(|nth| &values[nth * 20_000..][..20_000]);
+        assert_eq!(x, same);
+        assert!((mean_product(x, x) - 1.0).abs() < 0.05, "{method}: {}", mean_product(x, x));
+        let fourth_moment = x.iter().map(|x| x.powi(4)).sum::<f64>() / 20_000.0;
+        assert!((fourth_moment - 3.0).abs() < 0.35, "{method}: {fourth_moment}");
+        // Another noise, the next neuron, a later time, and another trial.
+        for other in [y, &x[1..], &x[1000..], &other_trial[..20_000]] {
+            assert!(mean_product(x, other).abs() < 0.035, "{method}");
+        }
+    }
+}
+
+#[test]
+fn initial_values_are_the_same_in_every_trial() {
+    let network = own(
+        json!({"equations": "x : 1", "initial": "x = randn()"}),
+        json!({"record": {"x": {"neurons": 1000}}}),
+    );
+    let [first, second] = [0, 1].map(|trial| values(&run_alone(&network, Seeds { seed: 1, trial }, 1)));
+    assert!(first == second && (mean_product(&first, &first) - 1.0).abs() < 0.2);
+}
+
+fn fault(network: &Arc<Network>, threads: usize) -> NeuronFault {
+    let (config, everyone) = (Config { threads, ..Config::default() }, 0..network.neuron_count());
+    let mut engine = CpuEngine::build(Arc::clone(network), 1, &[everyone], &config, None).unwrap();
+    engine.advance(1000, &mut Vec::new()).unwrap_err()
+}
+
+#[test]
+fn the_first_step_without_a_result_is_reported_with_its_neuron_and_variable() {
+    for method in ["euler", "rkf45"] {
+        let definition = json!({"equations": "dy/dt = -1 : 1\ndx/dt = sqrt(y) : 1", "method": method});
+        let keys = json!({"size": 20_000, "initial": {"y": {"uniform": {"min": 3, "max": 9000}}}, "record": {"y": {"neurons": 20_000}}});
+        let network = own(definition, keys);
+        let after_one_step = values(&run_alone(&network, 1, 1));
+        let least = after_one_step.iter().copied().fold(f64::INFINITY, f64::min);
+        for threads in [1, 3] {
+            let fault = fault(&network, threads);
+            assert!(after_one_step[fault.index as usize] < least + 0.1);
+            assert!((least..least + 0.3).contains(&fault.time_ms), "{least}: {fault}");
+            assert!(fault.to_string().contains(" ms: x became NaN; "), "{fault}");
+        }
+    }
+}
+
+#[test]
+fn two_spikes_in_one_step_are_a_fault() {
+    let racing = json!({"name": "E", "size": 3, "model": "aeif_cond_exp", "currents": [{"amplitude": 1e6, "start": 2}]});
+    let fault = fault(
+        &network(json!({"populations": [{"name": "I", "size": 5, "model": "iaf_psc_exp"}, racing]})),
+        1,
+    );
+    assert!(
+        fault.to_string().starts_with("neuron 0 of \"E\" (number 5 of the model), at 2.1 ms: it fired twice"),
+        "{fault}"
+    );
+}

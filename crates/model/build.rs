@@ -1,0 +1,5 @@
+//! The files in `neuron-models` are built into the library, so a new one has to trigger a build.
+
+fn main() {
+    println!("cargo::rerun-if-changed=neuron-models");
+}

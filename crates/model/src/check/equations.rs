@@ -1,0 +1,145 @@
+//! Populations whose neuron model is made of equations.
+
+use ranvier_equations::{Compiled, Requirement, Slot};
+
+use super::definition::{DefinitionNode, GivenParameter, with_definition};
+use super::value::neuron_value;
+use crate::error::{ErrorKind, ModelError, Result};
+use crate::node::Node;
+use crate::{EquationModel, NeuronValue, Value, nest};
+
+/// With more drawn parameters than this, a requirement is tried for only some mixes of their extremes.
+const MOST_CORNER_BITS: usize = 12;
+
+/// The population's model, so far without its input. `None` if it is not made of equations.
+pub(super) fn equation_model(population: Node, size: u32, dt_ms: f64) -> Result<Option<EquationModel>> {
+    with_definition(population, |definition| read(population, definition, size, dt_ms))
+}
+
+/// The keys that the tables of a population may hold, where they follow from its equations.
+pub(crate) struct OwnKeys {
+    pub params: Vec<String>,
+    pub initial: Vec<String>,
+    pub recordables: Vec<String>,
+}
+
+impl OwnKeys {
+    /// `None` if the population's model is not made of equations, or cannot be compiled.
+    pub fn of(population: Node) -> Option<Self> {
+        let keys = with_definition(population, |definition| {
+            let size = population.require("size")?.whole(1..=u32::MAX.into())? as u32;
+            // No name depends on the step. Overrides may pass through a state in which the population is not valid.
+            let compile = |params| definition.compile(&definition.parameters(params, size)?, &[], 1.0);
+            let compiled = compile(population.get("params")).or_else(|_| compile(None))?;
+            Ok(Self {
+                params: definition.parameter_names().into_iter().map(str::to_owned).collect(),
+                recordables: compiled.recordables.into_iter().map(|recordable| recordable.name).collect(),
+                initial: compiled.variables,
+            })
+        });
+        keys.ok().flatten()
+    }
+}
+
+fn read(population: Node, definition: &DefinitionNode, size: u32, dt_ms: f64) -> Result<EquationModel> {
+    let (params, initial) = (population.entries_of("params")?, population.entries_of("initial")?);
+    let parameters = definition.parameters(population.get("params"), size)?;
+    let initialised: Vec<_> = initial.iter().map(|(name, _)| *name).collect();
+    let compiled = definition.compile(&parameters, &initialised, dt_ms)?;
+    check_names(&params, &initial, &definition.parameter_names(), &compiled)?;
+
+    let items = parameters.iter().flat_map(|parameter| {
+        parameter.items.iter().enumerate().map(|(at, item)| match parameter.is_list() {
+            true => (format!("{}.{at}", parameter.name()), item.clone()),
+            false => (parameter.name().to_owned(), item.clone()),
+        })
+    });
+    let items: Vec<_> = items.collect();
+    for requirement in &compiled.requirements {
+        check_requirement(population, requirement, &parameters, size)?;
+    }
+    let initial_of = |name: &String| {
+        initial.iter().find(|(given, _)| given == name).map(|(_, node)| neuron_value(*node, size))
+    };
+    Ok(EquationModel {
+        name: population.require("model")?.text()?.to_owned(),
+        definition: definition.texts.clone(),
+        initial: compiled.variables.iter().map(|name| initial_of(name).transpose()).collect::<Result<_>>()?,
+        compiled,
+        params: items,
+        weight_bounds: definition.weight_bounds,
+        drives: Vec::new(),
+        currents: Vec::new(),
+    })
+}
+
+fn check_names(
+    params: &[(&str, Node)],
+    initial: &[(&str, Node)],
+    parameters: &[&str],
+    compiled: &Compiled,
+) -> Result<()> {
+    let variables: Vec<_> = compiled.variables.iter().map(String::as_str).collect();
+    let misplaced = |problem: String, fix: &str| ModelError::new(ErrorKind::UnknownName, problem, fix);
+    if let Some(&(key, node)) = params.iter().find(|(key, _)| !parameters.contains(key)) {
+        return Err(node.blame(match variables.contains(&key) {
+            true => misplaced(format!("{key:?} is a state, not a parameter"), "move it into \"initial\""),
+            false => nest::explain_common_parameter(key)
+                .unwrap_or_else(|| ModelError::unknown("parameter", key, parameters)),
+        }));
+    }
+    match initial.iter().find(|(key, _)| !variables.contains(key)) {
+        Some(&(key, node)) => Err(node.blame(match parameters.contains(&key) {
+            true => misplaced(format!("{key:?} is a parameter"), "move it into \"params\""),
+            false => ModelError::unknown("variable", key, &variables),
+        })),
+        None => Ok(()),
+    }
+}
+
+fn check_requirement(
+    population: Node,
+    requirement: &Requirement,
+    parameters: &[GivenParameter],
+    size: u32,
+) -> Result<()> {
+    let items: Vec<_> = parameters.iter().flat_map(|parameter| &parameter.items).collect();
+    let mentioned = || {
+        parameters.iter().filter(|parameter| requirement.names.iter().any(|name| name == parameter.name()))
+    };
+    let mentioned_items = || mentioned().flat_map(|parameter| &parameter.items);
+    let is_by_neuron = mentioned_items().any(|item| matches!(item, NeuronValue::Each(_)));
+    let mut neurons = 0..if is_by_neuron { size } else { 1 };
+    let Some(neuron) = neurons.find(|&neuron| !always_holds(requirement, |item| items[item].of(neuron)))
+    else {
+        return Ok(());
+    };
+
+    let describe = |parameter: &GivenParameter| {
+        let items = Vec::from_iter(parameter.items.iter().map(|item| item.of(neuron).to_string())).join(", ");
+        format!("{} is {}", parameter.name(), if parameter.is_list() { format!("[{items}]") } else { items })
+    };
+    let found = Vec::from_iter(mentioned().map(describe)).join(" and ");
+    let whose = if is_by_neuron { format!(" for neuron {neuron}") } else { String::new() };
+    let fix = match mentioned_items().any(|item| matches!(item.of(neuron), Value::Drawn(_))) {
+        true => "give bounds within which that always holds",
+        false => "choose values for which that holds",
+    };
+    let place = mentioned().find_map(|parameter| parameter.node).unwrap_or(population);
+    place.refuse(format!("the model requires {}, but{whose} {found}", requirement.text), fix)
+}
+
+/// Whether a requirement holds for every mix of the least and the greatest numbers that can be drawn for its items.
+fn always_holds(requirement: &Requirement, value_of: impl Fn(usize) -> Value) -> bool {
+    let is_drawn =
+        |slot: &&Slot| matches!(**slot, Slot::Parameter(item) if matches!(value_of(item), Value::Drawn(_)));
+    let drawn: Vec<_> = requirement.routine.slots.iter().filter(is_drawn).collect();
+    (0..1u32 << drawn.len().min(MOST_CORNER_BITS)).all(|corner| {
+        let extreme = |slot: Slot| {
+            let Slot::Parameter(item) = slot else { unreachable!("a requirement reads only parameters") };
+            let bit = drawn.iter().position(|it| **it == slot).unwrap_or(0) % MOST_CORNER_BITS;
+            value_of(item).quantile(f64::from(corner >> bit & 1))
+        };
+        requirement.routine.evaluate(extreme) != 0.0
+    })
+}

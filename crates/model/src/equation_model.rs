@@ -1,0 +1,33 @@
+//! Neurons that follow equations, from the library or from the model itself.
+
+use ranvier_equations::{Compiled, Definition};
+use serde::{Deserialize, Serialize};
+
+use crate::{Current, Drive, NeuronValue};
+
+/// One population's neuron model, with its parameters and its input from outside the network.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EquationModel {
+    /// What the population calls it.
+    pub name: String,
+    /// Its texts.
+    pub definition: Definition,
+    /// What the engine runs.
+    pub compiled: Compiled,
+    /// The parameters in the order of their names, with an entry for each item of a list, such as `tau_syn.0`.
+    /// Every combination that can be drawn is valid.
+    pub params: Vec<(String, NeuronValue)>,
+    /// For each variable, its value at time 0, unless that is left to the definition.
+    pub initial: Vec<Option<NeuronValue>>,
+    /// The least and the greatest weight that it takes.
+    pub weight_bounds: [f64; 2],
+    /// Background events, independent for each neuron.
+    pub drives: Vec<Drive>,
+    /// Their sum is `I_stim` in the equations.
+    pub currents: Vec<Current>,
+}
+
+impl EquationModel {
+    /// Receptors with these names, in this order, are chosen by the sign of each weight.
+    pub const SIGNED_RECEPTORS: [&str; 2] = ["positive", "negative"];
+}

@@ -1,0 +1,60 @@
+"""Neuron models of your own."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import KW_ONLY, dataclass, fields
+from typing import Literal
+
+from ranvier._tree import Tree, checked, given
+from ranvier.values import Value
+
+
+@dataclass(frozen=True)
+class NeuronModel:
+    """Equations in the notation of Brian 2, for `Model.add_population`. They are checked at once.
+
+    The page "Your own equations" describes the language. Numbers are in ms, mV, pA, nS and pF.
+
+    Attributes:
+        name: By which a model file and `Model.set` know it.
+        equations: Such as `dv/dt = (E_L - v)/tau : mV (unless refractory)`, one on each line.
+        params: All parameters with their defaults, which a population may change.
+        threshold: The condition under which a neuron fires.
+        reset: The statements that are run when it does.
+        refractory: How long it is refractory, or the condition under which it stays so.
+        receptors: For each name, what a spike does, as in `{"ampa": "g += weight"}`.
+        initial: The statements that set the state at time 0. Other variables begin at 0.
+        update: Statements that are run in every step, before the threshold is tested.
+        method: How the differential equations are solved. The default is `rkf45`.
+        tolerance: For `rkf45`: the error that a substep may have. The default is 0.001.
+        slope_tolerance: What is added to that for each unit by which a variable changes in the substep.
+        reset_within_step: Whether the threshold is tested after each substep.
+        requires: Conditions that the parameters must meet, one on each line.
+        weights: The `min` and the `max` of the weights that it takes.
+    """
+
+    name: str
+    equations: str
+    _: KW_ONLY
+    params: Mapping[str, Value | Sequence[Value]] | None = None
+    threshold: str | None = None
+    reset: str | None = None
+    refractory: str | float | None = None
+    receptors: Mapping[str, str] | None = None
+    initial: str | None = None
+    update: str | None = None
+    method: Literal["rkf45", "exact", "exponential_euler", "euler", "rk4"] | None = None
+    tolerance: str | float | None = None
+    slope_tolerance: str | float | None = None
+    reset_within_step: bool | None = None
+    requires: str | None = None
+    weights: Mapping[str, float] | None = None
+
+    def __post_init__(self) -> None:
+        self.to_tree()
+
+    def to_tree(self) -> Tree:
+        """Return its entry in a model file's `neuron_models`."""
+        entry = given(**{it.name: getattr(self, it.name) for it in fields(self) if it.name != "name"})
+        other = {"name": "any", "size": 1, "model": "iaf_psc_exp"}
+        tree: Tree = checked({"neuron_models": {self.name: entry}, "populations": [other]})["neuron_models"]
+        return dict(tree[self.name])

@@ -1,0 +1,228 @@
+"""The neuron models that are written as equations give NEST's spikes and traces."""
+
+import json
+import subprocess
+import sys
+import tomllib
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import commands
+import ranvier as rv
+from activity import ROOT, Floats, Json
+from both import assert_alike, in_both, population, projection, saved
+
+LIBRARY = {
+    path.stem: tomllib.loads(path.read_text()) for path in ROOT.glob("crates/model/neuron-models/*.toml")
+}
+DURATION_MS = 3000
+NEURONS = 8
+CURRENT_SPANS = [{"start": 200, "stop": 700}, {"start": 1500.03, "stop": 1900.26}]
+
+
+def bombarded(
+    model: str, variants: list[Json], weights: list[float], current: float, record: str, dt: float
+) -> Json:
+    """Some neurons for each variant of the parameters, with their own given spikes for each weight."""
+    random, populations, projections = np.random.default_rng(1), [], []
+    for at, weight in enumerate(weights):
+        steps = [
+            random.choice(int(DURATION_MS / dt), DURATION_MS // 4, replace=False) + 1 for _ in range(NEURONS)
+        ]
+        times = {"times": (np.array(steps) * dt).round(6).tolist()}
+        populations.append(population(f"input {at}", NEURONS, "spike_source", params=times))
+        port = {"receptor": at + 1} if "syn[k]" in LIBRARY[model]["receptors"] else {}
+        projections += [
+            projection(f"input {at}", str(nth), "one_to_one", weight, (1 + 7 * at) * dt) | port
+            for nth in range(len(variants))
+        ]
+    for nth, params in enumerate(variants):
+        currents = [
+            {"amplitude": pa, **span} for pa, span in zip([current, -current], CURRENT_SPANS, strict=True)
+        ]
+        traces = {variable: {"neurons": [0, NEURONS - 1]} for variable in record.split()}
+        populations.append(
+            population(str(nth), NEURONS, model, params=params, currents=currents, record=traces)
+        )
+    return {"dt": dt, "populations": populations, "projections": projections}
+
+
+def assert_matches_nest(
+    folder: Path,
+    model: str,
+    variants: list[Json],
+    weights: list[float],
+    current: float,
+    record: str,
+    within: float,
+) -> None:
+    """99.9% of the spikes on the very step, and 99.9% of each trace `within` a share of its range.
+
+    Where a solver's substeps are sensitive to rounding, as in an upstroke, they agree to its tolerance.
+    """
+    for dt in (0.1, 0.25):
+        path = saved(folder, bombarded(model, variants, weights, current, record, dt))
+        store, spikes, samples = (path.with_name(name) for name in ("store", "spikes.npz", "samples.npz"))
+        commands.run_ranvier(path, store, DURATION_MS, "--ranks", 2, "--threads", 1)
+        rates_hz = commands.run_nest(path, DURATION_MS, "--spikes", spikes, "--samples", samples)["rates_hz"]
+        assert all(rates_hz[str(nth)] > 2 for nth in range(len(variants))), "a variant is too quiet"
+
+        ours, theirs = (
+            {spike for spike in zip(*columns, strict=True) if spike[1] >= NEURONS * len(weights)}
+            for columns in (commands.columns_of("spikes", store), commands.columns_in(spikes))
+        )
+        errors = {}
+        for variable in record.split():
+            wanted: Floats = np.load(samples)[variable]
+            found = rv.open(store).samples(variable).values
+            errors[variable] = float(np.quantile(np.abs(found - wanted), 0.999) / np.ptp(wanted))
+        print(f"{model}, dt {dt}: {len(ours & theirs)} of {len(theirs)} spikes, {max(errors.values()):.0e}")
+        assert len(theirs) >= 1000
+        assert len(ours & theirs) >= 0.999 * len(ours | theirs)
+        assert all(error <= within for error in errors.values()), errors
+
+
+INTEGRATE_AND_FIRE: list[Json] = [
+    {"I_e": 200},
+    {"C_m": 180, "g_L": 9, "E_L": -61, "V_reset": -67.5, "V_th": -49, "E_ex": 5, "E_in": -75, "t_ref": 0.21},
+    {"tau_syn_ex": 3, "tau_syn_in": 0.7, "t_ref": 0},
+]
+ADAPTIVE: list[Json] = [
+    {"I_e": 700},
+    {"I_e": 500, "t_ref": 2, "a": 0.5, "b": 20, "tau_w": 40, "V_reset": -52, "Delta_T": 3, "V_peak": -20},
+    {"I_e": 400, "Delta_T": 0, "t_ref": 0.33, "C_m": 200, "g_L": 12, "E_L": -65, "V_th": -52},
+]
+SLOW_SYNAPSES: Json = {"I_e": 600, "tau_syn_ex": 2, "tau_syn_in": 6, "gsl_error_tol": 1e-5}
+
+
+def test_iaf_cond_exp(tmp_path: Path) -> None:
+    assert_matches_nest(tmp_path, "iaf_cond_exp", INTEGRATE_AND_FIRE, [45, -4], 150, "V_m g_ex g_in", 1e-12)
+
+
+def test_iaf_cond_alpha(tmp_path: Path) -> None:
+    assert_matches_nest(
+        tmp_path, "iaf_cond_alpha", INTEGRATE_AND_FIRE, [18, -1.5], 150, "V_m g_ex g_in", 1e-9
+    )
+
+
+def test_aeif_cond_exp(tmp_path: Path) -> None:
+    assert_matches_nest(
+        tmp_path, "aeif_cond_exp", [*ADAPTIVE, SLOW_SYNAPSES], [30, -4], 200, "V_m w g_ex g_in", 1e-5
+    )
+
+
+def test_aeif_cond_alpha(tmp_path: Path) -> None:
+    variants = [*ADAPTIVE, SLOW_SYNAPSES]
+    assert_matches_nest(tmp_path, "aeif_cond_alpha", variants, [12, -1.5], 200, "V_m w g_ex g_in", 1e-5)
+
+
+def test_aeif_psc_exp(tmp_path: Path) -> None:
+    variants = [*ADAPTIVE, SLOW_SYNAPSES]
+    assert_matches_nest(
+        tmp_path, "aeif_psc_exp", variants, [1500, -120], 200, "V_m w I_syn_ex I_syn_in", 1e-5
+    )
+
+
+def test_aeif_cond_beta_multisynapse(tmp_path: Path) -> None:
+    synapses = {"E_rev": [0, -85, 10], "tau_rise": [0.3, 1, 4], "tau_decay": [2, 6, 4]}
+    variants = [variant | synapses for variant in ADAPTIVE]
+    assert_matches_nest(
+        tmp_path, "aeif_cond_beta_multisynapse", variants, [5, 2, 0.5], 200, "V_m w g_1 g_2 g_3", 1e-5
+    )
+
+
+def test_izhikevich(tmp_path: Path) -> None:
+    variants: list[Json] = [
+        {"I_e": 6},
+        {"I_e": 4, "a": 0.1, "d": 2, "V_min": -68},
+        {"I_e": 8, "c": -50, "d": 2, "consistent_integration": False},
+    ]
+    assert_matches_nest(tmp_path, "izhikevich", variants, [4, -3], 3, "V_m U_m", 1e-12)
+
+
+def test_hh_psc_alpha(tmp_path: Path) -> None:
+    variants: list[Json] = [
+        {"I_e": 500},
+        {"I_e": 900, "tau_syn_ex": 1, "t_ref": 0.5, "g_K": 3000, "E_L": -56},
+    ]
+    record = "V_m Act_m Inact_h Act_n I_syn_ex I_syn_in"
+    assert_matches_nest(tmp_path, "hh_psc_alpha", variants, [600, -100], 300, record, 1e-3)
+
+
+def test_hh_cond_exp_traub(tmp_path: Path) -> None:
+    variants: list[Json] = [
+        {},
+        {"I_e": 100, "V_T": -58, "tau_syn_ex": 2, "tau_syn_in": 4, "t_ref": 3, "E_in": -75},
+    ]
+    record = "V_m Act_m Inact_h Act_n g_ex g_in"
+    assert_matches_nest(tmp_path, "hh_cond_exp_traub", variants, [6, -5], 150, record, 1e-3)
+
+
+def test_iaf_psc_exp_multisynapse(tmp_path: Path) -> None:
+    variants: list[Json] = [
+        {"I_e": 330, "tau_syn": [0.5, 2, 30]},
+        {
+            "I_e": 200,
+            "tau_syn": [3, 0.02, 11],
+            "tau_m": 17,
+            "C_m": 200,
+            "E_L": -62,
+            "V_reset": -66,
+            "t_ref": 0.21,
+        },
+    ]
+    record = "V_m I_syn_1 I_syn_2 I_syn_3"
+    assert_matches_nest(tmp_path, "iaf_psc_exp_multisynapse", variants, [500, -200, 15], 150, record, 1e-12)
+
+
+def test_glif_psc(tmp_path: Path) -> None:
+    flags = ["spike_dependent_threshold", "after_spike_currents", "adapting_threshold"]
+    kinds = [[], flags[:1], flags[1:2], flags[:2], flags]
+    variants: list[Json] = [{"tau_syn": [2, 5]} | dict.fromkeys(chosen, True) for chosen in kinds]
+    variants.append(variants[-1] | {"asc_r": [0.5, 0.9], "asc_decay": [0.01, 0.2], "E_L": -72, "t_ref": 2})
+    record = "V_m threshold threshold_spike threshold_voltage ASCurrents_sum"
+    assert_matches_nest(tmp_path, "glif_psc", variants, [220, -15], 100, record, 1e-11)
+
+
+ADAPTING: Json = {
+    "q_stc": [30, -5],
+    "tau_stc": [8, 40],
+    "q_sfa": [6, 2, 0.3],
+    "tau_sfa": [10, 60, 400],
+    "I_e": 170,
+}
+
+
+def test_gif_psc_exp_with_a_sharp_threshold(tmp_path: Path) -> None:
+    variants = [ADAPTING | {"Delta_V": 1e-9}, {"Delta_V": 1e-9, "I_e": 140, "tau_syn_ex": 20, "t_ref": 1}]
+    record = "V_m E_sfa I_stc I_syn_ex I_syn_in"
+    assert_matches_nest(tmp_path, "gif_psc_exp", variants, [100, -80], 50, record, 1e-12)
+
+
+def test_gif_psc_exp_fires_at_random_alike(tmp_path: Path) -> None:
+    neurons = population("E", 2000, "gif_psc_exp", params=ADAPTING | {"Delta_V": 2, "lambda_0": 3})
+    spikes = [run.spikes for run in in_both(tmp_path, {"populations": [neurons]}, 1000)]
+    for nth in (0, 3):
+        assert_alike(*(np.array([it.step[it.neuron == n][nth] for n in range(2000)], float) for it in spikes))
+
+
+def test_parrot_neuron(tmp_path: Path) -> None:
+    """Where NEST repeats two spikes in one step, the second comes a step later here."""
+    trains = population("given", 2, "spike_source", params={"times": [[1, 2.5, 7], [1.1, 7]]})
+    wire = projection("given", "parrot", "all_to_all", 1, 0.5)
+    model = {"populations": [trains, population("parrot", 1, "parrot_neuron")], "projections": [wire]}
+    ours, theirs = (run.spikes.step[run.spikes.neuron == 2].tolist() for run in in_both(tmp_path, model, 10))
+    assert (ours, theirs) == ([15, 16, 30, 75, 76], [15, 16, 30, 75, 75])
+
+
+@pytest.mark.parametrize("model", LIBRARY)
+def test_each_model_has_a_test_and_the_defaults_of_nest(model: str) -> None:
+    assert any(name.startswith(f"test_{model}") for name in globals())
+    script = (
+        f"import json, nest; print(json.dumps(nest.GetDefaults({model!r}), default=lambda it: it.tolist()))"
+    )
+    theirs = json.loads(subprocess.check_output([sys.executable, "-c", script], text=True).splitlines()[-1])
+    ours = {key.partition("[")[0]: value for key, value in LIBRARY[model].get("params", {}).items()}
+    assert ours == {key: max(theirs[key], -1e15) if key == "V_min" else theirs[key] for key in ours}
