@@ -74,6 +74,8 @@ One entry for each decision: the problem, what was tried, the numbers, and the w
 **For the scientist**
 
 - [Trials: a second key, for what is drawn as time passes](trials.md)
+- [Neurons as equations: one graph, and an interpreter](equations.md)
+- [Recording any variable](recording-variables.md)
 - [Python starts the command, and only reads natively](python-starts-the-command.md)
 - [Exports stream, through an HDF5 writer in Rust](streaming-exports.md)
 - [A report is a few numbers and a script that draws them](one-page-report.md)

@@ -257,9 +257,7 @@ class Model:
         for member in members:
             share = share_of(stimulus, slice(before, before := before + member.size), size)
             share = replace(share, neurons=member.indices if member._whole else None)
-            added += checked({"dt": self.dt, "populations": [{**self._stand_in(member.name), key: [share]}]})[
-                "populations"
-            ]
+            added += self._checked_alone([{**self._stand_in(member.name), key: [share]}])["populations"]
         entries = {entry["name"]: entry for entry in self._tree["populations"]}
         for population in added:
             entries[population["name"]].setdefault(key, []).extend(population[key])

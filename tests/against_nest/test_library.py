@@ -218,7 +218,7 @@ def test_parrot_neuron(tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize("model", LIBRARY)
-def test_each_model_has_a_test_and_the_defaults_of_nest(model: str) -> None:
+def test_each_model_has_a_test_and_documents_the_defaults_of_nest(model: str) -> None:
     assert any(name.startswith(f"test_{model}") for name in globals())
     script = (
         f"import json, nest; print(json.dumps(nest.GetDefaults({model!r}), default=lambda it: it.tolist()))"
@@ -226,3 +226,5 @@ def test_each_model_has_a_test_and_the_defaults_of_nest(model: str) -> None:
     theirs = json.loads(subprocess.check_output([sys.executable, "-c", script], text=True).splitlines()[-1])
     ours = {key.partition("[")[0]: value for key, value in LIBRARY[model].get("params", {}).items()}
     assert ours == {key: max(theirs[key], -1e15) if key == "V_min" else theirs[key] for key in ours}
+    listed = ", ".join(f"`{key}` {'none' if value == -1e15 else json.dumps(value)}" for key, value in ours.items())
+    assert not ours or f"| `{model}` | {listed} |" in (ROOT / "docs/neuron-models.md").read_text()

@@ -53,7 +53,7 @@ const MODELS: &[Advice] = &[
     advice(
         "voltmeter multimeter",
         "is a device of NEST",
-        "give the population record.V_m (record_V_m= in Python)",
+        "give the population \"record\", as in record.V_m (record= in Python)",
     ),
     advice(
         "iaf_psc_exp_* iaf_psc_alpha_* iaf_psc_delta_* iaf_cond_beta iaf_cond_exp_* iaf_cond_alpha_* iaf_bw_* iaf_ch* \

@@ -1,0 +1,109 @@
+"""Neuron models of one's own, and the recording of any variable."""
+
+from pathlib import Path
+
+import numpy as np
+import pynwb
+import pytest
+
+import ranvier as rv
+
+LEAKY = rv.NeuronModel(
+    "leaky",
+    """
+    dv/dt = (I_stim/(10*nS) - v)/tau : volt
+    dg/dt = -g/2 : siemens
+    share = v/20 : 1
+    """,
+    params={"tau": 10},
+    receptors={"fast": "v += weight", "slow": "g += weight"},
+    method="exact",
+)
+
+
+def leaky_model() -> rv.Model:
+    model = rv.Model()
+    model.add_spike_source("cue", [[1.0]])
+    model.add_population("other", 2, "iaf_cond_exp", record_V_m=1, record={"g_ex": [1]}, record_interval=2)
+    record = {"v": 3, "g": [2], "share": 1}
+    model.add_population("own", 3, LEAKY, {"tau": [5, 10, 20]}, currents=rv.Current(200), record=record)
+    model.connect("cue", "own", rv.AllToAll(), weight=3, delay=1, receptor="slow")
+    return model
+
+
+@pytest.fixture(scope="module")
+def leaky(tmp_path_factory: pytest.TempPathFactory) -> rv.Run:
+    return rv.run(leaky_model(), tmp_path_factory.mktemp("leaky") / "store", 10, ranks=2, window=3)
+
+
+def test_samples_follow_the_equations(leaky: rv.Run) -> None:
+    assert leaky.variables == {"V_m": [1], "g_ex": [2], "g": [5], "share": [3], "v": [3, 4, 5]}
+    for (times, values), tau in zip(leaky.samples("v").traces().values(), [5, 10, 20], strict=True):
+        np.testing.assert_allclose(values, -20 * np.expm1(-times / tau), rtol=1e-12)
+    conductance = leaky.samples("g", "own", start=1.9)
+    np.testing.assert_allclose(
+        conductance.to_dataframe().g, 3 * np.exp((2 - conductance.times) / 2), rtol=1e-12
+    )
+    assert (conductance.unit, leaky.samples("share").unit) == ("nS", "")
+    assert leaky.voltages().times.tolist() == leaky.samples("g_ex").times.tolist() == [2, 4, 6, 8, 10]
+
+
+def test_what_was_not_recorded_is_an_error(leaky: rv.Run) -> None:
+    with pytest.raises(
+        rv.UsageError, match=r"no w of any neuron was recorded .*can read V_m, g_ex, g, share, v"
+    ):
+        leaky.samples("w")
+    with pytest.raises(rv.UsageError, match='no g of the chosen neurons of "other"'):
+        leaky.samples("g", "other")
+
+
+def test_any_variable_is_plotted_and_exported(leaky: rv.Run, tmp_path: Path) -> None:
+    ax = rv.plot.samples(leaky, "g")
+    assert ax.get_ylabel() == "g (nS)"
+    np.testing.assert_array_equal(ax.lines[0].get_ydata(), leaky.samples("g").values)
+
+    leaky.export(tmp_path / "all.nwb")
+    assert pynwb.validate(path=tmp_path / "all.nwb") == []
+    with pynwb.NWBHDF5IO(tmp_path / "all.nwb") as file:
+        series = file.read().acquisition
+        assert set(series) == {"V_m_other", "g_ex.other", "g.own", "share.own", "v.own"}
+        assert (series["g.own"].unit, series["g.own"].conversion) == ("siemens", pytest.approx(1e-9))
+        np.testing.assert_array_equal(series["v.own"].data[:].ravel(), leaky.samples("v").values)
+
+
+@pytest.mark.parametrize("name", ["model.toml", "model.json"])
+def test_a_model_keeps_its_equations_in_a_file(tmp_path: Path, name: str) -> None:
+    model = leaky_model()
+    model.connect("cue", "own", rv.AllToAll(), weight=1, delay=1, receptor=1)
+    model.stimulate(model.populations["own"][1:], rv.Poisson(100, 1, receptor="slow"))
+    model.save(tmp_path / name)
+    loaded = rv.Model.load(tmp_path / name)
+    assert loaded.to_dict() == model.to_dict()
+    assert list(loaded.to_dict()["neuron_models"]["leaky"]["receptors"]) == ["fast", "slow"]
+    loaded.add_population("more", 1, "leaky")
+    loaded.add_population("still more", 1, LEAKY)
+
+
+def test_mistakes_are_refused_at_once_and_change_nothing() -> None:
+    with pytest.raises(
+        rv.ModelError, match=r'line 2, "dw/dt = -w/tua : 1": unknown name "tua"; did you mean "tau"'
+    ):
+        rv.NeuronModel("bad", "dv/dt = -v/tau : mV\ndw/dt = -w/tua : 1", params={"tau": 1})
+    model = leaky_model()
+    with pytest.raises(rv.ModelError, match='another neuron model "leaky"'):
+        model.add_population("x", 1, rv.NeuronModel("leaky", "v : mV"))
+    with pytest.raises(rv.ModelError, match='another neuron model "iaf_cond_exp"'):
+        model.add_population("x", 1, rv.NeuronModel("iaf_cond_exp", "v : mV"))
+    with pytest.raises(rv.ModelError, match='unknown variable "V_m"; choose from v'):
+        model.add_population("x", 1, rv.NeuronModel("new", "v : mV"), V_m=0)
+    with pytest.raises(rv.ModelError, match="choose from fast, slow"):
+        model.connect("cue", "own", rv.AllToAll(), weight=1, delay=1)
+    assert model.to_dict() == leaky_model().to_dict()
+
+
+def test_a_nan_is_an_error_that_names_the_neuron(tmp_path: Path) -> None:
+    model = rv.Model()
+    draining = rv.NeuronModel("draining", "dx/dt = -1 : 1\ndy/dt = log(x) : 1", method="euler")
+    model.add_population("cells", 3, draining, initial={"x": [9, 4.05, 7]})
+    with pytest.raises(rv.RunError, match=r'neuron 1 of "cells" .* at 4.2 ms: y became NaN'):
+        rv.run(model, tmp_path / "store", 10)
