@@ -257,9 +257,14 @@ class Run:
         populations: Selection = None,
         start: float | None = None,
         stop: float | None = None,
+        *,
+        variable: str | None = None,
     ) -> None:
-        """Write the results as SONATA (`.h5`), NWB (`.nwb`) or Parquet (`.parquet`), at any size."""
-        self._write("export", path, populations, {"from": start, "to": stop})
+        """Write the results as SONATA (`.h5`), NWB (`.nwb`) or Parquet (`.parquet`), at any size.
+
+        NWB holds the recorded variables too. A Parquet table holds the spikes, or else one `variable`.
+        """
+        self._write("export", path, populations, {"from": start, "to": stop, "variable": variable})
 
     def report(
         self,
@@ -280,12 +285,12 @@ class Run:
         return f"<Run {self.store!r}: {facts}>"
 
     def _write(
-        self, verb: str, path: str | os.PathLike[str], selection: Selection, span: dict[str, float | None]
+        self, verb: str, path: str | os.PathLike[str], selection: Selection, options: dict[str, object]
     ) -> None:
         chosen = [] if selection is None else select(self.populations, selection)
         if selection is not None and (not chosen or self._has_slice(chosen)):
             raise UsageError(f"{verb} takes one or more whole populations")
-        flags = [*_command.flags(span), *(f"--population={it.name}" for it in chosen)]
+        flags = [*_command.flags(options), *(f"--population={it.name}" for it in chosen)]
         _command.call([verb, self.store, _command.location(path), *flags], StoreError)
 
     def _has_slice(self, chosen: list[Population]) -> bool:

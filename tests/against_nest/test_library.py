@@ -226,5 +226,7 @@ def test_each_model_has_a_test_and_documents_the_defaults_of_nest(model: str) ->
     theirs = json.loads(subprocess.check_output([sys.executable, "-c", script], text=True).splitlines()[-1])
     ours = {key.partition("[")[0]: value for key, value in LIBRARY[model].get("params", {}).items()}
     assert ours == {key: max(theirs[key], -1e15) if key == "V_min" else theirs[key] for key in ours}
-    listed = ", ".join(f"`{key}` {'none' if value == -1e15 else json.dumps(value)}" for key, value in ours.items())
+    listed = ", ".join(
+        f"`{key}` {'none' if value == -1e15 else json.dumps(value)}" for key, value in ours.items()
+    )
     assert not ours or f"| `{model}` | {listed} |" in (ROOT / "docs/neuron-models.md").read_text()

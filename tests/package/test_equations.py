@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import numpy as np
+import pandas as pd
 import pynwb
 import pytest
 
@@ -61,6 +62,14 @@ def test_any_variable_is_plotted_and_exported(leaky: rv.Run, tmp_path: Path) -> 
     ax = rv.plot.samples(leaky, "g")
     assert ax.get_ylabel() == "g (nS)"
     np.testing.assert_array_equal(ax.lines[0].get_ydata(), leaky.samples("g").values)
+
+    leaky.export(tmp_path / "v.parquet", "own", 2, variable="v")
+    table, wanted = pd.read_parquet(tmp_path / "v.parquet"), leaky.samples("v", start=2)
+    np.testing.assert_array_equal(
+        table[["time_ms", "neuron", "value"]].T, [wanted.times, wanted.neurons, wanted.values]
+    )
+    with pytest.raises(rv.StoreError, match=r"needs a \.parquet file"):
+        leaky.export(tmp_path / "v.h5", variable="v")
 
     leaky.export(tmp_path / "all.nwb")
     assert pynwb.validate(path=tmp_path / "all.nwb") == []

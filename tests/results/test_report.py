@@ -130,6 +130,26 @@ def test_the_raster_and_the_rates_are_those_of_the_spikes(report: Opener, awkwar
     np.testing.assert_allclose(series["V1_E"], counts / 5 / np.diff(edges_ms) * 1000, rtol=1e-3)
 
 
+def test_recorded_variables_are_drawn_with_their_peaks(report: Opener, tmp_path: Path) -> None:
+    record = {"V_m": {"neurons": 5}, "Act_n": {"neurons": [4], "interval": 10}}
+    cells = {"name": "hh", "size": 5, "model": "hh_psc_alpha", "params": {"I_e": 900}, "record": record}
+    store = run(tmp_path, {"populations": [cells]}, 1500)
+    page = report(store)
+    voltage, gate = numbers(page)["traces"]
+    assert (voltage["from_ms"], gate["from_ms"], len(gate["lines"][0]["points"])) == (500, 0, 150)
+    assert [line["neuron"] for line in voltage["lines"]] == [0, 2, 4]
+    _, ids, values = columns_of("voltages", store, "--from", 500)
+    shown = np.array(voltage["lines"][1]["points"])
+    np.testing.assert_allclose(shown[:, 1], values[ids == 2][shown[:, 0].astype(int) - 1], rtol=1e-3)
+    assert len(shown) <= 1000
+    assert shown[:, 1].max() == pytest.approx(values.max(), rel=1e-3)
+
+    for name in ("V_m", "Act_n"):
+        page.click(f"#traces button:text('{name}')")
+        assert page.locator("#traces canvas").evaluate(COLOURED_PIXELS) > 100
+        assert "hh, neuron 4: " in tooltip(page, "traces")
+
+
 def test_mean_rates_include_what_was_not_recorded(report: Opener, forked: Path) -> None:
     page = report(forked)
     means = {band["name"]: band["rate_hz"] for band in numbers(page)["rates"]["means"]}

@@ -23,7 +23,7 @@ pub use self::excerpt::Excerpt;
 pub enum Format {
     /// A SONATA spike report: by population, then by time.
     Sonata,
-    /// Neurodata Without Borders: spikes by neuron, and voltage traces.
+    /// Neurodata Without Borders: spikes by neuron, and all recorded variables.
     Nwb,
     /// One table, by time and then by neuron.
     Parquet,
@@ -49,8 +49,16 @@ pub async fn export(excerpt: &Excerpt, format: Format, path: &Path) -> Result<u6
     let spikes = match format {
         Format::Sonata => sonata::write(excerpt, &draft).await?,
         Format::Nwb => nwb::write(excerpt, &draft).await?,
-        Format::Parquet => table::write(excerpt, &draft).await?,
+        Format::Parquet => table::write_spikes(excerpt, &draft).await?,
     };
     draft.publish()?;
     Ok(spikes)
+}
+
+/// Writes the samples of the recorded variable with this number as a Parquet table, and says how many there are.
+pub async fn export_samples(excerpt: &Excerpt, variable: usize, path: &Path) -> Result<u64> {
+    let draft = Draft::of(path)?;
+    let samples = table::write_samples(excerpt, &draft, variable).await?;
+    draft.publish()?;
+    Ok(samples)
 }

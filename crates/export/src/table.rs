@@ -1,4 +1,4 @@
-//! One Parquet table, in the order of `ranvier spikes`.
+//! One Parquet table, in the order of `ranvier spikes`: of the spikes, or of the samples of one variable.
 
 use std::{fs::File, sync::Arc};
 
@@ -9,35 +9,55 @@ use parquet::file::metadata::{KeyValue, SortingColumn};
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter};
 use parquet::schema::parser::parse_message_type;
-use ranvier_model::Spike;
+use ranvier_model::{Sample, Spike};
+use ranvier_store::{Event, Reader};
 
 use crate::{Draft, Excerpt, Result};
 
-const SCHEMA: &str = "message spikes {
+const COLUMNS: &str = "
     required int32 step (integer(32, false));
     required int32 neuron (integer(32, false));
     required double time_ms;
     required binary population (string);
-}";
+";
 
 /// A reader that filters by time skips whole row groups.
 const GROUP_ROWS: usize = 1 << 20;
 const CHUNK_ROWS: usize = 1 << 13;
 
-pub async fn write(excerpt: &Excerpt, draft: &Draft) -> Result<u64> {
-    let schema = Arc::new(parse_message_type(SCHEMA)?);
+pub async fn write_spikes(excerpt: &Excerpt, draft: &Draft) -> Result<u64> {
+    write(excerpt, draft, excerpt.read::<Spike>(excerpt.span()), &format!("spikes {{ {COLUMNS} }}"), None)
+        .await
+}
+
+pub async fn write_samples(excerpt: &Excerpt, draft: &Draft, variable: usize) -> Result<u64> {
+    let reader = excerpt.read::<Sample>(excerpt.span()).of_variable(variable);
+    let message = format!("samples {{ {COLUMNS} required double value; }}");
+    write(excerpt, draft, reader, &message, Some(|sample| sample.value)).await
+}
+
+/// What the last column holds, if there is one beyond [`COLUMNS`].
+type ValueOf<E> = Option<fn(&E) -> f64>;
+
+async fn write<E: Event>(
+    excerpt: &Excerpt,
+    draft: &Draft,
+    mut reader: Reader<E>,
+    message: &str,
+    value: ValueOf<E>,
+) -> Result<u64> {
+    let schema = Arc::new(parse_message_type(&format!("message {message}"))?);
     let mut file = SerializedFileWriter::new(draft.file(), schema, Arc::new(properties(excerpt)))?;
-    let mut reader = excerpt.read::<Spike>(excerpt.span());
-    let mut spikes = Vec::new();
+    let mut events = Vec::new();
     while let Some(batch) = reader.next_batch().await? {
-        spikes.extend(batch.events);
-        if spikes.len() >= GROUP_ROWS {
-            write_group(file.next_row_group()?, excerpt, &spikes)?;
-            spikes.clear();
+        events.extend(batch.events);
+        if events.len() >= GROUP_ROWS {
+            write_group(file.next_row_group()?, excerpt, &events, value)?;
+            events.clear();
         }
     }
-    if !spikes.is_empty() {
-        write_group(file.next_row_group()?, excerpt, &spikes)?;
+    if !events.is_empty() {
+        write_group(file.next_row_group()?, excerpt, &events, value)?;
     }
     Ok(file.close()?.file_metadata().num_rows() as u64)
 }
@@ -54,26 +74,34 @@ fn properties(excerpt: &Excerpt) -> WriterProperties {
 
 type Group<'a, 'f> = SerializedRowGroupWriter<'a, &'f File>;
 
-fn write_group(mut group: Group, excerpt: &Excerpt, spikes: &[Spike]) -> Result<(), ParquetError> {
+fn write_group<E: Event>(
+    mut group: Group,
+    excerpt: &Excerpt,
+    events: &[E],
+    value: ValueOf<E>,
+) -> Result<(), ParquetError> {
     let populations = excerpt.log().genesis().populations.iter();
     let names: Vec<ByteArray> = populations.map(|population| population.name.as_str().into()).collect();
     let grid = excerpt.time_grid();
-    write_column::<Int32Type>(&mut group, spikes, |spike| spike.step.cast_signed())?;
-    write_column::<Int32Type>(&mut group, spikes, |spike| spike.neuron.cast_signed())?;
-    write_column::<DoubleType>(&mut group, spikes, |spike| grid.ms(spike.step))?;
-    write_column::<ByteArrayType>(&mut group, spikes, |spike| {
-        names[excerpt.population_of(spike.neuron)].clone()
+    write_column::<Int32Type, E>(&mut group, events, |event| event.place().0.cast_signed())?;
+    write_column::<Int32Type, E>(&mut group, events, |event| event.place().1.cast_signed())?;
+    write_column::<DoubleType, E>(&mut group, events, |event| grid.ms(event.place().0))?;
+    write_column::<ByteArrayType, E>(&mut group, events, |event| {
+        names[excerpt.population_of(event.place().1)].clone()
     })?;
+    if let Some(value) = value {
+        write_column::<DoubleType, E>(&mut group, events, value)?;
+    }
     group.close().map(drop)
 }
 
-fn write_column<T: DataType>(
+fn write_column<T: DataType, E>(
     group: &mut Group,
-    spikes: &[Spike],
-    value: impl Fn(&Spike) -> T::T,
+    events: &[E],
+    value: impl Fn(&E) -> T::T,
 ) -> Result<(), ParquetError> {
     let mut column = group.next_column()?.expect("the schema has this column");
-    for chunk in spikes.chunks(CHUNK_ROWS) {
+    for chunk in events.chunks(CHUNK_ROWS) {
         column.typed::<T>().write_batch(&chunk.iter().map(&value).collect::<Vec<_>>(), None, None)?;
     }
     column.close()

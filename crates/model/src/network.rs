@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::rule::Candidates;
 use crate::{
-    Current, Digest, Drive, End, Ends, EquationModel, NeuronId, NeuronValue, Overlap, RenewalProcess, Rule, Span,
-    SpikeTrains, Step, Value, View,
+    Current, Digest, Drive, End, Ends, EquationModel, NeuronId, NeuronValue, Overlap, RenewalProcess, Rule,
+    Span, SpikeTrains, Step, Value, View,
 };
 
 /// Populations and the projections between them.

@@ -199,12 +199,18 @@ class Plot {
     pen.restore();
   }
 
-  /** A line through `points`, shaded down to `floor`. */
-  curve(points, floor, colour) {
+  line(points, colour) {
     const { pen } = this;
     pen.beginPath();
     points.forEach((point) => pen.lineTo(...point));
-    Object.assign(pen, { strokeStyle: colour, lineWidth: 1.2, fillStyle: `${colour}26` }).stroke();
+    Object.assign(pen, { strokeStyle: colour, lineWidth: 1.2 }).stroke();
+  }
+
+  /** A line through `points`, shaded down to `floor`. */
+  curve(points, floor, colour) {
+    const { pen } = this;
+    this.line(points, colour);
+    pen.fillStyle = `${colour}26`;
     pen.lineTo(points.at(-1)[0], floor);
     pen.lineTo(points[0][0], floor);
     pen.fill();

@@ -11,6 +11,7 @@ mod rates;
 mod summary;
 #[cfg(test)]
 mod tests;
+mod traces;
 mod waits;
 mod wiring;
 
@@ -23,11 +24,12 @@ use serde_json::json;
 /// No figure decodes more spikes than this, unless a single window holds more.
 const MOST_SPIKES_READ: u64 = 20_000_000;
 
-const SCRIPTS: [&str; 8] = [
+const SCRIPTS: [&str; 9] = [
     include_str!("../page/plot.js"),
     include_str!("../page/summary.js"),
     include_str!("../page/raster.js"),
     include_str!("../page/rates.js"),
+    include_str!("../page/traces.js"),
     include_str!("../page/wiring.js"),
     include_str!("../page/ranks.js"),
     include_str!("../page/waits.js"),
@@ -45,7 +47,7 @@ pub enum ReportError {
     Model(#[from] ModelError),
 }
 
-/// The page. Its raster and rates are those of the excerpt, and all else is about the whole `history`.
+/// The page. Its raster, rates and traces are those of the excerpt, and all else is about the whole `history`.
 pub async fn page(excerpt: &Excerpt, history: &History) -> Result<String, ReportError> {
     let network = excerpt.network()?;
     let epochs = history.epochs().iter().map(Epoch::of).collect::<Result<Vec<_>, _>>()?;
@@ -54,6 +56,7 @@ pub async fn page(excerpt: &Excerpt, history: &History) -> Result<String, Report
         "summary": summary::Summary::of(excerpt, history, &network),
         "raster": raster::Raster::of(excerpt).await?,
         "rates": rates::Rates::of(excerpt).await?,
+        "traces": traces::Variable::all(excerpt, &network).await?,
         "wiring": wiring::Wiring::of(excerpt, &network),
         "ranks": epochs::EpochSpan::describe_longest(&spans, ranks::Ranks::of),
         "waits": epochs::EpochSpan::describe_longest(&spans, waits::Waits::of),

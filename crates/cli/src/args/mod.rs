@@ -40,7 +40,7 @@ pub enum Command {
     /// Check every committed part of a store
     Verify(Verify),
     /// Write committed results as SONATA (.h5), NWB (.nwb) or Parquet (.parquet)
-    Export(Write),
+    Export(Export),
     /// Draw a run on one self-contained HTML page
     Report(Write),
     /// Serve the `ranvier run` that started this process
@@ -228,6 +228,15 @@ pub struct Samples {
     pub read: Read,
     /// Its name in the model's `record`, such as g_ex
     pub variable: String,
+}
+
+#[derive(Debug, Args)]
+pub struct Export {
+    #[command(flatten)]
+    pub write: Write,
+    /// Write the samples of this recorded variable in the place of the spikes; only as Parquet
+    #[arg(long, value_name = "NAME")]
+    pub variable: Option<String>,
 }
 
 #[derive(Debug, Args)]

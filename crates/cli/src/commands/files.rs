@@ -1,19 +1,27 @@
 //! `ranvier export` and `ranvier report`
 
 use std::io::Write as _;
+use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use ranvier_export::{Draft, Excerpt, Format};
 use ranvier_store::Store;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::Exit;
-use crate::args::{Selection, Write};
+use crate::args::{Export, Selection, Write};
 use crate::output::{count, note};
 
-pub async fn export(Write { selection, file }: Write) -> Result<Exit> {
+pub async fn export(Export { write: Write { selection, file }, variable }: Export) -> Result<Exit> {
     let format = Format::of(&file)?;
-    // NWB also holds voltages, so it has a use for a population without recorded spikes.
+    if let Some(variable) = variable {
+        ensure!(
+            format == Format::Parquet,
+            "--variable needs a .parquet file; an .nwb file holds all variables without it"
+        );
+        return export_samples(&selection, &variable, &file).await;
+    }
+    // NWB also holds samples, so it has a use for a population without recorded spikes.
     let excerpt = excerpt(&selection, format != Format::Nwb).await?;
     let unrecorded = excerpt.populations().count() - excerpt.recorded().count();
     if unrecorded > 0 {
@@ -23,6 +31,17 @@ pub async fn export(Write { selection, file }: Write) -> Result<Exit> {
         let spikes = count(ranvier_export::export(&excerpt, format, &file).await?);
         let [from_ms, to_ms] = [excerpt.span().start, excerpt.span().end].map(|step| excerpt.ms(step));
         note(format_args!("wrote {spikes} spikes, from {from_ms} to {to_ms} ms, to {}", file.display()));
+        Ok(())
+    })
+    .await
+}
+
+async fn export_samples(selection: &Selection, variable: &str, file: &Path) -> Result<Exit> {
+    let excerpt = excerpt(selection, false).await?;
+    let number = selection.recorded_variable(excerpt.log().genesis(), variable)?;
+    unless_interrupted(async {
+        let samples = count(ranvier_export::export_samples(&excerpt, number, file).await?);
+        note(format_args!("wrote {samples} samples of {variable} to {}", file.display()));
         Ok(())
     })
     .await

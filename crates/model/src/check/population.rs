@@ -27,7 +27,8 @@ pub(super) fn population(node: Node, network: &Network) -> Result<Population> {
     let dynamics = dynamics(node, end - first, network)?;
     let (record_spikes, recorded_part) = record::spikes(node, end - first)?;
     let (name, neurons) = (name.text()?.to_owned(), first..end);
-    let mut population = Population { name, neurons, dynamics, record_spikes, recorded_part, traces: Vec::new() };
+    let mut population =
+        Population { name, neurons, dynamics, record_spikes, recorded_part, traces: Vec::new() };
     population.traces = record::traces(node, &population, network)?;
     Ok(population)
 }

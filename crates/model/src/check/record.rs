@@ -10,7 +10,9 @@ const MOST_TRACED_NEURONS: u64 = 1 << 24;
 /// Whether spikes of a population of this `size` are kept, and whose unless they are those of all.
 pub(super) fn spikes(population: Node, size: u32) -> Result<(bool, Option<View>)> {
     match population.find("/record/spikes") {
-        Some(part) if part.json.is_object() => Ok((true, view::chosen(part.table(schema::RECORDED_PART)?, size)?)),
+        Some(part) if part.json.is_object() => {
+            Ok((true, view::chosen(part.table(schema::RECORDED_PART)?, size)?))
+        }
         spikes => Ok((spikes.map_or(Ok(true), Node::flag)?, None)),
     }
 }

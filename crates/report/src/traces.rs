@@ -1,0 +1,108 @@
+//! The recorded variables of a few neurons, over the end of the excerpt.
+
+use std::ops::Range;
+
+use ranvier_export::Excerpt;
+use ranvier_model::{Network, NeuronId, Sample, Step, Trace};
+use ranvier_store::StoreError;
+use serde::Serialize;
+
+use crate::{MOST_SPIKES_READ, rounded};
+
+const LONGEST_MS: f64 = 1000.0;
+const MOST_VARIABLES: usize = 16;
+const MOST_NEURONS: usize = 3;
+/// A line keeps the lowest and the highest sample of each of so many bins, so that no action potential is lost.
+const BINS: Step = 500;
+
+#[derive(Serialize)]
+pub struct Variable {
+    name: String,
+    unit: String,
+    from_ms: f64,
+    to_ms: f64,
+    /// Of how many of the excerpt's neurons it was recorded.
+    recorded: usize,
+    lines: Vec<Line>,
+}
+
+#[derive(Serialize)]
+struct Line {
+    population: String,
+    neuron: NeuronId,
+    /// Each is the steps since `from_ms`, and the value.
+    points: Vec<(Step, f64)>,
+}
+
+impl Variable {
+    pub async fn all(excerpt: &Excerpt, network: &Network) -> Result<Vec<Self>, StoreError> {
+        let mut variables = Vec::new();
+        for (number, name) in network.recorded_variables().into_iter().enumerate() {
+            let traces =
+                excerpt.populations().filter_map(|(index, _)| network.populations[index].trace(name));
+            let mut traces: Vec<_> = traces.collect();
+            // One axis has one unit.
+            let Some(&Trace { unit, .. }) = traces.first() else { continue };
+            traces.retain(|trace| trace.unit == *unit);
+            if variables.len() < MOST_VARIABLES {
+                variables.push(Self::of(excerpt, network, number, &traces).await?);
+            }
+        }
+        Ok(variables)
+    }
+
+    async fn of(
+        excerpt: &Excerpt,
+        network: &Network,
+        number: usize,
+        traces: &[&Trace],
+    ) -> Result<Self, StoreError> {
+        let span = affordable_end(excerpt, traces);
+        let recorded: Vec<_> = traces.iter().flat_map(|trace| &trace.neurons).copied().collect();
+        let shown = recorded.len().min(MOST_NEURONS);
+        let line = |nth: usize| {
+            let neuron = recorded[nth * (recorded.len() - 1) / (shown - 1).max(1)];
+            let population = network.populations[network.population_of(neuron)].name.clone();
+            Line { population, neuron, points: Vec::new() }
+        };
+        let mut lines: Vec<_> = (0..shown).map(line).collect();
+
+        let mut reader = excerpt.read::<Sample>(span.clone()).of_variable(number);
+        while let Some(batch) = reader.next_batch().await? {
+            for line in &mut lines {
+                let own = batch.events.iter().filter(|it| it.neuron == line.neuron && it.value.is_finite());
+                line.points.extend(own.map(|sample| (sample.step - span.start, sample.value)));
+            }
+        }
+        let bin_steps = (span.end - span.start).div_ceil(BINS).max(1);
+        lines.iter_mut().for_each(|line| line.points = envelope(&line.points, bin_steps));
+        let (name, unit) = (traces[0].variable.clone(), traces[0].unit.clone());
+        let (from_ms, to_ms) = (excerpt.ms(span.start), excerpt.ms(span.end));
+        Ok(Self { name, unit, from_ms, to_ms, recorded: recorded.len(), lines })
+    }
+}
+
+/// The last stretch that is short enough to see and cheap enough to read.
+fn affordable_end(excerpt: &Excerpt, traces: &[&Trace]) -> Range<Step> {
+    let samples_a_step: f64 =
+        traces.iter().map(|it| it.neurons.len() as f64 / f64::from(it.interval_steps)).sum();
+    let affordable = (MOST_SPIKES_READ as usize / MOST_VARIABLES) as f64 / samples_a_step;
+    // Seldom samples are meant to show something slow.
+    let longest_interval = traces.iter().map(|trace| trace.interval_steps).max().unwrap_or(1);
+    let visible = (LONGEST_MS / excerpt.ms(1)).round().max(f64::from(longest_interval) * f64::from(BINS));
+    let Range { start, end } = excerpt.span();
+    end.saturating_sub(visible.min(affordable).max(1.0) as Step).max(start)..end
+}
+
+/// The lowest and the highest point of each bin, in their order.
+fn envelope(points: &[(Step, f64)], bin_steps: Step) -> Vec<(Step, f64)> {
+    let extremes = points.chunk_by(|a, b| (a.0 - 1) / bin_steps == (b.0 - 1) / bin_steps).flat_map(|bin| {
+        let by_value = |a: &&(Step, f64), b: &&(Step, f64)| a.1.total_cmp(&b.1);
+        let mut both: Vec<_> =
+            bin.iter().min_by(by_value).into_iter().chain(bin.iter().max_by(by_value)).collect();
+        both.sort_by_key(|point| point.0);
+        both.dedup();
+        both
+    });
+    extremes.map(|&(step, value)| (step, rounded(value))).collect()
+}
