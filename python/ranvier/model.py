@@ -384,6 +384,6 @@ def _record(spikes: bool | Indices, traced: Tree | None = None, interval: float 
 
 def _stand_in(entry: Tree) -> Tree:
     """All of a population that a projection's checks look at. Parameters can add receptors."""
-    kept = {key: entry[key] for key in ("name", "size", "model", "params") if key in entry}
+    kept: Tree = {key: entry[key] for key in ("name", "size", "model", "params") if key in entry}
     is_source = entry["model"] in ("poisson_source", "spike_source")
     return {**kept, "model": "poisson_source", "params": {"rate": 0}} if is_source else kept

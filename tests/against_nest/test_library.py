@@ -19,7 +19,7 @@ LIBRARY = {
 }
 DURATION_MS = 3000
 NEURONS = 8
-CURRENT_SPANS = [{"start": 200, "stop": 700}, {"start": 1500.03, "stop": 1900.26}]
+CURRENT_SPANS: list[Json] = [{"start": 200, "stop": 700}, {"start": 1500.03, "stop": 1900.26}]
 
 
 def bombarded(

@@ -26,7 +26,7 @@ def leaky_model() -> rv.Model:
     model = rv.Model()
     model.add_spike_source("cue", [[1.0]])
     model.add_population("other", 2, "iaf_cond_exp", record_V_m=1, record={"g_ex": [1]}, record_interval=2)
-    record = {"v": 3, "g": [2], "share": 1}
+    record: dict[str, int | list[int]] = {"v": 3, "g": [2], "share": 1}
     model.add_population("own", 3, LEAKY, {"tau": [5, 10, 20]}, currents=rv.Current(200), record=record)
     model.connect("cue", "own", rv.AllToAll(), weight=3, delay=1, receptor="slow")
     return model
