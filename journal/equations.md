@@ -1,0 +1,45 @@
+# Neurons as equations: one graph, and an interpreter
+
+**The problem.** Of 19 published networks, 5 could be expressed. Conductances, Hodgkin-Huxley and a user's own equations were among the first
+things that the others lacked. A kernel in Rust for each model would never end, and would not help whoever has a model of their own. Any
+answer had to give the same bits on every CPU, and need no compiler on a cluster.
+
+**Compiled or interpreted.** A throw-away trial timed one Fehlberg attempt, in ns a neuron. All three gave the same bits.
+
+| | `iaf_cond_exp` | `aeif_cond_exp` |
+|---|--:|--:|
+| a plain loop in C, AVX-512 | 8 | 41 |
+| an interpreter over 64 neurons at a time, AVX-512 | 13 | 29 |
+| Cranelift, whose vectors have 128 bits | 21 | 55 |
+
+So the interpreter, which is also the least code. `exp`, `log` and `sin` are our own, since a system's differ in the last bit.
+
+**Which solver.** In the same trial, RK4 hit 4% of NEST's `aeif_cond_exp` spikes on the very step, and 33% with four substeps. Fehlberg's method
+with the step control of the GNU Scientific Library hit all. So that is the default, written from the formulas in its manual.
+
+**The solver is compiled too.** The first plan was a solver in Rust that calls an interpreted derivative. But then the threshold, the reset inside a
+step and the held variables each need their own masks and loops, for each method. In what was built, a method is a function from expressions to
+expressions, and a step is three programs without branches. The machine has 23 operations and knows no neuroscience, so a GPU would only need
+them printed. Two things came free:
+
+- `exact` is scaling and squaring of a matrix of expressions. With shared parameters it folds into constants, and with parameters by neuron it
+  becomes a program that runs once. Equal time constants are no special case.
+- Whatever depends only on parameters is moved out of the step, and a division by it becomes a multiplication.
+
+**Slow neurons are set aside.** An AdEx spike takes up to 160 tries, while its 63 neighbours take one. Once half of a batch is done, the
+rest is copied out, and goes on later with others from the whole block. Lanes never meet, so this changes no bit.
+
+**Input has no lag.** The `iaf_psc` kernels add synaptic input [a step late](extra-step-of-lookahead.md), which gains a step of lookahead. Here it
+is added in its own step. Otherwise a recorded `g_ex` would lack the spikes that NEST's has, and whether a model may lag would depend on what its threshold and
+its reset read. The price is one exchange a step where delays are one step, in models whose steps are slow anyway.
+
+**A NaN is an error of `advance`.** Each step sums the variables and subtracts the sum from itself, which is 0 unless one is infinite or NaN. The rank
+then neither sends the step's spikes nor hands over its window, so the existing rules keep everyone else from passing it. Marking the neuron
+and going on was rejected: all that it feeds would be quietly wrong.
+
+**Against NEST.** Each of 197,781 spikes of twelve models fell on NEST's step, at the first try. The one mismatch was in the test, which started a current one
+step early. A wrong guess: that traces would then agree to rounding. At `dt` = 0.25 ms `hh_cond_exp_traub` differs by 3 × 10⁻⁴ of its range, which is
+within the solver's tolerance, and at 0.1 ms by 4 × 10⁻¹¹. Probably a last bit there decides whether a try is accepted.
+
+**Left out.** Dimensions are not checked, since parameters are plain numbers. `iaf_bw_2001` needs a number that travels with each spike, as short-term
+plasticity will.
