@@ -58,7 +58,7 @@ const MODELS: &[Advice] = &[
     advice(
         "iaf_psc_exp_* iaf_psc_alpha_* iaf_psc_delta_* iaf_cond_beta iaf_cond_exp_* iaf_cond_alpha_* iaf_bw_* iaf_ch* \
          iaf_tum_* aeif_psc_alpha aeif_psc_delta* aeif_cond_alpha_* eprop_* gif_cond_* gif_pop_* gif_psc_exp_* glif_cond \
-         glif_psc_* hh_cond_beta_* hh_psc_alpha_* *mat2_* pp_* ht_neuron parrot_neuron_*",
+         glif_psc_* hh_cond_beta_* hh_psc_alpha_* *mat2_* pp_* ht_neuron parrot_neuron_* erfc_neuron",
         "is a neuron model of NEST that Ranvier does not have",
         OUR_NEURONS,
     ),
