@@ -51,7 +51,7 @@ mod tests {
 
     fn process(host: &str, stack: &str, addresses_hash: u64) -> Process {
         let network = NetworkStack { id: stack.into(), addresses_hash, ..NetworkStack::default() };
-        Process { id: 0, host: host.into(), pid_space: String::new(), pid: 0, network }
+        Process { id: 0, host: host.into(), pid_space: String::new(), pid: 0, network, hint_address: None }
     }
 
     #[test]

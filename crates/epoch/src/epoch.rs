@@ -10,7 +10,7 @@ use ranvier_store::{EpochRecord, Record, StoreError};
 use serde::{Deserialize, Serialize};
 
 use crate::heartbeat::{Heartbeat, name_of};
-use crate::{Listeners, Process};
+use crate::{Listeners, Process, Timeouts};
 
 /// An epoch. One without members is a machine's claim to lead; all ranks halt until the next.
 #[derive(Clone, Debug)]
@@ -38,8 +38,11 @@ pub struct EpochMetadata {
     pub reason: String,
     /// When it began, by the leader's wall clock.
     pub unix_ms: u64,
-    /// The leader's, which holds for all.
+    /// The leader's [`Timeouts::store`], which holds for all.
     pub timeout: Duration,
+    /// Its [`Timeouts::direct`]. Early releases had none.
+    #[serde(default)]
+    pub direct_timeout: Option<Duration>,
     /// How many machines the leader was launched for. Early releases did not say, which gives 0.
     #[serde(default)]
     pub machines_wanted: usize,
@@ -73,6 +76,12 @@ struct Details {
     /// Each after its place among all members.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     standing_by: Vec<(usize, Member)>,
+}
+
+impl EpochMetadata {
+    pub(crate) fn timeouts(&self) -> Timeouts {
+        Timeouts { direct: self.direct_timeout.unwrap_or(self.timeout), store: self.timeout }
+    }
 }
 
 impl Member {
@@ -157,7 +166,11 @@ impl Epoch {
 
     /// Those members, each with its ranks.
     pub fn workers_with_ranks(&self) -> impl Iterator<Item = (&Member, Range<Rank>)> {
-        self.working_places().map(|place| (&self.members[place], self.ranks_of(place)))
+        let with_ranks = self.members.iter().scan(0, |next, member| {
+            let first = std::mem::replace(next, *next + member.capacity.ranks);
+            Some((member, first..*next))
+        });
+        with_ranks.filter(|(member, _)| !member.stands_by)
     }
 
     /// The ranks of those members. A machine that stands by leaves a gap in their numbers.

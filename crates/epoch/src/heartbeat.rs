@@ -6,14 +6,15 @@ use ranvier_plan::{Machine, Rank};
 use ranvier_store::{Author, Share, Store, StoreError};
 use serde::{Deserialize, Serialize};
 
-use crate::{Host, Listeners, Process, Settings, Timing};
+use crate::{HintSocket, Host, Listeners, Process, Settings, Timing};
 
-/// Overwritten at every beat. It is only a hint, except that a [`Saved`] is never in it before it is true.
+/// Overwritten in the store every second or so. It may be out of date, but a [`Saved`] is never in it before it is true.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Heartbeat {
     pub process: Process,
     /// Grows with each write.
-    pub beat: u64,
+    #[serde(rename = "beat")]
+    pub number: u64,
     /// When it was written, by the store's clock or else its author's. Only `status` looks at it.
     pub unix_ms: u64,
     pub role: Role,
@@ -26,12 +27,19 @@ pub(crate) struct Heartbeat {
     pub restarts: u32,
     /// `None` while its ranks start.
     pub listeners: Option<Listeners>,
-    /// The latest epoch that it has seen. The next four fields speak of that epoch.
+    /// The machines that it watches and exchanges no hints with, in ascending order.
+    #[serde(default)]
+    pub links_down: Vec<u64>,
+    /// The latest epoch that it has seen. The next five fields speak of that epoch.
     pub epoch: u64,
     /// `None` until its ranks are built.
     pub step: Option<Step>,
     pub waiting_for: Option<Rank>,
+    /// The ranks to which a connection has broken.
     pub unreachable: Vec<Rank>,
+    /// A rank on each host that did not answer a probe. Emptied when its own ranks move on.
+    #[serde(default)]
+    pub unanswered: Vec<Rank>,
     pub saved: Vec<Saved>,
     /// Why its calls on the store do not succeed.
     pub store_trouble: Option<String>,
@@ -57,10 +65,10 @@ pub(crate) struct Saved {
 }
 
 impl Heartbeat {
-    pub fn new(host: &Host, settings: &Settings) -> Self {
+    pub fn new(host: &Host<impl HintSocket>, settings: &Settings) -> Self {
         Self {
             process: host.process.clone(),
-            beat: 0,
+            number: 0,
             unix_ms: 0,
             role: match settings {
                 Settings { spare: true, .. } => Role::Spare,
@@ -72,10 +80,12 @@ impl Heartbeat {
             leaving: false,
             restarts: 0,
             listeners: None,
+            links_down: Vec::new(),
             epoch: 0,
             step: None,
             waiting_for: None,
             unreachable: Vec::new(),
+            unanswered: Vec::new(),
             saved: Vec::new(),
             store_trouble: None,
             waiting: None,
@@ -93,7 +103,13 @@ impl Heartbeat {
     pub fn enter(&mut self, epoch: u64) {
         (self.epoch, self.step, self.waiting_for) = (epoch, None, None);
         self.unreachable.clear();
+        self.unanswered.clear();
         self.saved.clear();
+    }
+
+    /// The ranks that it cannot reach, for either reason.
+    pub fn cut_off_from(&self) -> impl Iterator<Item = Rank> {
+        self.unreachable.iter().chain(&self.unanswered).copied()
     }
 }
 
@@ -102,18 +118,16 @@ pub(crate) fn name_of(id: u64) -> String {
     format!("{id:016x}")
 }
 
-/// Reads the heartbeats of `ids`, and if `everyone` is set also those of all other machines.
-pub(crate) async fn read_heartbeats(
-    store: &Store,
-    mut ids: Vec<u64>,
-    everyone: bool,
-) -> Result<Vec<(u64, Option<Heartbeat>)>, StoreError> {
-    if everyone {
-        let names = store.heartbeat_names().await?;
-        ids.extend(names.iter().filter_map(|name| u64::from_str_radix(name, 16).ok()));
-    }
-    ids.sort_unstable();
-    ids.dedup();
-    let read = |id| async move { Ok((id, store.heartbeat(&name_of(id)).await?)) };
-    stream::iter(ids).map(read).buffered(64).try_collect().await
+/// The machines that have a heartbeat in the store.
+pub(crate) async fn list_machines(store: &Store) -> Result<Vec<u64>, StoreError> {
+    let names = store.heartbeat_names().await?;
+    Ok(names.iter().filter_map(|name| u64::from_str_radix(name, 16).ok()).collect())
+}
+
+/// All their heartbeats.
+pub(crate) async fn read_heartbeats(store: &Store) -> Result<Vec<Heartbeat>, StoreError> {
+    let read = |id| async move { store.heartbeat(&name_of(id)).await };
+    let found: Vec<_> =
+        stream::iter(list_machines(store).await?).map(read).buffered(64).try_collect().await?;
+    Ok(found.into_iter().flatten().collect())
 }

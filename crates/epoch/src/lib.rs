@@ -1,12 +1,15 @@
-//! The protocol that each machine of a run follows. Machines talk only through the store.
+//! The protocol that each machine of a run follows. Whatever a machine acts on, it has read in the store.
 //!
-//! Each keeps overwriting a *heartbeat*: that it lives, where its ranks listen, which windows it has saved, whom it
-//! cannot reach. One of them, the *leader*, reads all heartbeats and appends two kinds of record to the log: an epoch,
-//! which says who computes what, and a commit, once every member has saved a window. The others read only the log
-//! and the leader's heartbeat. When that falls silent they race to append an epoch without members, whose author
+//! Each keeps overwriting a *heartbeat* there: that it lives, where its ranks listen, which windows it has saved, whom
+//! it cannot reach. One of them, the *leader*, reads all heartbeats and appends two kinds of record to the log: an
+//! epoch, which says who computes what, and a commit, once every member has saved a window. The others read only the
+//! log and the leader's heartbeat. When the leader falls silent, one of them appends an epoch without members, and
 //! leads from then on.
 //!
-//! Results depend on the log alone. Heartbeats, timeouts and the leader's choices can only cost time.
+//! Polling the store is slow, so the leader and each follower also send each other [`Hint`]s, which say "I live" and
+//! "read now". Without them everything still works, only later.
+//!
+//! Results depend on the log alone. Hints, timeouts and the leader's choices can only cost time.
 //!
 //! A machine is one future, [`take_part`], that spawns nothing and knows only tokio's clock, so the tests run it
 //! under deterministic simulation. `docs/guarantees.md` says what they check.
@@ -15,6 +18,7 @@ mod address;
 mod detector;
 mod epoch;
 mod heartbeat;
+mod hint;
 mod intervals;
 mod leader;
 mod local_ranks;
@@ -27,6 +31,7 @@ mod timing;
 
 pub use address::NetworkStack;
 pub use epoch::{Epoch, EpochMetadata, Member};
+pub use hint::*;
 pub use local_ranks::*;
 pub use machine::take_part;
 pub use outcome::*;

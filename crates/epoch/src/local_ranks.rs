@@ -23,6 +23,9 @@ pub trait LocalRanks {
     /// Waits for the next event. Dropping the future must lose nothing.
     fn next_event(&mut self) -> impl Future<Output = RankEvent>;
 
+    /// Begins a probe, in place of any that is under way. Its result comes as [`RankEvent::Probed`], if at all.
+    fn probe(&mut self, probe: Probe);
+
     /// Whether every rank of `plan` fits into the memory of its machine. If not, says what is lacking.
     fn fits(&self, plan: &Plan, machines: &[ranvier_plan::Machine]) -> Result<(), String>;
 
@@ -33,6 +36,17 @@ pub trait LocalRanks {
     fn latency(&self, _machines: &[&Listeners]) -> Option<Duration> {
         None
     }
+}
+
+/// A test of which other hosts can be reached on the path that spikes take.
+#[derive(Clone, Debug)]
+pub struct Probe {
+    /// The result names it.
+    pub epoch: u64,
+    /// One rank on each. The first is under suspicion: if it answers, the others need not be tried.
+    pub hosts: Vec<(Rank, SocketAddr)>,
+    /// How long to wait for an answer.
+    pub patience: Duration,
 }
 
 /// What a machine tells its ranks.
@@ -102,6 +116,13 @@ pub enum RankEvent {
         epoch: u64,
         /// The other end.
         peer: Rank,
+    },
+    /// The result of a [`Probe`].
+    Probed {
+        /// From the probe.
+        epoch: u64,
+        /// Those of its ranks whose hosts gave no answer.
+        unanswered: Vec<Rank>,
     },
     /// A rank died or fell silent. All ranks restart by themselves, and report [`RankEvent::Ready`] again.
     Lost {

@@ -1,6 +1,7 @@
 //! What a machine is launched with.
 
 use std::fmt;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,8 +11,29 @@ use serde::{Deserialize, Serialize};
 
 use crate::NetworkStack;
 
-/// Leaves 20 s for the rebuild and the first window, if the next commit is to follow a loss within 30 s.
-pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(8);
+/// How long a machine may be silent before the run goes on without it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Timeouts {
+    /// Where its hints have been arriving.
+    pub direct: Duration,
+    /// Where there are only its heartbeats in the store to go by. Ranks and their connections get as long.
+    pub store: Duration,
+}
+
+impl Timeouts {
+    /// The same limit for every kind of silence.
+    pub fn all(timeout: Duration) -> Self {
+        Self { direct: timeout, store: timeout }
+    }
+}
+
+impl Default for Timeouts {
+    /// A wrong eviction costs a second or two, so there is no point in waiting much longer for a machine. But a
+    /// healthy store can hold up a write for seconds.
+    fn default() -> Self {
+        Self { direct: Duration::from_secs(2), store: Duration::from_secs(8) }
+    }
+}
 
 /// What decides the spikes. Every machine of a run, and every later launch, must bring the same.
 #[derive(Clone)]
@@ -53,7 +75,7 @@ pub struct Settings {
     /// Take part only if fewer than `machines` others are there, or they cannot hold the model.
     pub spare: bool,
     /// How long a machine may be silent before the run goes on without it.
-    pub timeout: Duration,
+    pub timeouts: Timeouts,
     /// How long a stop request waits for the window in progress.
     pub grace: Duration,
     /// How plans are made. The leader's options hold.
@@ -79,7 +101,7 @@ impl Settings {
             machines: 1,
             min_machines: 1,
             spare: false,
-            timeout: DEFAULT_TIMEOUT,
+            timeouts: Timeouts::default(),
             grace: Duration::from_secs(25),
             plan: ranvier_plan::Options::default(),
             first_plan: None,
@@ -92,8 +114,8 @@ impl Settings {
 }
 
 /// This machine, and all that the protocol needs from its operating system.
-#[derive(Clone, Debug)]
-pub struct Host {
+#[derive(Debug)]
+pub struct Host<S> {
     /// Who it is.
     pub process: Process,
     /// What it offers.
@@ -104,9 +126,11 @@ pub struct Host {
     pub launched_unix_ms: u64,
     /// Random bytes, which become the run's secret if it has none yet.
     pub secret: [u8; 32],
+    /// Its [`HintSocket`](crate::HintSocket).
+    pub hint_socket: S,
 }
 
-impl Host {
+impl<S> Host<S> {
     pub(crate) fn unix_ms(&self) -> u64 {
         self.launched_unix_ms + self.launched.elapsed().as_millis() as u64
     }
@@ -126,6 +150,9 @@ pub struct Process {
     /// Where its addresses belong. Early releases did not say.
     #[serde(default)]
     pub network: NetworkStack,
+    /// Where it takes hints. `None` for a machine that runs alone, and in early releases.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hint_address: Option<SocketAddr>,
 }
 
 impl fmt::Display for Process {

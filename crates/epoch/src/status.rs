@@ -9,7 +9,7 @@ use ranvier_store::{LogSummary, Store, StoreError};
 use crate::epoch::names;
 use crate::heartbeat::{Heartbeat, read_heartbeats};
 use crate::intervals::Intervals;
-use crate::{Epoch, Process};
+use crate::{Epoch, EpochMetadata, Process};
 
 /// What `ranvier status` shows.
 #[derive(Clone, Debug)]
@@ -64,17 +64,16 @@ pub async fn status(
     has_ended: impl Fn(&Process) -> bool,
 ) -> Result<Status, StoreError> {
     // In this order, a run that ends meanwhile is seen as finished and not as stopped.
-    let heartbeats =
-        read_heartbeats(store, Vec::new(), true).await?.into_iter().filter_map(|(_, heartbeat)| heartbeat);
-    let heartbeats: Vec<_> = heartbeats.filter(|heartbeat| !has_ended(&heartbeat.process)).collect();
+    let mut heartbeats = read_heartbeats(store).await?;
+    heartbeats.retain(|heartbeat| !has_ended(&heartbeat.process));
     let now_unix_ms = store.unix_ms().unwrap_or(now_unix_ms);
     let log = store.existing_summary().await?;
     let metadata = log.epoch().map(Epoch::of).transpose()?.map(|latest| latest.metadata);
     let epoch = log.epoch_with_members().map(Epoch::of).transpose()?;
     let epoch = epoch.as_ref();
 
-    let timeout = metadata.as_ref().map_or(crate::DEFAULT_TIMEOUT, |metadata| metadata.timeout);
-    let intervals = Intervals::new(timeout, heartbeats.len(), 0);
+    let timeouts = metadata.as_ref().map(EpochMetadata::timeouts).unwrap_or_default();
+    let intervals = Intervals::new(timeouts, heartbeats.len());
     let age = |heartbeat: &Heartbeat| Duration::from_millis(now_unix_ms.saturating_sub(heartbeat.unix_ms));
     let heartbeat_of = |id| heartbeats.iter().find(|heartbeat| heartbeat.id() == id);
     let leader = metadata.map(|metadata| metadata.leader.id);
@@ -86,7 +85,8 @@ pub async fn status(
         step: heartbeat_of(process.id).and_then(|heartbeat| heartbeat.step),
     };
 
-    let alive: Vec<_> = heartbeats.iter().filter(|heartbeat| age(heartbeat) < intervals.timeout).collect();
+    let alive: Vec<_> =
+        heartbeats.iter().filter(|heartbeat| age(heartbeat) < intervals.timeouts.store).collect();
     let mut machines = Vec::new();
     for (epoch, (place, member)) in
         epoch.iter().flat_map(|epoch| epoch.members.iter().enumerate().map(move |m| (epoch, m)))
@@ -94,7 +94,7 @@ pub async fn status(
         machines.push(state_of(&member.process, if member.stands_by { 0..0 } else { epoch.ranks_of(place) }));
     }
     let is_silent =
-        |machine: &&MachineState| machine.silence.is_none_or(|silence| silence > 3 * intervals.beat);
+        |machine: &&MachineState| machine.silence.is_none_or(|silence| silence > 3 * intervals.heartbeat);
     let missed =
         || machines.iter().filter(|machine| machine.leads || !machine.ranks.is_empty()).filter(is_silent);
     let silent = names(missed().map(|machine| &machine.process));

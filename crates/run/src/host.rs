@@ -102,6 +102,7 @@ pub fn this_process(id: u64) -> ranvier_epoch::Process {
         pid_space: pid_space().unwrap_or_default(),
         pid: std::process::id(),
         network: address::network_stack(),
+        hint_address: None,
     }
 }
 

@@ -11,13 +11,14 @@ use std::time::{Duration, Instant};
 
 use futures::Stream;
 use ranvier_engine::NUMERICS_VERSION;
-use ranvier_epoch::{Event, Experiment, Host, Interrupt, Outcome, Parent, Settings, take_part};
+use ranvier_epoch::{Event, Experiment, Host, Interrupt, Outcome, Parent, Settings, Timeouts, take_part};
 use ranvier_model::{Model, Network, Seeds, Step};
 use ranvier_plan::Carrier;
 use ranvier_store::Store;
 use tokio::sync::watch;
 
 use crate::control::Setup;
+use crate::hint_socket::UdpHintSocket;
 use crate::local_ranks::RankProcesses;
 use crate::node::{Node, missing_nodes_error};
 use crate::resources::{Layout, Resources};
@@ -91,6 +92,10 @@ impl Launch {
         node.iter().try_for_each(|node| node.shape(&mut self))?;
         let carrier = if node.is_some() { Carrier::Mpi } else { Carrier::Tcp };
         let mut settings = Settings { carrier, ..self.settings(&network)? };
+        if carrier == Carrier::Mpi {
+            // No node of an MPI job can be replaced, so nothing is gained by giving one up early.
+            settings.timeouts = Timeouts::all(settings.timeouts.store);
+        }
         let resources = Resources::new(&network, &self.layout, settings.window.min(settings.until))?;
         let store = Store::open(&self.store)?;
         let parent = self
@@ -113,7 +118,7 @@ impl Launch {
             ip: addresses[0],
             ports: self.cluster.ports.clone(),
             shared_memory: self.shared_memory,
-            timeout: settings.timeout,
+            timeout: settings.timeouts.store,
             restarts: 0,
             is_traced: self.trace.is_some(),
             command: self.command.clone(),
@@ -132,7 +137,9 @@ impl Launch {
         let (mut interrupts, mut tried) = (pin!(interrupts), 0);
         loop {
             let trace = self.trace.as_deref().map(TraceFile::create).transpose().map_err(Error::Refused)?;
-            let host = self.host(&setup.resources, &addresses[..tried])?;
+            // Under MPI the ranks have no address, so hints take the likeliest one.
+            let hint_ip = if carrier == Carrier::Mpi { self.addresses()?[0] } else { setup.ip };
+            let host = self.host(&setup.resources, hint_ip, &addresses[..tried])?;
             let mut local_ranks = RankProcesses::start(setup.clone(), externals.take(), trace)?;
             let taking_part = take_part(
                 &store,
@@ -148,7 +155,7 @@ impl Launch {
                     Err(shared @ ranvier_epoch::Error::SharedAddress { .. }) => shared,
                     outcome => return Ok(outcome?),
                 },
-                error = missing_nodes_error(lack.clone(), settings.timeout), if carrier == Carrier::Mpi => return Err(error),
+                error = missing_nodes_error(lack.clone(), settings.timeouts.store), if carrier == Carrier::Mpi => return Err(error),
             };
             // The machine joins again as a new one, with its next address.
             tried += 1;
@@ -181,7 +188,7 @@ impl Launch {
             machines,
             min_machines: min_machines.max(1),
             spare: self.cluster.spare,
-            timeout: self.cluster.timeout.unwrap_or(defaults.timeout),
+            timeouts: self.cluster.timeout.map_or(defaults.timeouts, Timeouts::all),
             plan: self.layout.plan,
             replan: self.replan,
             max_rate_hz: network.rate_limit_hz,
@@ -214,12 +221,22 @@ impl Launch {
         Ok(addresses)
     }
 
-    fn host(&self, resources: &Resources, shared_addresses: &[IpAddr]) -> io::Result<Host> {
+    fn host(
+        &self,
+        resources: &Resources,
+        hint_ip: IpAddr,
+        shared_addresses: &[IpAddr],
+    ) -> io::Result<Host<Option<UdpHintSocket>>> {
         let mut secret = [0; 32];
         getrandom::fill(&mut secret)?;
         let mut process = host::this_process(getrandom::u64()?);
         process.network.shared_addresses = shared_addresses.to_vec();
+        // A machine that finds no port for hints does without them.
+        let bind = || UdpHintSocket::bind(hint_ip, self.cluster.ports.clone()).ok();
+        let hint_socket = (!self.is_alone()).then(bind).flatten();
+        process.hint_address = hint_socket.as_ref().and_then(UdpHintSocket::address);
         Ok(Host {
+            hint_socket,
             process,
             capacity: resources.machine,
             launched: self.launched.into(),

@@ -11,6 +11,7 @@ mod dry_run;
 mod error;
 mod forecast;
 mod heartbeat;
+mod hint_socket;
 mod host;
 mod launch;
 mod launcher;

@@ -1,62 +1,67 @@
 //! Whether an epoch can go on, and if not, whose fault it is.
 
-use std::time::Duration;
+use std::collections::BTreeSet;
+
+use ranvier_plan::Rank;
+use tokio::time::Instant;
 
 use super::View;
 use super::quarantine::Quarantine;
+use crate::detector::Liveness;
 use crate::epoch::{Epoch, Member, names};
+use crate::heartbeat::Heartbeat;
 
 /// With the reason, for people.
 #[derive(Debug, PartialEq)]
 pub(super) enum Diagnosis {
     Sound,
     Doubtful(String),
-    /// Also with the machines that were lost.
-    Over(String, Vec<u64>),
+    Over(String),
 }
 
 /// What is remembered between looks at one epoch.
 #[derive(Debug, Default)]
 pub(super) struct FailureDiagnosis {
-    /// When the first broken link was seen, on the failure detector's clock.
-    first_cut: Option<Duration>,
+    /// Since when some machine has been unable to reach another.
+    cut_since: Option<Instant>,
 }
 
 impl FailureDiagnosis {
     /// Quarantines the culprits when it finds the epoch over.
     pub fn judge(&mut self, view: &View, epoch: &Epoch, quarantine: &mut Quarantine) -> Diagnosis {
         // A machine that stands by is missed only if the run may not go on with so few.
-        let present = epoch.members.iter().filter(|member| loss(view, member, false).is_none()).count();
-        let members: &Vec<&Member> = &if present < view.settings.min_machines {
+        let present =
+            epoch.members.iter().filter(|member| view.liveness(member.process.id) < Liveness::Silent);
+        let members: Vec<&Member> = if present.count() < view.settings.min_machines {
             epoch.members.iter().collect()
         } else {
             epoch.workers().collect()
         };
-        let now = view.detector.now();
-        let links = broken_links(view, epoch);
-        let is_end = |id| links.iter().flatten().any(|&end| end == id);
-        let (mut losses, mut lost) = (Vec::new(), Vec::new());
-        for member in members {
-            if let Some(what) = loss(view, member, is_end(member.process.id)) {
-                quarantine.failed(member.process.id, now, view.committed);
-                losses.push(format!("{} {what}", member.process));
-                lost.push(member.process.id);
-            }
-        }
-        // A loss explains any broken links.
-        match losses.as_slice() {
-            [] => {}
-            [only] => return Diagnosis::Over(only.clone(), lost),
-            [first, rest @ ..] => {
-                return Diagnosis::Over(format!("{first}, and {} more were lost", rest.len()), lost);
-            }
-        }
-
         let named = |pick: &dyn Fn(u64) -> bool| {
             names(members.iter().map(|member| &member.process).filter(|process| pick(process.id)))
         };
-        if links.is_empty() {
-            let silent = named(&|id| view.silence(id) >= view.intervals.timeout / 2);
+
+        // A loss explains any broken links, so it comes first.
+        let broken = ends(&links(view, epoch, |heartbeat| heartbeat.unreachable.clone()));
+        let mut losses = Vec::new();
+        for member in &members {
+            if let Some(what) = loss(view, member, broken.contains(&member.process.id)) {
+                quarantine.note_failure(member.process.id, view.since_launch(), view.committed);
+                losses.push(format!("{} {what}", member.process));
+            }
+        }
+        match losses.as_slice() {
+            [] => {}
+            [only] => return Diagnosis::Over(only.clone()),
+            [first, rest @ ..] => {
+                return Diagnosis::Over(format!("{first}, and {} more were lost", rest.len()));
+            }
+        }
+
+        let cuts = links(view, epoch, |heartbeat| heartbeat.cut_off_from().collect());
+        if cuts.is_empty() {
+            self.cut_since = None;
+            let silent = named(&|id| view.liveness(id) >= Liveness::Suspect);
             let held_up = members.iter().find_map(|member| {
                 let trouble = view.heartbeat(member.process.id)?.store_trouble.as_ref()?;
                 Some(format!("for the store, on {}: {trouble}", member.process))
@@ -65,39 +70,50 @@ impl FailureDiagnosis {
             return why.map_or(Diagnosis::Sound, Diagnosis::Doubtful);
         }
 
-        // A link to a dead machine breaks long before its silence is conclusive. Blame a link only once both ends
-        // have been heard from again, which also gives other broken links time to be reported.
-        let settled = *self.first_cut.get_or_insert(now) + view.intervals.beat;
-        let is_unheard = |id| is_end(id) && now.saturating_sub(view.silence(id)) < settled;
-        if epoch.ids().any(is_unheard) {
-            return Diagnosis::Doubtful(match named(&|id| is_unheard(id) && id != view.me.id()).as_str() {
+        // A link to a dead machine breaks before its silence is conclusive. Blame a link only once both ends have
+        // been heard from again, and late enough for the other machines to have reported their own.
+        let settled = *self.cut_since.get_or_insert(view.now) + view.intervals.timeouts.direct / 4;
+        let mut unheard = ends(&cuts);
+        unheard.retain(|&id| id != view.me.id() && !view.detector.was_heard_since(id, settled));
+        if view.now < settled || !unheard.is_empty() {
+            return Diagnosis::Doubtful(match named(&|id| unheard.contains(&id)).as_str() {
                 "" => "to learn why a link broke".to_owned(),
                 others => format!("for a sign of life from {others}, after a link broke"),
             });
         }
-        let quarantined = quarantine.cut(&epoch.ids().collect::<Vec<_>>(), links, now, view.committed);
-        Diagnosis::Over(format!("links to {} broke", named(&|id| quarantined.contains(&id))), Vec::new())
+        let workers: Vec<_> = epoch.workers().map(|member| member.process.id).collect();
+        let is_near = |id| id == view.me.id() || view.detector.is_link_up(id);
+        let culprits = quarantine.note_cuts(&workers, cuts, is_near, view.since_launch(), view.committed);
+        Diagnosis::Over(format!("links to {} broke", named(&|id| culprits.contains(&id))))
     }
 }
 
-fn loss(view: &View, member: &Member, has_broken_link: bool) -> Option<&'static str> {
-    match view.heartbeat(member.process.id) {
-        _ if view.silence(member.process.id) == Duration::MAX => Some("left or died"),
-        _ if view.silence(member.process.id) >= view.intervals.conclusive(has_broken_link) => {
-            Some("fell silent")
-        }
-        Some(heartbeat) if heartbeat.restarts > member.restarts => Some("lost a rank"),
-        _ => None,
+fn loss(view: &View, member: &Member, has_broken_connection: bool) -> Option<&'static str> {
+    let has_restarted = |heartbeat: &Heartbeat| heartbeat.restarts > member.restarts;
+    match view.liveness(member.process.id) {
+        Liveness::Gone => Some("left or died"),
+        liveness if liveness.is_lost(has_broken_connection) => Some("fell silent"),
+        _ => view.heartbeat(member.process.id).is_some_and(has_restarted).then_some("lost a rank"),
     }
 }
 
-fn broken_links(view: &View, epoch: &Epoch) -> Vec<[u64; 2]> {
-    let current =
-        epoch.ids().filter_map(|id| view.heartbeat(id)).filter(|heartbeat| heartbeat.epoch == epoch.number);
-    current
-        .flat_map(|heartbeat| {
-            let peers = heartbeat.unreachable.iter().filter_map(|&rank| epoch.member_with(rank));
-            peers.map(|peer| [heartbeat.id(), peer.process.id])
-        })
-        .collect()
+/// The pairs of machines, the lower id first, of which one names a rank of the other among its `peers`.
+fn links(view: &View, epoch: &Epoch, peers: impl Fn(&Heartbeat) -> Vec<Rank>) -> BTreeSet<[u64; 2]> {
+    let workers: Vec<_> =
+        epoch.workers_with_ranks().map(|(member, ranks)| (member.process.id, ranks)).collect();
+    let machine_of = |rank: Rank| {
+        let (id, ranks) = workers.get(workers.partition_point(|(_, ranks)| ranks.end <= rank))?;
+        ranks.contains(&rank).then_some(*id)
+    };
+    let heartbeats = workers.iter().filter_map(|&(id, _)| view.heartbeat(id));
+    let mut links = BTreeSet::new();
+    for heartbeat in heartbeats.filter(|heartbeat| heartbeat.epoch == epoch.number) {
+        let (id, others) = (heartbeat.id(), peers(heartbeat).into_iter().filter_map(machine_of));
+        links.extend(others.map(|other| [id.min(other), id.max(other)]));
+    }
+    links
+}
+
+fn ends(links: &BTreeSet<[u64; 2]>) -> BTreeSet<u64> {
+    links.iter().flatten().copied().collect()
 }

@@ -5,16 +5,18 @@ mod diagnosis;
 mod quarantine;
 mod selection;
 
+use std::ops::Range;
 use std::time::Duration;
 
 use ranvier_model::Step;
 use ranvier_plan::{Plan, Rank};
+use tokio::time::Instant;
 
 use self::diagnosis::{Diagnosis, FailureDiagnosis};
 use self::quarantine::{Eligibility, Quarantine};
 use self::selection::MemberSelection;
 use crate::Settings;
-use crate::detector::FailureDetector;
+use crate::detector::{FailureDetector, Liveness};
 use crate::epoch::{Epoch, Member, names};
 use crate::heartbeat::{Heartbeat, Role, Saved};
 use crate::intervals::Intervals;
@@ -32,7 +34,8 @@ pub(crate) struct View<'a> {
     pub committed: Step,
     /// The last epoch that had members.
     pub epoch: Option<&'a Epoch>,
-    pub since_launch: Duration,
+    pub launched: Instant,
+    pub now: Instant,
 }
 
 impl<'a> View<'a> {
@@ -40,8 +43,12 @@ impl<'a> View<'a> {
         if id == self.me.id() { Some(self.me) } else { self.detector.heartbeat(id) }
     }
 
-    fn silence(&self, id: u64) -> Duration {
-        if id == self.me.id() { Duration::ZERO } else { self.detector.silence(id) }
+    fn liveness(&self, id: u64) -> Liveness {
+        self.detector.liveness(id)
+    }
+
+    fn since_launch(&self) -> Duration {
+        self.now - self.launched
     }
 
     fn is_member(&self, id: u64) -> bool {
@@ -75,26 +82,20 @@ pub(crate) struct Leader {
     since: u64,
     quarantine: Quarantine,
     diagnosis: FailureDiagnosis,
-    /// Why a new epoch is needed, and since when on the failure detector's clock.
+    /// Why a new epoch is needed, and since when, counting only the time in which the store worked.
     vacancy: Option<(String, Duration)>,
-    /// The machines whose loss caused it.
-    lost: Vec<u64>,
-    /// When the epoch in force began, on the same clock.
-    began: Duration,
     /// Set by a commit, when a new epoch would lose the least. Holds the balancer's proposal, if it made one.
     opportunity: Option<Option<Plan>>,
 }
 
 impl Leader {
     /// A leader that has yet to find its members.
-    pub fn new(since: u64, predecessor: Option<u64>, reason: String, now: Duration) -> Self {
-        Self { since, vacancy: Some((reason, now)), lost: Vec::from_iter(predecessor), ..Self::default() }
+    pub fn new(since: u64, reason: String, store_time: Duration) -> Self {
+        Self { since, vacancy: Some((reason, store_time)), ..Self::default() }
     }
 
-    pub fn epoch_began(&mut self, now: Duration) {
-        (self.diagnosis, self.vacancy, self.began, self.opportunity) =
-            (FailureDiagnosis::default(), None, now, None);
-        self.lost.clear();
+    pub fn epoch_began(&mut self) {
+        (self.diagnosis, self.vacancy, self.opportunity) = (FailureDiagnosis::default(), None, None);
     }
 
     pub fn committed(&mut self, proposal: Option<Plan>) {
@@ -102,7 +103,7 @@ impl Leader {
     }
 
     pub fn decide<'a>(&mut self, view: &View<'a>, plan_for: &mut PlanFor) -> Decision<'a> {
-        let now = view.detector.now();
+        let now = view.detector.store_time();
         if let Some(epoch) = view.epoch.filter(|_| self.vacancy.is_none()) {
             if view.committed >= epoch.until {
                 self.vacancy = Some(("the machines launched for a shorter run have finished".into(), now));
@@ -113,18 +114,17 @@ impl Leader {
             {
                 return better;
             }
-            let saved = |place: usize| {
-                let heartbeat = view.heartbeat(epoch.members[place].process.id)?;
-                let saved = heartbeat.saved(epoch.number, epoch.window_end(view.committed))?;
-                Some((epoch.ranks_of(place).start, saved))
+            let saved = |(member, ranks): (&Member, Range<Rank>)| {
+                let heartbeat = view.heartbeat(member.process.id)?;
+                Some((ranks.start, heartbeat.saved(epoch.number, epoch.window_end(view.committed))?))
             };
-            if let Some(all) = epoch.working_places().map(saved).collect() {
+            if let Some(all) = epoch.workers_with_ranks().map(saved).collect() {
                 return Decision::Commit(all);
             }
             match self.diagnosis.judge(view, epoch, &mut self.quarantine) {
                 Diagnosis::Sound => return Decision::Wait(None),
                 Diagnosis::Doubtful(why) => return Decision::Wait(Some(why)),
-                Diagnosis::Over(why, lost) => (self.vacancy, self.lost) = (Some((why, now)), lost),
+                Diagnosis::Over(why) => self.vacancy = Some((why, now)),
             }
         }
         self.next_epoch(view, plan_for)
@@ -143,9 +143,7 @@ impl Leader {
         proposal: Option<Plan>,
         plan_for: &mut PlanFor,
     ) -> Option<Decision<'a>> {
-        if view.detector.now() - self.began > 8 * view.intervals.timeout {
-            epoch.ids().for_each(|id| self.quarantine.reset(id));
-        }
+        self.quarantine.note_members(epoch.ids(), view.since_launch(), view.intervals.timeouts);
         let staying = |member: &Member| {
             view.heartbeat(member.process.id)
                 .filter(|heartbeat| !heartbeat.leaving && heartbeat.listeners.is_some())
@@ -166,7 +164,7 @@ impl Leader {
             }
         }
         let (plan, reason) = (proposal?, "the measured costs called for a new plan".into());
-        let is_alive = |heartbeat: &&Heartbeat| view.silence(heartbeat.id()) < view.intervals.timeout;
+        let is_alive = |heartbeat: &&Heartbeat| view.liveness(heartbeat.id()) < Liveness::Silent;
         match epoch.members.iter().map(|member| staying(member).filter(is_alive)).collect() {
             Some(members) => Some(Decision::NewEpoch { members, plan, reason }),
             // The proposal counts on a machine that stood by and has gone since.
@@ -187,19 +185,19 @@ impl Leader {
         let present = selection.chosen.len();
 
         let before = view.epoch.map_or(0, |epoch| epoch.ids().count());
-        let patient = view.detector.now() - since < view.intervals.timeout / 2;
-        let is_given_up = |id| self.lost.contains(&id) && view.silence(id) >= view.intervals.conclusive(true);
-        let is_open = selection.undecided.iter().any(|heartbeat| !is_given_up(heartbeat.id()));
+        let patient = view.detector.store_time() - since < view.intervals.timeouts.store / 2;
+        let is_open =
+            selection.undecided.iter().any(|heartbeat| view.liveness(heartbeat.id()) == Liveness::Alive);
         if patient && is_open && selection.regulars() < machines.max(before) {
             return Decision::Wait(None);
         }
         let gathering = match view.epoch {
-            None if present < machines => FIRST_GATHERING.max(view.intervals.timeout),
+            None if present < machines => FIRST_GATHERING.max(view.intervals.timeouts.store),
             Some(epoch) if epoch.involves(view.me.id()) => Duration::ZERO,
-            _ => view.intervals.timeout,
+            _ => view.settings.timeouts.store,
         };
         if view.me.role != Role::Standalone
-            && view.since_launch < gathering
+            && view.since_launch() < gathering
             && selection.regulars() < machines
         {
             return Decision::Wait(Some(format!("for machines to start: {present} of {machines} are here")));
@@ -220,7 +218,9 @@ impl Leader {
     fn eligibility(&self, view: &View, id: u64) -> Eligibility {
         match view.me.role {
             Role::Standalone => Eligibility::Eligible,
-            _ => self.quarantine.eligibility(id, view.detector.now(), view.committed, view.intervals.timeout),
+            _ => {
+                self.quarantine.eligibility(id, view.since_launch(), view.committed, view.intervals.timeouts)
+            }
         }
     }
 }

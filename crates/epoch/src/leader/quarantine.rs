@@ -5,99 +5,123 @@ use std::time::Duration;
 
 use ranvier_model::Step;
 
+use crate::Timeouts;
+
+/// A machine's failures are forgotten once it has been back for so many store timeouts without another.
+const TIMEOUTS_TO_FORGET: u32 = 8;
+
 /// The leader's memory of failures. A new leader starts without it, which costs time and nothing else.
+/// Times are counted from the leader's launch.
 #[derive(Debug, Default)]
 pub(crate) struct Quarantine {
     records: BTreeMap<u64, Record>,
+    /// When machines were last kept out for their links.
+    last_cut: Option<Duration>,
 }
 
 #[derive(Debug, Default)]
 struct Record {
     failures: u32,
-    /// The machines to which it has had a broken link.
+    /// The machines that it has been unable to reach, or that could not reach it.
     cut_from: BTreeSet<u64>,
-    /// When it was quarantined, on the failure detector's clock, and what was then committed.
+    /// When its quarantine began, and what was then committed.
     since: Option<(Duration, Step)>,
+    /// When it first took part in a commit after its last failure.
+    back_since: Option<Duration>,
 }
 
 /// Whether a machine may take part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Eligibility {
     Eligible,
-    /// Only if the run cannot go on without it.
-    LastResort,
+    /// Only if the run cannot go on without it. Its quarantine began at this time.
+    LastResort {
+        since: Duration,
+    },
     Quarantined,
 }
 
 impl Quarantine {
     /// `id` fell silent or lost its ranks. The first time is forgiven.
-    pub fn failed(&mut self, id: u64, now: Duration, committed: Step) {
-        let record = self.records.entry(id).or_default();
-        record.failures += 1;
+    pub fn note_failure(&mut self, id: u64, now: Duration, committed: Step) {
+        let record = self.count_failure(id);
         if record.failures > 1 {
             record.since = Some((now, committed));
         }
     }
 
-    /// Quarantines at least one end of each broken link between `members`, and returns whom.
+    /// Quarantines at least one end of each of the `cuts` between `members`, and returns whom.
     ///
-    /// One link cannot tell which end is at fault, so the choice falls on the machine that has been cut from the
-    /// most others: a wrong guess is put right when the culprit fails with its next peer.
-    pub fn cut(
+    /// A cut does not say which end is at fault. The choice falls on the machine with the most cuts, then on the one
+    /// that has ever been cut from the most others, which puts a wrong guess right when the culprit fails with its
+    /// next peer. Between two equal sides, the one that `is_near` the leader stays.
+    pub fn note_cuts(
         &mut self,
         members: &[u64],
-        mut links: Vec<[u64; 2]>,
+        mut cuts: BTreeSet<[u64; 2]>,
+        is_near: impl Fn(u64) -> bool,
         now: Duration,
         committed: Step,
-    ) -> Vec<u64> {
-        for &[a, b] in links.iter().filter(|[a, b]| a != b) {
+    ) -> BTreeSet<u64> {
+        for &[a, b] in cuts.iter().filter(|[a, b]| a != b) {
             self.records.entry(a).or_default().cut_from.insert(b);
             self.records.entry(b).or_default().cut_from.insert(a);
         }
-        let mut quarantined = Vec::new();
+        let mut culprits = BTreeSet::new();
         // Those who cannot reach the same machine are likely on one side of a partition. If they are many, going
         // on with them alone saves finding the other side one epoch at a time.
-        if let Some(record) = self.suspect(&links).and_then(|id| self.records.get(&id)) {
-            let (side, rest): (Vec<u64>, _) = members.iter().partition(|id| record.cut_from.contains(id));
+        if let Some(suspect) = self.suspect(&cuts, &is_near) {
+            let is_cut_from_it =
+                |&id: &u64| id != suspect && cuts.contains(&[id.min(suspect), id.max(suspect)]);
+            let (side, rest): (BTreeSet<u64>, _) = members.iter().partition(|id| is_cut_from_it(id));
             if side.len() >= 2 && 3 * side.len() >= members.len() {
-                quarantined = rest;
+                culprits = rest;
             }
         }
         loop {
-            links.retain(|link| !link.iter().any(|end| quarantined.contains(end)));
-            let Some(id) = self.suspect(&links) else { break };
-            quarantined.push(id);
+            cuts.retain(|cut| !cut.iter().any(|end| culprits.contains(end)));
+            let Some(id) = self.suspect(&cuts, &is_near) else { break };
+            culprits.insert(id);
         }
-        for &id in &quarantined {
-            let record = self.records.entry(id).or_default();
-            record.failures += 1;
-            record.since = Some((now, committed));
+        culprits.iter().for_each(|&id| self.count_failure(id).since = Some((now, committed)));
+        self.last_cut = Some(now);
+        culprits
+    }
+
+    fn suspect(&self, cuts: &BTreeSet<[u64; 2]>, is_near: impl Fn(u64) -> bool) -> Option<u64> {
+        let mut counts = BTreeMap::new();
+        cuts.iter().flatten().for_each(|&id| *counts.entry(id).or_insert(0) += 1);
+        let past = |id| self.records.get(&id).map(|record| (record.cut_from.len(), record.failures));
+        counts.into_iter().max_by_key(|&(id, count)| (count, past(id), !is_near(id))).map(|(id, _)| id)
+    }
+
+    fn count_failure(&mut self, id: u64) -> &mut Record {
+        let record = self.records.entry(id).or_default();
+        (record.failures, record.back_since) = (record.failures + 1, None);
+        record
+    }
+
+    /// These are the members of an epoch that has just committed.
+    pub fn note_members(&mut self, ids: impl Iterator<Item = u64>, now: Duration, timeouts: Timeouts) {
+        for id in ids {
+            let Some(record) = self.records.get_mut(&id) else { continue };
+            record.since = None;
+            if now - *record.back_since.get_or_insert(now) > TIMEOUTS_TO_FORGET * timeouts.store {
+                self.records.remove(&id);
+            }
         }
-        quarantined
     }
 
-    fn suspect(&self, links: &[[u64; 2]]) -> Option<u64> {
-        let suspicion =
-            |id: &u64| self.records.get(id).map(|record| (record.cut_from.len(), record.failures));
-        links.iter().flatten().copied().max_by_key(suspicion)
-    }
-
-    /// `id` has long done its part.
-    pub fn reset(&mut self, id: u64) {
-        self.records.remove(&id);
-    }
-
-    /// A machine is welcome again only once the run has moved on without it, so no fault can stop the run by
-    /// coming back.
-    pub fn eligibility(&self, id: u64, now: Duration, committed: Step, timeout: Duration) -> Eligibility {
+    /// A machine is eligible again only once the run has moved on without it, so no fault can stop the run by
+    /// coming back. But a run that cannot go on without it has nothing to lose, and tries it after a short pause.
+    pub fn eligibility(&self, id: u64, now: Duration, committed: Step, timeouts: Timeouts) -> Eligibility {
         let Some(&Record { failures, since: Some((since, step)), .. }) = self.records.get(&id) else {
             return Eligibility::Eligible;
         };
-        let epoch = timeout * (1 << failures.min(6));
-        if now >= since + epoch && committed > step {
+        if now >= since + timeouts.store * (1 << failures.min(6)) && committed > step {
             Eligibility::Eligible
-        } else if now >= since + (epoch / 4).min(2 * timeout) {
-            Eligibility::LastResort
+        } else if now >= since.max(self.last_cut.unwrap_or_default()) + timeouts.direct / 2 {
+            Eligibility::LastResort { since }
         } else {
             Eligibility::Quarantined
         }
@@ -110,21 +134,49 @@ mod tests {
 
     const SECOND: Duration = Duration::from_secs(1);
 
-    #[test]
-    fn a_wrong_guess_is_put_right_by_the_next_broken_link() {
-        let mut quarantine = Quarantine::default();
-        assert_eq!(quarantine.cut(&[1, 2, 7], vec![[7, 1]], SECOND, 0), [1]);
-        assert_eq!(quarantine.cut(&[2, 7], vec![[7, 2]], SECOND, 0), [7]);
+    fn culprits(quarantine: &mut Quarantine, members: &[u64], cuts: &[[u64; 2]]) -> Vec<u64> {
+        let cuts = cuts.iter().copied().collect();
+        quarantine.note_cuts(members, cuts, |id| id >= 5, Duration::ZERO, 100).into_iter().collect()
     }
 
     #[test]
-    fn a_machine_is_welcome_again_only_after_its_term_and_a_commit() {
+    fn a_wrong_guess_is_put_right_by_the_next_broken_link() {
         let mut quarantine = Quarantine::default();
-        quarantine.cut(&[1, 2], vec![[1, 2]], Duration::ZERO, 100);
-        let eligibility =
-            |seconds, committed| quarantine.eligibility(2, seconds * SECOND, committed, 8 * SECOND);
-        assert_eq!(eligibility(1, 200), Eligibility::Quarantined);
-        assert_eq!(eligibility(1000, 100), Eligibility::LastResort);
-        assert_eq!(eligibility(16, 200), Eligibility::Eligible);
+        assert_eq!(culprits(&mut quarantine, &[1, 2, 7], &[[1, 7]]), [1]);
+        assert_eq!(culprits(&mut quarantine, &[2, 7], &[[2, 7]]), [7]);
+    }
+
+    #[test]
+    fn of_two_equal_sides_the_leaders_stays_and_that_partition_misleads_nobody_later() {
+        let (mut quarantine, all) = (Quarantine::default(), [1, 2, 3, 5, 6, 7]);
+        let halves: Vec<_> = (1..=3).flat_map(|a| (5..=7).map(move |b| [a, b])).collect();
+        assert_eq!(culprits(&mut quarantine, &all, &halves), [1, 2, 3]);
+        assert_eq!(culprits(&mut quarantine, &[1, 5, 6, 7], &[[1, 5], [5, 6], [5, 7]]), [5]);
+    }
+
+    #[test]
+    fn a_machine_is_eligible_again_only_after_its_time_and_a_commit() {
+        let mut quarantine = Quarantine::default();
+        assert_eq!(culprits(&mut quarantine, &[2, 5], &[[2, 5]]), [2]);
+        let after =
+            |seconds, committed| quarantine.eligibility(2, seconds * SECOND, committed, Timeouts::default());
+        assert_eq!(after(0, 200), Eligibility::Quarantined);
+        assert_eq!(after(15, 200), Eligibility::LastResort { since: Duration::ZERO });
+        assert_eq!(after(1000, 100), Eligibility::LastResort { since: Duration::ZERO });
+        assert_eq!(after(16, 200), Eligibility::Eligible);
+    }
+
+    #[test]
+    fn a_second_failure_is_forgiven_only_if_the_machine_has_long_done_its_part() {
+        for (back_for_s, is_forgiven) in [(60, false), (70, true)] {
+            let (mut quarantine, timeouts) = (Quarantine::default(), Timeouts::default());
+            let later = (10 + back_for_s) * SECOND;
+            quarantine.note_failure(1, Duration::ZERO, 100);
+            [10 * SECOND, later]
+                .into_iter()
+                .for_each(|now| quarantine.note_members([1].into_iter(), now, timeouts));
+            quarantine.note_failure(1, later, 200);
+            assert_eq!(quarantine.eligibility(1, later, 300, timeouts) == Eligibility::Eligible, is_forgiven);
+        }
     }
 }

@@ -2,6 +2,7 @@
 
 use super::View;
 use super::quarantine::Eligibility;
+use crate::detector::Liveness;
 use crate::heartbeat::{Heartbeat, Role};
 
 /// The machines in sight, sorted by what can be done with them.
@@ -28,18 +29,17 @@ impl<'a> MemberSelection<'a> {
                 && view.me.role != Role::Standalone
         });
         for heartbeat in others.chain([view.me]) {
-            let silence = view.silence(heartbeat.id());
-            if heartbeat.leaving || heartbeat.until <= view.committed || silence >= view.intervals.timeout {
+            let liveness = view.liveness(heartbeat.id());
+            if heartbeat.leaving || heartbeat.until <= view.committed || liveness >= Liveness::Silent {
                 continue;
             }
-            let ready = heartbeat.listeners.is_some()
-                && heartbeat.epoch >= since
-                && silence < view.intervals.timeout / 2;
+            let ready =
+                heartbeat.listeners.is_some() && heartbeat.epoch >= since && liveness == Liveness::Alive;
             match (eligibility(heartbeat.id()), ready, heartbeat.role) {
-                (Eligibility::Quarantined, ..) | (Eligibility::LastResort, false, _) => {
+                (Eligibility::Quarantined, ..) | (Eligibility::LastResort { .. }, false, _) => {
                     selection.quarantined.push(heartbeat)
                 }
-                (Eligibility::LastResort, true, _) => last_resorts.push(heartbeat),
+                (Eligibility::LastResort { since }, true, _) => last_resorts.push((since, heartbeat)),
                 (Eligibility::Eligible, false, _) => selection.undecided.push(heartbeat),
                 (Eligibility::Eligible, true, Role::Spare) => selection.reserve.push(heartbeat),
                 (Eligibility::Eligible, true, _) => selection.chosen.push(heartbeat),
@@ -47,7 +47,9 @@ impl<'a> MemberSelection<'a> {
         }
         selection.reserve.sort_by_key(|spare| !view.is_member(spare.id()));
         selection.add_from_reserve(view.settings.machines);
-        selection.reserve.extend(last_resorts);
+        // They take turns, so that one which is still cut off does not keep out one which no longer is.
+        last_resorts.sort_by_key(|&(since, _)| since);
+        selection.reserve.extend(last_resorts.into_iter().map(|(_, heartbeat)| heartbeat));
         selection.add_from_reserve(view.settings.min_machines.max(1));
         selection
     }

@@ -19,8 +19,10 @@ pub(super) enum CallKind {
     Log,
     /// Writing our heartbeat.
     WriteHeartbeat,
-    /// Reading others' heartbeats.
-    ReadHeartbeats,
+    /// Listing the machines that have a heartbeat.
+    ListHeartbeats,
+    /// Reading the heartbeat of the machine with this id.
+    ReadHeartbeat(u64),
     /// Loading state.
     Load,
     /// Saving the window that ends at this step.
@@ -36,11 +38,13 @@ impl CallKind {
     /// is dropped soon; a store that is merely slow is given twice as long each time.
     fn patience(self, intervals: Intervals) -> (Duration, Duration) {
         match self {
-            Self::WriteHeartbeat => (intervals.timeout / 4, 2 * intervals.timeout),
-            Self::Log | Self::ReadHeartbeats | Self::Checkpoint => {
-                (intervals.timeout / 2, 4 * intervals.timeout)
+            Self::WriteHeartbeat => (intervals.timeouts.store / 4, 2 * intervals.timeouts.store),
+            Self::Log | Self::ListHeartbeats | Self::ReadHeartbeat(_) | Self::Checkpoint => {
+                (intervals.timeouts.store / 2, 4 * intervals.timeouts.store)
             }
-            Self::Load | Self::Save(_) | Self::Collect => (2 * intervals.timeout, 128 * intervals.timeout),
+            Self::Load | Self::Save(_) | Self::Collect => {
+                (2 * intervals.timeouts.store, 128 * intervals.timeouts.store)
+            }
         }
     }
 }
@@ -77,7 +81,7 @@ impl<T> PendingCall<'_, T> {
     fn failed(&mut self, error: &StoreError, intervals: Intervals) {
         let last = self.failure.take();
         let (in_a_row, since) = last.map_or((1, self.started), |last| (last.in_a_row + 1, last.since));
-        let retry = Instant::now() + (intervals.poll * (1 << (in_a_row - 1).min(8))).min(intervals.beat);
+        let retry = Instant::now() + (intervals.poll * (1 << (in_a_row - 1).min(8))).min(intervals.heartbeat);
         self.failure = Some(Failure { in_a_row, since, retry, why: error.to_string() });
         self.running = None;
     }
@@ -103,6 +107,14 @@ impl<'a, T> PendingStoreCalls<'a, T> {
         is_due
     }
 
+    pub fn last_start(&self, kind: CallKind) -> Option<Instant> {
+        self.by_kind.get(&kind).map(|call| call.started)
+    }
+
+    pub fn count_running(&self, chosen: impl Fn(CallKind) -> bool) -> usize {
+        self.by_kind.iter().filter(|&(&kind, call)| call.running.is_some() && chosen(kind)).count()
+    }
+
     pub fn start(&mut self, kind: CallKind, call: impl Future<Output = Result<T, StoreError>> + 'a) {
         let last = self.by_kind.remove(&kind);
         let (allowance, failure) = last.map(|last| (last.allowance, last.failure)).unwrap_or_default();
@@ -126,9 +138,9 @@ impl<'a, T> PendingStoreCalls<'a, T> {
 
     /// Waits for a call to end, for a lane to become due, or for a beat. A transient failure gives `None`,
     /// and leaves its lane due again after a pause.
-    pub async fn next(&mut self, intervals: Intervals) -> Result<Option<T>, StoreError> {
+    pub async fn next(&mut self, intervals: Intervals, latest: Instant) -> Result<Option<T>, StoreError> {
         let deadlines = self.by_kind.iter().filter_map(|(&kind, call)| call.deadline(kind, intervals));
-        let wake = deadlines.chain(self.wake.take()).fold(Instant::now() + intervals.beat, Ord::min);
+        let wake = deadlines.chain(self.wake.take()).fold(latest, Ord::min);
         let ended = poll_fn(|context| {
             let ended = self.by_kind.iter_mut().find_map(|(&kind, call)| {
                 let Poll::Ready(result) = call.running.as_mut()?.poll_unpin(context) else { return None };
@@ -165,7 +177,7 @@ impl<'a, T> PendingStoreCalls<'a, T> {
         let Some(failure) = call.failure.take().filter(|_| kind == CallKind::WriteHeartbeat) else { return };
         let (outage, (_, longest_call)) = (call.started - failure.since, kind.patience(intervals));
         self.unsettled_until = Instant::now() + outage.min(longest_call);
-        if outage >= intervals.timeout {
+        if outage >= intervals.timeouts.store {
             // What was given up on was not slow but lost, and so is what is under way.
             let others = self.by_kind.iter_mut().filter(|(other, _)| **other != kind);
             others.for_each(|(_, call)| call.allowance = Duration::ZERO);
@@ -179,10 +191,13 @@ impl<'a, T> PendingStoreCalls<'a, T> {
 
     /// What is wrong with the store, once a lane that the run needs has failed for longer than a hiccup.
     pub fn trouble(&self, intervals: Intervals) -> Option<String> {
-        let needed =
-            self.by_kind.iter().filter(|(kind, _)| !matches!(kind, CallKind::Collect | CallKind::Checkpoint));
+        let needed = self.by_kind.iter().filter(|(kind, _)| {
+            !matches!(kind, CallKind::ReadHeartbeat(_) | CallKind::Collect | CallKind::Checkpoint)
+        });
         let mut failures = needed.filter_map(|(_, call)| call.failure.as_ref());
-        failures.find(|failure| failure.since.elapsed() >= intervals.beat).map(|failure| failure.why.clone())
+        failures
+            .find(|failure| failure.since.elapsed() >= intervals.heartbeat)
+            .map(|failure| failure.why.clone())
     }
 }
 

@@ -6,7 +6,7 @@ use tokio::time::Instant;
 
 use super::Machine;
 use crate::leader::Leader;
-use crate::{Cost, Epoch, EpochMetadata, Error, Event, LocalRanks, Timing, address, rate_limit};
+use crate::{Cost, Epoch, EpochMetadata, Error, Event, HintSocket, LocalRanks, Timing, address, rate_limit};
 
 /// The log as the calls read and write it.
 pub(super) struct LogTail {
@@ -45,7 +45,8 @@ pub(super) struct LogView {
     pub epoch: Option<Epoch>,
     /// When its ranks were told to begin, or else when it was seen.
     pub epoch_began: Instant,
-    pub epochs_since_commit: u32,
+    /// How often the leader has changed since the last commit.
+    pub takeovers_since_commit: u32,
     /// How many members stand by in the epoch of the last record that was followed.
     standing_by: usize,
     /// Whether this machine has committed a window together with others.
@@ -69,7 +70,7 @@ impl LogView {
             metadata: None,
             epoch: None,
             epoch_began: Instant::now(),
-            epochs_since_commit: 0,
+            takeovers_since_commit: 0,
             standing_by: log
                 .epoch()
                 .and_then(|epoch| Epoch::of(epoch).ok())
@@ -102,7 +103,7 @@ impl LogView {
         cost.exchange_s += timing.mean_s(&timing.exchange_us);
         cost.wait_s += timing.mean_s(&timing.wait_us);
         cost.commit_s += timing.mean_s(&timing.commit_us);
-        (self.committed, self.epochs_since_commit) = (commit.end(), 0);
+        (self.committed, self.takeovers_since_commit) = (commit.end(), 0);
 
         let (mut busy_s, (earlier_s, epoch)) = (timing.busy_s(), &self.busy_s);
         if *epoch == commit.epoch {
@@ -119,7 +120,7 @@ fn largest_over_mean(times_s: &[f64]) -> f64 {
     if total_s > 0.0 { times_s.iter().copied().fold(0.0, f64::max) * working as f64 / total_s } else { 0.0 }
 }
 
-impl<C: LocalRanks> Machine<'_, C> {
+impl<C: LocalRanks, S: HintSocket> Machine<'_, C, S> {
     pub(super) fn follow_log(&mut self) -> Result<(), Error> {
         let mut tail = self.log.try_lock().expect("no call on the log is pending");
         let mut window = self.log_view.log.epoch().map_or(0, |epoch| epoch.window_steps);
@@ -147,10 +148,9 @@ impl<C: LocalRanks> Machine<'_, C> {
             let epoch = self.log_view.epoch.insert(Epoch::of(with_members)?);
             self.log_view.cost.machines_wanted = epoch.metadata.machines_wanted;
             self.log_view.epoch_began = Instant::now();
-            self.log_view.epochs_since_commit += 1;
         }
         // What was there at the launch is most often the end of an earlier one, and no news.
-        let is_news = self.has_written_heartbeat && !latest.members.is_empty();
+        let is_news = self.has_written_heartbeat() && !latest.members.is_empty();
         self.enter(&latest);
         if is_news {
             (self.on_event)(Event::Epoch {
@@ -170,17 +170,23 @@ impl<C: LocalRanks> Machine<'_, C> {
     }
 
     fn follow_leader(&mut self, latest: Epoch) {
+        let predecessor = self.log_view.metadata.as_ref().map(|metadata| metadata.leader.id);
+        if predecessor != Some(latest.metadata.leader.id) {
+            self.log_view.takeovers_since_commit += 1;
+            // A new leader takes only machines whose heartbeats show that they have seen it take over.
+            self.news.is_unwritten = true;
+        }
         if latest.metadata.leader.id == self.heartbeat.id() {
-            let now = self.detector.now();
-            let predecessor = self.log_view.metadata.as_ref().map(|metadata| metadata.leader.id);
-            let first = || Leader::new(latest.number, predecessor, latest.metadata.reason.clone(), now);
+            let first =
+                || Leader::new(latest.number, latest.metadata.reason.clone(), self.detector.store_time());
             let leader = self.leader.get_or_insert_with(first);
             if !latest.members.is_empty() {
-                leader.epoch_began(now);
+                leader.epoch_began();
             }
         } else {
             self.leader = None;
         }
+        self.watch_machines(&latest.metadata);
         (self.log_view.latest_epoch, self.log_view.metadata) = (latest.number, Some(latest.metadata));
     }
 
@@ -197,6 +203,7 @@ impl<C: LocalRanks> Machine<'_, C> {
             rate_limit::check(network, limit_hz, window, recent)?;
         }
         self.log_view.has_been_reached |= self.member.is_some() && commit.spikes.shares.len() > 1;
+        self.detector.note_commit();
         self.release();
         if let (Some(leader), Some(epoch)) = (&mut self.leader, &self.log_view.epoch) {
             let observe = || self.planner.observe(epoch, &commit, &timing, self.local_ranks);

@@ -4,12 +4,14 @@ use std::time::Duration;
 
 use ranvier_plan::{Placement, Plan, Rank};
 use ranvier_store::{LogSummary, Record, StoreError};
+use tokio::time::Instant;
 
 use super::calls::CallKind;
 use super::{Done, Machine};
+use crate::detector::Liveness;
 use crate::heartbeat::{Heartbeat, Role, Saved};
 use crate::leader::{Decision, Leader, View};
-use crate::{Epoch, EpochMetadata, Error, LocalRanks, Member, Timing};
+use crate::{Epoch, EpochMetadata, Error, HintSocket, LocalRanks, Member, Timing};
 
 /// What is next offered to the log.
 enum Offer {
@@ -18,7 +20,7 @@ enum Offer {
     Commit(Vec<(Rank, Saved)>),
 }
 
-impl<C: LocalRanks> Machine<'_, C> {
+impl<C: LocalRanks, S: HintSocket> Machine<'_, C, S> {
     /// Appends to the log if there is cause, and otherwise reads it now and then.
     pub(super) fn tend_log(&mut self) -> Result<(), Error> {
         if !self.calls.is_due(CallKind::Log, Duration::ZERO) {
@@ -26,9 +28,16 @@ impl<C: LocalRanks> Machine<'_, C> {
         }
         let (store, log, intervals, unix_ms) = (self.store, self.log, self.intervals(), self.host.unix_ms());
         let offer = self.offer()?;
-        // A leader learns soon enough that it was deposed, when its next record loses.
-        let gap = if self.leader.is_some() { intervals.beat } else { intervals.poll };
-        if offer.is_some() || self.calls.is_due(CallKind::Log, gap) {
+        let interval = if self.hints.has_log_grown(self.log_view.log.records()) {
+            Duration::ZERO
+        } else if self.leader.is_some() || self.is_linked_to_leader() {
+            // A hint will tell of news. And a leader learns soon enough that it was deposed, when its next record loses.
+            intervals.heartbeat
+        } else {
+            intervals.poll
+        };
+        if offer.is_some() || self.calls.is_due(CallKind::Log, interval) {
+            self.hints.note_log_read();
             let seen = self.log_view.log.records();
             self.calls.start(CallKind::Log, async move {
                 let mut log = log.lock().await;
@@ -50,17 +59,16 @@ impl<C: LocalRanks> Machine<'_, C> {
         if self.leader.is_none() {
             // Others take a leader without a heartbeat for one that has left.
             let Some(reason) =
-                self.vacancy().filter(|_| self.has_written_heartbeat && !self.heartbeat.leaving)
+                self.vacancy().filter(|_| self.has_written_heartbeat() && !self.heartbeat.leaving)
             else {
                 self.held_up = self.as_follower();
                 return Ok(None);
             };
             if !standalone {
-                self.has_seen_everyone = false;
                 return Ok(Some(self.epoch(&[], None, reason)));
             }
             // With nobody to gather, one record both claims the lead and begins the work.
-            pretender = Some(Leader::new(0, None, reason, self.detector.now()));
+            pretender = Some(Leader::new(0, reason, self.detector.store_time()));
         }
         let view = View {
             settings: self.settings,
@@ -69,10 +77,14 @@ impl<C: LocalRanks> Machine<'_, C> {
             detector: &self.detector,
             committed: self.log_view.committed,
             epoch: self.log_view.epoch.as_ref(),
-            since_launch: self.host.launched.elapsed(),
+            launched: self.host.launched,
+            now: Instant::now(),
         };
         let leader = self.leader.as_mut().or(pretender.as_mut());
-        let Some(leader) = leader.filter(|_| standalone || self.has_seen_everyone) else { return Ok(None) };
+        let knows_everyone = || standalone || (self.has_listed_machines && self.detector.has_read_everyone());
+        let Some(leader) = leader.filter(|leader| !leader.needs_new_epoch() || knows_everyone()) else {
+            return Ok(None);
+        };
         let (offer, held_up) = match leader
             .decide(&view, &mut |members| self.planner.plan_for(members, view.epoch, self.local_ranks))
         {
@@ -112,7 +124,8 @@ impl<C: LocalRanks> Machine<'_, C> {
                 leader,
                 reason,
                 unix_ms,
-                timeout: self.settings.timeout,
+                timeout: self.settings.timeouts.store,
+                direct_timeout: Some(self.settings.timeouts.direct),
                 machines_wanted: self.settings.machines,
                 plan,
             },
@@ -125,10 +138,10 @@ impl<C: LocalRanks> Machine<'_, C> {
         let Some(EpochMetadata { leader, .. }) = &self.log_view.metadata else {
             return Some("the run began".into());
         };
-        let (intervals, epoch) = (self.intervals(), self.log_view.epoch.as_ref());
+        let epoch = self.log_view.epoch.as_ref();
         let unreachable = || self.heartbeat.unreachable.iter().filter_map(|&rank| epoch?.member_with(rank));
         let is_unreachable = |id| unreachable().any(|member| member.process.id == id);
-        let is_gone = |id| self.detector.silence(id) >= intervals.conclusive(is_unreachable(id));
+        let is_gone = |id| self.detector.liveness(id).is_lost(is_unreachable(id));
         // A machine that can only run alone leaves the first chance to those that were running.
         let defers =
             self.heartbeat.role == Role::Standalone && epoch.is_some_and(|epoch| !epoch.ids().all(is_gone));
@@ -148,7 +161,7 @@ impl<C: LocalRanks> Machine<'_, C> {
     fn as_follower(&self) -> Option<String> {
         let leader = &self.log_view.metadata.as_ref()?.leader;
         let heartbeat = self.detector.heartbeat(leader.id)?;
-        if self.detector.silence(leader.id) >= self.intervals().timeout / 2 {
+        if self.detector.liveness(leader.id) >= Liveness::Suspect {
             return Some(format!("for a sign of life from {leader}, the leader"));
         }
         let idle = match self.heartbeat.role {

@@ -8,8 +8,8 @@ use ranvier_store::{EndedEpochs, EpochRecord, LogSummary, Store, StoreError};
 
 use super::calls::CallKind;
 use super::{Done, Machine};
-use crate::LocalRanks;
 use crate::heartbeat::name_of;
+use crate::{HintSocket, LocalRanks};
 
 /// A change of leader takes two epochs: one that names it, and one with members.
 const EPOCHS_A_TAKEOVER: u64 = 2;
@@ -62,7 +62,7 @@ impl Maintenance {
     }
 }
 
-impl<C: LocalRanks> Machine<'_, C> {
+impl<C: LocalRanks, S: HintSocket> Machine<'_, C, S> {
     pub(super) fn collect(&mut self) {
         let intervals = self.intervals();
         if self.leader.is_none()
@@ -74,7 +74,8 @@ impl<C: LocalRanks> Machine<'_, C> {
         let Maintenance { has_old_state, ended, collected, .. } = &mut self.maintenance;
         let (store, log, newly_ended) = (self.store, self.log_view.log.clone(), ended[*collected..].to_vec());
         (*has_old_state, *collected) = (false, ended.len());
-        let long_gone: Vec<_> = self.detector.silent_for(4 * intervals.timeout).map(name_of).collect();
+        let long_gone: Vec<_> =
+            self.detector.silent_in_store(4 * intervals.timeouts.store).map(name_of).collect();
         let collect = async move {
             if newly_ended.is_empty() {
                 store.collect_state(&log).await?

@@ -9,9 +9,10 @@ use ranvier_store::{EncodedWindow, LogSummary, SavedState};
 use tokio::time::Instant;
 
 use super::calls::CallKind;
+use super::probing::Stall;
 use super::{Done, Machine};
 use crate::heartbeat::Saved;
-use crate::{Assignment, Command, Epoch, Error, Event, LocalRanks, RankEvent, Timing};
+use crate::{Assignment, Command, Epoch, Error, Event, HintSocket, LocalRanks, RankEvent, Timing};
 
 /// Ranks that fail this often without a commit will not do better next time.
 const MOST_RANK_FAILURES: u32 = 6;
@@ -32,14 +33,14 @@ pub(super) struct MemberState {
     finished: Step,
     /// By their ends. There are few, because ranks wait for commits.
     unsaved: BTreeMap<Step, (Rc<EncodedWindow>, Timing)>,
+    stall: Stall,
 }
 
-impl<C: LocalRanks> Machine<'_, C> {
+impl<C: LocalRanks, S: HintSocket> Machine<'_, C, S> {
     /// Drops all that belongs to earlier epochs.
     pub(super) fn enter(&mut self, epoch: &Epoch) {
         let was_member = self.stop_being_member();
         self.heartbeat.enter(epoch.number);
-        self.has_news = true;
         let place = epoch.working_places().enumerate().find(|&(_, place)| {
             let member = &epoch.members[place];
             (member.process.id, member.restarts) == (self.heartbeat.id(), self.heartbeat.restarts)
@@ -51,6 +52,7 @@ impl<C: LocalRanks> Machine<'_, C> {
             loading: Some(self.log_view.log.clone()),
             finished: epoch.start,
             unsaved: BTreeMap::new(),
+            stall: Stall::beginning_now(),
         });
         if was_member && self.member.is_none() {
             self.local_ranks.command(Command::Halt);
@@ -112,7 +114,7 @@ impl<C: LocalRanks> Machine<'_, C> {
         self.calls.cancel(|kind| kind == CallKind::Save(end));
         if self.member.as_mut().and_then(|member| member.unsaved.remove(&end)).is_some() {
             self.heartbeat.saved.push(saved);
-            self.has_news |= self.leader.is_none();
+            self.news.is_unwritten |= self.leader.is_none();
         }
     }
 
@@ -143,7 +145,7 @@ impl<C: LocalRanks> Machine<'_, C> {
         let current = |epoch| move |member: &&mut MemberState| member.epoch.number == epoch;
         match event {
             RankEvent::Ready(listeners) => {
-                (self.heartbeat.listeners, self.has_news) = (Some(listeners), true)
+                (self.heartbeat.listeners, self.news.is_unwritten) = (Some(listeners), true)
             }
             RankEvent::Window { epoch, end, outputs, phase_times } => {
                 if let Some(member) = self.member.as_mut().filter(current(epoch)) {
@@ -156,12 +158,13 @@ impl<C: LocalRanks> Machine<'_, C> {
                         ),
                     );
                     member.finished = end;
-                    self.heartbeat.step = self.heartbeat.step.max(Some(end));
+                    self.note_step(end);
                 }
             }
             RankEvent::Progress { epoch, step, waiting_for } => {
                 if self.member.as_mut().filter(current(epoch)).is_some() {
-                    (self.heartbeat.step, self.heartbeat.waiting_for) = (Some(step), waiting_for);
+                    self.note_step(step);
+                    self.heartbeat.waiting_for = waiting_for;
                     (self.on_event)(Event::Progress { step, waiting_for });
                 }
             }
@@ -169,12 +172,22 @@ impl<C: LocalRanks> Machine<'_, C> {
                 let Some(member) = self.member.as_mut().filter(current(epoch)) else { return Ok(()) };
                 let own = member.epoch.ranks_of(member.place);
                 let was_whole = !self.heartbeat.unreachable.iter().any(|rank| own.contains(rank));
+                if self.heartbeat.unreachable.is_empty() {
+                    member.stall.note_broken_connection(peer);
+                }
                 if !self.heartbeat.unreachable.contains(&peer) {
                     self.heartbeat.unreachable.push(peer);
-                    self.has_news = true;
+                    self.news.is_unwritten = true;
                 }
                 if own.contains(&peer) && was_whole {
                     self.count_failure(&format!("rank {peer} cannot be reached from its own machine"))?;
+                }
+            }
+            RankEvent::Probed { epoch, unanswered } => {
+                let is_current =
+                    self.member.as_mut().filter(current(epoch)).is_some_and(|it| it.stall.was_probed());
+                if is_current && unanswered != self.heartbeat.unanswered {
+                    (self.heartbeat.unanswered, self.news.is_unwritten) = (unanswered, true);
                 }
             }
             RankEvent::Lost { reason } => {
@@ -188,13 +201,31 @@ impl<C: LocalRanks> Machine<'_, C> {
                 self.rank_failures = self.rank_failures.saturating_sub(counted.into());
                 self.stop_being_member();
                 self.heartbeat.restarts += 1;
-                (self.heartbeat.listeners, self.has_news) = (None, true);
+                (self.heartbeat.listeners, self.news.is_unwritten) = (None, true);
                 self.count_failure(&reason)?;
                 (self.on_event)(Event::Warning(format!("{reason}; starting this machine's ranks afresh")));
             }
             RankEvent::Fatal { reason } => return Err(Error::LocalRanks(reason)),
         }
         Ok(())
+    }
+
+    /// All ranks have taken `step`. If that is further than before, whatever held them up has passed.
+    fn note_step(&mut self, step: Step) {
+        let Some(member) = self.member.as_mut().filter(|_| Some(step) > self.heartbeat.step) else { return };
+        (self.heartbeat.step, self.heartbeat.waiting_for) = (Some(step), None);
+        if self.heartbeat.unreachable.is_empty() {
+            member.stall = Stall::beginning_now();
+            self.news.is_unwritten |= !std::mem::take(&mut self.heartbeat.unanswered).is_empty();
+        }
+    }
+
+    pub(super) fn probe_if_stalled(&mut self) {
+        let intervals = self.intervals();
+        let Some(MemberState { epoch, place, stall, .. }) = &mut self.member else { return };
+        if let Some(probe) = stall.next_probe(epoch, *place, self.heartbeat.waiting_for, intervals) {
+            self.local_ranks.probe(probe);
+        }
     }
 
     fn count_failure(&mut self, reason: &str) -> Result<(), Error> {

@@ -2,11 +2,14 @@
 
 mod calls;
 mod follow;
+mod heartbeats;
+mod hints;
 mod lead;
 mod maintenance;
 mod member;
 mod opening;
 mod planner;
+mod probing;
 
 use std::pin::pin;
 use std::time::Duration;
@@ -19,15 +22,20 @@ use tokio::time::Instant;
 
 use self::calls::{CallKind, PendingStoreCalls};
 use self::follow::{LogTail, LogView};
+use self::heartbeats::HeartbeatNews;
+use self::hints::{Hints, OwnState};
 use self::maintenance::Maintenance;
 use self::member::MemberState;
 use self::opening::Opened;
 use self::planner::Planner;
 use crate::detector::FailureDetector;
-use crate::heartbeat::{Heartbeat, Role, Saved, name_of, read_heartbeats};
+use crate::heartbeat::{Heartbeat, Saved, name_of};
 use crate::intervals::Intervals;
 use crate::leader::Leader;
-use crate::{Cost, Ending, Error, Event, Experiment, Host, Interrupt, LocalRanks, Outcome, Settings};
+use crate::{
+    Cost, Ending, EpochMetadata, Error, Event, Experiment, HintSocket, Host, Interrupt, LocalRanks, Outcome,
+    Settings,
+};
 
 /// Takes part in the run in `store` until `settings.until` is committed.
 ///
@@ -36,7 +44,7 @@ pub async fn take_part(
     store: &Store,
     experiment: &Experiment,
     settings: &Settings,
-    host: &Host,
+    host: &Host<impl HintSocket>,
     local_ranks: &mut impl LocalRanks,
     interrupts: impl Stream<Item = Interrupt>,
     mut on_event: impl FnMut(Event),
@@ -76,10 +84,10 @@ pub async fn take_part(
         log_view,
         calls: PendingStoreCalls::new(),
         heartbeat,
-        has_news: true,
-        has_written_heartbeat: false,
-        detector: FailureDetector::default(),
-        has_seen_everyone: false,
+        news: HeartbeatNews::unwritten(),
+        hints: Hints::new(&host.hint_socket, &secret, host.process.id),
+        detector: FailureDetector::new(host.process.id, Intervals::new(settings.timeouts, settings.machines)),
+        has_listed_machines: false,
         member: None,
         rank_failures: 0,
         leader: None,
@@ -94,11 +102,11 @@ pub async fn take_part(
     Ok(Outcome { ending: ending?, log: log.into_inner().summary, cost })
 }
 
-struct Machine<'a, C> {
+struct Machine<'a, C, S> {
     store: &'a Store,
     experiment: &'a Experiment,
     settings: &'a Settings,
-    host: &'a Host,
+    host: &'a Host<S>,
     secret: [u8; 32],
     local_ranks: &'a mut C,
     on_event: &'a mut dyn FnMut(Event),
@@ -107,12 +115,11 @@ struct Machine<'a, C> {
     log_view: LogView,
     calls: PendingStoreCalls<'a, Done>,
     heartbeat: Heartbeat,
-    /// Whether the heartbeat has changed in a way that should not wait for the next beat.
-    has_news: bool,
-    has_written_heartbeat: bool,
+    news: HeartbeatNews,
+    hints: Hints<'a, S>,
     detector: FailureDetector,
-    /// Whether the last look covered all heartbeats.
-    has_seen_everyone: bool,
+    /// Whether the heartbeats in the store have been listed since the last change of leader.
+    has_listed_machines: bool,
     /// Set while this machine is a member of the latest epoch.
     member: Option<MemberState>,
     /// Since the last commit of an epoch that this machine was a member of.
@@ -131,10 +138,9 @@ enum Done {
     /// The log may have grown.
     Logged,
     HeartbeatWritten,
-    HeartbeatsRead {
-        heartbeats: Vec<(u64, Option<Heartbeat>)>,
-        everyone: bool,
-    },
+    /// The ids of the machines that have a heartbeat.
+    Listed(Vec<u64>),
+    HeartbeatRead(u64, Option<Box<Heartbeat>>),
     Loaded(SavedState),
     Saved(Box<Saved>),
     Collected(Option<String>),
@@ -152,37 +158,42 @@ struct Stop {
     deadline: Instant,
 }
 
-impl<'a, C: LocalRanks> Machine<'a, C> {
+impl<C: LocalRanks, S: HintSocket> Machine<'_, C, S> {
     async fn serve(
         &mut self,
         mut interrupts: impl Stream<Item = Interrupt> + Unpin,
     ) -> Result<Ending, Error> {
         self.follow_log()?;
         loop {
+            let (intervals, own) = (self.intervals(), self.own_state());
+            self.detector.tick(Instant::now(), intervals);
+            self.hints.receive(own, &mut self.detector);
+            self.hints.send(own, &self.detector, intervals);
             if self.log_view.committed >= self.settings.until {
                 return Ok(Ending::Finished);
             }
             self.load_and_save();
+            self.probe_if_stalled();
             self.tend_log()?;
             if self.stop.as_ref().is_some_and(|stop| self.may_stop(stop)) {
                 return Ok(Ending::Stopped);
             }
             self.tell_of_waiting();
             self.write_heartbeat();
-            self.read_heartbeats_if_due();
+            self.read_heartbeats();
             self.collect();
             self.checkpoint_log();
-            let intervals = self.intervals();
             tokio::select! {
                 biased;
                 Some(interrupt) = interrupts.next() => match interrupt {
                     Interrupt::Stop => self.prepare_to_stop(),
                     Interrupt::Abort => return Ok(Ending::Aborted),
                 },
-                done = self.calls.next(intervals) => if let Some(done) = done? {
+                done = self.calls.next(intervals, self.hints.next_round()) => if let Some(done) = done? {
                     self.handle(done)?;
                 },
                 event = self.local_ranks.next_event() => self.on_rank_event(event)?,
+                () = self.hints.news(own, &mut self.detector, intervals) => {}
             }
         }
     }
@@ -190,23 +201,9 @@ impl<'a, C: LocalRanks> Machine<'a, C> {
     fn handle(&mut self, done: Done) -> Result<(), Error> {
         match done {
             Done::Logged => self.follow_log()?,
-            Done::HeartbeatWritten => {
-                self.has_written_heartbeat = true;
-                if self.calls.is_settled() {
-                    self.detector.vouch(self.intervals());
-                }
-            }
-            Done::HeartbeatsRead { heartbeats, everyone } => {
-                self.has_seen_everyone = everyone;
-                self.detector.advance(Instant::now());
-                self.detector.retain(|id| heartbeats.binary_search_by_key(&id, |(id, _)| *id).is_ok());
-                for (id, heartbeat) in heartbeats.into_iter().filter(|(id, _)| *id != self.host.process.id) {
-                    self.detector.note(
-                        id,
-                        heartbeat.filter(|heartbeat| !self.local_ranks.has_outlived(&heartbeat.process)),
-                    );
-                }
-            }
+            Done::HeartbeatWritten => self.on_heartbeat_written(),
+            Done::Listed(ids) => self.on_listing(ids),
+            Done::HeartbeatRead(id, found) => self.on_heartbeat_read(id, found.map(|found| *found)),
             Done::Loaded(state) => self.begin(state),
             Done::Saved(saved) => self.announce(*saved),
             Done::Collected(warning) => warning.into_iter().map(Event::Warning).for_each(&mut self.on_event),
@@ -220,55 +217,14 @@ impl<'a, C: LocalRanks> Machine<'a, C> {
 
     fn intervals(&self) -> Intervals {
         let machines = self.log_view.epoch.as_ref().map_or(0, |epoch| epoch.members.len());
-        let timeout =
-            self.log_view.metadata.as_ref().map_or(self.settings.timeout, |metadata| metadata.timeout);
-        Intervals::new(
-            timeout,
-            machines.max(self.settings.machines),
-            self.log_view.epochs_since_commit.saturating_sub(1),
-        )
+        let timeouts =
+            self.log_view.metadata.as_ref().map_or(self.settings.timeouts, EpochMetadata::timeouts);
+        Intervals::new(timeouts, machines.max(self.settings.machines))
     }
 
-    fn write_heartbeat(&mut self) {
-        let intervals = self.intervals();
-        if self
-            .calls
-            .is_due(CallKind::WriteHeartbeat, if self.has_news { intervals.poll } else { intervals.beat })
-        {
-            self.has_news = false;
-            self.heartbeat.beat += 1;
-            self.heartbeat.unix_ms = self.store.unix_ms().unwrap_or(self.host.unix_ms());
-            let (store, heartbeat) = (self.store, self.heartbeat.clone());
-            self.calls.start(CallKind::WriteHeartbeat, async move {
-                store
-                    .write_heartbeat(&name_of(heartbeat.id()), &heartbeat)
-                    .await
-                    .map(|()| Done::HeartbeatWritten)
-            });
-        }
-    }
-
-    /// A follower reads one heartbeat, so the load on the store grows with the machines and not with their square.
-    fn read_heartbeats_if_due(&mut self) {
-        let (intervals, leads, standalone) =
-            (self.intervals(), self.leader.is_some(), self.heartbeat.role == Role::Standalone);
-        let gap = match (leads, standalone) {
-            (true, true) => intervals.beat,
-            (true, false) => intervals.poll,
-            (false, _) => intervals.beat.min(4 * intervals.poll),
-        };
-        if self.calls.is_due(CallKind::ReadHeartbeats, gap) {
-            let (store, everyone) = (self.store, leads || standalone);
-            let members = self.log_view.epoch.iter().filter(|_| everyone).flat_map(|epoch| epoch.ids());
-            let ids =
-                members.chain(self.log_view.metadata.iter().map(|metadata| metadata.leader.id)).collect();
-            self.calls.start(CallKind::ReadHeartbeats, async move {
-                Ok(Done::HeartbeatsRead {
-                    heartbeats: read_heartbeats(store, ids, everyone).await?,
-                    everyone,
-                })
-            });
-        }
+    fn own_state(&self) -> OwnState {
+        let (leads, log_records) = (self.leader.is_some(), self.log_view.log.records());
+        OwnState { leads, log_records, heartbeat: self.news.written }
     }
 
     fn tell_of_waiting(&mut self) {
@@ -278,7 +234,7 @@ impl<'a, C: LocalRanks> Machine<'a, C> {
         if waiting != self.heartbeat.waiting {
             (self.on_event)(waiting.clone().map_or(Event::Resumed, Event::Waiting));
             self.heartbeat.waiting = waiting;
-            self.has_news |= self.leader.is_some();
+            self.news.is_unwritten |= self.leader.is_some();
         }
     }
 
@@ -286,7 +242,7 @@ impl<'a, C: LocalRanks> Machine<'a, C> {
         let end = self.window_in_progress().unwrap_or(self.log_view.committed);
         let deadline = Instant::now() + self.settings.grace;
         self.stop.get_or_insert(Stop { epoch: self.log_view.latest_epoch, end, deadline });
-        (self.heartbeat.leaving, self.has_news) = (true, true);
+        (self.heartbeat.leaving, self.news.is_unwritten) = (true, true);
     }
 
     /// True also when that window can no longer be committed.
@@ -302,11 +258,15 @@ impl<'a, C: LocalRanks> Machine<'a, C> {
 
     /// Withdraws the heartbeat, so that nobody waits for a timeout. Nothing depends on this getting done.
     async fn leave(self, in_haste: bool) {
-        let Self { store, settings, host, log_view, calls, leader, maintenance, .. } = self;
+        let (intervals, own) = (self.intervals(), self.own_state());
+        let Self { store, settings, host, log_view, calls, leader, maintenance, mut hints, detector, .. } =
+            self;
         let farewell = async {
             // A heartbeat still on its way would undo the withdrawal.
             calls.finish(CallKind::WriteHeartbeat).await;
             _ = store.remove_heartbeat(&name_of(host.process.id)).await;
+            // Whoever watches this machine looks for a newer heartbeat, and finds that there is none.
+            hints.send(OwnState { heartbeat: u64::MAX, ..own }, &detector, intervals);
             if leader.is_some() && !in_haste {
                 maintenance.finish(store, &log_view.log, settings.log_checkpoint_interval).await;
             }

@@ -12,7 +12,7 @@ use tokio::time::timeout;
 use super::calls::{is_passing, too_slow};
 use crate::heartbeat::{Heartbeat, name_of};
 use crate::intervals::Intervals;
-use crate::{Error, Event, Experiment, Host, Parent, Settings, rate_limit};
+use crate::{Error, Event, Experiment, HintSocket, Host, Parent, Settings, rate_limit};
 
 /// A machine that takes longer than this to open the store says meanwhile that it is there.
 const QUIET_OPENING: Duration = Duration::from_millis(250);
@@ -108,7 +108,7 @@ pub(super) async fn open(
     store: &Store,
     experiment: &Experiment,
     settings: &Settings,
-    host: &Host,
+    host: &Host<impl HintSocket>,
     heartbeat: &mut Heartbeat,
     on_event: &mut dyn FnMut(Event),
 ) -> Result<Opened, Error> {
@@ -119,7 +119,7 @@ pub(super) async fn open(
         opened
     };
     // Without a heartbeat, `status` would take a run whose machines are all starting for one that is stopped.
-    let beat = Intervals::new(settings.timeout, settings.machines, 0).beat;
+    let beat = Intervals::new(settings.timeouts, settings.machines).heartbeat;
     let announcing = async {
         let mut pause = QUIET_OPENING;
         while timeout(pause, ended.notified()).await.is_err() {
@@ -134,12 +134,12 @@ pub(super) async fn open(
 async fn announce(
     store: &Store,
     experiment: &Experiment,
-    host: &Host,
+    host: &Host<impl HintSocket>,
     heartbeat: &mut Heartbeat,
 ) -> Result<(), StoreError> {
     let is_ours = |it: Genesis| experiment.differences_from_run(&it).is_empty();
-    if heartbeat.beat > 0 || store.genesis().await?.is_some_and(is_ours) {
-        heartbeat.beat += 1;
+    if heartbeat.number > 0 || store.genesis().await?.is_some_and(is_ours) {
+        heartbeat.number += 1;
         heartbeat.unix_ms = store.unix_ms().unwrap_or(host.unix_ms());
         store.write_heartbeat(&name_of(heartbeat.id()), heartbeat).await?;
     }
@@ -148,7 +148,7 @@ async fn announce(
 
 /// Takes down the heartbeat that [`open`] may have posted. Nothing depends on this getting done.
 pub(super) async fn withdraw(store: &Store, heartbeat: &Heartbeat) {
-    if heartbeat.beat > 0 {
+    if heartbeat.number > 0 {
         _ = timeout(Duration::from_secs(1), store.remove_heartbeat(&name_of(heartbeat.id()))).await;
     }
 }
@@ -157,12 +157,12 @@ async fn keep_trying(
     store: &Store,
     experiment: &Experiment,
     settings: &Settings,
-    host: &Host,
+    host: &Host<impl HintSocket>,
     on_event: &mut dyn FnMut(Event),
 ) -> Result<Opened, Error> {
     // Copying connection lists into the store takes longer the more synapses they hold: allow 2 µs for each.
     let listed_synapses: u64 = experiment.network.lists().map(|list| list.synapses).sum();
-    let first_patience = settings.timeout + 2 * Duration::from_micros(listed_synapses);
+    let first_patience = settings.timeouts.store + 2 * Duration::from_micros(listed_synapses);
     // Copying a parent's state can take any time.
     let most_patience = first_patience * if experiment.parent.is_some() { 256 } else { 8 };
     let (mut patience, mut pause, mut told) = (first_patience, Duration::from_millis(50), false);
@@ -196,7 +196,7 @@ async fn attempt(
     store: &Store,
     experiment: &Experiment,
     settings: &Settings,
-    host: &Host,
+    host: &Host<impl HintSocket>,
     read_so_far: &mut Option<LogSummary>,
 ) -> Result<Opened, Error> {
     store.read_summary(read_so_far).await?;

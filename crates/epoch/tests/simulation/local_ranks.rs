@@ -1,7 +1,7 @@
 //! A machine's ranks: the real exchange over real plans, with stand-in neurons, on a network that can be cut.
 
 use std::collections::BTreeSet;
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -32,6 +32,11 @@ pub fn listeners(machine: &Machine) -> Listeners {
     Listeners { ip, ports: vec![machine.restarts.get(); machine.ranks as usize] }
 }
 
+pub fn machine_at(world: &World, address: SocketAddr) -> Rc<Machine> {
+    let IpAddr::V4(ip) = address.ip() else { unreachable!() };
+    world.machine(u32::from(ip) as usize)
+}
+
 /// One machine's ranks in one epoch.
 pub struct RunningRanks {
     assignment: Assignment,
@@ -40,6 +45,7 @@ pub struct RunningRanks {
     built: Instant,
     /// The end of the last window that was reported.
     reported: Step,
+    is_stalled: bool,
 }
 
 struct SimulatedRank {
@@ -91,6 +97,7 @@ impl RunningRanks {
             committed: *start,
             built: Instant::now() + world.physics.build,
             reported: *start,
+            is_stalled: false,
             assignment,
         }
     }
@@ -102,8 +109,7 @@ impl RunningRanks {
     /// The machine that listens where the assignment says that `rank` does, if one still does.
     fn host_of(&self, world: &World, rank: Rank) -> Result<Rc<Machine>, Fate> {
         let address = self.assignment.addresses[rank as usize];
-        let IpAddr::V4(ip) = address.ip() else { unreachable!() };
-        let host = world.machine(u32::from(ip) as usize);
+        let host = machine_at(world, address);
         match host.fate.get() {
             Some(fate) => Err(fate),
             None if host.restarts.get() != address.port() => Err(Fate::Killed),
@@ -148,13 +154,16 @@ impl RunningRanks {
             let outputs = self.ranks.iter_mut().map(|worker| worker.finished.remove(0)).collect();
             machine.report(RankEvent::Window { epoch, end, outputs, phase_times });
             self.reported = end;
+            machine.finished.set(end);
         }
         let last = self.ranks.iter().min_by_key(|worker| worker.neurons.step).expect("a machine has ranks");
-        if last.idle_ticks == 5 {
+        // Its ranks have stood still for a while, or are moving again after that.
+        let is_stalled = last.idle_ticks >= 5;
+        if std::mem::replace(&mut self.is_stalled, is_stalled) != is_stalled {
             machine.report(RankEvent::Progress {
                 epoch,
                 step: last.neurons.step,
-                waiting_for: last.exchange.waiting_for(),
+                waiting_for: last.exchange.waiting_for().filter(|_| is_stalled),
             });
         }
     }

@@ -1,6 +1,7 @@
 //! One launch of the command: the real protocol, with simulated ranks, in a process that can be paused or killed.
 
 use std::cell::{Cell, RefCell};
+use std::net::SocketAddr;
 use std::pin::pin;
 use std::rc::Rc;
 use std::task::Poll;
@@ -10,12 +11,15 @@ use futures::StreamExt;
 use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
 use futures::task::AtomicWaker;
 use ranvier_epoch::{
-    Command, Error, Event, Experiment, Host, Interrupt, LocalRanks, Outcome, Process, RankEvent, Settings,
+    Command, Error, Event, Experiment, Host, Interrupt, LocalRanks, Outcome, Probe, Process, RankEvent,
+    Settings,
 };
+use ranvier_model::Step;
 use ranvier_plan::Plan;
 use tokio::time::{Instant, sleep};
 
-use crate::local_ranks::{Frame, RunningRanks, listeners};
+use crate::datagrams::{DatagramQueue, Socket, address_of};
+use crate::local_ranks::{Frame, RunningRanks, listeners, machine_at};
 use crate::world::World;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,6 +47,9 @@ pub struct Machine {
     /// How many of those losses it had heard of when it last took part in a commit.
     pub losses_before_commit: Cell<u16>,
     pub inbox: RefCell<Vec<Frame>>,
+    pub datagrams: DatagramQueue,
+    /// The end of the last window that its ranks have finished.
+    pub finished: Cell<Step>,
     is_paused: Cell<bool>,
     scheduler: AtomicWaker,
     running: RefCell<Option<RunningRanks>>,
@@ -71,6 +78,7 @@ impl Machine {
                 host,
                 pid: index as u32,
                 network: Default::default(),
+                hint_address: (settings.machines > 1 || settings.spare).then(|| address_of(index)),
             },
             settings,
             ranks,
@@ -82,6 +90,8 @@ impl Machine {
             restarts: Cell::new(0),
             losses_before_commit: Cell::new(0),
             inbox: RefCell::default(),
+            datagrams: DatagramQueue::default(),
+            finished: Cell::new(0),
             is_paused: Cell::new(false),
             scheduler: AtomicWaker::new(),
             running: RefCell::default(),
@@ -168,6 +178,10 @@ async fn live(mut local_ranks: Ranks, experiment: Experiment, interrupts: Unboun
         launched: Instant::now(),
         launched_unix_ms: world.now().as_millis() as u64,
         secret: [machine.index as u8; 32],
+        hint_socket: machine
+            .process
+            .hint_address
+            .map(|_| Socket { world: world.clone(), machine: machine.clone() }),
     };
     let on_event = |event| {
         world.trace(format!("{}: {event:?}", machine.process));
@@ -232,6 +246,30 @@ impl LocalRanks for Ranks {
         let report = self.reports.next().await.expect("the machine holds the sender");
         self.losses_reported += u16::from(matches!(report, RankEvent::Lost { .. }));
         report
+    }
+
+    /// A host answers unless it has vanished, or is cut off in either direction.
+    fn probe(&mut self, Probe { epoch, hosts, patience }: Probe) {
+        let (world, machine) = (self.world.clone(), self.machine.clone());
+        self.world.spawn(async move {
+            let is_silent = |&(_, address): &(_, SocketAddr)| {
+                let (me, host) = (machine.index, machine_at(&world, address));
+                host.fate.get() == Some(Fate::Vanished)
+                    || world.is_cut(me, host.index)
+                    || world.is_cut(host.index, me)
+            };
+            let mut silent: Vec<_> = hosts.iter().copied().filter(is_silent).collect();
+            if silent.first() == hosts.first() {
+                sleep(patience).await;
+                silent.retain(is_silent);
+            } else {
+                silent.clear();
+            }
+            machine.report(RankEvent::Probed {
+                epoch,
+                unanswered: silent.iter().map(|&(rank, _)| rank).collect(),
+            });
+        });
     }
 
     fn fits(&self, plan: &Plan, machines: &[ranvier_plan::Machine]) -> Result<(), String> {

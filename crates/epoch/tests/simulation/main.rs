@@ -5,6 +5,8 @@
 //! `SCHEDULES=1000000` runs more of them.
 
 mod auditor;
+mod datagrams;
+mod detection;
 mod local_ranks;
 mod machines;
 mod medium;

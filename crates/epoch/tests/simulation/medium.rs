@@ -76,6 +76,10 @@ impl Medium {
         self.disk().writes
     }
 
+    pub fn log_records(&self) -> u64 {
+        self.disk().visible.keys().filter(|key| key.starts_with("log/")).count() as u64
+    }
+
     /// Takes away all objects.
     pub fn wipe(&self) -> BTreeMap<String, Bytes> {
         let mut disk = self.disk();

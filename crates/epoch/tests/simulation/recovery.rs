@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use ranvier_epoch::{Ending, Interrupt, Settings, State};
+use ranvier_epoch::{Ending, Interrupt, Settings, State, Timeouts};
 use ranvier_plan::Pattern;
 use tokio::time::sleep;
 
@@ -12,10 +12,10 @@ use crate::medium::LOG_CHECKPOINTS;
 use crate::medium::Weather;
 use crate::world::{Physics, World, scenario};
 
-const SECOND: Duration = Duration::from_secs(1);
+pub const SECOND: Duration = Duration::from_secs(1);
 
 /// A window of 20 steps takes a second or two.
-const CLUSTER: Physics = Physics {
+pub const CLUSTER: Physics = Physics {
     until: 2000,
     tick: Duration::from_millis(50),
     build: Duration::from_secs(2),
@@ -24,14 +24,14 @@ const CLUSTER: Physics = Physics {
     store_latency_ms: 20,
 };
 
-fn settings(machines: usize) -> Settings {
+pub fn settings(machines: usize) -> Settings {
     let plan =
         ranvier_plan::Options { placement: ranvier_plan::Placement::Interleaved, ..Default::default() };
     Settings { machines, replan: false, plan, ..Settings::new(CLUSTER.until, 20) }
 }
 
 /// Starts a run and sees it commit. The leader is first.
-async fn running(world: &Rc<World>, settings: &Settings) -> Vec<Rc<Machine>> {
+pub async fn running(world: &Rc<World>, settings: &Settings) -> Vec<Rc<Machine>> {
     let mut machines: Vec<_> = (0..settings.machines).map(|_| world.launch(settings)).collect();
     world.pass(0).await;
     let leader = world.epochs().await[0].metadata.leader.id;
@@ -39,12 +39,12 @@ async fn running(world: &Rc<World>, settings: &Settings) -> Vec<Rc<Machine>> {
     machines
 }
 
-async fn sizes(world: &World) -> Vec<usize> {
+pub async fn sizes(world: &World) -> Vec<usize> {
     world.epochs().await.iter().map(|epoch| epoch.members.len()).collect()
 }
 
 /// The time to a commit that was not already on its way.
-async fn recovery(world: &World) -> Duration {
+pub async fn recovery(world: &World) -> Duration {
     let (began, epochs) = (world.now(), sizes(world).await.len());
     while sizes(world).await.len() == epochs {
         assert!(world.now() - began < 600 * SECOND, "no new epoch");
@@ -152,20 +152,27 @@ fn no_machine_stands_by_if_the_model_needs_its_memory() {
 }
 
 #[test]
-fn beside_their_parts_128_machines_write_at_most_130_objects_a_second() {
-    scenario(CLUSTER, async |world| {
-        running(world, &settings(128)).await;
-        let (began, before) = (world.now(), world.medium.disk().small_writes);
-        world.pass(200).await;
-        let rate = (world.medium.disk().small_writes - before) as f64 / (world.now() - began).as_secs_f64();
-        assert!(rate < 130.0, "{rate}");
-    });
+fn beside_their_parts_128_machines_write_130_objects_a_second_or_one_each_for_a_window() {
+    for (window, until) in [(20, 200), (30, 300), (60, 360), (200, 600)] {
+        scenario(CLUSTER, async |world| {
+            running(world, &Settings { window, ..settings(128) }).await;
+            let (began, before, first) = (world.now(), world.medium.disk().small_writes, world.committed());
+            world.pass(until).await;
+            let writes = (world.medium.disk().small_writes - before) as f64;
+            let (seconds, windows) =
+                ((world.now() - began).as_secs_f64(), (world.committed() - first) / window);
+            assert!(
+                writes < 130.0 * seconds.max(windows.into()),
+                "{writes} in {seconds} s and {windows} windows"
+            );
+        });
+    }
 }
 
 #[test]
-fn a_short_pause_ends_no_epoch_and_status_names_the_rank() {
+fn a_pause_within_the_timeout_ends_no_epoch_and_status_names_the_rank() {
     scenario(CLUSTER, async |world| {
-        for paused in running(world, &settings(3)).await {
+        for paused in running(world, &Settings { timeouts: Timeouts::all(8 * SECOND), ..settings(3) }).await {
             paused.set_paused(true);
             sleep(5 * SECOND).await;
             let status = world.status().await;

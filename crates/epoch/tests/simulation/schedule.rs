@@ -1,16 +1,18 @@
 //! One seeded story: a cluster, some faults, and then the demand that the run finishes.
 
+use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use ranvier_epoch::{Ending, Error, Event, Interrupt, Settings};
+use ranvier_epoch::{Ending, Error, Event, Interrupt, Settings, Timeouts};
 use ranvier_plan::{ExchangeMode, Options, Pattern, Placement};
 use strum::VariantArray;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use crate::auditor::{Promise, read_live};
+use crate::datagrams::HintFaults;
 use crate::machines::{Fate, Machine};
 use crate::medium::Weather;
 use crate::world::{Aftermath, Bug, Physics, World, simulate};
@@ -45,6 +47,11 @@ pub enum Fault {
     PowerCut,
     /// And a machine is launched, which has to read them.
     SpoilCheckpoints,
+    /// Some or all of them, and perhaps for good.
+    LoseHints,
+    DelayHints,
+    ReplayHints,
+    FalsifyHints,
 }
 
 /// What a schedule got to exercise.
@@ -59,9 +66,13 @@ pub struct Coverage {
 }
 
 pub fn play(seed: u64, bug: Option<Bug>) -> Aftermath<Option<Coverage>> {
+    play_on(1..=5, seed, bug)
+}
+
+pub fn play_on(machines: RangeInclusive<usize>, seed: u64, bug: Option<Bug>) -> Aftermath<Option<Coverage>> {
     let mut rng = Rng::with_seed(!seed);
     let ms = Duration::from_millis;
-    let (machines, timeout_ms) = (rng.usize(1..=5), rng.u64(500..1500));
+    let (machines, timeout_ms) = (rng.usize(machines), rng.u64(500..1500));
     let physics = Physics {
         until: rng.u32(60..120),
         tick: ms(rng.u64(20..60)),
@@ -73,7 +84,7 @@ pub fn play(seed: u64, bug: Option<Bug>) -> Aftermath<Option<Coverage>> {
     let settings = Settings {
         machines,
         min_machines: if rng.u8(..4) == 0 { rng.usize(1..=machines) } else { 1 },
-        timeout: ms(timeout_ms),
+        timeouts: Timeouts { direct: ms(timeout_ms / (1 + seed % 4)), store: ms(timeout_ms) },
         grace: ms(2 * timeout_ms),
         plan: Options {
             exchange: [ExchangeMode::Direct, ExchangeMode::Group][rng.usize(..2)],
@@ -110,12 +121,13 @@ struct Story {
 
 impl Story {
     async fn tell(mut self) -> Coverage {
-        let (world, timeout) = (self.world.clone(), self.settings.timeout);
+        let (world, timeout) = (self.world.clone(), self.settings.timeouts.store);
         let needed = self.settings.min_machines.max(world.physics.machines_for_memory);
         self.cuts_last = needed == 1 && self.rng.u8(..3) == 0;
         for _ in 0..self.settings.machines {
             self.launch(None, self.settings.clone());
-            sleep(timeout.mul_f64(self.rng.f64().powi(4) / 2.0)).await;
+            let spread = (5.0 / self.settings.machines as f64).min(1.0);
+            sleep(timeout.mul_f64(spread * self.rng.f64().powi(4) / 2.0)).await;
         }
         // Few kinds of fault at a time meet each other more often than many do.
         let kinds: Vec<_> = (0..self.rng.usize(1..8))
@@ -155,8 +167,9 @@ impl Story {
         // A run without a commit may still be waiting a minute for its machines.
         let gathering = Duration::from_secs(if world.committed() == 0 { 60 } else { 0 });
         let is_over = || world.alive().is_empty() && auditor.read.get() == until;
-        let is_in_time =
-            world.within(gathering + Duration::from_secs(30) + 60 * self.settings.timeout, is_over).await;
+        let is_in_time = world
+            .within(gathering + Duration::from_secs(30) + 60 * self.settings.timeouts.store, is_over)
+            .await;
         auditor.require(is_in_time, Promise::Progress, || {
             format!(
                 "{} of {until} committed, {} read, {} alive",
@@ -199,7 +212,7 @@ impl Story {
         let mut alive = world.alive();
         self.rng.shuffle(&mut alive);
         let victim = alive.first().cloned().unwrap_or_else(|| world.machine(0));
-        let lasting = settings.timeout.mul_f64(0.05 + 4.0 * self.rng.f64().powi(2));
+        let lasting = settings.timeouts.store.mul_f64(0.05 + 4.0 * self.rng.f64().powi(2));
         world.trace(format!(
             "FAULT {fault:?}, on {} and for {lasting:.2?} where that applies",
             victim.process
@@ -264,6 +277,10 @@ impl Story {
                 world.medium.spoil_checkpoints();
                 self.launch(None, settings);
             }
+            Fault::LoseHints => self.spoil_hints(lasting, |faults, share| faults.lost = share),
+            Fault::DelayHints => self.spoil_hints(lasting, |faults, share| faults.late = share),
+            Fault::ReplayHints => self.spoil_hints(lasting, |faults, share| faults.replayed = share / 4.0),
+            Fault::FalsifyHints => self.spoil_hints(lasting, |faults, share| faults.falsified = share),
             Fault::PowerCut => {
                 alive.iter().for_each(|machine| machine.end(Fate::Vanished));
                 self.reader.abort();
@@ -278,6 +295,19 @@ impl Story {
     fn weather(&mut self, lasting: Duration, change: impl Fn(&mut Weather, bool) + 'static) {
         change(&mut self.world.medium.disk().weather, true);
         self.after(lasting, move |world| change(&mut world.medium.disk().weather, false));
+    }
+
+    /// No run may depend on hints, so half of these faults are never cured.
+    fn spoil_hints(&mut self, lasting: Duration, set_share: fn(&mut HintFaults, f64)) {
+        let set = move |world: &World, share| {
+            let mut faults = world.hint_faults.get();
+            set_share(&mut faults, share);
+            world.hint_faults.set(faults);
+        };
+        set(&self.world, (1.5 * self.rng.f64()).min(1.0));
+        if self.rng.bool() {
+            self.after(lasting, move |world| set(world, 0.0));
+        }
     }
 
     fn after(&mut self, lasting: Duration, remedy: impl FnOnce(&World) + 'static) {

@@ -6,7 +6,7 @@ use rayon::prelude::*;
 use strum::VariantArray;
 
 use crate::auditor::Promise;
-use crate::schedule::{Fault, play};
+use crate::schedule::{Fault, play, play_on};
 use crate::world::Bug;
 
 /// Each way in which an epoch can come about.
@@ -69,6 +69,18 @@ fn ten_thousand_fault_schedules_keep_the_promises_and_finish() {
 }
 
 #[test]
+fn schedules_with_over_200_machines_keep_the_promises_and_finish() {
+    let seeds = number("SEED").map_or(0..number("LARGE_SCHEDULES").unwrap_or(24), |seed| seed..seed + 1);
+    seeds.into_par_iter().for_each(|seed| {
+        let aftermath = play_on(200..=256, seed, None);
+        if number("SEED").is_some() {
+            println!("{}", aftermath.trace);
+        }
+        assert_eq!(aftermath.breaches, [], "SEED={seed}");
+    });
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     assert!((0..50).into_par_iter().all(|seed| play(seed, None) == play(seed, None)));
 }
@@ -88,6 +100,11 @@ fn committing_before_the_sync_is_caught() {
 #[test]
 fn stepping_on_partial_input_is_caught() {
     assert_caught(Bug::StepOnPartialInput, Promise::WholeInput);
+}
+
+#[test]
+fn believing_a_hint_is_caught() {
+    assert_caught(Bug::BelieveHint, Promise::Durable);
 }
 
 #[test]

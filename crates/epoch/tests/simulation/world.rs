@@ -1,6 +1,6 @@
 //! All that one simulation holds.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::panic::AssertUnwindSafe;
 use std::rc::Rc;
@@ -15,6 +15,7 @@ use tokio::task::{JoinHandle, LocalSet};
 use tokio::time::{Instant, sleep};
 
 use crate::auditor::{Auditor, Promise};
+use crate::datagrams::HintFaults;
 use crate::machines::Machine;
 use crate::medium::Medium;
 use crate::neurons::{Reference, experiment};
@@ -28,6 +29,8 @@ pub enum Bug {
     StepOnPartialInput,
     /// Appending to the log replaces whatever has that number.
     NoFencing,
+    /// A machine that is told by a hint that the log has grown takes its last window for committed, without looking.
+    BelieveHint,
 }
 
 /// What the protocol has no say in.
@@ -55,6 +58,7 @@ pub struct World {
     pub machines: RefCell<Vec<Rc<Machine>>>,
     /// Pairs of machines where the first one's frames do not reach the second.
     pub cuts: RefCell<BTreeSet<(usize, usize)>>,
+    pub hint_faults: Cell<HintFaults>,
     began: Instant,
     trace: RefCell<Vec<String>>,
 }
@@ -83,9 +87,20 @@ pub fn simulate<T>(
         medium.disk().weather.latency_ms = physics.store_latency_ms;
         let auditor = Auditor::new(Reference::new(&experiment.network, physics.until), medium.clone());
         let (rng, began) = (RefCell::new(rng), Instant::now());
-        let (machines, cuts, trace) = Default::default();
-        let world =
-            Rc::new(World { rng, bug, physics, experiment, medium, auditor, machines, cuts, began, trace });
+        let (machines, cuts, hint_faults, trace) = Default::default();
+        let world = Rc::new(World {
+            rng,
+            bug,
+            physics,
+            experiment,
+            medium,
+            auditor,
+            machines,
+            cuts,
+            hint_faults,
+            began,
+            trace,
+        });
         let value = world.catching(story(&world)).await;
         world.auditor.check_store();
         Aftermath { value, breaches: world.auditor.breaches.take(), trace: world.trace.take().join("\n") }

@@ -13,9 +13,11 @@ mod worker;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
-use std::{future, io, thread};
+use std::{io, thread};
 
-use ranvier_epoch::{Command, Listeners, LocalRanks, Process, RankEvent};
+use futures::FutureExt;
+use futures::future::{BoxFuture, Fuse};
+use ranvier_epoch::{Command, Listeners, LocalRanks, Probe, Process, RankEvent};
 use ranvier_model::Network;
 use ranvier_plan::{Machine, Plan};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -23,7 +25,6 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 #[cfg(feature = "mpi")]
 pub use self::external::serve_as_external_rank;
 use self::hangs::HangDetector;
-use self::probe::ReachabilityProbe;
 use self::tree::Tree;
 pub use self::worker::{WORKER_COMMAND, work};
 use crate::control::{Message, Setup, Worker};
@@ -40,6 +41,8 @@ pub struct RankProcesses {
     ip: Option<IpAddr>,
     commands: UnboundedSender<Command>,
     events: UnboundedReceiver<RankEvent>,
+    /// The probe that is under way, if any.
+    probing: Fuse<BoxFuture<'static, RankEvent>>,
     /// Last, so that it is joined after `commands` has closed.
     _supervisor: Joined,
 }
@@ -69,7 +72,15 @@ impl RankProcesses {
             worker::leave_signals_to_the_machine();
             runtime.block_on(supervise(setup, externals, trace, command_queue, &event_queue));
         })?;
-        Ok(Self { network, resources, ip, commands, events, _supervisor: Joined(Some(supervisor)) })
+        Ok(Self {
+            network,
+            resources,
+            ip,
+            commands,
+            events,
+            probing: Fuse::terminated(),
+            _supervisor: Joined(Some(supervisor)),
+        })
     }
 }
 
@@ -90,14 +101,11 @@ async fn supervise(
             Ok(tree) => tree,
             Err(error) => return events.send(worker::cannot_start(&error)).ok(),
         };
-        let (mut ready, mut probe) = (false, None);
+        let mut ready = false;
         loop {
             let message = tokio::select! {
                 command = commands.recv() => {
                     let command = command?;
-                    if let Command::Begin(assignment) = &command && may_restart {
-                        probe = Some(ReachabilityProbe::of(assignment));
-                    }
                     if ready && matches!(command, Command::Committed(_)) {
                         setup.restarts = 0;
                         hangs.note_commit();
@@ -132,13 +140,6 @@ async fn supervise(
                 let reason = Error::Job(format!("on {}, {reason}", host::name())).to_string();
                 return events.send(RankEvent::Fatal { reason }).ok();
             }
-            if let Some(probe) = probe.take_if(|probe| probe.is_called_for(&event)) {
-                // Half a beat, since the leader waits for one before it lays blame.
-                let (found, events) = (probe.run(setup.timeout / 16), events.clone());
-                tokio::spawn(
-                    async move { found.await.into_iter().try_for_each(|event| events.send(event).ok()) },
-                );
-            }
             ready |= matches!(event, RankEvent::Ready(_));
             let lost = matches!(event, RankEvent::Lost { .. });
             events.send(event).ok()?;
@@ -157,9 +158,15 @@ impl LocalRanks for RankProcesses {
     }
 
     async fn next_event(&mut self) -> RankEvent {
-        match self.events.recv().await {
-            Some(event) => event,
-            None => future::pending().await,
+        tokio::select! {
+            Some(event) = self.events.recv() => event,
+            probed = &mut self.probing => probed,
+        }
+    }
+
+    fn probe(&mut self, probe: Probe) {
+        if self.ip.is_some() {
+            self.probing = probe::run(probe).boxed().fuse();
         }
     }
 

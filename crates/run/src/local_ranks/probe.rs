@@ -1,50 +1,61 @@
-//! After a link breaks, tries every other machine.
+//! Finds out which hosts answer a TCP connection to one of their ranks.
 //!
-//! A rank has few peers, so its broken links show only a corner of a partition, and the leader would find the
-//! rest one epoch at a time.
+//! The kernel answers for a rank that is busy or paused, and a refusal is an answer too, so only a host that is down
+//! or cut off stays silent. A rank has few peers, so its own links would show only a corner of a partition.
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use futures::future::{join_all, select_all};
-use ranvier_epoch::{Assignment, RankEvent};
-use ranvier_plan::Rank;
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use ranvier_epoch::{Probe, RankEvent};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-/// Made at once, so that a lost packet accuses nobody.
-const CALLS: usize = 3;
-/// Bounds the descriptors in use.
-const MOST_MACHINES: usize = 128;
+/// The kernel repeats a lost first packet only after a second, so a host is dialled this often within the patience.
+const ATTEMPTS: u32 = 8;
+/// So many of them go to the suspect alone. Most probes end there, at the cost of one connection.
+const FIRST_ATTEMPTS: u32 = 2;
 
-pub struct ReachabilityProbe {
-    epoch: u64,
-    /// One rank at each other address.
-    ranks: Vec<(Rank, SocketAddr)>,
+pub async fn run(Probe { epoch, hosts, patience }: Probe) -> RankEvent {
+    let mut unanswered = Vec::new();
+    if let Some(&(_, suspect)) = hosts.first()
+        && !answers(suspect, FIRST_ATTEMPTS, patience / ATTEMPTS).await
+    {
+        let rest = hosts
+            .iter()
+            .map(|&(_, address)| answers(address, ATTEMPTS - FIRST_ATTEMPTS, patience / ATTEMPTS));
+        let answered = join_all(rest).await;
+        unanswered
+            .extend(hosts.iter().zip(answered).filter(|(_, answered)| !answered).map(|((rank, _), _)| rank));
+    }
+    RankEvent::Probed { epoch, unanswered }
 }
 
-impl ReachabilityProbe {
-    pub fn of(assignment: &Assignment) -> Self {
-        let own_ip = assignment.addresses[assignment.ranks.start as usize].ip();
-        let mut ranks: Vec<_> = (0..).zip(assignment.addresses.iter().copied()).collect();
-        ranks.retain(|(_, address)| address.ip() != own_ip);
-        ranks.dedup_by_key(|(_, address)| address.ip());
-        ranks.truncate(MOST_MACHINES);
-        Self { epoch: assignment.epoch, ranks }
+/// Counts attempts and not time, so that a pause of this process accuses nobody.
+async fn answers(address: SocketAddr, attempts: u32, spacing: Duration) -> bool {
+    // Earlier attempts stay open, since the answer may only be slow.
+    let mut pending = FuturesUnordered::new();
+    for _ in 0..attempts {
+        pending.push(answer(address));
+        if timeout(spacing, pending.next()).await.is_ok() {
+            return true;
+        }
     }
+    false
+}
 
-    pub fn is_called_for(&self, event: &RankEvent) -> bool {
-        matches!(event, RankEvent::LinkBroken { epoch, .. } if *epoch == self.epoch)
-    }
-
-    /// Names those that give no answer. The kernel answers for a busy rank, and a refusal is an answer too.
-    pub async fn run(self, patience: Duration) -> Vec<RankEvent> {
-        let epoch = self.epoch;
-        let try_one = |(peer, address): (Rank, SocketAddr)| async move {
-            let calls = select_all((0..CALLS).map(|_| Box::pin(TcpStream::connect(address))));
-            timeout(patience, calls).await.is_err().then_some(RankEvent::LinkBroken { epoch, peer })
-        };
-        join_all(self.ranks.into_iter().map(try_one)).await.into_iter().flatten().collect()
+/// Ends when the host has answered.
+async fn answer(address: SocketAddr) {
+    use std::io::ErrorKind::{HostUnreachable, NetworkUnreachable, PermissionDenied};
+    match TcpStream::connect(address).await {
+        // It is as good as silence, and should take as long, so that a route that is away for a moment is forgiven.
+        Err(error) if matches!(error.kind(), HostUnreachable | NetworkUnreachable | PermissionDenied) => {
+            std::future::pending().await
+        }
+        // Trouble of our own, such as a lack of descriptors, is nothing to accuse another host of.
+        _ => {}
     }
 }
 
@@ -55,18 +66,24 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_silence_counts() {
+    fn only_silence_counts_and_a_suspect_that_answers_ends_the_probe() {
         crate::local_ranks::worker::runtime().unwrap().block_on(async {
             let sockets = [(); 3].map(|()| TcpSocket::new_v4().unwrap());
             sockets.iter().for_each(|socket| socket.bind(([127, 0, 0, 1], 0).into()).unwrap());
-            let ranks: Vec<_> = (0..).zip(sockets.iter().map(|it| it.local_addr().unwrap())).collect();
-            let [busy, _refusing, silent] = sockets;
+            let mut hosts: Vec<_> = (0..).zip(sockets.iter().map(|it| it.local_addr().unwrap())).collect();
+            let [silent, _refusing, busy] = sockets;
             let _listeners = [busy.listen(16).unwrap(), silent.listen(0).unwrap()];
-            // Calls to a full backlog are dropped.
-            let _filler = TcpStream::connect(ranks[2].1).await.unwrap();
+            // Connections to a full backlog are dropped.
+            let _filler = TcpStream::connect(hosts[0].1).await.unwrap();
 
-            let events = ReachabilityProbe { epoch: 7, ranks }.run(Duration::from_secs(1)).await;
-            assert!(matches!(events[..], [RankEvent::LinkBroken { epoch: 7, peer: 2 }]));
+            for expected in [&[0][..], &[], &[]] {
+                let probe = Probe { epoch: 7, hosts: hosts.clone(), patience: Duration::from_secs(1) };
+                let event = run(probe).await;
+                assert!(
+                    matches!(event, RankEvent::Probed { epoch: 7, unanswered } if unanswered == expected)
+                );
+                hosts.rotate_left(1);
+            }
         });
     }
 }

@@ -1,0 +1,68 @@
+//! One end of the direct link between the leader and a follower.
+
+use std::time::Duration;
+
+/// All times are on the detector's direct clock.
+#[derive(Debug)]
+pub(super) struct Link {
+    /// When the last hint came, if any did.
+    received: Option<Duration>,
+    /// When the link last worked both ways, or else when this machine began to try it.
+    confirmed: Duration,
+    state: State,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum State {
+    /// It has never worked, or the peer has said in the store that it lives and has lost the link.
+    /// Silence on it proves nothing.
+    Unusable,
+    /// It has yet to work, but a link to the same peer worked for the last leader.
+    Expected,
+    /// It worked, and nothing is known against it. Silence on it means that the peer is lost.
+    Established,
+}
+
+impl Link {
+    pub fn new(now: Duration) -> Self {
+        Self { received: None, confirmed: now, state: State::Unusable }
+    }
+
+    pub fn expect(&mut self, now: Duration) {
+        if self.state == State::Unusable {
+            (self.state, self.confirmed) = (State::Expected, now);
+        }
+    }
+
+    pub fn receive(&mut self, hears_us: bool, now: Duration) {
+        self.received = Some(now);
+        if hears_us {
+            (self.state, self.confirmed) = (State::Established, now);
+        }
+    }
+
+    /// The fault lies with the link and not with the peer.
+    pub fn give_up(&mut self) {
+        self.state = State::Unusable;
+    }
+
+    /// Whether a hint has come lately.
+    pub fn has_received(&self, now: Duration, within: Duration) -> bool {
+        self.received.is_some_and(|received| now - received < within)
+    }
+
+    /// Whether it has worked both ways lately.
+    pub fn is_up(&self, now: Duration, down_after: Duration) -> bool {
+        self.state == State::Established && !self.is_down(now, down_after)
+    }
+
+    /// Whether it has had time to work, and does not. A new link is neither up nor down.
+    pub fn is_down(&self, now: Duration, down_after: Duration) -> bool {
+        now - self.confirmed >= down_after
+    }
+
+    /// How long the peer has been silent, if this link can tell.
+    pub fn silence(&self, now: Duration) -> Option<Duration> {
+        (self.state != State::Unusable).then(|| now - self.confirmed)
+    }
+}

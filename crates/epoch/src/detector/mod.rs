@@ -1,0 +1,307 @@
+//! Which machines live, judged by their hints and by their heartbeats in the store. There is no I/O here.
+//!
+//! The leader watches everyone, and the others watch the leader. Where hints have been getting through, a short
+//! silence on the direct link is enough. But the link may be what failed. So a machine that loses a link says so at
+//! once in its heartbeat, and the other end, on reading that, goes back to the slow heartbeats and their timeout.
+
+mod clock;
+mod link;
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use self::clock::ObserverClock;
+use self::link::Link;
+use crate::heartbeat::Heartbeat;
+use crate::intervals::{Intervals, SHORTEST_POLL};
+use crate::{Hint, Process};
+
+/// A timeout doubles at most this often.
+const MOST_DOUBLINGS: u32 = 2;
+
+/// How a machine's silence compares with its timeout.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Liveness {
+    Alive,
+    /// Silent for half of its timeout.
+    Suspect,
+    /// Silent for all of it.
+    Silent,
+    /// It has taken down its heartbeat, or its process is known to have ended.
+    Gone,
+}
+
+impl Liveness {
+    /// Whether to give the machine up. If a connection to one of its ranks has broken, the epoch is over anyway, and
+    /// a mistake only makes the machine sit out a window.
+    pub fn is_lost(self, has_broken_connection: bool) -> bool {
+        self >= if has_broken_connection { Self::Suspect } else { Self::Silent }
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct FailureDetector {
+    me: u64,
+    intervals: Intervals,
+    /// Advances only while this machine's own reads and writes succeed, so a store that is slow, away or full
+    /// makes nobody seem silent.
+    store_clock: ObserverClock,
+    /// Advances only while this machine runs, so its own pause makes nobody seem silent.
+    direct_clock: ObserverClock,
+    peers: BTreeMap<u64, Peer>,
+}
+
+#[derive(Debug)]
+struct Peer {
+    /// Always from the store, so that nobody can redirect hints by replaying one.
+    hint_address: Option<SocketAddr>,
+    link: Link,
+    reading: Option<Reading>,
+    /// A hint has told of a heartbeat that is newer than the one that was read.
+    has_news: bool,
+    /// The last sign of life of either kind.
+    heard: Option<Instant>,
+    /// How often its timeouts are doubled.
+    doublings: u32,
+    /// Is added to its direct timeout.
+    allowance: Duration,
+}
+
+/// The last read of a peer's heartbeat.
+#[derive(Debug)]
+struct Reading {
+    /// `None` if the machine is gone.
+    heartbeat: Option<Heartbeat>,
+    /// When a read first found this heartbeat, on the store clock.
+    first: Duration,
+    /// When a read last did.
+    last: Duration,
+}
+
+impl FailureDetector {
+    pub fn new(me: u64, intervals: Intervals) -> Self {
+        let (store_clock, direct_clock, peers) = Default::default();
+        Self { me, intervals, store_clock, direct_clock, peers }
+    }
+
+    /// To be called at least once a hint interval, and before anything is judged.
+    pub fn tick(&mut self, now: Instant, intervals: Intervals) {
+        self.intervals = intervals;
+        self.direct_clock.allow(2 * intervals.hint);
+        self.direct_clock.advance(now);
+    }
+
+    /// This machine's own heartbeat was written, so those of others can be expected too.
+    pub fn note_own_heartbeat(&mut self) {
+        self.store_clock.allow(3 * self.intervals.heartbeat / 2);
+    }
+
+    /// How long the store has worked for this machine.
+    pub fn store_time(&self) -> Duration {
+        self.store_clock.now()
+    }
+
+    // Who is watched
+
+    pub fn watch(&mut self, id: u64) {
+        if id != self.me {
+            let link = Link::new(self.direct_clock.now());
+            self.peers.entry(id).or_insert(Peer::new(link));
+        }
+    }
+
+    /// The same for a machine that the log names. If `expects_hints`, its silence counts from now.
+    pub fn watch_process(&mut self, process: &Process, expects_hints: bool) {
+        self.watch(process.id);
+        let Some(peer) = self.peers.get_mut(&process.id) else { return };
+        peer.hint_address = process.hint_address;
+        if expects_hints && peer.hint_address.is_some() {
+            peer.link.expect(self.direct_clock.now());
+        }
+    }
+
+    /// Waits longer for one machine: its timeouts are doubled so often, and the direct one is then lengthened.
+    pub fn be_patient_with(&mut self, id: u64, doublings: u32, allowance: Duration) {
+        if let Some(peer) = self.peers.get_mut(&id) {
+            (peer.doublings, peer.allowance) = (peer.doublings.max(doublings), allowance);
+        }
+    }
+
+    /// The run moves, so the timeouts are long enough as they are.
+    pub fn note_commit(&mut self) {
+        self.peers.values_mut().for_each(|peer| peer.doublings = 0);
+    }
+
+    pub fn forget(&mut self, mut is_forgotten: impl FnMut(u64, Liveness) -> bool) {
+        let ids: Vec<_> = self.watched().filter(|&id| is_forgotten(id, self.liveness(id))).collect();
+        ids.iter().for_each(|id| _ = self.peers.remove(id));
+    }
+
+    pub fn watched(&self) -> impl Iterator<Item = u64> {
+        self.peers.keys().copied()
+    }
+
+    // What is heard
+
+    /// Says whether the hint calls for anything to be done.
+    pub fn note_hint(&mut self, hint: &Hint, at: Instant) -> bool {
+        let (now, down_after) = (self.direct_clock.now(), self.intervals.link_down());
+        let state = |link: &Link| (link.has_received(now, down_after), link.is_up(now, down_after));
+        self.update(hint.from, |peer| {
+            let before = state(&peer.link);
+            peer.link.receive(hint.hears_you, now);
+            peer.heard = Some(at);
+            peer.has_news |= hint.heartbeat > peer.heartbeat().map_or(0, |known| known.number);
+            peer.has_news || state(&peer.link) != before
+        })
+    }
+
+    /// Notes what a read of a machine's heartbeat found.
+    pub fn note_heartbeat(&mut self, id: u64, found: Option<Heartbeat>, at: Instant) {
+        self.store_clock.advance(at);
+        let (me, now) = (self.me, self.store_clock.now());
+        let (direct_now, down_after) = (self.direct_clock.now(), self.intervals.link_down());
+        self.update(id, |peer| {
+            // A write that its author gave up on can still land, after newer ones.
+            let is_new =
+                peer.heartbeat().zip(found.as_ref()).is_none_or(|(old, new)| new.number > old.number);
+            if let Some(heartbeat) = &found {
+                peer.hint_address = heartbeat.process.hint_address;
+                peer.heard = is_new.then_some(at).or(peer.heard);
+                if heartbeat.links_down.contains(&me) && peer.link.is_down(direct_now, down_after) {
+                    peer.link.give_up();
+                }
+            }
+            match &mut peer.reading {
+                Some(reading) if !is_new => reading.last = now,
+                reading => *reading = Some(Reading { heartbeat: found, first: now, last: now }),
+            }
+        });
+    }
+
+    /// A machine that outlasts its timeout and then speaks was slow and not dead. If the run cannot commit without
+    /// it, the same timeout would only give it up again, so it gets twice as long.
+    fn update<T: Default>(&mut self, id: u64, change: impl FnOnce(&mut Peer) -> T) -> T {
+        let was_silent = self.liveness(id) == Liveness::Silent;
+        let result = self.peers.get_mut(&id).map(change).unwrap_or_default();
+        if was_silent && self.liveness(id) < Liveness::Silent {
+            self.peers.entry(id).and_modify(|peer| peer.doublings += 1);
+        }
+        result
+    }
+
+    // What follows
+
+    /// A machine that is not watched, like this one, counts as alive.
+    pub fn liveness(&self, id: u64) -> Liveness {
+        let Some(peer) = self.peers.get(&id) else { return Liveness::Alive };
+        let (timeouts, factor) = (self.intervals.timeouts, 1 << peer.doublings.min(MOST_DOUBLINGS));
+        let in_store = peer.store_silence().div_duration_f64(factor * timeouts.store);
+        let share_of_timeout = match peer.link.silence(self.direct_clock.now()) {
+            // A store can stall for some machines only. One whose hints still come is given time for that to pass,
+            // but not for ever, since it cannot save its windows.
+            Some(silence) => {
+                let direct =
+                    silence.saturating_sub(peer.allowance).div_duration_f64(factor * timeouts.direct);
+                direct.max(in_store / 2.0)
+            }
+            None => in_store,
+        };
+        match share_of_timeout {
+            _ if peer.reading.is_some() && peer.heartbeat().is_none() => Liveness::Gone,
+            1.0.. => Liveness::Silent,
+            0.5.. => Liveness::Suspect,
+            _ => Liveness::Alive,
+        }
+    }
+
+    pub fn was_heard_since(&self, id: u64, since: Instant) -> bool {
+        self.peers.get(&id).is_some_and(|peer| peer.heard >= Some(since))
+    }
+
+    pub fn heartbeat(&self, id: u64) -> Option<&Heartbeat> {
+        self.peers.get(&id)?.heartbeat()
+    }
+
+    pub fn heartbeats(&self) -> impl Iterator<Item = &Heartbeat> {
+        self.peers.values().filter_map(Peer::heartbeat)
+    }
+
+    /// Whether the heartbeat of every watched machine has been read. A shared file system can block the read of a
+    /// lost machine's file for a minute, so those under suspicion are not waited for.
+    pub fn has_read_everyone(&self) -> bool {
+        self.peers.iter().all(|(&id, peer)| peer.reading.is_some() || self.liveness(id) > Liveness::Alive)
+    }
+
+    /// The machines whose heartbeats have not changed for so long.
+    pub fn silent_in_store(&self, long: Duration) -> impl Iterator<Item = u64> {
+        self.peers.iter().filter(move |(_, peer)| peer.store_silence() >= long).map(|(&id, _)| id)
+    }
+
+    pub fn is_link_up(&self, id: u64) -> bool {
+        let (now, down_after) = (self.direct_clock.now(), self.intervals.link_down());
+        self.peers.get(&id).is_some_and(|peer| peer.link.is_up(now, down_after))
+    }
+
+    /// Whether hints have worked between this machine and that one, and nothing says that they have stopped to.
+    pub fn relies_on_link(&self, id: u64) -> bool {
+        self.peers.get(&id).is_some_and(|peer| peer.link.silence(self.direct_clock.now()).is_some())
+    }
+
+    /// The machines that must be told, through the store, that this one lives.
+    pub fn links_down(&self) -> Vec<u64> {
+        let (now, down_after) = (self.direct_clock.now(), self.intervals.link_down());
+        let is_down = |peer: &Peer| peer.hint_address.is_some() && peer.link.is_down(now, down_after);
+        self.peers.iter().filter(|(_, peer)| is_down(peer)).map(|(&id, _)| id).collect()
+    }
+
+    /// Whom to send hints to, where, and whether theirs are arriving.
+    pub fn hint_receivers(&self) -> impl Iterator<Item = (u64, SocketAddr, bool)> {
+        let (now, within) = (self.direct_clock.now(), self.intervals.link_down());
+        self.peers.iter().filter_map(move |(&id, peer)| {
+            Some((id, peer.hint_address?, peer.link.has_received(now, within)))
+        })
+    }
+
+    /// How soon after its last read each machine's heartbeat is to be read again: `news` after it if a hint has
+    /// told of any, and `poll` after it if no hint can.
+    pub fn read_intervals(&self, news: Duration, poll: Duration) -> Vec<(u64, Duration)> {
+        let (now, Intervals { hint, heartbeat, timeouts, .. }) = (self.direct_clock.now(), self.intervals);
+        let interval = |peer: &Peer| {
+            let silence = peer.link.silence(now).map(|silence| silence.saturating_sub(peer.allowance));
+            match silence {
+                // Before it is given up, see whether it is only the link that failed.
+                Some(silence) if (self.intervals.link_down()..2 * timeouts.direct).contains(&silence) => {
+                    (hint / 2).max(SHORTEST_POLL)
+                }
+                _ if peer.has_news => news,
+                Some(_) => heartbeat,
+                None => poll,
+            }
+        };
+        self.peers.iter().map(|(&id, peer)| (id, interval(peer))).collect()
+    }
+
+    /// A read of this machine's heartbeat has begun, and will find whatever its hints have told of so far.
+    pub fn note_read(&mut self, id: u64) {
+        self.peers.entry(id).and_modify(|peer| peer.has_news = false);
+    }
+}
+
+impl Peer {
+    fn new(link: Link) -> Self {
+        let (hint_address, reading, has_news, heard, doublings, allowance) = Default::default();
+        Self { hint_address, link, reading, has_news, heard, doublings, allowance }
+    }
+
+    fn heartbeat(&self) -> Option<&Heartbeat> {
+        self.reading.as_ref()?.heartbeat.as_ref()
+    }
+
+    fn store_silence(&self) -> Duration {
+        self.reading.as_ref().map_or(Duration::ZERO, |reading| reading.last - reading.first)
+    }
+}

@@ -1,0 +1,74 @@
+//! Finding out whether a member's ranks stand still because the network is partitioned.
+//!
+//! Both sides of a partition may still reach the store and the leader, so nobody seems lost, and TCP takes many
+//! seconds to give up. But ranks know at once whom they wait for. So when they have waited for a moment, their
+//! machine asks whether that rank's host answers at all, and if it does not, which others do.
+
+use std::net::SocketAddr;
+
+use ranvier_plan::Rank;
+use tokio::time::Instant;
+
+use crate::intervals::Intervals;
+use crate::{Epoch, Probe};
+
+/// A rank that is still building accepts no connections, and its host can queue only so many.
+const MOST_PROBES_OF_A_STALL: u32 = 3;
+/// Bounds the descriptors in use.
+const MOST_MACHINES_PROBED: usize = 128;
+
+/// The time since a machine's ranks last took a step.
+#[derive(Debug)]
+pub(super) struct Stall {
+    since: Instant,
+    probes: u32,
+    /// A rank to which a connection has broken, and that has yet to be probed.
+    broken: Option<Rank>,
+}
+
+impl Stall {
+    pub fn beginning_now() -> Self {
+        Self { since: Instant::now(), probes: 0, broken: None }
+    }
+
+    pub fn note_broken_connection(&mut self, peer: Rank) {
+        self.broken.get_or_insert(peer);
+    }
+
+    /// Whether a probe has begun during this stall. The result of an earlier one says nothing about it.
+    pub fn was_probed(&self) -> bool {
+        self.probes > 0
+    }
+
+    /// The probe that is due, if any, for the member at `place`, whose ranks wait for the `awaited` one.
+    pub fn next_probe(
+        &mut self,
+        epoch: &Epoch,
+        place: usize,
+        awaited: Option<Rank>,
+        intervals: Intervals,
+    ) -> Option<Probe> {
+        let timeout = intervals.timeouts.direct;
+        let is_due = self.probes < MOST_PROBES_OF_A_STALL
+            && self.since.elapsed() >= timeout / 4 + self.probes * timeout;
+        let suspect = self.broken.take().or(awaited.filter(|_| is_due))?;
+
+        // Launches on one host share its network, so one of them answers for all.
+        let own_ip = epoch.members[place].listeners.ip;
+        let suspect_ip =
+            epoch.member_with(suspect).map(|member| member.listeners.ip).filter(|&ip| ip != own_ip)?;
+        let mut hosts: Vec<_> = epoch
+            .workers_with_ranks()
+            .filter_map(|(member, ranks)| {
+                Some((ranks.start, SocketAddr::new(member.listeners.ip, *member.listeners.ports.first()?)))
+            })
+            .collect();
+        let first = hosts.iter().position(|(_, address)| address.ip() == suspect_ip)?;
+        hosts.rotate_left(first);
+        hosts.retain(|(_, address)| address.ip() != own_ip);
+        hosts.dedup_by_key(|(_, address)| address.ip());
+        hosts.truncate(MOST_MACHINES_PROBED);
+        self.probes += 1;
+        Some(Probe { epoch: epoch.number, hosts, patience: timeout / 2 })
+    }
+}

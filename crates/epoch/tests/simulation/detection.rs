@@ -1,0 +1,198 @@
+//! How soon a run goes on after a fault, and that it evicts nobody without one. All times are simulated.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use ranvier_epoch::Settings;
+use tokio::time::sleep;
+
+use crate::datagrams::HintFaults;
+use crate::machines::{Fate, Machine};
+use crate::recovery::{CLUSTER, SECOND, recovery, running, settings, sizes};
+use crate::world::{Physics, World, scenario};
+
+/// Building takes half a second, as it does when synapses are drawn, and a window about as long.
+const QUICK: Physics =
+    Physics { until: 50_000, tick: Duration::from_millis(20), build: Duration::from_millis(500), ..CLUSTER };
+
+fn long_run(machines: usize) -> Settings {
+    Settings { until: QUICK.until, ..settings(machines) }
+}
+
+fn partition(world: &World, near: &[Rc<Machine>], far: &[Rc<Machine>]) {
+    let pairs = near.iter().flat_map(|a| far.iter().flat_map(|b| [(a.index, b.index), (b.index, a.index)]));
+    world.cuts.borrow_mut().extend(pairs);
+}
+
+/// Each strikes the first few of the machines, and spares the others.
+type Fault = fn(&World, &[Rc<Machine>], &[Rc<Machine>]);
+
+const FAULTS: [(&str, Fault); 5] = [
+    ("killed", |_, victims, _| victims.iter().for_each(|it| it.end(Fate::Killed))),
+    ("without power", |_, victims, _| victims.iter().for_each(|it| it.end(Fate::Vanished))),
+    ("paused", |_, victims, _| victims.iter().for_each(|it| it.set_paused(true))),
+    ("cut off from the others", partition),
+    ("cut off from everything", |world, victims, others| {
+        partition(world, victims, others);
+        let weather = &mut world.medium.disk().weather;
+        weather.cut_off.extend(victims.iter().map(|it| it.process.id));
+        weather.hangs = u64::MAX;
+    }),
+];
+
+#[test]
+fn a_commit_follows_any_loss_within_a_few_seconds_at_any_size() {
+    // The leader is machine 0.
+    let cases = [(8, 1..2, 5.0), (8, 0..1, 5.0), (8, 0..3, 6.5), (200, 5..6, 5.0), (200, 0..1, 8.0)];
+    for ((machines, victims, limit_s), (name, fault)) in
+        cases.iter().flat_map(|case| FAULTS.map(|it| (case, it)))
+    {
+        scenario(QUICK, async |world| {
+            let mut others = running(world, &long_run(*machines)).await;
+            // The model has fewer neurons than there are machines, and cutting off one without any harms nobody.
+            let epoch = world.epochs().await.remove(0);
+            let is_idle = |machine: &Machine| {
+                let rank = epoch.members.iter().position(|member| member.process == machine.process).unwrap();
+                epoch.metadata.plan.as_ref().unwrap().owned(&world.experiment.network, rank as u32).is_empty()
+            };
+            others[1..].sort_by_key(|machine| is_idle(machine));
+            if name == "cut off from the others" && is_idle(&others[victims.start]) {
+                return;
+            }
+            let lost: Vec<_> = others.drain(victims.clone()).collect();
+            fault(world, &lost, &others);
+            let took = recovery(world).await;
+            println!("machines {victims:?} of {machines} are {name}: {took:.1?}");
+            assert!(took.as_secs_f64() < *limit_s);
+            assert_eq!(sizes(world).await, [*machines, others.len()]);
+        });
+    }
+}
+
+#[test]
+fn a_window_of_200_machines_is_committed_without_waiting_for_a_poll() {
+    scenario(QUICK, async |world| {
+        let machines = running(world, &long_run(200)).await;
+        for _ in 0..5 {
+            let next = world.committed() + 20;
+            assert!(world.within(60 * SECOND, || machines.iter().all(|it| it.finished.get() >= next)).await);
+            // A poll would take 1.6 s.
+            assert!(world.pass(next - 1).await < SECOND / 2);
+        }
+    });
+}
+
+#[test]
+fn a_machine_that_pauses_again_and_again_is_left_out() {
+    scenario(QUICK, async |world| {
+        let machines = running(world, &long_run(4)).await;
+        let calm = steps_in(world, 20 * SECOND).await as f64 / 20.0;
+        let pauser = machines[2].clone();
+        world.spawn(async move {
+            for is_paused in [true, false].into_iter().cycle() {
+                pauser.set_paused(is_paused);
+                sleep(if is_paused { 6 } else { 4 } * SECOND).await;
+            }
+        });
+        let share = steps_in(world, 200 * SECOND).await as f64 / 200.0 / calm;
+        assert!(share > 0.85, "{share}");
+    });
+}
+
+async fn steps_in(world: &World, time: Duration) -> u32 {
+    let before = world.committed();
+    sleep(time).await;
+    world.committed() - before
+}
+
+#[test]
+fn a_long_partition_does_not_slow_the_next_recovery() {
+    for (cut_off, lasting_s) in (0..6).flat_map(|machine| [60, 61, 62, 63].map(|s| (machine, s))) {
+        scenario(QUICK, async |world| {
+            let mut machines = running(world, &Settings { min_machines: 4, ..long_run(6) }).await;
+            partition(world, &machines[..3], &machines[3..]);
+            sleep(lasting_s * SECOND).await;
+            world.cuts.take();
+            let victim = machines.remove(cut_off);
+            partition(world, &[victim], &machines);
+            let took = world.pass(world.committed()).await;
+            println!("machine {cut_off} is cut off after {lasting_s} s: {took:.1?}");
+            assert!(took < 10 * SECOND);
+        });
+    }
+}
+
+#[test]
+fn nobody_is_evicted_for_a_brief_pause_for_lost_hints_or_for_a_store_that_stalls_for_some() {
+    scenario(QUICK, async |world| {
+        let machines = running(world, &long_run(4)).await;
+        for machine in &machines {
+            machine.set_paused(true);
+            sleep(3 * SECOND / 2).await;
+            machine.set_paused(false);
+            sleep(3 * SECOND).await;
+
+            let weather = world.medium.disk().weather.clone();
+            world.medium.disk().weather.cut_off.insert(machine.process.id);
+            sleep(11 * SECOND).await;
+            world.medium.disk().weather = weather;
+            sleep(5 * SECOND).await;
+        }
+        // The whole job is suspended.
+        machines.iter().for_each(|machine| machine.set_paused(true));
+        sleep(60 * SECOND).await;
+        machines.iter().for_each(|machine| machine.set_paused(false));
+        for lost in [0.05, 0.5, 1.0, 0.0] {
+            world.hint_faults.set(HintFaults { lost, ..HintFaults::default() });
+            assert!(steps_in(world, 60 * SECOND).await > 0);
+        }
+        assert_eq!(sizes(world).await, [4]);
+    });
+}
+
+#[test]
+fn without_hints_a_loss_is_found_through_the_store() {
+    for victim in [0, 1] {
+        scenario(QUICK, async |world| {
+            world.hint_faults.set(HintFaults { lost: 1.0, ..HintFaults::default() });
+            running(world, &long_run(8)).await[victim].set_paused(true);
+            let took = recovery(world).await;
+            println!("machine {victim} is paused, 0 being the leader: {took:.1?}");
+            assert!(took < 11 * SECOND);
+            assert_eq!(sizes(world).await, [8, 7]);
+        });
+    }
+}
+
+#[test]
+fn a_machine_whose_hints_arrive_but_that_cannot_reach_the_store_is_given_up_in_the_end() {
+    for victim in [0, 1] {
+        scenario(QUICK, async |world| {
+            let id = running(world, &long_run(4)).await[victim].process.id;
+            world.medium.disk().weather.cut_off.insert(id);
+            assert!(recovery(world).await < 20 * SECOND);
+            assert_eq!(sizes(world).await, [4, 3]);
+        });
+    }
+}
+
+#[test]
+fn a_machine_that_is_needed_and_always_late_gets_more_time() {
+    scenario(Physics { build: 2 * SECOND, ..QUICK }, async |world| {
+        let slow = running(world, &Settings { min_machines: 3, ..long_run(3) }).await[1].clone();
+        // It freezes for 3 s whenever it is to build, as a machine that swaps might.
+        let observer = world.clone();
+        world.spawn(async move {
+            loop {
+                let epochs = sizes(&observer).await.len();
+                slow.set_paused(true);
+                sleep(3 * SECOND).await;
+                slow.set_paused(false);
+                while sizes(&observer).await.len() == epochs {
+                    sleep(SECOND / 10).await;
+                }
+            }
+        });
+        assert!(recovery(world).await < 30 * SECOND);
+    });
+}
