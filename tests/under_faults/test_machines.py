@@ -23,6 +23,8 @@ for port in sys.argv[2:]:
                 link.sendall(junk)
             except ConnectionError:
                 pass
+        socket.socket(type=socket.SOCK_DGRAM).sendto(junk[:1400], (sys.argv[1], int(port)))
+        socket.socket(type=socket.SOCK_DGRAM).sendto(os.urandom(65), (sys.argv[1], int(port)))
 """
 
 

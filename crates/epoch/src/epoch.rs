@@ -69,12 +69,12 @@ pub struct Member {
 
 /// The part of a record that the store does not interpret. To the store, the members are those that save a share
 /// of each window, so those that stand by are listed here.
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize)]
 struct Details {
     #[serde(flatten)]
     metadata: EpochMetadata,
     /// Each after its place among all members.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(skip_serializing_if = "Vec::is_empty")]
     standing_by: Vec<(usize, Member)>,
 }
 
@@ -107,7 +107,10 @@ impl Epoch {
         };
         let members = epoch.members.iter().map(|member| Member::deserialize(&member.details));
         let mut members: Vec<Member> = members.collect::<Result<_, _>>().map_err(damaged)?;
-        let Details { metadata, standing_by } = Details::deserialize(&epoch.plan).map_err(damaged)?;
+        // The two parts of `Details` are read one by one, since serde would copy all of it to flatten it.
+        let metadata = EpochMetadata::deserialize(&epoch.plan).map_err(damaged)?;
+        let standing_by = epoch.plan.get("standing_by").map(Vec::<(usize, Member)>::deserialize);
+        let standing_by = standing_by.transpose().map_err(damaged)?.unwrap_or_default();
         for (place, member) in standing_by {
             members.insert(place.min(members.len()), Member { stands_by: true, ..member });
         }

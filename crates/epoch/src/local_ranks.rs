@@ -49,6 +49,11 @@ pub struct Probe {
     pub patience: Duration,
 }
 
+impl Probe {
+    /// Bounds the descriptors in use.
+    pub const MOST_HOSTS: usize = 128;
+}
+
 /// What a machine tells its ranks.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ranvier_model::Step;
 
-use crate::Timeouts;
+use crate::{Probe, Timeouts};
 
 /// A machine's failures are forgotten once it has been back for so many store timeouts without another.
 const TIMEOUTS_TO_FORGET: u32 = 8;
@@ -54,7 +54,7 @@ impl Quarantine {
     ///
     /// A cut does not say which end is at fault. The choice falls on the machine with the most cuts, then on the one
     /// that has ever been cut from the most others, which puts a wrong guess right when the culprit fails with its
-    /// next peer. Between two equal sides, the one that `is_near` the leader stays.
+    /// next peer. A machine `is_near` if the leader exchanges hints with it.
     pub fn note_cuts(
         &mut self,
         members: &[u64],
@@ -67,17 +67,7 @@ impl Quarantine {
             self.records.entry(a).or_default().cut_from.insert(b);
             self.records.entry(b).or_default().cut_from.insert(a);
         }
-        let mut culprits = BTreeSet::new();
-        // Those who cannot reach the same machine are likely on one side of a partition. If they are many, going
-        // on with them alone saves finding the other side one epoch at a time.
-        if let Some(suspect) = self.suspect(&cuts, &is_near) {
-            let is_cut_from_it =
-                |&id: &u64| id != suspect && cuts.contains(&[id.min(suspect), id.max(suspect)]);
-            let (side, rest): (BTreeSet<u64>, _) = members.iter().partition(|id| is_cut_from_it(id));
-            if side.len() >= 2 && 3 * side.len() >= members.len() {
-                culprits = rest;
-            }
-        }
+        let mut culprits = self.losing_side(members, &cuts, &is_near).unwrap_or_default();
         loop {
             cuts.retain(|cut| !cut.iter().any(|end| culprits.contains(end)));
             let Some(id) = self.suspect(&cuts, &is_near) else { break };
@@ -86,6 +76,27 @@ impl Quarantine {
         culprits.iter().for_each(|&id| self.count_failure(id).since = Some((now, committed)));
         self.last_cut = Some(now);
         culprits
+    }
+
+    /// If the cuts look like a partition with two sides, the side to do without. Only a few machines report cuts, and
+    /// going by those alone would uncover a side one epoch at a time.
+    fn losing_side(
+        &self,
+        members: &[u64],
+        cuts: &BTreeSet<[u64; 2]>,
+        is_near: impl Fn(u64) -> bool,
+    ) -> Option<BTreeSet<u64>> {
+        // If the leader is on one of the sides, its own links show both, whatever their size.
+        if cuts.iter().all(|&[a, b]| is_near(a) != is_near(b)) {
+            let (near, far): (BTreeSet<u64>, BTreeSet<u64>) = members.iter().partition(|&&id| is_near(id));
+            return Some(if near.len() >= far.len() { far } else { near });
+        }
+        // Otherwise, those who cannot reach the same machine are likely on one side. But if none of all the hosts
+        // that it could probe answered, that machine is alone.
+        let suspect = self.suspect(cuts, is_near)?;
+        let is_cut_from_it = |id: u64| id != suspect && cuts.contains(&[id.min(suspect), id.max(suspect)]);
+        let (side, rest): (BTreeSet<u64>, _) = members.iter().partition(|&&id| is_cut_from_it(id));
+        ((2..Probe::MOST_HOSTS).contains(&side.len()) && 3 * side.len() >= members.len()).then_some(rest)
     }
 
     fn suspect(&self, cuts: &BTreeSet<[u64; 2]>, is_near: impl Fn(u64) -> bool) -> Option<u64> {
@@ -142,8 +153,8 @@ mod tests {
     #[test]
     fn a_wrong_guess_is_put_right_by_the_next_broken_link() {
         let mut quarantine = Quarantine::default();
-        assert_eq!(culprits(&mut quarantine, &[1, 2, 7], &[[1, 7]]), [1]);
-        assert_eq!(culprits(&mut quarantine, &[2, 7], &[[2, 7]]), [7]);
+        assert_eq!(culprits(&mut quarantine, &[5, 6, 7], &[[5, 7]]), [7]);
+        assert_eq!(culprits(&mut quarantine, &[5, 6], &[[5, 6]]), [5]);
     }
 
     #[test]

@@ -125,17 +125,19 @@ impl<C: LocalRanks, S: HintSocket> Machine<'_, C, S> {
         let mut tail = self.log.try_lock().expect("no call on the log is pending");
         let mut window = self.log_view.log.epoch().map_or(0, |epoch| epoch.window_steps);
         self.log_view.log = tail.summary.clone();
+        // An epoch of a thousand machines takes a while to interpret, so the last one is kept for below.
+        let mut interpreted = None;
         for record in std::mem::take(&mut tail.unseen) {
             match record {
                 Record::Commit(commit) => self.follow_commit(commit, window)?,
                 Record::Epoch(epoch) => {
                     window = epoch.window_steps;
                     self.maintenance.epoch_began(&epoch);
-                    let epoch = Epoch::of(&epoch)?;
+                    let epoch = interpreted.insert(Epoch::of(&epoch)?);
                     self.log_view.standing_by = epoch.standing_by();
                     // All machines with the same address leave together, unless it has already proved to work.
                     if !self.log_view.has_been_reached {
-                        address::check(&epoch, self.heartbeat.id())?;
+                        address::check(epoch, self.heartbeat.id())?;
                     }
                 }
                 Record::Genesis(_) | Record::Repair(_) => {}
@@ -143,9 +145,11 @@ impl<C: LocalRanks, S: HintSocket> Machine<'_, C, S> {
         }
         let known = self.log_view.latest_epoch;
         let latest = tail.summary.epoch().filter(|epoch| epoch.number > known);
-        let Some(latest) = latest.map(Epoch::of).transpose()? else { return Ok(()) };
+        let Some(latest) = latest else { return Ok(()) };
+        let latest = interpreted.map_or_else(|| Epoch::of(latest), Ok)?;
         if let Some(with_members) = tail.summary.epoch_with_members().filter(|epoch| epoch.number > known) {
-            let epoch = self.log_view.epoch.insert(Epoch::of(with_members)?);
+            let epoch = if latest.members.is_empty() { Epoch::of(with_members)? } else { latest.clone() };
+            let epoch = self.log_view.epoch.insert(epoch);
             self.log_view.cost.machines_wanted = epoch.metadata.machines_wanted;
             self.log_view.epoch_began = Instant::now();
         }

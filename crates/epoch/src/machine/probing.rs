@@ -14,8 +14,6 @@ use crate::{Epoch, Probe};
 
 /// A rank that is still building accepts no connections, and its host can queue only so many.
 const MOST_PROBES_OF_A_STALL: u32 = 3;
-/// Bounds the descriptors in use.
-const MOST_MACHINES_PROBED: usize = 128;
 
 /// The time since a machine's ranks last took a step.
 #[derive(Debug)]
@@ -67,7 +65,7 @@ impl Stall {
         hosts.rotate_left(first);
         hosts.retain(|(_, address)| address.ip() != own_ip);
         hosts.dedup_by_key(|(_, address)| address.ip());
-        hosts.truncate(MOST_MACHINES_PROBED);
+        hosts.truncate(Probe::MOST_HOSTS);
         self.probes += 1;
         Some(Probe { epoch: epoch.number, hosts, patience: timeout / 2 })
     }
