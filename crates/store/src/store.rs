@@ -78,7 +78,9 @@ impl Store {
 
     /// The secret by which the run's processes know each other. The first caller's `fresh` one is it.
     pub async fn secret(&self, fresh: [u8; 32]) -> Result<[u8; 32]> {
-        if self.backend.create(SECRET, fresh.to_vec().into()).await? == Creation::Created {
+        // A read is much cheaper than a creation that loses, and all machines but one would lose.
+        let is_absent = self.backend.get(SECRET).await?.is_none();
+        if is_absent && self.backend.create(SECRET, fresh.to_vec().into()).await? == Creation::Created {
             return Ok(fresh);
         }
         let found = self.read_back(SECRET).await?;

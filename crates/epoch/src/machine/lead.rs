@@ -39,7 +39,11 @@ impl<C: LocalRanks, S: HintSocket> Machine<'_, C, S> {
         if offer.is_some() || self.calls.is_due(CallKind::Log, interval) {
             self.hints.note_log_read();
             let seen = self.log_view.log.records();
+            let needs_probe = offer.is_some() && self.leader.is_none() && !self.is_store_probed;
             self.calls.start(CallKind::Log, async move {
+                if needs_probe {
+                    store.probe().await?;
+                }
                 let mut log = log.lock().await;
                 // A read that failed halfway may have brought records that the decision did not know of.
                 let record = match offer.filter(|_| log.summary.records() == seen) {

@@ -14,7 +14,7 @@ mod probing;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::{Stream, StreamExt};
+use futures::{FutureExt, Stream, StreamExt};
 use ranvier_model::Step;
 use ranvier_store::{LogSummary, SavedState, Store};
 use tokio::sync::Mutex;
@@ -66,7 +66,7 @@ pub async fn take_part(
     if !opened.as_ref().is_ok_and(|opened| opened.log.committed() < settings.until) {
         opening::withdraw(store, &heartbeat).await;
     }
-    let Opened { log, recent_commits, secret, .. } = opened?;
+    let Opened { log, recent_commits, secret, is_probed, .. } = opened?;
     let (log_view, maintenance) = (LogView::new(&log, recent_commits), Maintenance::new(&log));
     if log.committed() >= settings.until {
         return Ok(Outcome { ending: Ending::Finished, log, cost: log_view.cost });
@@ -78,6 +78,7 @@ pub async fn take_part(
         settings,
         host,
         secret,
+        is_store_probed: is_probed,
         local_ranks,
         on_event: &mut on_event,
         log: &log,
@@ -108,6 +109,8 @@ struct Machine<'a, C, S> {
     settings: &'a Settings,
     host: &'a Host<S>,
     secret: [u8; 32],
+    /// Whether this machine tested the store when it opened it. If not, it does before it claims the lead.
+    is_store_probed: bool,
     local_ranks: &'a mut C,
     on_event: &'a mut dyn FnMut(Event),
     /// Locked only by the call in [`CallKind::Log`].
@@ -164,6 +167,10 @@ impl<C: LocalRanks, S: HintSocket> Machine<'_, C, S> {
         mut interrupts: impl Stream<Item = Interrupt> + Unpin,
     ) -> Result<Ending, Error> {
         self.follow_log()?;
+        // The ranks are usually ready by now, and saying so in the first heartbeat saves a second one.
+        if let Some(event) = self.local_ranks.next_event().now_or_never() {
+            self.on_rank_event(event)?;
+        }
         loop {
             let (intervals, own) = (self.intervals(), self.own_state());
             self.detector.tick(Instant::now(), intervals);

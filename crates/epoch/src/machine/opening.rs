@@ -17,6 +17,10 @@ use crate::{Error, Event, Experiment, HintSocket, Host, Parent, Settings, rate_l
 /// A machine that takes longer than this to open the store says meanwhile that it is there.
 const QUIET_OPENING: Duration = Duration::from_millis(250);
 
+/// About so many machines of a launch open the store at once, then twice as many, and so on.
+const FIRST_WAVE_MACHINES: u64 = 16;
+const BETWEEN_WAVES: Duration = Duration::from_millis(200);
+
 impl Experiment {
     pub(super) fn genesis(&self) -> Genesis {
         let model = serde_json::from_str(&self.model.to_json()).expect("a model's JSON is valid");
@@ -99,6 +103,8 @@ pub(super) struct Opened {
     /// As far back as the rate limit looks.
     pub recent_commits: Vec<Commit>,
     pub secret: [u8; 32],
+    /// Whether this machine has tested the store. It must before it writes to the log.
+    pub is_probed: bool,
     warning: Option<String>,
 }
 
@@ -112,6 +118,7 @@ pub(super) async fn open(
     heartbeat: &mut Heartbeat,
     on_event: &mut dyn FnMut(Event),
 ) -> Result<Opened, Error> {
+    tokio::time::sleep(wave(settings, host) * BETWEEN_WAVES).await;
     let ended = Notify::new();
     let opening = async {
         let opened = keep_trying(store, experiment, settings, host, on_event).await;
@@ -121,7 +128,8 @@ pub(super) async fn open(
     // Without a heartbeat, `status` would take a run whose machines are all starting for one that is stopped.
     let beat = Intervals::new(settings.timeouts, settings.machines).heartbeat;
     let announcing = async {
-        let mut pause = QUIET_OPENING;
+        // The first wave speaks for all, unless opening takes really long.
+        let mut pause = if wave(settings, host) == 0 { QUIET_OPENING } else { beat };
         while timeout(pause, ended.notified()).await.is_err() {
             _ = timeout(beat, announce(store, experiment, host, heartbeat)).await;
             pause = beat;
@@ -192,6 +200,15 @@ async fn keep_trying(
     }
 }
 
+/// The wave in which this machine opens the store, counted from 0 and drawn by its random id.
+///
+/// Testing the store, founding the run and claiming the lead take ten writes. If hundreds of machines did all that at
+/// once, the store would need seconds. Those of later waves find it done.
+fn wave(settings: &Settings, host: &Host<impl HintSocket>) -> u32 {
+    let place = host.process.id % settings.machines.max(1) as u64;
+    (1 + place / FIRST_WAVE_MACHINES).ilog2()
+}
+
 async fn attempt(
     store: &Store,
     experiment: &Experiment,
@@ -203,16 +220,18 @@ async fn attempt(
     if let Some(log) = read_so_far.clone() {
         let warning = experiment.accept(log.genesis()).await?;
         if log.committed() >= settings.until {
-            return Ok(Opened { log, recent_commits: Vec::new(), secret: host.secret, warning });
+            return Ok(Opened { log, recent_commits: Vec::new(), secret: host.secret, is_probed: false, warning });
         }
+        let is_probed = wave(settings, host) == 0;
         let checks = async {
             store.check_log_is_complete(&log).await?;
-            try_join(store.probe(), store.secret(host.secret)).await
+            let probe = async { if is_probed { store.probe().await } else { Ok(()) } };
+            try_join(probe, store.secret(host.secret)).await
         };
         let (((), secret), recent_commits) =
             try_join(checks, recent_commits(store, &log, experiment, settings)).await?;
         store.keep_lists(&experiment.network).await?;
-        return Ok(Opened { log, recent_commits, secret, warning });
+        return Ok(Opened { log, recent_commits, secret, is_probed, warning });
     }
     let lineage = match &experiment.parent {
         Some(parent) => Some((&parent.store, lineage(experiment, settings, parent).await?)),
@@ -229,7 +248,7 @@ async fn attempt(
     let (history, secret) = try_join(founding, store.secret(host.secret)).await?;
     // Another machine may have founded the run first, with another model or another parent.
     let warning = experiment.accept(history.genesis()).await?;
-    Ok(Opened { recent_commits: history.commits().to_vec(), log: history.into(), secret, warning })
+    Ok(Opened { recent_commits: history.commits().to_vec(), log: history.into(), secret, is_probed: true, warning })
 }
 
 /// The commits that the rate limit will look back on.
