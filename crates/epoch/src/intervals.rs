@@ -24,7 +24,7 @@ impl Intervals {
     pub fn new(timeouts: Timeouts, machines: usize) -> Self {
         let poll = (Duration::from_millis(8) * machines as u32).max(SHORTEST_POLL);
         let heartbeat = (timeouts.store / 8).clamp(poll, poll.max(Duration::from_secs(1)));
-        let hint = (timeouts.direct / 8).clamp(SHORTEST_POLL, Duration::from_millis(250));
+        let hint = timeouts.hint_interval();
         let timeouts =
             Timeouts { direct: timeouts.direct.max(6 * hint), store: timeouts.store.max(6 * heartbeat) };
         Self { poll, heartbeat, hint, timeouts }

@@ -10,6 +10,7 @@ use ranvier_store::{LOG_CHECKPOINT_INTERVAL, Store};
 use serde::{Deserialize, Serialize};
 
 use crate::NetworkStack;
+use crate::intervals::SHORTEST_POLL;
 
 /// How long a machine may be silent before the run goes on without it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,6 +25,11 @@ impl Timeouts {
     /// The same limit for every kind of silence.
     pub fn all(timeout: Duration) -> Self {
         Self { direct: timeout, store: timeout }
+    }
+
+    /// The most time between two hints.
+    pub fn hint_interval(&self) -> Duration {
+        (self.direct / 8).clamp(SHORTEST_POLL, Duration::from_millis(250))
     }
 }
 

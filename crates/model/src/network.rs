@@ -157,6 +157,8 @@ pub struct Projection {
     pub weight: Value,
     /// Rounds to between 1 and [`MAX_DELAY_STEPS`] steps. For a list's column: uniform between its extremes.
     pub delay_ms: Value,
+    /// The [`Value::extremes`] of that, which take a while to work out and are needed for every rank of a plan.
+    pub(crate) delay_extremes_ms: (f64, f64),
     /// Which of the target's inputs the weights are added to.
     pub receptor: Receptor,
 }
@@ -300,7 +302,7 @@ impl Network {
 
     /// The shortest and longest delay that a projection can have.
     pub fn delay_steps(&self, projection: &Projection) -> RangeInclusive<Step> {
-        let (shortest, longest) = projection.delay_ms.extremes();
+        let (shortest, longest) = projection.delay_extremes_ms;
         self.round_to_steps(shortest)..=self.round_to_steps(longest)
     }
 

@@ -139,7 +139,7 @@ impl Launch {
             let trace = self.trace.as_deref().map(TraceFile::create).transpose().map_err(Error::Refused)?;
             // Under MPI the ranks have no address, so hints take the likeliest one.
             let hint_ip = if carrier == Carrier::Mpi { self.addresses()?[0] } else { setup.ip };
-            let host = self.host(&setup.resources, hint_ip, &addresses[..tried])?;
+            let host = self.host(&setup.resources, hint_ip, settings.timeouts, &addresses[..tried])?;
             let mut local_ranks = RankProcesses::start(setup.clone(), externals.take(), trace)?;
             let taking_part = take_part(
                 &store,
@@ -225,6 +225,7 @@ impl Launch {
         &self,
         resources: &Resources,
         hint_ip: IpAddr,
+        timeouts: Timeouts,
         shared_addresses: &[IpAddr],
     ) -> io::Result<Host<Option<UdpHintSocket>>> {
         let mut secret = [0; 32];
@@ -232,7 +233,7 @@ impl Launch {
         let mut process = host::this_process(getrandom::u64()?);
         process.network.shared_addresses = shared_addresses.to_vec();
         // A machine that finds no port for hints does without them.
-        let bind = || UdpHintSocket::bind(hint_ip, self.cluster.ports.clone()).ok();
+        let bind = || UdpHintSocket::bind(hint_ip, self.cluster.ports.clone(), timeouts).ok();
         let hint_socket = (!self.is_alone()).then(bind).flatten();
         process.hint_address = hint_socket.as_ref().and_then(UdpHintSocket::address);
         Ok(Host {

@@ -170,7 +170,7 @@ impl FailureDetector {
                 peer.heartbeat().zip(found.as_ref()).is_none_or(|(old, new)| new.number > old.number);
             if let Some(heartbeat) = &found {
                 peer.hint_address = heartbeat.process.hint_address;
-                peer.heard = is_new.then_some(at).or(peer.heard);
+                peer.heard = (is_new && peer.reading.is_some()).then_some(at).or(peer.heard);
                 if heartbeat.links_down.contains(&me) && peer.link.is_down(direct_now, down_after) {
                     peer.link.give_up();
                 }
@@ -216,6 +216,11 @@ impl FailureDetector {
             0.5.. => Liveness::Suspect,
             _ => Liveness::Alive,
         }
+    }
+
+    /// Whether a hint has come from it or its heartbeat has changed. If not, that heartbeat may be a leftover.
+    pub fn has_shown_life(&self, id: u64) -> bool {
+        self.peers.get(&id).is_some_and(|peer| peer.heard.is_some())
     }
 
     pub fn was_heard_since(&self, id: u64, since: Instant) -> bool {

@@ -186,8 +186,10 @@ impl Leader {
 
         let before = view.epoch.map_or(0, |epoch| epoch.ids().count());
         let patient = view.detector.store_time() - since < view.intervals.timeouts.store / 2;
-        let is_open =
-            selection.undecided.iter().any(|heartbeat| view.liveness(heartbeat.id()) == Liveness::Alive);
+        // A machine that was lost long ago leaves its heartbeat behind, and must not hold up every later takeover.
+        let is_expected = |id| id == view.me.id() || view.is_member(id) || view.detector.has_shown_life(id);
+        let mut undecided = selection.undecided.iter().map(|heartbeat| heartbeat.id());
+        let is_open = undecided.any(|id| is_expected(id) && view.liveness(id) == Liveness::Alive);
         if patient && is_open && selection.regulars() < machines.max(before) {
             return Decision::Wait(None);
         }

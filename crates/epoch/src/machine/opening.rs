@@ -220,7 +220,13 @@ async fn attempt(
     if let Some(log) = read_so_far.clone() {
         let warning = experiment.accept(log.genesis()).await?;
         if log.committed() >= settings.until {
-            return Ok(Opened { log, recent_commits: Vec::new(), secret: host.secret, is_probed: false, warning });
+            return Ok(Opened {
+                log,
+                recent_commits: Vec::new(),
+                secret: host.secret,
+                is_probed: false,
+                warning,
+            });
         }
         let is_probed = wave(settings, host) == 0;
         let checks = async {
@@ -248,7 +254,13 @@ async fn attempt(
     let (history, secret) = try_join(founding, store.secret(host.secret)).await?;
     // Another machine may have founded the run first, with another model or another parent.
     let warning = experiment.accept(history.genesis()).await?;
-    Ok(Opened { recent_commits: history.commits().to_vec(), log: history.into(), secret, is_probed: true, warning })
+    Ok(Opened {
+        recent_commits: history.commits().to_vec(),
+        log: history.into(),
+        secret,
+        is_probed: true,
+        warning,
+    })
 }
 
 /// The commits that the rate limit will look back on.

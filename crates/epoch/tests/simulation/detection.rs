@@ -70,6 +70,20 @@ fn a_commit_follows_any_loss_within_a_few_seconds_at_any_size() {
 }
 
 #[test]
+fn earlier_losses_do_not_slow_a_takeover() {
+    scenario(QUICK, async |world| {
+        let machines = running(world, &long_run(8)).await;
+        machines[1].end(Fate::Vanished);
+        recovery(world).await;
+        for _ in 0..5 {
+            let leader = world.epochs().await.pop().unwrap().metadata.leader;
+            machines.iter().find(|machine| machine.process == leader).unwrap().end(Fate::Vanished);
+            assert!(recovery(world).await < 4 * SECOND);
+        }
+    });
+}
+
+#[test]
 fn a_window_of_200_machines_is_committed_without_waiting_for_a_poll() {
     scenario(QUICK, async |world| {
         let machines = running(world, &long_run(200)).await;

@@ -66,6 +66,7 @@ pub(super) fn projections(
             allow_autapses: overlap.size() == 0,
             allow_multapses,
             weight,
+            delay_extremes_ms: delay_ms.extremes(),
             delay_ms,
             receptor: receptor(node, &network.populations[target].dynamics, &NeuronValue::Common(weight))?,
         })
