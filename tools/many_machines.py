@@ -5,7 +5,7 @@
     tools/many_machines.py --victim leader --signal KILL
     tools/many_machines.py -- --placement area               all of them get neurons
 
-Each machine is a `ranvier run` of its own. The times come from the log, and the digest is held to one process's.
+Each machine is a `ranvier run` of its own. Times come from the log, and the digest must be one process's.
 """
 
 import argparse
@@ -82,9 +82,8 @@ def measure(args: argparse.Namespace, folder: Path) -> None:
     commits, epochs = log.of_kind("commit"), {epoch["number"]: epoch for epoch in log.of_kind("epoch")}
     first = commits[0]
     first_step_s = epochs[first["epoch"]]["plan"]["unix_ms"] / 1e3 + max(first["timing"]["build_us"]) / 1e6
-    print(
-        f"first step: {first_step_s - launched_s:.1f} s; first commit: {committed_s(first) - launched_s:.1f} s"
-    )
+    print(f"first step: {first_step_s - launched_s:.1f} s")
+    print(f"first commit: {committed_s(first) - launched_s:.1f} s")
     lags_s = [committed_s(commit) - log.last_part_saved_s(commit) for commit in commits]
     print(
         f"from a window's last part to its commit: median {median(lags_s):.2f} s, worst {max(lags_s):.2f} s"
@@ -92,9 +91,8 @@ def measure(args: argparse.Namespace, folder: Path) -> None:
     calm = [committed_s(commit) for commit in commits if commit["epoch"] == first["epoch"]]
     after = next(commit for commit in commits if commit["epoch"] > last_epoch["number"])
     window_s = (calm[-1] - calm[0]) / max(1, len(calm) - 1)
-    print(
-        f"from the loss to the next commit: {committed_s(after) - lost_s:.1f} s; a window takes {window_s:.1f} s"
-    )
+    print(f"a window: {window_s:.1f} s")
+    print(f"from the loss to the next commit: {committed_s(after) - lost_s:.1f} s")
     for epoch in epochs.values():
         began_s, working = epoch["plan"]["unix_ms"] / 1e3 - launched_s, len(epoch["members"])
         standing_by = len(epoch["plan"].get("standing_by", []))

@@ -111,17 +111,14 @@ impl<C: LocalRanks, S: HintSocket> Machine<'_, C, S> {
             self.calls
                 .start(CallKind::ListHeartbeats, async { list_machines(store).await.map(Done::Listed) });
         }
-        let mut running = self.calls.count_running(|kind| matches!(kind, CallKind::ReadHeartbeat(_)));
+        let running = self.calls.count_running(|kind| matches!(kind, CallKind::ReadHeartbeat(_)));
         let mut reads = self.detector.read_intervals(news, poll);
         reads.retain(|&(id, interval)| self.calls.is_due(CallKind::ReadHeartbeat(id), interval));
+        // The most overdue go first.
         reads.sort_by_key(|&(id, interval)| {
             self.calls.last_start(CallKind::ReadHeartbeat(id)).map(|at| at + interval)
         });
-        for (id, _) in reads {
-            if running >= MOST_READS_AT_ONCE {
-                break;
-            }
-            running += 1;
+        for (id, _) in reads.into_iter().take(MOST_READS_AT_ONCE.saturating_sub(running)) {
             self.detector.note_read(id);
             self.calls.start(CallKind::ReadHeartbeat(id), async move {
                 Ok(Done::HeartbeatRead(id, store.heartbeat(&name_of(id)).await?.map(Box::new)))
