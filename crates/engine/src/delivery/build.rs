@@ -1,6 +1,6 @@
 //! Wiring up the inputs of some blocks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -13,6 +13,7 @@ use super::input::{BlockTiles, BufferedInput, DirectInput, Rows};
 use super::positions::SourcePositions;
 use super::queue::InputQueue;
 use super::stored::{StoredBuilder, StoredRows};
+use super::sums_ring::SumsRing;
 use super::{BlockShape, Inputs, STEPS_AHEAD};
 use crate::BuildError;
 use crate::sums::FixedPointScale;
@@ -55,6 +56,8 @@ impl InputSpec {
 pub struct BufferSizes {
     /// By projection, for one neuron.
     pub bytes_each: BTreeMap<usize, f64>,
+    /// The procedural projections that would overfill the bucket of an average step.
+    pub dense: BTreeSet<usize>,
     /// Whether all buffers of their thread together are too large for the cache.
     pub exceeds_cache: bool,
 }
@@ -330,20 +333,23 @@ impl InputsBuilder<'_> {
 
     fn finish(&self, neurons: usize, parts: Parts) -> Inputs {
         let receptors = self.network.populations[self.population].receptors();
+        let shape = BlockShape {
+            level: self.level,
+            neurons,
+            receptors,
+            start: self.start,
+            has_cached_buffers: !self.buffers.exceeds_cache,
+        };
         let queue = |queue: QueueParts| {
             let expected_bytes = queue.bytes_each.values().sum::<f64>() * neurons as f64;
             let buffer = DelayBuffer::new(neurons, queue.reach, expected_bytes, self.buffers.exceeds_cache);
-            InputQueue::new(queue.inputs, queue.weights, queue.receptor, buffer)
+            let is_dense = queue.bytes_each.keys().any(|projection| self.buffers.dense.contains(projection));
+            let ring = is_dense.then(|| SumsRing::new(&shape, queue.reach)).flatten();
+            InputQueue::new(queue.inputs, queue.weights, queue.receptor, buffer, ring)
         };
         let source = |(population, lookahead)| (Arc::clone(&self.histories[&population]), lookahead);
         Inputs {
-            shape: BlockShape {
-                level: self.level,
-                neurons,
-                receptors,
-                start: self.start,
-                has_cached_buffers: !self.buffers.exceeds_cache,
-            },
+            shape,
             direct: parts.direct,
             queues: parts.queues.into_iter().map(queue).collect(),
             sources: parts.lookaheads.into_iter().map(source).collect(),

@@ -6,7 +6,8 @@
 //!                   └─► rows of mixed delays ─► delay buffer ─────────┘
 //! ```
 //!
-//! Either kind of row is procedural or stored. Sums are integers, so none of this can change a bit. For the same
+//! Either kind of row is procedural or stored, and a ring of sums stands in for the buffer of very dense input.
+//! Sums are integers, so none of this can change a bit. For the same
 //! reason a step's input can be gathered in parts, by any thread: first what older spikes bring, and the rest
 //! when the newest are known.
 
@@ -19,6 +20,7 @@ mod positions;
 mod queue;
 mod spike_ring;
 mod stored;
+mod sums_ring;
 
 use std::sync::Arc;
 

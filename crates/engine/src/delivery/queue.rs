@@ -12,6 +12,7 @@ use ranvier_model::{Receptor, Step};
 use super::delay_buffer::DelayBuffer;
 use super::input::BufferedInput;
 use super::spike_ring::Spikes;
+use super::sums_ring::SumsRing;
 use super::{BlockShape, Scratch};
 use crate::lock::lock;
 use crate::simd::{self, LANES};
@@ -27,6 +28,8 @@ pub struct InputQueue {
 
 struct State {
     buffer: DelayBuffer,
+    /// If there is one, it takes the buffer's place for all but stored runs.
+    ring: Option<SumsRing>,
     /// What was added up of the buckets that were overfull, by their places.
     overflow: BTreeMap<usize, Sums>,
     /// For each input, the last step whose spikes have been put in the buffer.
@@ -36,10 +39,14 @@ struct State {
 }
 
 impl State {
+    /// Moves to `sums` what has been added up for `step` ahead of its time.
     #[inline(always)]
-    fn add_overflow(&mut self, place: usize, sums: &mut Sums, pool: &mut SumsPool) {
+    fn add_early_sums(&mut self, block: &BlockShape, step: Step, sums: &mut Sums, pool: &mut SumsPool) {
+        if let Some(ring) = &mut self.ring {
+            ring.drain(block, step, sums);
+        }
         if !self.overflow.is_empty()
-            && let Some(mut overflow) = self.overflow.remove(&place)
+            && let Some(mut overflow) = self.overflow.remove(&self.buffer.place_of(step))
         {
             sums.take_from(&mut overflow);
             pool.give_back(overflow);
@@ -53,9 +60,10 @@ impl InputQueue {
         weights: Arc<Weights>,
         receptor: Receptor,
         buffer: DelayBuffer,
+        ring: Option<SumsRing>,
     ) -> Self {
         let buffered_through = inputs.iter().map(|input| input.history.origin).collect();
-        let state = State { buffer, overflow: BTreeMap::new(), buffered_through, horizon: 0 };
+        let state = State { buffer, ring, overflow: BTreeMap::new(), buffered_through, horizon: 0 };
         Self { inputs, weights, receptor, state: Mutex::new(state) }
     }
 
@@ -85,7 +93,7 @@ impl InputQueue {
                 few.steps[few.len..][..LANES].fill(nth);
                 few.len += entries.len;
             });
-            state.add_overflow(place, sums, pool);
+            state.add_early_sums(block, first + nth, sums, pool);
         }
         self.weights.add_to_steps(block.level, few, self.receptor, all_sums, weights);
     }
@@ -115,7 +123,7 @@ impl InputQueue {
         self.fill_if_due(state, block, step, scratch);
         let place = state.buffer.place_of(step);
         self.add_up(block, &mut state.buffer, place, sums, &mut scratch.weights);
-        state.add_overflow(place, sums, &mut scratch.sums);
+        state.add_early_sums(block, step, sums, &mut scratch.sums);
     }
 
     #[inline(always)]
@@ -141,9 +149,9 @@ impl InputQueue {
     /// so that each input is handled as seldom as its delays allow, with as many spikes as possible.
     #[inline(never)]
     fn fill(&self, block: &BlockShape, step: Step, state: &mut State, scratch: &mut Scratch) {
-        let State { buffer, overflow, buffered_through, horizon } = state;
+        let State { buffer, ring, overflow, buffered_through, horizon } = state;
         let Scratch { wiring, weights, sorter, sums } = scratch;
-        let mut add_up_overfull = |buffer: &mut DelayBuffer| {
+        let mut add_up_overfull = |buffer: &mut DelayBuffer, weights: &mut WeightScratch| {
             while let Some(place) = buffer.take_overfull() {
                 self.add_up(
                     block,
@@ -166,16 +174,20 @@ impl InputQueue {
                         if has_past {
                             drop_past(block, batch);
                         }
+                        if let Some(ring) = ring {
+                            let counts = self.weights.counts(block.level, batch, weights);
+                            return ring.add(block.level, batch, counts, self.receptor);
+                        }
                         dispatch!(block.level, simd => buffer.add_each(simd, &batch.entries[..batch.len], &batch.steps[..], sorter));
-                        add_up_overfull(buffer);
+                        add_up_overfull(buffer, weights);
                     }),
                 }
-                add_up_overfull(buffer);
+                add_up_overfull(buffer, weights);
             }
             (*after, *horizon) = (through, (through + input.lookahead).min(*horizon));
         }
         buffer.finish(block.level, sorter);
-        add_up_overfull(buffer);
+        add_up_overfull(buffer, weights);
     }
 }
 

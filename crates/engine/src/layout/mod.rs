@@ -13,7 +13,7 @@ use ranvier_model::{Network, NeuronId, Step};
 pub use self::cost::LinearCost;
 pub use self::memory::{Footprint, footprint};
 pub use self::prices::{CostModel, PopulationCost};
-use crate::delivery::{BufferSizes, InputSpec};
+use crate::delivery::{BufferSizes, DelayBuffer, InputSpec};
 use crate::neurons::Neurons;
 use crate::sums::{FixedPointScale, MOST_NEURONS};
 use crate::wiring::{self, Tiling};
@@ -161,8 +161,20 @@ impl Layout {
     /// For each piece of a thread's `share`, the sizes of its delay buffers.
     pub fn buffer_sizes(&self, network: &Network, share: &[Piece], config: &Config) -> Vec<BufferSizes> {
         let exceeds_cache = self.exceeds_cache(network, share, config);
-        let bytes_each = share.iter().map(|piece| self.in_flight_bytes(network, piece, config).collect());
-        bytes_each.map(|bytes_each| BufferSizes { bytes_each, exceeds_cache }).collect()
+        let is_dense = |spec: &&InputSpec| {
+            let events_each = cost::spikes_per_step(network, spec, config) * cost::mean_row(network, spec, 1);
+            !spec.stored && events_each * spec.bands(network).rest_share() > DelayBuffer::ENTRIES_EACH as f64
+        };
+        let sizes = |piece: &Piece| BufferSizes {
+            bytes_each: self.in_flight_bytes(network, piece, config).collect(),
+            dense: self.inputs[&piece.population]
+                .iter()
+                .filter(is_dense)
+                .map(|spec| spec.projection)
+                .collect(),
+            exceeds_cache,
+        };
+        share.iter().map(sizes).collect()
     }
 
     /// Whether the delay buffers of a thread's `share` are too large for its cache.

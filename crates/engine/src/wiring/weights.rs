@@ -127,7 +127,23 @@ impl Weights {
         }
     }
 
-    /// The same for events of several steps. The step of each is a place in `all_sums`.
+    /// The count of each of `events`, whose entries hold their targets: they are not of a list.
+    pub fn counts<'a>(
+        &self,
+        level: Level,
+        events: &SynapseBatch,
+        scratch: &'a mut WeightScratch,
+    ) -> &'a [i64] {
+        let entries = Entries { room: &events.entries[..], len: events.len, next: &[] };
+        match self {
+            Self::Constant(count) => scratch.counts[..events.len].fill(*count),
+            Self::Drawn(inverse_cdf) => draw_counts(level, inverse_cdf, entries, scratch),
+            Self::Listed(_) => unreachable!("listed weights belong to one stored projection"),
+        }
+        &scratch.counts[..events.len]
+    }
+
+    /// As [`Self::add`], for events of several steps. The step of each is a place in `all_sums`.
     pub fn add_to_steps(
         &self,
         level: Level,

@@ -54,6 +54,26 @@ fn a_burst_on_long_delays_loses_no_event() {
 }
 
 #[test]
+fn very_dense_input_reaches_the_right_receptors_also_after_a_restart() {
+    let weights =
+        [json!({"uniform": {"min": -2, "max": 2}}), json!(-0.5), json!({"uniform": {"min": 0, "max": 1}})];
+    let wire = |weight| json!({"rule": {"fixed_indegree": 400}, "weight": weight, "delay": {"uniform": {"min": 0.2, "max": 3}}});
+    let mut model = volleys(200, 70, &weights.map(wire));
+    model["populations"][1]["model"] = json!("iaf_psc_exp");
+    model["populations"][1]["params"] = json!({"tau_syn_ex": 0.5, "tau_syn_in": 2, "V_th": 1e9});
+    let network = network(model);
+    let member = |synapses| {
+        [Member::sole(&network, Config { synapses, rates_hz: vec![10_000.0, 0.0], ..Config::default() })]
+    };
+    let expected = Record::default().continued(&network, 1, &member(SynapseMode::Stored), 50);
+    let whole = Record::default().continued(&network, 1, &member(SynapseMode::Drawn), 50);
+    whole.assert_same(&expected, "drawn");
+    assert_eq!(whole.synaptic_events, 10 * 3 * 400 * 70);
+    let first = Record::default().continued(&network, 1, &member(SynapseMode::Drawn), 17);
+    first.continued(&network, 1, &member(SynapseMode::Drawn), 50).assert_same(&expected, "restarted");
+}
+
+#[test]
 fn a_delay_of_any_length_arrives_on_time() {
     for steps in [1, 2, 63, 64, 65, 255, 256, 257, 4096, 65_000] {
         for targets in [1, 300_000 / (steps + 10)] {

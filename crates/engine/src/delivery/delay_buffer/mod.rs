@@ -30,6 +30,9 @@ enum Form {
 }
 
 impl DelayBuffer {
+    /// How many entries a bucket may hold for each neuron.
+    pub const ENTRIES_EACH: usize = 8;
+
     /// The entries in a chunk of a bucket. A small block's buckets hold few, and large chunks would spread them
     /// over far more of the cache than they need.
     pub fn chunk_len(neurons: usize) -> usize {
@@ -38,7 +41,7 @@ impl DelayBuffer {
 
     /// A bucket with more entries than this is added up ahead of its time, which bounds the memory of a burst.
     pub fn most_entries(neurons: usize) -> usize {
-        (8 * neurons).max(4 * BATCH)
+        (Self::ENTRIES_EACH * neurons).max(4 * BATCH)
     }
 
     /// For events onto so many `neurons` that are due at most `reach` steps ahead. `exceeds_cache` says
