@@ -2,6 +2,7 @@
 
 mod equations;
 mod faults;
+mod generated;
 mod hangs;
 mod lab;
 mod launchers;

@@ -85,7 +85,7 @@ fn synapses_for_any_rank_count() {
     }
 }
 
-fn layouts() -> impl Strategy<Value = String> {
+pub fn layouts() -> impl Strategy<Value = String> {
     let ranks = select(&[2, 3, 7, 32][..]);
     let exchange = select(&["direct", "group"][..]);
     let placement = select(&["area", "interleaved"][..]);

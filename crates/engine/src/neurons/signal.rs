@@ -88,10 +88,39 @@ impl Signal {
 
 impl Sine {
     fn at(&self, step: Step) -> Values {
-        let sine = |turns_a_step: f64, first: f64| {
-            libm::sin(TAU * (f64::from(step - 1) * turns_a_step + first).fract())
-        };
+        let sine = |turns_a_step: f64, first: f64| sin_of_turns(f64::from(step - 1) * turns_a_step + first);
         let sines = self.turns_a_step.combine(&self.first_turns, sine);
         sines.combine(&self.amplitude, |sine, amplitude| sine * amplitude).combine(&self.offset, |a, b| a + b)
+    }
+}
+
+/// `sin(2π turns)`, to within 10⁻¹⁵. It has no branch and no call, so that a loop over neurons is vectorised.
+#[inline(always)]
+fn sin_of_turns(turns: f64) -> f64 {
+    /// Adding this leaves no bits for a fraction, and so rounds.
+    const ROUNDER: f64 = 1.5 * (1u64 << 52) as f64;
+    let fraction = turns - ((turns + ROUNDER) - ROUNDER);
+    // The sine is the same on both sides of a quarter turn, so the series need reach no further.
+    let (magnitude, mirrored) = (fraction.abs(), 0.5 - fraction.abs());
+    let x = TAU * if mirrored < magnitude { mirrored } else { magnitude };
+    let series = (1..=10)
+        .rfold(1.0, |rest, term: u32| 1.0 - rest * (x * x * (1.0 / f64::from(2 * term * (2 * term + 1)))));
+    (x * series).copysign(fraction)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_sine_is_that_of_the_library() {
+        for turns in (-4096..=4096).map(|part| f64::from(part) / 4096.0) {
+            for whole_turns in [0.0, 1e6] {
+                assert!(
+                    (sin_of_turns(whole_turns + turns) - libm::sin(TAU * turns)).abs() < 1e-15,
+                    "{turns}"
+                );
+            }
+        }
     }
 }

@@ -42,3 +42,19 @@ fn silent_regular_runaway_and_source_populations_are_right() {
     let regular_hz = 1000.0 / (2.0 + 10.0 * 2f64.ln());
     assert_near(&Costs::estimate(&network).rates_hz, &[0.0, regular_hz, 10_000.0, 15.0, 1.0], 0.01);
 }
+
+/// The average neuron of the first four would never fire. The true rates are those of runs of 2 s.
+#[test]
+fn input_that_differs_by_neuron_or_in_time_is_counted() {
+    let neurons =
+        |name, current| json!({"name": name, "size": 1000, "model": "iaf_psc_exp", "currents": [current]});
+    let network = checked(&json!({"populations": [
+        neurons("slice", json!({"amplitude": 750, "neurons": {"stop": 250}})),
+        neurons("every fourth", json!({"amplitude": 750, "neurons": {"step": 4}})),
+        neurons("ramp", json!({"amplitude": Vec::from_iter((0..1000).map(|neuron| 0.7 * f64::from(neuron)))})),
+        neurons("sine", json!({"amplitude": {"sine": {"offset": 300, "amplitude": 300, "frequency": 2}}})),
+        neurons("noise", json!({"amplitude": 340, "noise": {"ornstein_uhlenbeck": {"std": 200, "tau": 1}}})),
+        {"name": "gamma", "size": 9, "model": "gamma_source", "params": {"rate": {"uniform": {"min": 0, "max": 40}}, "order": 2}},
+    ]}));
+    assert_near(&Costs::estimate(&network).rates_hz, &[27.8, 27.8, 31.9, 28.0, 21.8, 20.0], 0.2);
+}

@@ -1,6 +1,8 @@
 //! Stationary rates in the diffusion approximation (Brunel 2000), with the shift of threshold and reset that
 //! filtered noise causes (Fourcaud and Brunel 2002). Good enough for a first plan, and used for nothing else.
 
+mod spread;
+
 use std::f64::consts::{E, PI};
 use std::ops::Range;
 
@@ -79,6 +81,11 @@ impl Horizon {
         (steps.start.max(1)..steps.end.min(self.0 + 1)).len() as f64 / f64::from(self.0)
     }
 
+    /// Those of `spans` that begin within it.
+    fn early(self, spans: &[Span]) -> impl Iterator<Item = &Span> {
+        spans.iter().take_while(move |span| span.steps.start <= self.0)
+    }
+
     fn mean_hz(self, spans: &[Span]) -> f64 {
         self.mean(spans, |hz| hz.max(0.0))
     }
@@ -95,8 +102,7 @@ impl Horizon {
                 (0..PHASES).map(at).sum::<f64>() / f64::from(PHASES)
             }
         };
-        let early = spans.iter().take_while(|span| span.steps.start <= self.0);
-        early.map(|span| mean(&span.waveform) * self.share(&span.steps)).sum()
+        self.early(spans).map(|span| mean(&span.waveform) * self.share(&span.steps)).sum()
     }
 }
 
@@ -133,6 +139,8 @@ struct Cell {
     /// The charge of an excitatory and of an inhibitory event of unit weight, as a jump of the potential.
     jumps_mv: [f64; 2],
     external: Input,
+    /// How far a sample of the population's neurons lie from the mean of that.
+    deviations_mv: Vec<f64>,
     /// For each hertz of the source.
     recurrent: Vec<(usize, Input)>,
     stride: f64,
@@ -159,6 +167,7 @@ impl Cell {
             shift: FILTERED_NOISE_SHIFT * (filter_ms / tau_m_ms).sqrt(),
             jumps_mv,
             external: Input { mean_mv: params.i_e_pa * mv_per_pa, variance_mv2: 0.0 },
+            deviations_mv: Vec::new(),
             recurrent: Vec::new(),
             stride: MAX_STRIDE / 100.0,
             last_error_hz: 0.0,
@@ -187,6 +196,8 @@ impl Cell {
             cell.external += Input { mean_mv, variance_mv2: 2.0 * variance_pa2 * mv_per_pa.powi(2) }
                 * share(&current.neurons);
         }
+        let mv_per_hz = |weight| cell.input(&Value::Constant(weight)).mean_mv;
+        cell.deviations_mv = spread::deviations_mv(iaf, size as u32, horizon, mv_per_hz);
         cell
     }
 
@@ -201,10 +212,15 @@ impl Cell {
         sum * (self.tau_m_ms / 1000.0 / f64::from(WEIGHT_QUANTILES))
     }
 
-    /// Siegert's formula. A trace of noise makes it hold for constant input too.
     fn rate_hz(&self, rates_hz: &[f64], siegert: &SiegertIntegral) -> f64 {
         let mut input = self.external;
         self.recurrent.iter().for_each(|&(source, per_hz)| input += per_hz * rates_hz[source]);
+        let rate_hz = |mv: &f64| self.rate_hz_with(Input { mean_mv: input.mean_mv + mv, ..input }, siegert);
+        self.deviations_mv.iter().map(rate_hz).sum::<f64>() / self.deviations_mv.len() as f64
+    }
+
+    /// Siegert's formula. A trace of noise makes it hold for constant input too.
+    fn rate_hz_with(&self, input: Input, siegert: &SiegertIntegral) -> f64 {
         let sigma_mv = input.variance_mv2.sqrt().max(1e-3);
         let [low, high] =
             [self.reset_mv, self.threshold_mv].map(|mv| (mv - input.mean_mv) / sigma_mv + self.shift);
