@@ -37,6 +37,16 @@ would ever fall short. The expectation now counts allowed pairs.
 targets are scattered, a tile would lie on many, so tiles are narrower by the share of neurons that are targets. The
 cost model counts the tiles that a block really covers, and so stores such synapses sooner.
 
+With 200 million synapses between 40,000 sources and 40,000 targets, a biological second took one thread of a busy machine:
+
+| seconds, three runs | drawn | stored |
+|---|---|---|
+| whole populations | 4.0 to 4.3 | 5.1 to 5.2 |
+| slices of 80,000 that begin at neuron 1,234 | 5.2 to 5.4 | 5.6 to 5.8 |
+| a random half of 80,000 | 7.0 to 8.0 | 5.9 to 6.1 |
+
+The parts have twice the neurons to step, which explains about 0.5 s. The example models kept their digests and their times.
+
 **Order.** A view is ascending, as in NEST and PyNN, and a union counts in the model's order. That keeps a rank's
 targets one range of positions. Rules that count neurons refuse another order, where sorting would silently change them.
 

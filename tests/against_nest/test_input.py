@@ -81,7 +81,24 @@ def test_values_by_neuron(tmp_path: Path, kind: str) -> None:
     assert_identical(in_ranvier(tmp_path, model, 100), in_nest(script, 100, 1.0))
 
 
-@pytest.mark.parametrize("kind", MODELS)
+def test_values_by_neuron_in_equations(tmp_path: Path) -> None:
+    ranges = {
+        "I_e": (700, 1000),
+        "b": (20, 100),
+        "tau_w": (50, 200),
+        "Delta_T": (1, 3),
+        "V_reset": (-65, -55),
+    }
+    random = np.random.default_rng(1)
+    params = {key: random.uniform(*ends, 150).tolist() for key, ends in ranges.items()}
+    initial = {"w": random.uniform(0, 100, 150).tolist()}
+    ours = in_ranvier(tmp_path, cells(150, "aeif_cond_exp", params=params, initial=initial), 200)
+    theirs = in_nest(f'cells = nest.Create("aeif_cond_exp", 150, {params | initial})', 200)
+    assert theirs[0].shape[1] > 500
+    np.testing.assert_array_equal(ours[0], theirs[0])
+
+
+@pytest.mark.parametrize("kind", [*MODELS, "iaf_cond_exp"])
 def test_sine_and_sampled_currents_into_parts(tmp_path: Path, kind: str) -> None:
     """What a device of NEST sends at some time acts one delay later, which is one step here."""
     samples = np.random.default_rng(2).uniform(-200, 900, 150).tolist()

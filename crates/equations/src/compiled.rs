@@ -95,6 +95,11 @@ impl Definition {
 }
 
 impl Compiled {
+    /// Whether its steps draw random numbers.
+    pub fn has_noise(&self) -> bool {
+        self.step.0.slots.iter().any(|slot| matches!(slot, Slot::Uniform(_)))
+    }
+
     /// Whether a current from outside the network has any effect on it.
     pub fn takes_current(&self) -> bool {
         self.step.0.register_of(Slot::Current).is_some()

@@ -325,6 +325,13 @@ impl Iaf {
         if decay_alike || matches!(self.shape, PscShape::Delta { .. }) { 1 } else { 2 }
     }
 
+    /// Whether all neurons have the same parameters.
+    pub fn are_alike(&self) -> bool {
+        let mut all_constant = true;
+        self.params.map(|value| all_constant &= value.as_constant().is_some());
+        all_constant
+    }
+
     /// Where weights with these extremes go. As in NEST, the sign of each weight decides.
     pub fn receptor_for(&self, extremes: (f64, f64)) -> Receptor {
         if self.receptors() == 1 { Receptor::Index(0) } else { Receptor::by_sign(extremes) }
@@ -335,6 +342,26 @@ impl Dynamics {
     /// Whether they fire by themselves, whatever the network does.
     pub fn is_source(&self) -> bool {
         !matches!(self, Self::Iaf(_) | Self::Equations(_))
+    }
+
+    /// Their input from outside the network.
+    pub fn stimulus(&self) -> (&[Drive], &[Current]) {
+        match self {
+            Self::Iaf(iaf) => (&iaf.drives, &iaf.currents),
+            Self::Equations(model) => (&model.drives, &model.currents),
+            _ => (&[], &[]),
+        }
+    }
+
+    /// Whether they draw random numbers as time passes, and so differ from trial to trial.
+    pub fn has_noise(&self) -> bool {
+        let (drives, currents) = self.stimulus();
+        let has_own = match self {
+            Self::Iaf(_) | Self::SpikeSource(_) => false,
+            Self::Equations(model) => model.compiled.has_noise(),
+            Self::PoissonSource(_) | Self::RenewalSource(_) => true,
+        };
+        has_own || !drives.is_empty() || currents.iter().any(|current| current.noise.is_some())
     }
 
     /// The name and the unit of each quantity that can be recorded.

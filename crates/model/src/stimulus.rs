@@ -128,14 +128,6 @@ impl Waveform {
             }
         }
     }
-
-    /// The values that it is made of.
-    pub fn values(&self) -> Vec<&NeuronValue> {
-        match self {
-            Self::Steady(value) => vec![value],
-            Self::Sine(sine) => vec![&sine.offset, &sine.amplitude, &sine.frequency_hz, &sine.phase_degrees],
-        }
-    }
 }
 
 impl Drive {

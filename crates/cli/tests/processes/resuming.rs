@@ -60,6 +60,19 @@ fn trials_branch_from_one_warm_up() {
 }
 
 #[test]
+fn a_trial_of_a_model_without_noise_gets_a_warning() {
+    let lab = Lab::with_model(r#"{"populations": [{"name": "A", "size": 1, "model": "iaf_cond_exp"}]}"#);
+    let warns = |store: &str, options: &str| {
+        let output =
+            lab.command(&format!("run model --duration 1 --out {store} {options}")).output().unwrap();
+        assert!(output.status.success());
+        String::from_utf8(output.stderr).unwrap().contains("all its trials are the same")
+    };
+    assert!(warns("a", "--trial 1") && !warns("b", ""));
+    assert!(!warns("c", "--trial 1 --set populations.A.model=gif_psc_exp"));
+}
+
+#[test]
 fn another_trial_is_another_run() {
     let lab = Lab::new();
     let _first = lab.start_run("store", "--trial 4");

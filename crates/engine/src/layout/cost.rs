@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ranvier_model::{Dynamics, Network, NeuronId, Population};
+use ranvier_model::{Dynamics, Network, NeuronId, Population, Span, View, Waveform};
 
 use crate::Config;
 use crate::delivery::{DelayFormat, Format, InputSpec};
@@ -11,6 +11,17 @@ use crate::wiring::{TargetRule, Tiling};
 
 /// One neuron for one step.
 const NEURON_NS: f64 = 1.3;
+/// What it takes more with parameters of its own, which are not stepped in vectors, and as a source with a memory.
+const OWN_PARAMETERS_NS: f64 = 1.9;
+const RENEWAL_NS: f64 = 1.2;
+/// For one neuron and step: the count of a drive whose rate is not uniform, and more for each event in it.
+const VARYING_DRIVE_NS: f64 = 1.3;
+const DRIVE_EVENT_NS: f64 = 1.2;
+/// Likewise noise, adding up a current that changes in every step, and a sine or an exponential of its own.
+const NOISE_NS: f64 = 1.2;
+const CHANGING_CURRENT_NS: f64 = 0.5;
+const SINE_NS: f64 = 4.0;
+const EXPONENTIAL_NS: f64 = 8.0;
 /// One interpreted addition for one neuron, and how often the adaptive solver usually tries a substep in a step.
 const INSTRUCTION_NS: f64 = 0.09;
 const SUBSTEPS: f64 = 1.5;
@@ -63,7 +74,8 @@ impl LinearCost {
         };
         let (large_ns, small_ns) = (block_ns(large), block_ns(large.div_ceil(4)));
         let fixed_ns = (small_ns - (large_ns - small_ns) / 3.0).max(0.0);
-        Self { fixed_ns, neuron_ns: neuron_ns(population) + (large_ns - fixed_ns) / large as f64 }
+        let own_ns = neuron_ns(population) + varying_input_ns(population, network.dt_ms);
+        Self { fixed_ns, neuron_ns: own_ns + (large_ns - fixed_ns) / large as f64 }
     }
 
     /// The same for a range that may be several of the largest blocks, each of which pays the fixed cost again.
@@ -73,10 +85,41 @@ impl LinearCost {
 }
 
 fn neuron_ns(population: &Population) -> f64 {
-    let Dynamics::Equations(model) = &population.dynamics else { return NEURON_NS };
-    let step = &model.compiled.step;
-    let substep = step.substep().map_or(0.0, |(program, _)| program.cost());
-    NEURON_NS + INSTRUCTION_NS * (step.begin().cost() + SUBSTEPS * substep + step.end().cost())
+    match &population.dynamics {
+        Dynamics::Equations(model) => {
+            let step = &model.compiled.step;
+            let substep = step.substep().map_or(0.0, |(program, _)| program.cost());
+            NEURON_NS + INSTRUCTION_NS * (step.begin().cost() + SUBSTEPS * substep + step.end().cost())
+        }
+        Dynamics::Iaf(iaf) if !iaf.are_alike() => NEURON_NS + OWN_PARAMETERS_NS,
+        Dynamics::RenewalSource(_) => NEURON_NS + RENEWAL_NS,
+        _ => NEURON_NS,
+    }
+}
+
+/// For the average neuron, the input that differs by neuron or by step. Each counts as it is when it first comes on.
+fn varying_input_ns(population: &Population, dt_ms: f64) -> f64 {
+    let (drives, currents) = population.dynamics.stimulus();
+    let share = |view: &Option<View>| {
+        view.as_ref().map_or(1.0, |it| it.span().len() as f64 / population.neurons.len() as f64)
+    };
+    // `if_own_ns` is paid where the neurons' sines have different values, and the sine itself where they differ in phase.
+    let sine_ns = |spans: &[Span], always_ns: f64, if_own_ns: f64| {
+        let Some(Span { waveform: Waveform::Sine(sine), .. }) = spans.first() else { return 0.0 };
+        let [level, phase] = [[&sine.offset, &sine.amplitude], [&sine.frequency_hz, &sine.phase_degrees]]
+            .map(|values| values.iter().any(|value| value.as_constant().is_none()));
+        always_ns + if_own_ns * f64::from(level || phase) + SINE_NS * f64::from(phase)
+    };
+    let drives = drives.iter().filter(|drive| !drive.is_uniform()).map(|drive| {
+        let events = drive.rate_hz.first().map_or(0.0, |span| span.waveform.extremes().1 * dt_ms / 1000.0);
+        share(&drive.neurons)
+            * (VARYING_DRIVE_NS + DRIVE_EVENT_NS * events + sine_ns(&drive.rate_hz, 0.0, EXPONENTIAL_NS))
+    });
+    let currents = currents.iter().map(|current| {
+        let noise_ns = if current.noise.is_some() { NOISE_NS } else { 0.0 };
+        share(&current.neurons) * (noise_ns + sine_ns(&current.amplitude_pa, CHANGING_CURRENT_NS, 0.0))
+    });
+    drives.chain(currents).sum()
 }
 
 /// The time that `spec` takes in a step on a block of so many `neurons`, if its edges waste nothing.

@@ -42,7 +42,7 @@ impl IafNeurons {
                 iaf.params.map(|value| keys.next().map_or(0.0, |key| values::draw(value, key, neuron)));
             Propagators::new(network, &params)
         };
-        let distinct = if Self::are_alike(iaf) { 1 } else { neurons.len() };
+        let distinct = if iaf.are_alike() { 1 } else { neurons.len() };
         Self {
             level,
             key,
@@ -64,13 +64,7 @@ impl IafNeurons {
 
     /// The memory for one neuron's own parameters.
     pub fn parameter_bytes(iaf: &Iaf) -> usize {
-        if Self::are_alike(iaf) { 0 } else { size_of::<Propagators>() }
-    }
-
-    fn are_alike(iaf: &Iaf) -> bool {
-        let mut all_constant = true;
-        iaf.params.map(|value| all_constant &= value.as_constant().is_some());
-        all_constant
+        if iaf.are_alike() { 0 } else { size_of::<Propagators>() }
     }
 
     /// `current_pa` gives the injected current of the neuron at a place in the strip.

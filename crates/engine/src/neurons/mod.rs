@@ -170,11 +170,12 @@ impl Neurons {
             false => block.len() * Signal::bytes_each(rate_hz),
         };
         match &population.dynamics {
-            Dynamics::Iaf(iaf) => VaryingInput::bytes(dt_ms, &iaf.drives, &iaf.currents, &block),
-            Dynamics::Equations(model) => VaryingInput::bytes(dt_ms, &model.drives, &model.currents, &block),
             Dynamics::PoissonSource(rate_hz) => of_source(rate_hz),
             Dynamics::RenewalSource(process) => of_source(&process.rate_hz),
-            Dynamics::SpikeSource(_) => 0,
+            other => {
+                let (drives, currents) = other.stimulus();
+                VaryingInput::bytes(dt_ms, drives, currents, &block)
+            }
         }
     }
 
