@@ -248,6 +248,8 @@ class Model:
 
     def stimulate(self, target: Neurons, stimulus: Poisson | Current) -> None:
         """Give a population, a part or a union one more drive or current, whose arrays are for it."""
+        if not isinstance(stimulus, Poisson | Current):
+            raise ModelError(f"a {type(stimulus).__name__} is no stimulus; give one Current or one Poisson")
         if stimulus.neurons is not None:
             raise ModelError(
                 "the neurons are chosen twice; leave out `neurons`, and index the target instead"
@@ -377,6 +379,8 @@ def _with_warnings(tree: Tree) -> Tree:
 
 
 def _record(spikes: bool | Indices, traced: Tree | None = None, interval: float | None = None) -> Tree | None:
+    if isinstance(spikes, int) and spikes not in (0, 1):
+        raise ModelError(f"record_spikes={spikes} is no part; for the first neurons, give slice({spikes})")
     kept = (False if not spikes else None) if np.isscalar(spikes) else {"neurons": indices_tree(spikes)}
     traces = {name: given(neurons=indices_tree(it), interval=interval) for name, it in (traced or {}).items()}
     return {**given(spikes=kept), **traces} or None
@@ -384,6 +388,10 @@ def _record(spikes: bool | Indices, traced: Tree | None = None, interval: float 
 
 def _stand_in(entry: Tree) -> Tree:
     """All of a population that a projection's checks look at. Parameters can add receptors."""
-    kept: Tree = {key: entry[key] for key in ("name", "size", "model", "params") if key in entry}
-    is_source = entry["model"] in ("poisson_source", "spike_source")
-    return {**kept, "model": "poisson_source", "params": {"rate": 0}} if is_source else kept
+    kept: Tree = {key: entry[key] for key in ("name", "size", "model")}
+    # The parameters of these add none, and may be long arrays.
+    if entry["model"] in ("poisson_source", "gamma_source", "refractory_source", "spike_source"):
+        return {**kept, "model": "poisson_source", "params": {"rate": 0}}
+    if entry["model"] in ("iaf_psc_exp", "iaf_psc_alpha", "iaf_psc_delta"):
+        return kept
+    return {**kept, **given(params=entry.get("params"))}

@@ -93,6 +93,7 @@ def test_parts_are_recorded_and_read(tmp_path: Path) -> None:
     with pytest.raises(rv.UsageError, match="only whole windows"):
         partly.rates("E", stop=45)
     assert rv.plot.raster(partly, "E").get_ylim() == (15, 0)
+    rv.plot.rates(whole, exc[:5])
 
 
 MISTAKES: list[tuple[Callable[[rv.Model, rv.Population, rv.Population], object], str]] = [
@@ -109,6 +110,8 @@ MISTAKES: list[tuple[Callable[[rv.Model, rv.Population, rv.Population], object],
     (lambda m, exc, inh: m.connect(exc[:3], inh[:4], rv.OneToOne(), weight=1, delay=1), "3 neurons to 4"),
     (lambda m, exc, inh: m.stimulate(exc[:2] + inh[:2], rv.Current([1, 2, 3])), "3 numbers for 4 neurons"),
     (lambda m, exc, inh: m.stimulate(exc[:2], rv.Current(1, neurons=[0])), "twice"),
+    (lambda m, exc, inh: m.stimulate(exc, rv.Sine(1, 1)), "one Current"),  # type: ignore[arg-type]
+    (lambda m, exc, inh: m.add_population("X", 9, record_spikes=3), r"slice\(3\)"),
     (lambda m, exc, inh: m.stimulate(exc + inh, rv.Poisson([1] * 99 + [-1], 1)), "0 or more"),
 ]
 

@@ -209,7 +209,7 @@ def _whole_windows(run: Run, start: float | None, stop: float | None) -> tuple[f
 
 
 def _bin_ms(run: Run, chosen: list[Population], start: float | None, stop: float | None) -> float | None:
-    coarse = run.rates(chosen, *_whole_windows(run, start, stop))
+    coarse = run.rates([it.name for it in chosen], *_whole_windows(run, start, stop))
     spikes = np.array([it.size for it in chosen]) @ coarse.hz @ np.diff(coarse.edges) / 1e3
     if spikes > MOST_SPIKES_TO_BIN or set(coarse.names) - (set(run.recorded) - set(run._recorded_parts)):
         return None

@@ -88,7 +88,8 @@ impl Neurons {
             let spans = Arc::<[Span]>::from(rate_hz);
             let neurons = blocks.iter().map(|ids| {
                 let members = Members::all(&local(ids));
-                let signal = Signal::new(Arc::clone(&spans), members.clone(), firing_keys.fixed, dt_ms);
+                let signal =
+                    Signal::new(level, Arc::clone(&spans), members.clone(), firing_keys.fixed, dt_ms);
                 Self::new(level, population, ids, source(&members, SourceRates::new(signal, dt_ms)), None)
             });
             neurons.collect()

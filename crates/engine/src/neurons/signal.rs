@@ -4,6 +4,7 @@ use std::f64::consts::TAU;
 use std::ops::Range;
 use std::sync::Arc;
 
+use fearless_simd::{Level, dispatch};
 use ranvier_model::{NeuronValue, Span, Step, Waveform};
 
 use super::values::{Members, Values};
@@ -11,6 +12,7 @@ use crate::random::{Key, Purpose};
 
 /// It holds only numbers that follow from the step: no state.
 pub struct Signal {
+    level: Level,
     spans: Arc<[Span]>,
     pub members: Members,
     /// Values that are drawn have the same key in all spans, so a neuron that has a high one keeps it.
@@ -32,8 +34,8 @@ struct Sine {
 
 impl Signal {
     /// `key` is the fixed key of the drive, the current or the source.
-    pub fn new(spans: Arc<[Span]>, members: Members, key: Key, dt_ms: f64) -> Self {
-        Self { spans, members, key, dt_ms, steps: 0..0, sine: None, values: None }
+    pub fn new(level: Level, spans: Arc<[Span]>, members: Members, key: Key, dt_ms: f64) -> Self {
+        Self { level, spans, members, key, dt_ms, steps: 0..0, sine: None, values: None }
     }
 
     /// The memory that one neuron takes at most.
@@ -53,7 +55,7 @@ impl Signal {
             self.enter_span(step);
         }
         if let Some(sine) = &self.sine {
-            self.values = Some(sine.at(step));
+            self.values = Some(dispatch!(self.level, _simd => sine.at(step)));
         }
         is_new_span || self.sine.is_some()
     }
@@ -87,9 +89,13 @@ impl Signal {
 }
 
 impl Sine {
+    #[inline(always)]
     fn at(&self, step: Step) -> Values {
-        let sine = |turns_a_step: f64, first: f64| sin_of_turns(f64::from(step - 1) * turns_a_step + first);
-        let sines = self.turns_a_step.combine(&self.first_turns, sine);
+        let steps_done = f64::from(step - 1);
+        let mut sines = self.turns_a_step.combine(&self.first_turns, |each, first| steps_done * each + first);
+        for turns in sines.as_mut_slice() {
+            *turns = sin_of_turns(*turns);
+        }
         sines.combine(&self.amplitude, |sine, amplitude| sine * amplitude).combine(&self.offset, |a, b| a + b)
     }
 }

@@ -72,6 +72,14 @@ impl Values {
         }
     }
 
+    #[inline(always)]
+    pub fn as_mut_slice(&mut self) -> &mut [f64] {
+        match self {
+            Self::Shared(shared) => std::slice::from_mut(shared),
+            Self::Each(each) => each,
+        }
+    }
+
     pub fn map(&self, f: impl Fn(f64) -> f64) -> Self {
         match self {
             Self::Shared(shared) => Self::Shared(f(*shared)),

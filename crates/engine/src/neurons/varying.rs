@@ -68,7 +68,7 @@ impl VaryingInput {
             for_members(&drive.neurons, &|input, members| {
                 input.drives.push(VaryingDrive {
                     weights: members.draw(&drive.weight, keys.fixed.child(Purpose::Parameter, 0)),
-                    rate_hz: Signal::new(Arc::clone(&spans), members, keys.fixed, dt_ms),
+                    rate_hz: Signal::new(level, Arc::clone(&spans), members, keys.fixed, dt_ms),
                     counts: None,
                     dt_ms,
                     key: keys.noise,
@@ -81,7 +81,7 @@ impl VaryingInput {
             if !current.is_uniform() {
                 let spans = Arc::<[Span]>::from(&current.amplitude_pa[..]);
                 for_members(&current.neurons, &|input, members| {
-                    input.amplitudes.push(Signal::new(Arc::clone(&spans), members, keys.fixed, dt_ms));
+                    input.amplitudes.push(Signal::new(level, Arc::clone(&spans), members, keys.fixed, dt_ms));
                 });
             }
             let Some(noise) = &current.noise else { continue };

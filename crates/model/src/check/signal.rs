@@ -71,6 +71,10 @@ fn waveform(node: Node, size: u32, check: Check) -> Result<Waveform> {
         let value = value(node)?;
         check(node, &Waveform::Steady(NeuronValue::Common(value))).map(|()| value)
     };
+    if schema::NOISES.iter().any(|kind| node.get(kind).is_some()) {
+        return node
+            .refuse("noise is no rate or amplitude", "give it as a current's \"noise\" (noise= in Python)");
+    }
     if node.json.is_array() {
         return each_neuron(node, size, steady).map(Waveform::Steady);
     }
