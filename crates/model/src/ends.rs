@@ -43,6 +43,15 @@ pub struct End {
     pub spread: u32,
 }
 
+impl Ends {
+    /// How many synapses `one_to_one` makes from this population's sources onto the targets at these `positions`.
+    pub fn one_to_one_synapses(&self, positions: &Range<u32>) -> u32 {
+        let start = self.sources.before.max(positions.start);
+        let both = start..self.sources.own().end.min(positions.end).max(start);
+        both.len() as u32 - self.overlap.count_in_place(&both)
+    }
+}
+
 impl End {
     /// All neurons of a population of this size.
     pub fn whole(size: u32) -> Self {
@@ -137,7 +146,7 @@ impl Overlap {
     }
 
     /// How many of them have the same position at both ends, and that among `positions`.
-    pub(crate) fn count_in_place(&self, positions: &Range<u32>) -> u32 {
+    fn count_in_place(&self, positions: &Range<u32>) -> u32 {
         let in_place = self.0.iter().filter(|run| run.firsts[SOURCE] == run.firsts[TARGET]);
         let within = |edge: u32| edge.clamp(positions.start, positions.end);
         in_place.map(|run| within(run.firsts[SOURCE] + run.len) - within(run.firsts[SOURCE])).sum()

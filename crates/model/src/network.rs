@@ -275,13 +275,11 @@ impl Network {
     /// A projection's number of synapses. That is exact but for the Bernoulli rule, and for how those between
     /// unions fall to each pair of populations.
     pub fn expected_synapses(&self, projection: &Projection) -> f64 {
-        let Ends { sources, targets, overlap } = self.ends(projection);
+        let ends = self.ends(projection);
         if projection.rule == Rule::OneToOne {
-            let start = sources.before.max(targets.before);
-            let both = start..sources.own().end.min(targets.own().end).max(start);
-            return both.len() as f64 - f64::from(overlap.count_in_place(&both));
+            return ends.one_to_one_synapses(&ends.targets.own()).into();
         }
-        self.synapses_of_rule(projection) * sources.own_share() * targets.own_share()
+        self.synapses_of_rule(projection) * ends.sources.own_share() * ends.targets.own_share()
     }
 
     /// The synapses that a projection's rule is expected to draw, for all pairs of populations together.

@@ -360,13 +360,13 @@ impl InputsBuilder<'_> {
 }
 
 /// A block's part in the network's count of synapses. A tile may lie on several blocks, and serve several
-/// populations of sources. All of it is counted where its first target is, for the first source that it can have.
+/// populations of sources. All of it is counted where its first target is, for the first of those populations.
 fn count_synapses(ends: &Ends, block: &BlockTiles) -> u64 {
-    let is_counted = |tile: &&Tile| {
-        let first_source =
-            if tile.tiling().rule.targets == TargetRule::Diagonal { tile.targets.start } else { 0 };
-        block.targets.contains(&tile.targets.start) && ends.sources.own().contains(&first_source)
-    };
+    // That pair of populations may have no synapses under `one_to_one`, and is then never built.
+    if block.tiles()[0].tiling().rule.targets == TargetRule::Diagonal {
+        return ends.one_to_one_synapses(&block.targets).into();
+    }
+    let is_counted = |tile: &&Tile| ends.sources.before == 0 && block.targets.contains(&tile.targets.start);
     block.tiles().iter().filter(is_counted).map(|tile| tile.synapses).sum()
 }
 

@@ -128,6 +128,13 @@ fn a_huge_total_from_one_neuron_avoids_only_that_neuron() {
 }
 
 #[test]
+fn one_to_one_is_counted_where_its_first_pairs_are_all_autapses() {
+    let keys = json!({"rule": "one_to_one", "allow_autapses": false});
+    let network = joined(4, &[0, 1, 2, 3].into(), &[0, 1, 2, 4].into(), keys);
+    assert_eq!((synapses(&network, 1).len(), run_alone(&network, 1, 1).synapses), (1, 1));
+}
+
+#[test]
 fn a_list_counts_within_its_ends() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("list.parquet");
