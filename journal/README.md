@@ -41,6 +41,9 @@ One entry for each decision: the problem, what was tried, the numbers, and the w
 - [Planning for machines, not only for ranks](planning-for-machines.md)
 - [Tracing real rounds, and a thread that moves the spikes](progress-thread.md)
 - [A balancer that stays put](a-balancer-that-stays.md)
+- [A machine that shares its cores, and spells of slowness](shared-cores.md)
+- [A thousand ranks that take turns on the cores](ranks-that-take-turns.md)
+- [What ranks cost beside threads, and the forecast of both](ranks-beside-threads.md)
 - [A hub copies bytes, and does not merge spikes](forwarding-bytes.md)
 - [The rank's loop, and how far it runs ahead](rank-loop.md)
 - [What a dry run measures](dry-run-memory.md)

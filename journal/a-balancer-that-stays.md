@@ -16,6 +16,8 @@ and came out at 10 µs or 5 ms on the same network. Three earlier remedies had t
 | the latency | pings that travel in line with the spikes | it is off by 2 in two windows |
 | a poor link | the same pings: four times the usual round trip | in two windows, or in one if it makes the run three times slower |
 
+The rule for speeds has since changed: see `shared-cores.md`.
+
 A believed value moves only as far as the most cautious of those windows says. A new plan must then save 12% in each of them, and repay its rebuild.
 On a single machine only the rates are left, so its noise cannot cause a new plan at all.
 

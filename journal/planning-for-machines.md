@@ -64,7 +64,7 @@ tiles for about 1,000 neurons. Single runs of 500 ms, which are too short for st
 | 55.3 | 58.9 | 55.2 | 60.3 | 57.5 |
 
 Shared memory does not help, since a sleeping rank is still woken through its socket. On half the model and cores, a group for each area took 26.5 s against 28 to 32, but sent a third more messages.
-What is left to try is waking with a futex, and letting the spikes from other areas ride in the frames that go down the tree anyway.
+`ranks-that-take-turns.md` goes on from here.
 
 ## Machines that cannot help stand by
 Before, a machine without neurons still saved an empty share of every window, and its loss stalled the run like any other. We saw three ways:

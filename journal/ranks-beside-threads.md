@@ -1,0 +1,29 @@
+# What ranks cost beside threads, and the forecast of both
+
+**The problem.** 32 ranks took 1.31 times as long as 32 threads with a moving hot spot, and 1.41 to 1.51 times on the microcircuit. `plan` foretold as little as 0.41 of the time of small models.
+
+## The slowest core sets the pace
+The same rank's share took 135 ms in one window and 205 in the next, and each core flipped by itself, presumably as other guests used its twin. Threads take over each other's blocks. Ranks wait.
+On 14 cores a rank of the microcircuit computed for 63% of the time, waited for 28% and exchanged for 10%. Only the last is the exchange's to win.
+
+| microcircuit on 14 cores of a Xeon, medians of nine | exchanging | in all |
+|---|---|---|
+| before | 0.049 | 0.499 |
+| look at all rings before reading any, so that the misses overlap (`3f0dbcb`) | 0.046 | 0.535 |
+| pause for longer in a spin (`7824cff`) | 0.045 | 0.490 |
+
+The totals are noise. Preparing four steps ahead and not two gave 0.436 against 0.427, and an interleaved placement 0.90 against 0.57, so neither was kept.
+On 32 cores of an EPYC, TCP now takes 1.38 times as long as threads and MPI 1.33. The old code took 1.48 for both in the one calm series of its three.
+
+## The hot spot
+The log showed a new plan after two windows, before anything had moved. Mean-field theory averaged the currents over 2 s, which gave rates that the network never had.
+It now takes those of the first 200 ms (`abae59e`). On the EPYC that, with the changes above, took the run from 15.4 s (13.9 to 21.1) to 13.4 (13.0 to 13.7), and threads take 9.95. **The ratio of 1.35 misses.**
+A steady run has 1.22. The rest is the two windows after the move, at 2.4 times the usual, and a rebuild. Acting after one window would also act on every burst.
+
+## The forecast (`208766e`)
+On one thread, small models were not foretold too low. On 32, each lacked about 5 µs a step, and ranks lacked a quarter more than threads did. So the forecast gained a price for each other
+thread in a step and in a round, one for the slowest of a machine's cores, and one for cold caches. A received spike costs 30 ns and not 10, as the ranks' own times showed.
+The worst case, `bursts`, was mostly something else: it fires at 21 Hz, and the theory gives 7.
+
+On the Xeon's times, to which these prices were fitted, the ratios are 0.66 to 1.17. On 14 of its cores in a quiet minute they were 0.76 to 1.88, and on an EPYC 0.50 to 0.98.
+The error that remains is the speed of the machine, which differs by more than the aim allows. Timing a small piece of work in `plan` would be the next thing to try.
