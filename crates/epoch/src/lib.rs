@@ -28,6 +28,7 @@ mod rate_limit;
 mod settings;
 mod status;
 mod timing;
+mod window;
 
 pub use address::NetworkStack;
 pub use epoch::{Epoch, EpochMetadata, Member};
@@ -38,3 +39,4 @@ pub use outcome::*;
 pub use settings::*;
 pub use status::{MachineState, State, Status, status};
 pub use timing::Timing;
+pub use window::WindowGrowth;

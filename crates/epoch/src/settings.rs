@@ -9,8 +9,8 @@ use ranvier_model::{Model, Network, Step};
 use ranvier_store::{LOG_CHECKPOINT_INTERVAL, Store};
 use serde::{Deserialize, Serialize};
 
-use crate::NetworkStack;
 use crate::intervals::SHORTEST_POLL;
+use crate::{NetworkStack, WindowGrowth};
 
 /// How long a machine may be silent before the run goes on without it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,6 +74,8 @@ pub struct Settings {
     pub until: Step,
     /// Steps between commits. The leader's value holds.
     pub window: Step,
+    /// How a plan for many machines may lengthen that.
+    pub window_growth: WindowGrowth,
     /// How many machines to wait for at the start. With 1 and no `spare`, this machine neither joins nor admits others.
     pub machines: usize,
     /// The run waits rather than go on with fewer.
@@ -104,6 +106,7 @@ impl Settings {
         Self {
             until,
             window,
+            window_growth: WindowGrowth::NONE,
             machines: 1,
             min_machines: 1,
             spare: false,

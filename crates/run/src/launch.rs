@@ -23,7 +23,7 @@ use crate::local_ranks::RankProcesses;
 use crate::node::{Node, missing_nodes_error};
 use crate::resources::{Layout, Resources};
 use crate::trace::TraceFile;
-use crate::windows::window_steps;
+use crate::windows::{window_growth, window_steps};
 use crate::{Error, address, host};
 
 /// Leaves room to add any delay or lookahead to a step.
@@ -96,7 +96,8 @@ impl Launch {
             // No node of an MPI job can be replaced, so nothing is gained by giving one up early.
             settings.timeouts = Timeouts::all(settings.timeouts.store);
         }
-        let resources = Resources::new(&network, &self.layout, settings.window.min(settings.until))?;
+        let longest_window = settings.window.saturating_mul(settings.window_growth.most_times);
+        let resources = Resources::new(&network, &self.layout, longest_window.min(settings.until))?;
         let store = Store::open(&self.store)?;
         let parent = self
             .parent
@@ -187,6 +188,7 @@ impl Launch {
         Ok(Settings {
             machines,
             min_machines: min_machines.max(1),
+            window_growth: window_growth(network, self.window_ms, self.layout.machines),
             spare: self.cluster.spare,
             timeouts: self.cluster.timeout.map_or(defaults.timeouts, Timeouts::all),
             plan: self.layout.plan,

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ranvier_epoch::WINDOWS_AHEAD;
+use ranvier_epoch::{WINDOWS_AHEAD, WindowGrowth};
 use ranvier_model::{Network, NeuronId, Sample, Spike, Step};
 
 use crate::launch::LAST_STEP;
@@ -16,6 +16,12 @@ const SMALL_NETWORK: f64 = 1e9;
 const SHORTER_WINDOWS_MS: [f64; 8] = [200.0, 100.0, 50.0, 20.0, 10.0, 5.0, 2.0, 1.0];
 /// The share of a machine's memory that the default window lets samples take.
 const SAMPLES_SHARE: f64 = 0.25;
+
+/// What a modest shared store takes from all machines together: three small Ceph servers managed about 100 MB/s.
+const STORE_BYTES_PER_S: f64 = 75e6;
+/// With less state than a store takes in this time, it is latency that counts, and running ahead hides that.
+const SHORTEST_SAVING_S: f64 = 0.5;
+const MOST_WINDOW_GROWTH: u32 = 4;
 
 /// A rank holds a window's states as they were saved, as a message to its machine, and in the socket's buffer.
 const STATE_COPIES_IN_RANK: f64 = 3.0;
@@ -45,6 +51,20 @@ pub fn window_steps(network: &Network, window_ms: Option<f64>, memory_bytes: u64
     };
     let shorter_ms = SHORTER_WINDOWS_MS.into_iter().filter(|&ms| ms < usual_ms);
     [usual_ms].into_iter().chain(shorter_ms).map(on_grid).find(fits).unwrap_or(1)
+}
+
+/// How far a plan for so many machines may lengthen the window. Samples grow with it, so with those it gains nothing.
+pub fn window_growth(network: &Network, window_ms: Option<f64>, machines: u32) -> WindowGrowth {
+    let state_bytes = network.populations.iter().map(|it| it.neurons.len() * ranvier_engine::state_bytes(it));
+    let saving_s = state_bytes.sum::<usize>() as f64 / STORE_BYTES_PER_S;
+    let sample_bytes = sample_bytes_a_step(network, &(0..network.neuron_count()))
+        * f64::from(network.round_to_steps(DEFAULT_WINDOW_MS));
+    let is_mostly_state = 10.0 * sample_bytes < saving_s * STORE_BYTES_PER_S;
+    if window_ms.is_none() && machines > 1 && saving_s >= SHORTEST_SAVING_S && is_mostly_state {
+        WindowGrowth { saving_s, most_times: MOST_WINDOW_GROWTH }
+    } else {
+        WindowGrowth::NONE
+    }
 }
 
 /// The memory that one rank's windows take at most, while its neurons fire at the expected rates.

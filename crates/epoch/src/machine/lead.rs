@@ -11,7 +11,7 @@ use super::{Done, Machine};
 use crate::detector::Liveness;
 use crate::heartbeat::{Heartbeat, Role, Saved};
 use crate::leader::{Decision, Leader, View};
-use crate::{Epoch, EpochMetadata, Error, HintSocket, LocalRanks, Member, Timing};
+use crate::{Epoch, EpochMetadata, Error, HintSocket, LocalRanks, Member, Settings, Timing};
 
 /// What is next offered to the log.
 enum Offer {
@@ -118,11 +118,14 @@ impl<C: LocalRanks, S: HintSocket> Machine<'_, C, S> {
                 .zip(is_working)
                 .for_each(|(member, is_working)| member.stands_by = !is_working);
         }
+        let Settings { window, window_growth, .. } = *self.settings;
         let epoch = Epoch {
             number: self.log_view.latest_epoch + 1,
             start: self.log_view.committed,
             until: members.iter().map(|heartbeat| heartbeat.until).fold(self.settings.until, Ord::min),
-            window: self.settings.window,
+            window: plan
+                .as_ref()
+                .map_or(window, |plan| window_growth.window_for(window, plan, &self.experiment.network)),
             members: records,
             metadata: EpochMetadata {
                 leader,
