@@ -65,6 +65,8 @@ One entry for each decision: the problem, what was tried, the numbers, and the w
 - [A clock that is hours off](clocks-that-disagree.md)
 - [Parts of more than 5 GB on S3](multipart-upload.md)
 - [Control through the store, not a second mesh](control-through-the-store.md)
+- [Hints over direct links, or the store alone?](hints.md)
+- [A window that grows with the plan](window-and-store.md)
 - [Finding an address that other machines can reach](finding-an-address.md)
 - [Timeouts, and whom to blame](timeouts.md)
 - [Telling a lost peer from a busy one](lost-or-busy.md)

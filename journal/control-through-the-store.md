@@ -1,5 +1,7 @@
 # Control through the store, not a second mesh
 
+*[Hints](hints.md) have since been added beside this design, which remains as their fallback.*
+
 **The problem.** Machines have to find each other, say that a window is saved, hear that it is committed, and notice each
 other's silence. The first design had a tree of TCP connections to the leader for this.
 

@@ -7,7 +7,7 @@ use crate::Timeouts;
 /// The least time between two reads, or two writes, of the same thing.
 pub(crate) const SHORTEST_POLL: Duration = Duration::from_millis(20);
 
-/// Those for the store grow with the number of machines, so that the load on it stays level.
+/// Those for the store grow with the number of machines, so that polls and regular heartbeats put a level load on it.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Intervals {
     /// Between two looks for news in the store, where no hint says when to look.
@@ -41,7 +41,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn heartbeats_never_exceed_125_writes_a_second() {
+    fn regular_heartbeats_never_exceed_125_writes_a_second() {
         for machines in [1, 8, 128, 1000] {
             let intervals = Intervals::new(Timeouts::default(), machines);
             assert!(machines as f64 / intervals.poll.as_secs_f64() < 125.1);

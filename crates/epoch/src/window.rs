@@ -18,6 +18,11 @@ impl WindowGrowth {
     /// For a window that the user has chosen.
     pub const NONE: Self = Self { saving_s: 0.0, most_times: 1 };
 
+    /// The window that memory must be set aside for.
+    pub fn longest(&self, usual: Step) -> Step {
+        usual.saturating_mul(self.most_times)
+    }
+
     /// The least multiple of the `usual` window that takes as long to compute under `plan` as to save.
     pub fn window_for(&self, usual: Step, plan: &Plan, network: &Network) -> Step {
         if self.most_times == 1 {

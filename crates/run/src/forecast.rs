@@ -11,7 +11,7 @@ use crate::dry_run::{DryRun, DryRunTask};
 use crate::launch::end_step;
 use crate::resources::{Layout, Need, Resources};
 use crate::summary::mib;
-use crate::windows::window_steps;
+use crate::windows::{window_growth, window_steps};
 use crate::{Error, host};
 
 /// The plan that a run would begin with, if all its machines were like this one.
@@ -20,6 +20,7 @@ pub struct Rehearsal {
     resources: Resources,
     plan: Plan,
     steps: Step,
+    window: Step,
 }
 
 /// What to expect of a run.
@@ -81,14 +82,16 @@ impl Rehearsal {
     ) -> Result<Self, Error> {
         let steps = end_step(&network, duration_ms)?;
         let window = window_steps(&network, window_ms, layout.usable_memory_bytes());
-        let resources = Resources::new(&network, layout, window.min(steps))?;
+        let growth = window_growth(&network, window_ms, layout.machines);
+        let resources = Resources::new(&network, layout, growth.longest(window).min(steps))?;
         let plan = resources.first_plan(&network, layout, round_trip_ms);
-        Ok(Self { network, resources, plan, steps })
+        let window = growth.window_for(window, &plan, &network).min(steps);
+        Ok(Self { network, resources, plan, steps, window })
     }
 
     /// Reckons all ranks.
     pub fn forecast(&self) -> Forecast {
-        let Self { network, resources, plan, steps } = self;
+        let Self { network, resources, plan, steps, window } = self;
         let summary = plan.summary(network);
         let needs = resources.needs(network, plan, *steps);
         let (largest_rank, largest) = (0..).zip(&needs).max_by_key(|(_, need)| need.expected_bytes).unzip();
@@ -115,7 +118,7 @@ impl Rehearsal {
             },
             stored_share,
             always_stored_share: share(|need| need.always_stored_synapses),
-            window_ms: network.time_ms(resources.window_steps),
+            window_ms: network.time_ms(*window),
             memory_per_rank_mib: largest.map_or(0.0, |need| mib(need.expected_bytes)),
             mean_memory_per_rank_mib: needs.iter().map(|need| mib(need.expected_bytes)).sum::<f64>()
                 / needs.len() as f64,
@@ -131,7 +134,7 @@ impl Rehearsal {
 
     /// Builds one rank as a run would, in a process that `command` starts. No other rank is needed for that.
     pub fn dry_run(&self, command: &[OsString], seed: u64, rank: Rank) -> Result<DryRun, Error> {
-        let Self { network, resources, plan, steps } = self;
+        let Self { network, resources, plan, steps, .. } = self;
         if rank >= plan.ranks() {
             return Err(Error::Refused(format!(
                 "--dry-run {rank}: give a rank from 0 to {}",

@@ -96,7 +96,7 @@ impl Launch {
             // No node of an MPI job can be replaced, so nothing is gained by giving one up early.
             settings.timeouts = Timeouts::all(settings.timeouts.store);
         }
-        let longest_window = settings.window.saturating_mul(settings.window_growth.most_times);
+        let longest_window = settings.window_growth.longest(settings.window);
         let resources = Resources::new(&network, &self.layout, longest_window.min(settings.until))?;
         let store = Store::open(&self.store)?;
         let parent = self

@@ -148,7 +148,7 @@ pub struct Cluster {
     /// Stand by, and take the place of a machine that fails
     #[arg(long)]
     pub spare: bool,
-    /// Go on without a machine or a process that has been silent for this long
+    /// Go on without a machine or a process that has been silent for this long [default: 2 and 8]
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     pub timeout: Option<Duration>,
     /// Listen on this network interface [default: that of this machine's name, or else of the default route]

@@ -6,6 +6,9 @@
 
 mod clock;
 mod link;
+mod peer;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -15,12 +18,14 @@ use tokio::time::Instant;
 
 use self::clock::ObserverClock;
 use self::link::Link;
+use self::peer::{Peer, Reading};
 use crate::heartbeat::Heartbeat;
 use crate::intervals::{Intervals, SHORTEST_POLL};
 use crate::{Hint, Process};
 
-/// A timeout doubles at most this often.
-const MOST_DOUBLINGS: u32 = 2;
+/// Timeouts double at most this often. By default both then reach 64 s.
+const MOST_DIRECT_DOUBLINGS: u32 = 5;
+const MOST_STORE_DOUBLINGS: u32 = 3;
 
 /// How a machine's silence compares with its timeout.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,33 +57,6 @@ pub(crate) struct FailureDetector {
     /// Advances only while this machine runs, so its own pause makes nobody seem silent.
     direct_clock: ObserverClock,
     peers: BTreeMap<u64, Peer>,
-}
-
-#[derive(Debug)]
-struct Peer {
-    /// Always from the store, so that nobody can redirect hints by replaying one.
-    hint_address: Option<SocketAddr>,
-    link: Link,
-    reading: Option<Reading>,
-    /// A hint has told of a heartbeat that is newer than the one that was read.
-    has_news: bool,
-    /// The last sign of life of either kind.
-    heard: Option<Instant>,
-    /// How often its timeouts are doubled.
-    doublings: u32,
-    /// Is added to its direct timeout.
-    allowance: Duration,
-}
-
-/// The last read of a peer's heartbeat.
-#[derive(Debug)]
-struct Reading {
-    /// `None` if the machine is gone.
-    heartbeat: Option<Heartbeat>,
-    /// When a read first found this heartbeat, on the store clock.
-    first: Duration,
-    /// When a read last did.
-    last: Duration,
 }
 
 impl FailureDetector {
@@ -132,7 +110,15 @@ impl FailureDetector {
 
     /// The run moves, so the timeouts are long enough as they are.
     pub fn note_commit(&mut self) {
-        self.peers.values_mut().for_each(|peer| peer.doublings = 0);
+        self.peers.values_mut().for_each(|peer| (peer.doublings, peer.has_ended_epoch) = (0, false));
+    }
+
+    /// The leader has given up an epoch, which those who are silent now may be to blame for.
+    pub fn note_failed_epoch(&mut self) {
+        let silent: Vec<_> = self.watched().filter(|&id| self.liveness(id) > Liveness::Alive).collect();
+        silent
+            .into_iter()
+            .for_each(|id| _ = self.peers.entry(id).and_modify(|peer| peer.has_ended_epoch = true));
     }
 
     pub fn forget(&mut self, mut is_forgotten: impl FnMut(u64, Liveness) -> bool) {
@@ -182,13 +168,14 @@ impl FailureDetector {
         });
     }
 
-    /// A machine that outlasts its timeout and then speaks was slow and not dead. If the run cannot commit without
-    /// it, the same timeout would only give it up again, so it gets twice as long.
+    /// A machine whose silence ended an epoch, and that then speaks, was slow and not dead. If the run cannot commit
+    /// without it, the same timeout would only give it up again, so until the next commit it gets twice as long.
     fn update<T: Default>(&mut self, id: u64, change: impl FnOnce(&mut Peer) -> T) -> T {
-        let was_silent = self.liveness(id) == Liveness::Silent;
         let result = self.peers.get_mut(&id).map(change).unwrap_or_default();
-        if was_silent && self.liveness(id) < Liveness::Silent {
-            self.peers.entry(id).and_modify(|peer| peer.doublings += 1);
+        if self.liveness(id) == Liveness::Alive {
+            let returned =
+                |peer: &mut Peer| peer.doublings += u32::from(std::mem::take(&mut peer.has_ended_epoch));
+            self.peers.entry(id).and_modify(returned);
         }
         result
     }
@@ -198,14 +185,15 @@ impl FailureDetector {
     /// A machine that is not watched, like this one, counts as alive.
     pub fn liveness(&self, id: u64) -> Liveness {
         let Some(peer) = self.peers.get(&id) else { return Liveness::Alive };
-        let (timeouts, factor) = (self.intervals.timeouts, 1 << peer.doublings.min(MOST_DOUBLINGS));
-        let in_store = peer.store_silence().div_duration_f64(factor * timeouts.store);
+        let (timeouts, factor) = (self.intervals.timeouts, |most: u32| 1 << peer.doublings.min(most));
+        let in_store = peer.store_silence().div_duration_f64(factor(MOST_STORE_DOUBLINGS) * timeouts.store);
         let share_of_timeout = match peer.link.silence(self.direct_clock.now()) {
             // A store can stall for some machines only. One whose hints still come is given time for that to pass,
             // but not for ever, since it cannot save its windows.
             Some(silence) => {
-                let direct =
-                    silence.saturating_sub(peer.allowance).div_duration_f64(factor * timeouts.direct);
+                let direct = silence
+                    .saturating_sub(peer.allowance)
+                    .div_duration_f64(factor(MOST_DIRECT_DOUBLINGS) * timeouts.direct);
                 direct.max(in_store / 2.0)
             }
             None => in_store,
@@ -293,20 +281,5 @@ impl FailureDetector {
     /// A read of this machine's heartbeat has begun, and will find whatever its hints have told of so far.
     pub fn note_read(&mut self, id: u64) {
         self.peers.entry(id).and_modify(|peer| peer.has_news = false);
-    }
-}
-
-impl Peer {
-    fn new(link: Link) -> Self {
-        let (hint_address, reading, has_news, heard, doublings, allowance) = Default::default();
-        Self { hint_address, link, reading, has_news, heard, doublings, allowance }
-    }
-
-    fn heartbeat(&self) -> Option<&Heartbeat> {
-        self.reading.as_ref()?.heartbeat.as_ref()
-    }
-
-    fn store_silence(&self) -> Duration {
-        self.reading.as_ref().map_or(Duration::ZERO, |reading| reading.last - reading.first)
     }
 }

@@ -1,7 +1,9 @@
 //! Whether an epoch can go on, and if not, whose fault it is.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
+use ranvier_model::Step;
 use ranvier_plan::Rank;
 use tokio::time::Instant;
 
@@ -24,6 +26,8 @@ pub(super) enum Diagnosis {
 pub(super) struct FailureDiagnosis {
     /// Since when some machine has been unable to reach another.
     cut_since: Option<Instant>,
+    /// The end of a window that most members have saved, and the store's time when they had.
+    mostly_saved: Option<(Step, Duration)>,
 }
 
 impl FailureDiagnosis {
@@ -43,10 +47,12 @@ impl FailureDiagnosis {
 
         // A loss explains any broken links, so it comes first.
         let broken = ends(&links(view, epoch, |heartbeat| heartbeat.unreachable.clone()));
-        let mut losses = Vec::new();
+        let (unable_to_save, mut losses) = (self.unable_to_save(view, epoch), Vec::new());
         for member in &members {
-            if let Some(what) = loss(view, member, broken.contains(&member.process.id)) {
-                quarantine.note_failure(member.process.id, view.since_launch(), view.committed);
+            let id = member.process.id;
+            let cannot_save = unable_to_save.contains(&id).then_some("cannot save its windows");
+            if let Some(what) = loss(view, member, broken.contains(&id)).or(cannot_save) {
+                quarantine.note_failure(id, view.since_launch(), view.committed);
                 losses.push(format!("{} {what}", member.process));
             }
         }
@@ -85,6 +91,24 @@ impl FailureDiagnosis {
         let is_near = |id| id == view.me.id() || view.detector.is_link_up(id);
         let culprits = quarantine.note_cuts(&workers, cuts, is_near, view.since_launch(), view.committed);
         Diagnosis::Over(format!("links to {} broke", named(&|id| culprits.contains(&id))))
+    }
+
+    /// The few whose parts have not reached the store long after everyone else's, as over a very poor link, if the
+    /// run can do without them. The balancer cannot help there, since it learns only from commits.
+    fn unable_to_save(&mut self, view: &View, epoch: &Epoch) -> Vec<u64> {
+        let (end, now) = (epoch.window_end(view.committed), view.detector.store_time());
+        let has_saved = |id| view.heartbeat(id).is_some_and(|it| it.saved(epoch.number, end).is_some());
+        let (saved, mut late): (Vec<_>, Vec<_>) =
+            epoch.workers().map(|member| member.process.id).partition(|&id| has_saved(id));
+        if saved.len() < late.len() || epoch.members.len() - late.len() < view.settings.min_machines {
+            return Vec::new();
+        }
+        self.mostly_saved.take_if(|(saved_end, _)| *saved_end != end);
+        let (_, since) = *self.mostly_saved.get_or_insert((end, now));
+        // As long as a machine gets whose hints arrive and whose heartbeats do not.
+        let is_overdue = now - since >= 2 * view.intervals.timeouts.store;
+        late.retain(|&id| is_overdue && view.heartbeat(id).is_some_and(|it| it.store_trouble.is_some()));
+        late
     }
 }
 

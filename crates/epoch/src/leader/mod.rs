@@ -151,8 +151,13 @@ impl Leader {
         if view.me.leaving || epoch.workers().any(|member| staying(member).is_none()) {
             return None;
         }
-        let eligibility =
-            |id| if view.is_member(id) { Eligibility::Eligible } else { self.eligibility(view, id) };
+        let eligibility = |id| {
+            if view.is_member(id) {
+                Eligibility::Eligible
+            } else {
+                self.eligibility(view, id, Some(view.committed))
+            }
+        };
         let mut selection = MemberSelection::of(view, self.since, eligibility);
         let is_settled = !selection.undecided.iter().any(|heartbeat| view.is_member(heartbeat.id()));
         let joining: Vec<_> =
@@ -181,7 +186,7 @@ impl Leader {
             return Decision::Wait(None);
         };
         let Settings { machines, min_machines, .. } = *view.settings;
-        let mut selection = MemberSelection::of(view, self.since, |id| self.eligibility(view, id));
+        let mut selection = MemberSelection::of(view, self.since, |id| self.eligibility(view, id, None));
         let present = selection.chosen.len();
 
         let before = view.epoch.map_or(0, |epoch| epoch.ids().count());
@@ -217,11 +222,11 @@ impl Leader {
         }
     }
 
-    fn eligibility(&self, view: &View, id: u64) -> Eligibility {
+    fn eligibility(&self, view: &View, id: u64, just_committed: Option<Step>) -> Eligibility {
         match view.me.role {
             Role::Standalone => Eligibility::Eligible,
             _ => {
-                self.quarantine.eligibility(id, view.since_launch(), view.committed, view.intervals.timeouts)
+                self.quarantine.eligibility(id, view.since_launch(), just_committed, view.intervals.timeouts)
             }
         }
     }

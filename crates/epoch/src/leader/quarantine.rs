@@ -123,13 +123,19 @@ impl Quarantine {
         }
     }
 
-    /// A machine is eligible again only once the run has moved on without it, so no fault can stop the run by
-    /// coming back. But a run that cannot go on without it has nothing to lose, and tries it after a short pause.
-    pub fn eligibility(&self, id: u64, now: Duration, committed: Step, timeouts: Timeouts) -> Eligibility {
+    /// A machine is eligible again only right after a commit without it, so no fault can stop the run, or prolong a
+    /// recovery, by coming back. `committed` is that commit's step, if there has just been one. But a run that cannot go on without it has nothing to lose, and tries it after a short pause.
+    pub fn eligibility(
+        &self,
+        id: u64,
+        now: Duration,
+        committed: Option<Step>,
+        timeouts: Timeouts,
+    ) -> Eligibility {
         let Some(&Record { failures, since: Some((since, step)), .. }) = self.records.get(&id) else {
             return Eligibility::Eligible;
         };
-        if now >= since + timeouts.store * (1 << failures.min(6)) && committed > step {
+        if now >= since + timeouts.store * (1 << failures.min(6)) && committed > Some(step) {
             Eligibility::Eligible
         } else if now >= since.max(self.last_cut.unwrap_or_default()) + timeouts.direct / 2 {
             Eligibility::LastResort { since }
@@ -169,12 +175,14 @@ mod tests {
     fn a_machine_is_eligible_again_only_after_its_time_and_a_commit() {
         let mut quarantine = Quarantine::default();
         assert_eq!(culprits(&mut quarantine, &[2, 5], &[[2, 5]]), [2]);
-        let after =
-            |seconds, committed| quarantine.eligibility(2, seconds * SECOND, committed, Timeouts::default());
+        let after = |seconds, committed| {
+            quarantine.eligibility(2, seconds * SECOND, Some(committed), Timeouts::default())
+        };
         assert_eq!(after(0, 200), Eligibility::Quarantined);
         assert_eq!(after(15, 200), Eligibility::LastResort { since: Duration::ZERO });
         assert_eq!(after(1000, 100), Eligibility::LastResort { since: Duration::ZERO });
         assert_eq!(after(16, 200), Eligibility::Eligible);
+        assert_ne!(quarantine.eligibility(2, 16 * SECOND, None, Timeouts::default()), Eligibility::Eligible);
     }
 
     #[test]
@@ -187,7 +195,10 @@ mod tests {
                 .into_iter()
                 .for_each(|now| quarantine.note_members([1].into_iter(), now, timeouts));
             quarantine.note_failure(1, later, 200);
-            assert_eq!(quarantine.eligibility(1, later, 300, timeouts) == Eligibility::Eligible, is_forgiven);
+            assert_eq!(
+                quarantine.eligibility(1, later, Some(300), timeouts) == Eligibility::Eligible,
+                is_forgiven
+            );
         }
     }
 }

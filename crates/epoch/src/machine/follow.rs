@@ -45,7 +45,7 @@ pub(super) struct LogView {
     pub epoch: Option<Epoch>,
     /// When its ranks were told to begin, or else when it was seen.
     pub epoch_began: Instant,
-    /// How often the leader has changed since the last commit.
+    /// How many epochs with members a change of leader has ended since the last commit.
     pub takeovers_since_commit: u32,
     /// How many members stand by in the epoch of the last record that was followed.
     standing_by: usize,
@@ -176,7 +176,8 @@ impl<C: LocalRanks, S: HintSocket> Machine<'_, C, S> {
     fn follow_leader(&mut self, latest: Epoch) {
         let predecessor = self.log_view.metadata.as_ref().map(|metadata| metadata.leader.id);
         if predecessor != Some(latest.metadata.leader.id) {
-            self.log_view.takeovers_since_commit += 1;
+            let was_at_work = self.log_view.metadata.as_ref().is_some_and(|metadata| metadata.plan.is_some());
+            self.log_view.takeovers_since_commit += u32::from(was_at_work);
             // A new leader takes only machines whose heartbeats show that they have seen it take over.
             self.news.is_unwritten = true;
         }

@@ -14,6 +14,9 @@ use crate::{EpochMetadata, HintSocket, LocalRanks};
 
 const MOST_READS_AT_ONCE: usize = 64;
 
+/// However short the windows, all machines together write at most a thousand heartbeats a second to tell of them.
+const NEWS_INTERVAL_A_WORKER: Duration = Duration::from_millis(1);
+
 /// A leader that is lost twice in a row without a commit is bad luck. More suggest that leaders are slow and not
 /// dead, so each further one is given twice as long.
 const TAKEOVERS_BY_CHANCE: u32 = 2;
@@ -51,8 +54,11 @@ impl<C: LocalRanks, S: HintSocket> Machine<'_, C, S> {
                 links_down.iter().any(|id| is_new(id) && self.detector.relies_on_link(*id));
             (self.heartbeat.links_down, self.news.is_unwritten) = (links_down, true);
         }
-        let interval = if self.news.is_urgent || (self.news.is_unwritten && self.is_linked_to_leader()) {
+        let interval = if self.news.is_urgent {
             SHORTEST_POLL
+        } else if self.news.is_unwritten && self.is_linked_to_leader() {
+            let workers = self.log_view.epoch.iter().flat_map(|epoch| epoch.workers());
+            (workers.count() as u32 * NEWS_INTERVAL_A_WORKER).max(SHORTEST_POLL)
         } else if self.news.is_unwritten {
             intervals.poll
         } else if self.heartbeat.cut_off_from().next().is_some() && !self.is_linked_to_leader() {

@@ -89,6 +89,7 @@ impl<C: LocalRanks, S: HintSocket> Machine<'_, C, S> {
         let Some(leader) = leader.filter(|leader| !leader.needs_new_epoch() || knows_everyone()) else {
             return Ok(None);
         };
+        let was_sound = !leader.needs_new_epoch();
         let (offer, held_up) = match leader
             .decide(&view, &mut |members| self.planner.plan_for(members, view.epoch, self.local_ranks))
         {
@@ -102,6 +103,9 @@ impl<C: LocalRanks, S: HintSocket> Machine<'_, C, S> {
             Decision::Wait(why) => (None, why),
             Decision::TooSmall(lack) => return Err(Error::TooLarge(lack)),
         };
+        if was_sound && self.leader.as_ref().is_some_and(Leader::needs_new_epoch) {
+            self.detector.note_failed_epoch();
+        }
         self.held_up = held_up;
         Ok(offer)
     }

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use ranvier_epoch::Settings;
+use ranvier_epoch::{Epoch, Settings};
 use tokio::time::sleep;
 
 use crate::datagrams::HintFaults;
@@ -191,22 +191,100 @@ fn a_machine_whose_hints_arrive_but_that_cannot_reach_the_store_is_given_up_in_t
 }
 
 #[test]
-fn a_machine_that_is_needed_and_always_late_gets_more_time() {
-    scenario(Physics { build: 2 * SECOND, ..QUICK }, async |world| {
-        let slow = running(world, &Settings { min_machines: 3, ..long_run(3) }).await[1].clone();
-        // It freezes for 3 s whenever it is to build, as a machine that swaps might.
-        let observer = world.clone();
-        world.spawn(async move {
-            loop {
-                let epochs = sizes(&observer).await.len();
-                slow.set_paused(true);
-                sleep(3 * SECOND).await;
-                slow.set_paused(false);
-                while sizes(&observer).await.len() == epochs {
-                    sleep(SECOND / 10).await;
-                }
-            }
+fn a_machine_whose_parts_do_not_reach_the_store_is_left_out_unless_it_is_needed_or_most_are_like_it() {
+    for (victims, min_machines, is_left_out) in
+        [(0..1, 1, true), (1..2, 1, true), (1..2, 4, false), (1..4, 1, false)]
+    {
+        scenario(QUICK, async |world| {
+            let machines = running(world, &Settings { min_machines, window: 100, ..long_run(4) }).await;
+            let calm = steps_in(world, 10 * SECOND).await;
+            world
+                .medium
+                .disk()
+                .weather
+                .stuck_uploads
+                .extend(machines[victims].iter().map(|it| it.process.id));
+            let steps = steps_in(world, 300 * SECOND).await;
+            assert_eq!((steps > 30 * calm / 2, sizes(world).await.len() > 1), (is_left_out, is_left_out));
         });
-        assert!(recovery(world).await < 30 * SECOND);
+    }
+}
+
+#[test]
+fn a_machine_that_is_needed_and_always_late_gets_more_time() {
+    for (freeze_s, limit_s) in [(3, 30), (9, 60), (30, 200)] {
+        scenario(Physics { build: 2 * SECOND, ..QUICK }, async |world| {
+            let slow = running(world, &Settings { min_machines: 3, ..long_run(3) }).await[1].clone();
+            freeze_at_each_epoch(world, freeze_s * SECOND, move |_| slow.clone());
+            assert!(recovery(world).await < limit_s * SECOND);
+        });
+    }
+}
+
+#[test]
+fn leaders_that_are_always_late_get_more_time() {
+    scenario(Physics { build: 2 * SECOND, ..QUICK }, async |world| {
+        let machines = running(world, &Settings { min_machines: 3, ..long_run(3) }).await;
+        freeze_at_each_epoch(world, 5 * SECOND, move |epoch| {
+            machines.iter().find(|machine| machine.process == epoch.metadata.leader).unwrap().clone()
+        });
+        assert!(recovery(world).await < 60 * SECOND);
+    });
+}
+
+/// Whenever there is something to build, one machine freezes, as one that swaps might.
+fn freeze_at_each_epoch(world: &Rc<World>, time: Duration, choose: impl Fn(&Epoch) -> Rc<Machine> + 'static) {
+    let observer = world.clone();
+    world.spawn(async move {
+        loop {
+            let epochs = observer.epochs().await;
+            let slow = choose(epochs.last().unwrap());
+            slow.set_paused(true);
+            sleep(time).await;
+            slow.set_paused(false);
+            while sizes(&observer).await.len() == epochs.len() {
+                sleep(SECOND / 10).await;
+            }
+        }
+    });
+}
+
+#[test]
+fn pauses_while_the_run_waits_do_not_slow_the_next_recovery() {
+    for strikes_leader in [false, true] {
+        scenario(QUICK, async |world| {
+            let machines = running(world, &Settings { min_machines: 6, ..long_run(8) }).await;
+            let victim = async || {
+                let latest = Epoch::of(world.history().await.epoch().unwrap()).unwrap();
+                let leader = machines.iter().find(|machine| machine.process == latest.metadata.leader);
+                leader.filter(|_| strikes_leader).unwrap_or(&machines[1])
+            };
+            machines[5..].iter().for_each(|machine| machine.set_paused(true));
+            for _ in 0..5 {
+                sleep(10 * SECOND).await;
+                let victim = victim().await;
+                victim.set_paused(true);
+                sleep(10 * SECOND).await;
+                victim.set_paused(false);
+            }
+            sleep(3 * SECOND).await;
+            let epochs = sizes(world).await.len();
+            machines[5..].iter().for_each(|machine| machine.set_paused(false));
+            while sizes(world).await.len() == epochs {
+                sleep(SECOND / 50).await;
+            }
+            victim().await.end(Fate::Vanished);
+            assert!(world.pass(world.committed()).await < 5 * SECOND);
+        });
+    }
+}
+
+#[test]
+fn however_short_the_windows_128_machines_write_at_most_1100_small_objects_a_second() {
+    scenario(QUICK, async |world| {
+        running(world, &Settings { window: 4, ..long_run(128) }).await;
+        let before = world.medium.disk().small_writes;
+        assert!(steps_in(world, 4 * SECOND).await > 0);
+        assert!(world.medium.disk().small_writes - before < 4 * 1100);
     });
 }

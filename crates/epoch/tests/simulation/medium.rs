@@ -44,6 +44,8 @@ pub struct Weather {
     pub is_away: bool,
     /// Clients that cannot reach it.
     pub cut_off: BTreeSet<u64>,
+    /// Clients whose small writes reach it, and whose parts never do.
+    pub stuck_uploads: BTreeSet<u64>,
     /// Calls that cannot reach it hang if their client's id has one of these bits, and are refused otherwise.
     pub hangs: u64,
 }
@@ -268,6 +270,9 @@ async fn land(medium: Medium, key: String, write: Write, power_cuts: u32) -> Res
 #[async_trait]
 impl Backend for Client {
     async fn put(&self, key: &str, chunks: Vec<Bytes>) -> Result<(), BackendError> {
+        if self.medium.disk().weather.stuck_uploads.contains(&self.id) {
+            std::future::pending::<()>().await;
+        }
         self.write(key, Write::Put(chunks.concat().into())).await.map(drop)
     }
 

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use ranvier_epoch::{Ending, Interrupt, Settings, State, Timeouts};
+use ranvier_epoch::{Ending, Interrupt, Settings, State, Timeouts, WindowGrowth};
 use ranvier_plan::Pattern;
 use tokio::time::sleep;
 
@@ -308,6 +308,26 @@ fn each_machine_leaves_at_its_own_last_step() {
         assert_eq!(machines.map(|machine| machine.outcome().log.committed()), [50, 333, 400]);
         assert_eq!(sizes(world).await, [3, 2, 1]);
     });
+}
+
+#[test]
+fn the_window_grows_until_it_takes_as_long_as_saving_it_but_only_so_far() {
+    for (saving_windows, window) in [(0.9, 20), (1.1, 40), (2.5, 60), (100.0, 80)] {
+        scenario(CLUSTER, async |world| {
+            let machines = running(world, &Settings { until: 20, ..settings(3) }).await;
+            let (network, first) = (&world.experiment.network, world.epochs().await.remove(0));
+            let window_s =
+                first.metadata.plan.unwrap().summary(network).wall_s_per_bio_s * network.time_ms(20) / 1e3;
+            world.settle().await;
+
+            let window_growth = WindowGrowth { saving_s: saving_windows * window_s, most_times: 4 };
+            machines
+                .iter()
+                .for_each(|_| _ = world.launch(&Settings { until: 200, window_growth, ..settings(3) }));
+            world.settle().await;
+            assert_eq!((world.epochs().await[1].window, world.committed()), (window, 200));
+        });
+    }
 }
 
 #[test]

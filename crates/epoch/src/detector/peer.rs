@@ -1,0 +1,54 @@
+//! What the failure detector knows of one machine.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::link::Link;
+use crate::heartbeat::Heartbeat;
+
+#[derive(Debug)]
+pub(super) struct Peer {
+    /// Always from the store, so that nobody can redirect hints by replaying one.
+    pub hint_address: Option<SocketAddr>,
+    pub link: Link,
+    pub reading: Option<Reading>,
+    /// A hint has told of a heartbeat that is newer than the one that was read.
+    pub has_news: bool,
+    /// The last sign of life of either kind.
+    pub heard: Option<Instant>,
+    /// Its silence has ended an epoch, and it has not been heard since.
+    pub has_ended_epoch: bool,
+    /// How often its timeouts are doubled.
+    pub doublings: u32,
+    /// Is added to its direct timeout.
+    pub allowance: Duration,
+}
+
+/// The last read of a peer's heartbeat.
+#[derive(Debug)]
+pub(super) struct Reading {
+    /// `None` if the machine is gone.
+    pub heartbeat: Option<Heartbeat>,
+    /// When a read first found this heartbeat, on the store clock.
+    pub first: Duration,
+    /// When a read last did.
+    pub last: Duration,
+}
+
+impl Peer {
+    pub fn new(link: Link) -> Self {
+        let (hint_address, reading, has_news, heard, has_ended_epoch, doublings, allowance) =
+            Default::default();
+        Self { hint_address, link, reading, has_news, heard, has_ended_epoch, doublings, allowance }
+    }
+
+    pub fn heartbeat(&self) -> Option<&Heartbeat> {
+        self.reading.as_ref()?.heartbeat.as_ref()
+    }
+
+    pub fn store_silence(&self) -> Duration {
+        self.reading.as_ref().map_or(Duration::ZERO, |reading| reading.last - reading.first)
+    }
+}
