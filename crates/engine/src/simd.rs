@@ -66,14 +66,6 @@ pub enum Instructions {
 }
 
 impl Instructions {
-    /// Whether kernels get AVX-512 on this CPU.
-    pub(crate) fn has_wide_vectors(self) -> bool {
-        #[cfg(target_arch = "x86_64")]
-        return self.level().as_avx512().is_some();
-        #[cfg(not(target_arch = "x86_64"))]
-        false
-    }
-
     pub(crate) fn level(self) -> Level {
         match self {
             #[cfg(target_arch = "x86_64")]

@@ -47,11 +47,6 @@ const MISS_NS: f64 = 30.0;
 /// Reading a byte of a stored row, and moving one of its runs to a delay buffer.
 const READ_NS: f64 = 0.12;
 const RUN_NS: f64 = 4.0;
-/// What each event of a run adds to that if its buffer is too large for the cache.
-const STREAM_NS: f64 = 2.0;
-/// These prices are for AVX-512. Narrower vectors cannot rotate or compress in one instruction, and take this many
-/// times as long to draw.
-const NARROW_VECTORS_SLOWDOWN: f64 = 1.5;
 /// Sorting a synapse into fresh memory at build.
 const STORE_NS: f64 = 18.0;
 
@@ -150,13 +145,11 @@ pub fn edge_ns(network: &Network, spec: &InputSpec, grain: u32, config: &Config)
     })
 }
 
-/// How much sooner the run ends, build included, if the synapses of `spec` onto `block` are stored. Its delay buffers
-/// would then be `streamed`, or else stay in the cache.
+/// How much sooner the run ends, build included, if the synapses of `spec` onto `block` are stored.
 pub fn saved_by_storing_ns(
     network: &Network,
     spec: &InputSpec,
     block: &Range<NeuronId>,
-    streamed: bool,
     config: &Config,
 ) -> f64 {
     let Some(tiling) = &spec.tiling else { return 0.0 };
@@ -166,16 +159,9 @@ pub fn saved_by_storing_ns(
     }
     let (spikes, (tiles, targets)) =
         (spikes_per_step(network, spec, config), covered(network, spec, tiling, block));
-    let slowdown = if config.instructions.has_wide_vectors() { 1.0 } else { NARROW_VECTORS_SLOWDOWN };
-    let draw_ns = draw_ns(tiling, tiles as f64, targets);
-    let procedural_ns =
-        procedural_ns(tiling, spikes, tiles as f64, targets, kept) + spikes * (slowdown - 1.0) * draw_ns;
-    // Drawn, only the rest of the delays would go through a buffer at all.
-    let more_streamed =
-        if streamed { tiling.mean_row(kept) * (1.0 - tiling.bands.rest_share()) } else { 0.0 };
-    let saved_ns =
-        procedural_ns - spikes * (stored_spike_ns(network, spec, kept) + STREAM_NS * more_streamed);
-    let build_ns = slowdown * draw_ns + STORE_NS * tiling.mean_row(kept);
+    let procedural_ns = procedural_ns(tiling, spikes, tiles as f64, targets, kept);
+    let saved_ns = procedural_ns - spikes * stored_spike_ns(network, spec, kept);
+    let build_ns = draw_ns(tiling, tiles as f64, targets) + STORE_NS * tiling.mean_row(kept);
     f64::from(config.steps_left) * saved_ns - f64::from(sources(network, spec)) * build_ns
 }
 

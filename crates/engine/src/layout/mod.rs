@@ -5,7 +5,7 @@ mod cut;
 mod memory;
 mod prices;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use ranvier_model::{Network, NeuronId, Step};
@@ -109,10 +109,10 @@ impl Layout {
             return;
         }
         let mut room = config.memory_bytes as f64 * SHARE_OF_MEMORY - memory::bytes(network, self, config);
-        let (blocks, streamed) = (self.blocks_by_population(), self.streamed_if_stored(network, config));
+        let blocks = self.blocks_by_population();
         let mut candidates = Vec::new();
         for (population, specs) in &mut self.inputs {
-            let (blocks, streamed) = (&blocks[population], streamed.contains(population));
+            let blocks = &blocks[population];
             // The blocks are cut anew after this choice, and may grow.
             let widest = blocks.iter().map(Range::len).sum::<usize>().min(MOST_NEURONS as usize);
             for spec in specs.iter_mut() {
@@ -124,7 +124,7 @@ impl Layout {
                 if !fills_the_wait && tiling.mean_indegree * (widest as f64) < MOST_STORED_SYNAPSES {
                     let saved_ns: f64 = blocks
                         .iter()
-                        .map(|block| cost::saved_by_storing_ns(network, spec, block, streamed, config))
+                        .map(|block| cost::saved_by_storing_ns(network, spec, block, config))
                         .sum();
                     let bytes: f64 = blocks
                         .iter()
@@ -141,15 +141,6 @@ impl Layout {
             spec.stored = mode == SynapseMode::Stored || saved_ns_a_byte > 0.0 && bytes <= room;
             room -= if spec.stored { bytes } else { 0.0 };
         }
-    }
-
-    /// The populations on threads whose delay buffers would be too large for the cache if all synapses were stored.
-    fn streamed_if_stored(&self, network: &Network, config: &Config) -> BTreeSet<usize> {
-        let mut inputs = self.inputs.clone();
-        inputs.values_mut().flatten().for_each(|spec| spec.stored = true);
-        let all_stored = Self { shares: Vec::new(), inputs };
-        let shares = self.shares.iter().filter(|share| all_stored.exceeds_cache(network, share, config));
-        shares.flatten().map(|piece| piece.population).collect()
     }
 
     /// Each block with its population, in order.
