@@ -43,13 +43,45 @@ take the buckets' place for `bursts.toml`, and handle each event once instead of
 buffer. It was removed in 63d274b. Its first version was faster and wrong, since it left some bits of an entry unmasked; the digest that is
 checked with every timing caught that.
 
-So the engine now has one kind of delay buffer, and the rule that chose between two is gone.
+## A ring of sums for very dense input
+
+For a while the engine then had only buckets. But with an in-degree of 100,000 it took 5.4 s on 32 threads of an EPYC, and the first engine 4.8. Each neuron there gets
+some 60 events in a step, so every bucket overflows and is added up early anyway, and putting the events in it took 17% of the time.
+A procedural projection that would overfill the bucket of an *average* step now adds its events straight to a ring of sums, if that fits in a core's cache (2b789b6).
+
+| processor seconds for 100 ms on the Xeon, all at once on one core | AVX2, 32 threads | AVX-512, 32 threads | AVX-512, one thread |
+|---|--:|--:|--:|
+| the first engine | 9.7 | 6.1 | 6.0 |
+| buckets | 8% more than the first | 38% more | 6.5 |
+| buckets that find eight places before they write to any (not committed) | 12% more | | |
+| a ring, with one scalar loop (not committed) | 9.3 | 7.5 | |
+| **a ring, with its places found in vectors** | 8.5 | 6.4 | 5.5 |
+
+The figures in percent are from runs of 60 ms. On 32 threads of the EPYC that model now takes 3.97 s (4.13 at worst of six), against the first engine's 4.74.
+
+## Short stored rows
+
+With 30 synapses a neuron and a million neurons, a block has a row for only a fifth of the sources, and finds it through a bitmap. The branch on that bit
+was mispredicted, and each time the core gave up the reads that it had begun for the next sources. The sources without a row are now filtered out first, with no branch (10cae22).
+With `--synapses stored` that model takes 2.5 s (2.7 at worst) on 32 threads of an EPYC, against the first engine's 2.9. It was 11% slower than that on the Xeon, and is now 5% quicker.
 
 ## What it costs elsewhere
 
 A stored build at first took about 25 ns a synapse. It listed the synapses, sorted them by source, and then each row by delay. Now one
 counting sort on both puts each entry straight in its place (a72a73f). For the microcircuit that halved the time outside page faults,
-from 19 to 9 ns a synapse, where the first engine takes 7 to 8. With an in-degree of 100,000 it is now quicker than the first engine.
+from 19 to 9 ns a synapse, where the first engine took 7 to 8.
+
+Two more changes made it quicker than the first engine (23dbcda). Rows of single delays are drawn by pairs, as they are in a run, which halves the calls of the
+generator. And the sort takes 8,192 synapses at a time, not 16,384, and finds eight places before it writes to any.
+
+| ns a synapse outside page faults, on the Xeon | the first engine | before | now |
+|---|--:|--:|--:|
+| the blocks of 4 threads | 5.5 | 5.1 | 4.5 |
+| those of 32, which share more tiles | 6.2 | 8.5 | 5.9 |
+
+These are processor times of programs that ran at once on one core; "before" is from an earlier round, and for one thread in the first row. In whole runs on an EPYC the first step comes after
+1.8 s against 2.5 s on one thread, and after 0.22 s against 0.19 s on 32.
+
 Page faults add from 1 to 13 ns for either, as the host pleases. The [cost model](engine-cost-model.md) counts the build, and so short runs are drawn.
 
 ## Memory that was not buffers

@@ -33,3 +33,14 @@ For the macaque's ground state it now takes 2.9 GiB, and 27 s for 2.5 biological
 
 **What is left.** The constants are those of one Xeon with AVX-512. With AVX2 drawing is dearer, so the model stores somewhat
 too little there. A wrong choice costs time and never changes a spike.
+
+**A higher price for drawing without AVX-512** (8a1324d, removed in a305ed2). It also priced the stored events whose buffers leave the cache. On 32 threads of an EPYC, with equal digests:
+
+| a biological second in s, and peak MiB | drawing at its price | 1.5 times that | twice |
+|---|--:|--:|--:|
+| microcircuit, 4 s, six runs | 0.43; 420 | 0.39; 870 | 0.37; 950 |
+| halvard-small, 2 s, six runs | 0.53; 430 | 0.51; 540 | 0.52; 620 |
+| halvard-full, 1 s, three runs | 60.5; 5,280 | 59.5; 7,700 | |
+
+The microcircuit gains a tenth. But halvard-full gains nothing for its memory, and in a run of 10 s would store 40 GB. So the model also underprices the stored rows of a large
+network's thin projections, and the two errors partly cancel. They have to be mended together.

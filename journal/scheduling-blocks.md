@@ -47,14 +47,26 @@ the word that says how far their histories are, write those without merging, and
 | the same, engine only | 0.30 | 0.51 | 0.41 |
 | one thread of the Xeon | 3.6 | 4.9 | 4.0 |
 
-So it is **still slower** on the Xeon. We had blamed the scheduling, and that was only a part. Such a population gets about one event
+That was **still slower** on the Xeon. We had blamed the scheduling, and that was only a part. Such a population gets about one event
 a step, and takes it out of a bucket and through the vector kernel for weights by itself. The first engine added it to a ring of sums as
 the spike came. Blocks of 4, 8 or 32 populations took the same time within 5%.
+
+**The weights of several steps at once** (7bb0ac0). The few events of up to eight steps now go through that kernel together. The sums of
+those steps are kept from one population to the next and not fetched from a pool, and the clock is read a quarter as often.
+
+| a biological second, in whole runs on an EPYC, six runs each | the first engine | now |
+|---|--:|--:|
+| 32 threads | 0.273 (0.279) | 0.236 (0.259) |
+| 16 threads | 0.329 (0.380) | 0.325 (0.348) |
+| one thread | 3.61 (3.75) | 3.18 (3.69) |
+
+On one thread of the Xeon, with all three programs at once on the same core, it took 4.5 s of processor time against 5.6 before and the first engine's 5.1.
+With only 64 such populations, which stay in one core's cache, the first engine is still 15% quicker (it was 42%).
 
 **Several blocks for a long step** (072d3f1). With an in-degree of 100,000 a thread had a single block of 400 µs a step, whose buffers others
 could not share, and threads were idle for a quarter of the time. A block that takes over 100 µs is now cut, if its tiles and its fixed costs allow.
 A batch also goes through the permutation half a round at a time (42cda7c). Drawn, that model takes 4.6 s on 16 threads of the Xeon,
-against 5.3 before and the first engine's 5.8. On the EPYC it takes 4.9 s, as the first engine does.
+against 5.3 before and the first engine's 5.8. On the EPYC it took 4.9 s, as the first engine does. A later series there showed it slower, and [a ring of sums](delay-buffers.md#a-ring-of-sums-for-very-dense-input) is the answer to that.
 
 **Stealing sooner or later** than after 10 µs (2 to 100 were tried) helped no small model without harming another.
 
@@ -66,3 +78,15 @@ showed that about 8 of our 32 virtual cores ran at half speed at any moment, and
 about twice the work of a fast core. Taking work from the slow thread is what should help, and the measurement above
 shows why it does not: at this size, moving a block's data costs as much as the work. When the host was quiet, the same
 program took 0.18 s for the microcircuit instead of 0.25 s.
+
+On an EPYC the limit is another. There the microcircuit's threads are busy nearly all the time: of 0.42 s, 0.32 go on delivery and 0.10 on the neurons. Its 32 virtual
+cores are only 1.4 times as fast as 16 of them, and have no AVX-512. So only less work helps, and three ways to that were measured:
+
+| a biological second, s | microcircuit | halvard-small |
+|---|--:|--:|
+| as it is | 0.42 | 0.53 |
+| the whole heap in huge pages | 0.41 | 0.55 |
+| everything stored | 0.37 | 0.47 |
+| a bucket finds eight places before it writes to any (on the Xeon; not committed) | | 2% more |
+
+Even with everything stored they would be 21 and 29 times as fast as NEST there, and the aims are 30 and 40.

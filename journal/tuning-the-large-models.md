@@ -45,3 +45,6 @@ They would need an arena for each thread.
 `docs/performance.md` has the runs. With AVX2, halvard-full is 1.9 to 2.0 times as fast as the first engine, on the edge of the aim.
 The ground state is 1.5 times as fast on the Xeon and 1.3 times on the EPYC, and **still misses it**. The first engine stores it, in 14
 times the memory. Its time is now spread over a dozen kernels, none above a sixth.
+
+A later series on a quiet EPYC gave the same: 2.0 times with AVX2, and 1.3 for the ground state. Of its 21.9 s in runs of 500 ms, 16 were delivery and 4.7 the neurons.
+The whole heap in huge pages took 21.3 s there, drawing everything 21.7, and storing everything 25.7.
