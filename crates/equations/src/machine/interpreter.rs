@@ -21,11 +21,18 @@ impl Default for Register {
 }
 
 impl Program {
-    /// Runs on the first so many `lanes`, and perhaps on a few more. `level` chooses only the speed.
+    /// Runs on the first so many `lanes`, and perhaps on more. `level` chooses only the speed.
     pub fn run(&self, level: Level, registers: &mut [Register], lanes: usize) {
-        dispatch!(level, simd => for instruction in &self.0 {
-            execute(simd, instruction, registers, lanes.div_ceil(VECTOR).min(LANES / VECTOR));
-        });
+        // With a fixed number of vectors an instruction has no loop, and so no branch that is hard to predict.
+        match lanes.div_ceil(VECTOR) {
+            ..=1 => self.run_vectors::<1>(level, registers),
+            2..=4 => self.run_vectors::<4>(level, registers),
+            _ => self.run_vectors::<{ LANES / VECTOR }>(level, registers),
+        }
+    }
+
+    fn run_vectors<const VECTORS: usize>(&self, level: Level, registers: &mut [Register]) {
+        dispatch!(level, simd => execute::<_, VECTORS>(simd, &self.0, registers));
     }
 }
 
@@ -60,21 +67,32 @@ impl Operation {
         let instruction =
             Instruction { operation: self, operands: operands.map(Operand::Constant), result: 0 };
         let mut registers = [Register::default()];
-        dispatch!(Level::baseline(), simd => execute(simd, &instruction, &mut registers, 1));
+        dispatch!(Level::baseline(), simd => execute::<_, 1>(simd, &[instruction], &mut registers));
         registers[0].0[0]
     }
 }
 
 #[inline(always)]
-fn execute<S: Simd>(simd: S, instruction: &Instruction, registers: &mut [Register], vectors: usize) {
-    let Instruction { operation, operands: [first, second, third], result } = *instruction;
+fn execute<S: Simd, const VECTORS: usize>(simd: S, instructions: &[Instruction], registers: &mut [Register]) {
+    for instruction in instructions {
+        execute_one::<S, VECTORS>(simd, instruction, registers);
+    }
+}
+
+#[inline(always)]
+fn execute_one<S: Simd, const VECTORS: usize>(
+    simd: S,
+    instruction: &Instruction,
+    registers: &mut [Register],
+) {
+    let &Instruction { operation, operands: [ref first, ref second, ref third], result } = instruction;
     let (zero, one) = (f64x8::splat(simd, 0.0), f64x8::splat(simd, 1.0));
 
     // Expands to a loop of its own for each mix of registers and constants, so that no loop has to ask which it has.
     macro_rules! each {
         ($($name:ident = $operand:ident),* => $value:expr) => { each!(@bind [] $($name = $operand),* => $value) };
         (@bind [$($bound:ident)*] $name:ident = $operand:ident $(, $names:ident = $operands:ident)* => $value:expr) => {
-            match $operand {
+            match *$operand {
                 Operand::Register($name) => each!(@bind [$($bound)* $name] $($names = $operands),* => $value),
                 Operand::Constant(constant) => {
                     let $name = f64x8::splat(simd, constant);
@@ -83,7 +101,7 @@ fn execute<S: Simd>(simd: S, instruction: &Instruction, registers: &mut [Registe
             }
         };
         (@bind [$($bound:ident)*] => $value:expr) => {
-            for at in 0..vectors {
+            for at in 0..VECTORS {
                 $(let $bound = f64x8::load_array(simd, registers[$bound as usize].0.as_chunks().0[at]);)*
                 let value: f64x8<S> = $value;
                 registers[result as usize].0.as_chunks_mut().0[at] = value.to_array();

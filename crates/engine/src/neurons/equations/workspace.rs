@@ -19,13 +19,12 @@ pub struct Workspace {
 
 impl Workspace {
     /// Makes room for a routine, and lets `fill` put each slot into its register.
+    #[inline(always)]
     pub fn load(&mut self, routine: &Routine, mut fill: impl FnMut(Slot, &mut [f64; LANES])) {
         self.registers.resize(self.registers.len().max(routine.registers), Register::default());
-        routine
-            .slots
-            .iter()
-            .zip(&mut self.registers)
-            .for_each(|(&slot, register)| fill(slot, &mut register.0));
+        for (&slot, register) in routine.slots.iter().zip(&mut self.registers) {
+            fill(slot, &mut register.0);
+        }
     }
 
     /// Takes substeps in so many `lanes` while most of them need more, and ends the step of those that do not.
