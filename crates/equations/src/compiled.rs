@@ -100,6 +100,13 @@ impl Compiled {
         self.step.0.slots.iter().any(|slot| matches!(slot, Slot::Uniform(_)))
     }
 
+    /// About the memory that its programs take.
+    pub fn bytes(&self) -> usize {
+        let observations = self.recordables.iter().map(|recordable| &recordable.routine);
+        let routines = [&self.derive, &self.initialize, &self.step.0].into_iter().chain(observations);
+        routines.flat_map(|routine| &routine.programs).map(|program| size_of_val(&program.0[..])).sum()
+    }
+
     /// Whether a current from outside the network has any effect on it.
     pub fn takes_current(&self) -> bool {
         self.step.0.register_of(Slot::Current).is_some()

@@ -54,15 +54,16 @@ fn a_nan_ends_the_run_and_nothing_after_it_is_committed() {
         // The same command again gets no further.
         for _ in 0..2 {
             let complaint = lab.refusal(&format!(
-                "run model --out {store} --duration 100 --window 5 --threads 1 {layout} {doomed}"
+                "run model --out {store} --duration 100 --window 1 --threads 1 {layout} {doomed}"
             ));
             assert!(
                 complaint.contains("of \"B/I\" (number ") && complaint.contains("at 47.3 ms: g became NaN"),
                 "{complaint}"
             );
         }
+        // A rank runs at most 16 windows ahead of the commits, so there are some.
         let committed_ms = lab.committed_ms(store);
-        assert!(0.0 < committed_ms && committed_ms <= 45.0, "{committed_ms}");
+        assert!(0.0 < committed_ms && committed_ms <= 47.0, "{committed_ms}");
         lab.stdout(&format!("verify {store}"));
 
         // All that came before can still be had, as if nothing had happened.

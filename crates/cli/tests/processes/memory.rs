@@ -115,6 +115,23 @@ fn the_plan_foretells_the_peak_of_generated_models() {
 }
 
 #[test]
+fn the_plan_counts_the_state_and_the_parameters_of_equations() {
+    let tau_syn = vec![json!({"uniform": {"min": 1, "max": 5}}); 8];
+    let population = json!({"name": "cells", "size": 200_000, "model": "iaf_psc_exp_multisynapse",
+        "params": {"tau_syn": tau_syn}, "record": {"I_syn_8": {"neurons": 2000}}});
+    let lab = Lab::with_model(&json!({"populations": [population]}).to_string());
+    assert_foretold(&lab, "--threads 1 --window 2", 0.0, "8 receptors with drawn time constants");
+}
+
+#[test]
+fn the_plan_counts_the_programs_of_many_small_populations() {
+    let populations: Value =
+        (0..600).map(|nth| json!({"name": format!("P{nth}"), "size": 2, "model": "hh_psc_alpha"})).collect();
+    let lab = Lab::with_model(&json!({"populations": populations}).to_string());
+    assert_foretold(&lab, "--threads 1 --window 2", 0.0, "600 populations");
+}
+
+#[test]
 fn the_plan_counts_voltage_traces() {
     assert_foretold(&traced(5_000), "--threads 1 --window 20", 0.0, "5,000 traces");
 }

@@ -160,7 +160,12 @@ impl Neurons {
             Dynamics::RenewalSource(_) => size_of::<f64>(),
             Dynamics::PoissonSource(_) | Dynamics::SpikeSource(_) => 0,
         };
-        neurons.next_multiple_of(STRIP) * state_bytes(population) + neurons * parameter_bytes
+        // One copy of the programs is in the network, and one in the block. That counts if populations are small.
+        let program_bytes = match &population.dynamics {
+            Dynamics::Equations(model) => 2 * model.compiled.bytes(),
+            _ => 0,
+        };
+        neurons.next_multiple_of(STRIP) * state_bytes(population) + neurons * parameter_bytes + program_bytes
     }
 
     /// The memory for the rates and currents of the block with these `ids`.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use expect_test::expect_file;
-use ranvier_engine::{Config, CpuEngine, Engine, NUMERICS_VERSION, NeuronFault};
+use ranvier_engine::{Config, CostModel, CpuEngine, Engine, NUMERICS_VERSION, NeuronFault};
 use ranvier_model::{Digest, Network, Seeds};
 use serde_json::{Value as Json, json};
 
@@ -140,6 +140,15 @@ fn initial_values_are_the_same_in_every_trial() {
     );
     let [first, second] = [0, 1].map(|trial| values(&run_alone(&network, Seeds { seed: 1, trial }, 1)));
     assert!(first == second && (mean_product(&first, &first) - 1.0).abs() < 0.2);
+}
+
+#[test]
+fn a_plan_expects_more_work_of_more_equations() {
+    let models = ["iaf_psc_exp", "izhikevich", "iaf_cond_exp", "aeif_cond_exp", "hh_cond_exp_traub"];
+    let populations = models.map(|model| json!({"name": model, "size": 5000, "model": model}));
+    let network = network(json!({"populations": populations}));
+    let costs = CostModel::new(&network).at_rates(&network, &[5.0; 5]);
+    assert!(costs.is_sorted_by(|a, b| 1.5 * a.procedural.neuron_ns < b.procedural.neuron_ns), "{costs:?}");
 }
 
 fn fault(network: &Arc<Network>, threads: usize) -> NeuronFault {
