@@ -33,6 +33,7 @@ from ranvier.rules import FromArrays, Rule
 from ranvier.stimulus import Current, Poisson, Signal, share_of
 from ranvier.values import NeuronValue, Value
 
+_MOST_LIST_ITEMS = 64
 _ANY_POPULATION = {"name": "any", "size": 1, "model": "iaf_psc_exp"}
 
 
@@ -389,9 +390,13 @@ def _record(spikes: bool | Indices, traced: Tree | None = None, interval: float 
 def _stand_in(entry: Tree) -> Tree:
     """All of a population that a projection's checks look at. Parameters can add receptors."""
     kept: Tree = {key: entry[key] for key in ("name", "size", "model")}
-    # The parameters of these add none, and may be long arrays.
     if entry["model"] in ("poisson_source", "gamma_source", "refractory_source", "spike_source"):
         return {**kept, "model": "poisson_source", "params": {"rate": 0}}
-    if entry["model"] in ("iaf_psc_exp", "iaf_psc_alpha", "iaf_psc_delta"):
-        return kept
-    return {**kept, **given(params=entry.get("params"))}
+    return {**kept, "params": {name: _of_first_neuron(it) for name, it in entry.get("params", {}).items()}}
+
+
+def _of_first_neuron(value: object) -> object:
+    """Spare each call of `connect` the numbers of all neurons. No list of receptors is that long."""
+    if not isinstance(value, list):
+        return value
+    return value[0] if len(value) > _MOST_LIST_ITEMS else [_of_first_neuron(item) for item in value]

@@ -93,6 +93,15 @@ def test_a_model_keeps_its_equations_in_a_file(tmp_path: Path, name: str) -> Non
     loaded.add_population("still more", 1, LEAKY)
 
 
+def test_a_population_with_lists_by_neuron_keeps_its_receptors() -> None:
+    model, resets = rv.Model(), np.linspace(-70, -40, 100)
+    params = {"tau_syn": [2, np.linspace(1, 5, 100)], "V_reset": resets, "V_th": resets + 1}
+    cells = model.add_population("cells", 100, "iaf_psc_exp_multisynapse", params)  # type: ignore[arg-type]
+    model.connect(cells, cells, rv.OneToOne(), weight=1, delay=1, receptor="syn_2")
+    with pytest.raises(rv.ModelError, match="from 1 to 2"):
+        model.connect(cells, cells, rv.OneToOne(), weight=1, delay=1, receptor=3)
+
+
 def test_mistakes_are_refused_at_once_and_change_nothing() -> None:
     with pytest.raises(
         rv.ModelError, match=r'line 2, "dw/dt = -w/tua : 1": unknown name "tua"; did you mean "tau"'
