@@ -41,5 +41,26 @@ and going on was rejected: all that it feeds would be quietly wrong.
 step early. A wrong guess: that traces would then agree to rounding. At `dt` = 0.25 ms `hh_cond_exp_traub` differs by 3 × 10⁻⁴ of its range, which is
 within the solver's tolerance, and at 0.1 ms by 4 × 10⁻¹¹. Probably a last bit there decides whether a try is accepted.
 
+**Whole networks.** With 3 seeds the AdEx example was 2.4% above NEST, and the two ranges did not overlap, which looked like a bias. With 9 it is 0.2%. COBAHH was
+6.2% above with 6 seeds and 5.9% with 12, while single seeds range from 30 to 46 Hz. Means cannot settle that soon, so a test now gives both simulators the same
+synapses, and all three examples then agree in every spike.
+
+**Against Brian 2.** The fly-brain example gives all of Brian's 118,725 spikes, from the same texts of the equations.
+
+**Speed.** In ns a neuron and step, delivery included, on one thread of a loaded machine; three alternating runs of 300 ms. The second column makes the number of
+vectors a constant of the interpreter's loop (1, 4 or 8), and changes no bit.
+
+| example | any number of vectors | a constant | `plan` forecasts |
+|---|--:|--:|--:|
+| `coba` | 35, 33, 35 | 33, 29, 27 | 35 |
+| `adex` | 65, 65, 61 | 54, 52, 51 | 63 |
+| `cobahh` | 165, 165, 159 | 145, 146, 145 | 172 |
+| `fly-neuron`, by the exact method (four runs of 1 s) | 4.3, 4.3, 4.1, 4.1 | 4.4, 3.7, 4.0, 3.6 | 4.0 |
+
+That is twice the trial's figure, which had no step control and an idle core. Over a third of the instructions of `coba` are the solver's weighted sums, each
+term of which goes through memory. An instruction that keeps such a sum in the CPU's registers is the next thing to try. For the gates of `cobahh`
+it is `c/exprel(x)`, which takes two divisions and needs one. On one thread NEST took 9 s, 19 to 29 s and 33 to 37 s for a biological second of `coba`, `cobahh` and `adex`, though not
+under the same load. That is about 7, 3 to 5, and 6 to 7 times as long as here, and the aim is 8.
+
 **Left out.** Dimensions are not checked, since parameters are plain numbers. `iaf_bw_2001` needs a number that travels with each spike, as short-term
 plasticity will.

@@ -1,6 +1,6 @@
 """Remake the tables and figures of docs/validation.md.
 
-    tools/validate.py                   the microcircuit and halvard-small, beside NEST
+    tools/validate.py                   the examples, beside NEST
     tools/validate.py --published RATES.json --macaque macaque-ground.json STORE
 
 NEST's spikes are kept in the cache, so only the first call waits for it. The exit code says whether every
@@ -43,6 +43,10 @@ class Study:
     # Populations to pool, as a pattern for their names. By default each stands alone.
     groups: dict[str, str] = field(default_factory=dict)
 
+    @property
+    def path(self) -> Path:
+        return next((ROOT / "examples").glob(f"{self.name}.*"))
+
 
 STUDIES = [
     Study("microcircuit", 5000, seeds=3, limits={"L5E": 0.06}),
@@ -52,6 +56,10 @@ STUDIES = [
         seeds=2,
         groups={"A07/E": "A07/E", "A07/I": "A07/I", "other E": "(?!A07).*/E", "other I": "(?!A07).*/I"},
     ),
+    # These two are so small that their rates differ by several percent from seed to seed.
+    Study("coba", 1500, seeds=16, limits={"E": 0.08, "I": 0.08}),
+    Study("cobahh", 1500, seeds=12, limits={"E": 0.08, "I": 0.08}),
+    Study("adex", 2000, seeds=9),
 ]
 
 
@@ -73,7 +81,7 @@ def write_section(name: str, *paragraphs: str) -> None:
 
 def run_both(study: Study, seed: int, args: argparse.Namespace) -> list[Spikes]:
     """Ranvier's spikes and NEST's, after the warm-up."""
-    path, end_ms = ROOT / "examples" / f"{study.name}.json", WARMUP_MS + study.duration_ms
+    path, end_ms = study.path, WARMUP_MS + study.duration_ms
     print(f"{study.name}, seed {seed}", file=sys.stderr)
     options = ["--seed", seed, "--threads", args.threads]
     cached = args.cache / f"nest-{study.name}-{study.duration_ms}ms-seed{seed}.npz"
@@ -95,7 +103,7 @@ def sample(spikes: Spikes, groups: dict[str, list[range]]) -> figures.Samples:
 
 
 def compare_with_nest(study: Study, args: argparse.Namespace) -> bool:
-    neurons = populations(load_model(ROOT / "examples" / f"{study.name}.json"))
+    neurons = populations(load_model(study.path))
     patterns = study.groups or {name: name for name in neurons}
     groups = {
         group: [neurons[name] for name in neurons if re.fullmatch(pattern, name)]

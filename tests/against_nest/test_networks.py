@@ -8,7 +8,7 @@ import pyarrow.parquet
 import pytest
 
 import commands
-from activity import Json, populations
+from activity import ROOT, Json, load_model, populations
 from both import (
     WEIGHT_PER_MV,
     assert_identical,
@@ -105,3 +105,17 @@ def test_a_list_takes_what_it_lacks_from_its_projection(tmp_path: Path) -> None:
         "projections": [projection("A", "A", {"list": str(path)}, -77.7, 1.25)],
     }
     assert_identical(*in_both(tmp_path, model, 500), least_spikes=500)
+
+
+@pytest.mark.parametrize("example", ["coba", "cobahh", "adex"])
+def test_a_conductance_based_example_matches(tmp_path: Path, example: str) -> None:
+    """A fifth of its neurons, with a steady current in the place of all that is random but the wiring."""
+    model = load_model(ROOT / "examples" / f"{example}.toml")
+    for each, current_pa in zip(model["populations"], (260, 200), strict=True):
+        each.update(size=each["size"] // 5, poisson=[], initial={"V_m": -60}, record=TRACE)
+        each["params"]["I_e"] = current_pa
+    for each in model["projections"]:
+        each["rule"]["pairwise_bernoulli"] *= 2
+    theirs = in_nest(tmp_path, with_dumped_synapses(tmp_path, model), 500)
+    assert_identical(in_ranvier(tmp_path, model, 500), theirs, least_spikes=5000, within_mv=0.01)
+    assert theirs.spikes.cv_isi().mean() > 0.3

@@ -9,6 +9,10 @@ fn examples_have_their_stated_sizes() {
     let examples = [
         ("microcircuit.json", 77_169, 298_880_968.0),
         ("brunel.toml", 12_500, 15_625_000.0),
+        ("coba.toml", 4_000, 320e3),
+        ("cobahh.toml", 4_000, 320e3),
+        ("adex.toml", 10_000, 5e6),
+        ("fly-neuron.toml", 10_200, 1.12e6),
         ("bursts.toml", 20_000, 100e6),
         ("sparse.toml", 100_000, 2e6),
         ("halvard-small.json", 128_000, 256e6),
@@ -31,4 +35,16 @@ fn the_documented_model_and_its_error_are_real() {
     Model::from_toml(text).unwrap().check().unwrap();
     let misspelt = text.replace("source = \"thalamus\"", "source = \"talamus\"");
     assert!(page.contains(&Model::from_toml(&misspelt).unwrap().check().unwrap_err().to_string()));
+}
+
+#[test]
+fn the_documented_equations_and_their_error_are_real() {
+    let page = include_str!("../../../../docs/equations.md");
+    let mut blocks = page.split("```").filter_map(|block| block.strip_prefix("toml"));
+    let text = blocks.next().unwrap();
+    Model::from_toml(text).unwrap().check().unwrap();
+    let misspelt = text.replace("-g / tau_syn", "-g / tau_sin");
+    assert!(page.contains(&Model::from_toml(&misspelt).unwrap().check().unwrap_err().to_string()));
+    let with_lists = format!("{text}[neuron_models.lists]{}", blocks.next().unwrap());
+    Model::from_toml(&with_lists).unwrap().check().unwrap();
 }
