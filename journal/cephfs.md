@@ -31,6 +31,9 @@ A folder for each heartbeat would not help, since the frozen leader has read the
 | `mds_cap_revoke_eviction_timeout 3` and `mds_tick_interval 1` | the store stalls for about 4 s. The next commit came after 13.5 to 16.9 s in 8 runs, with a timeout of 8 s |
 | the same, but only Ranvier's processes are stopped and not ceph-fuse | 9 s, as on any store (one run) |
 
+With [hints](hints.md) (77525df) and those two settings, the next commit came 4.1, 4.9 and 6.7 s after a machine froze with its mount, and 2.5, 2.7 and 3.9 s after only its processes did.
+The slower two of each were leaders. Each heartbeat is now read by a call of its own, so the one that blocks no longer hides the others.
+
 **The price is an eviction.** The evicted mount answered every call with `ESHUTDOWN` until it was mounted again, in 1 run of 1 with ceph-fuse's defaults and in 1 of 3 with
 `client_reconnect_stale`. With `mds_session_blocklist_on_evict false` as well, the machine rejoined by itself in 4 of 4. A client that holds a file for writing is also evicted
 under the default settings, after the 60 s.
