@@ -17,7 +17,7 @@ enum State {
     /// It has never worked, or the peer has said in the store that it lives and has lost the link.
     /// Silence on it proves nothing.
     Unusable,
-    /// It has yet to work, but a link to the same peer worked for the last leader.
+    /// It has yet to work, but hints got through under the last leader, so it is held to the same timeout.
     Expected,
     /// It worked, and nothing is known against it. Silence on it means that the peer is lost.
     Established,

@@ -11,7 +11,7 @@ use crate::{HINT_BYTES, Hint, HintKey, HintSocket};
 /// A flood of datagrams must not keep a machine from its other work.
 const MOST_DATAGRAMS_AT_ONCE: usize = 4096;
 
-/// What this machine's hints say of it.
+/// What this machine's hints say of it. The fields are those of [`Hint`].
 #[derive(Clone, Copy, Debug)]
 pub(super) struct OwnState {
     pub leads: bool,

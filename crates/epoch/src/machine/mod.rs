@@ -2,14 +2,15 @@
 
 mod calls;
 mod follow;
-mod heartbeats;
 mod hints;
 mod lead;
 mod maintenance;
 mod member;
 mod opening;
+mod own_heartbeat;
 mod planner;
 mod probing;
+mod watching;
 
 use std::pin::pin;
 use std::time::Duration;
@@ -22,11 +23,11 @@ use tokio::time::Instant;
 
 use self::calls::{CallKind, PendingStoreCalls};
 use self::follow::{LogTail, LogView};
-use self::heartbeats::HeartbeatNews;
 use self::hints::{Hints, OwnState};
 use self::maintenance::Maintenance;
 use self::member::MemberState;
 use self::opening::Opened;
+use self::own_heartbeat::HeartbeatNews;
 use self::planner::Planner;
 use crate::detector::FailureDetector;
 use crate::heartbeat::{Heartbeat, Saved, name_of};
