@@ -50,6 +50,9 @@ that gives no answer it dials all the others, and reports those that stay silent
 
 A rank that is still building accepts no connections, and old kernels queue only 128. So a stall is probed three times at most, and a host that answers ends the probe.
 
+On real machines, a run that could not go on with either side of a partition tried again every 7 s, and each attempt first built its synapses for 5 s and then lengthened somebody's quarantine.
+An epoch that follows one without a commit now probes while it builds, and the same fault counts once.
+
 **A wrong guess.** With 200 machines and one cut off, the run kept 128: those that the lonely machine had probed. If the leader is on one side of a partition, its own links show both sides exactly,
 so it now goes by them (61fc925).
 

@@ -43,8 +43,10 @@ pub trait LocalRanks {
 pub struct Probe {
     /// The result names it.
     pub epoch: u64,
-    /// One rank on each. The first is under suspicion: if it answers, the others need not be tried.
+    /// One rank on each.
     pub hosts: Vec<(Rank, SocketAddr)>,
+    /// Whether the first is under suspicion, so that if it answers, the others need not be tried.
+    pub suspects_first: bool,
     /// How long to wait for an answer.
     pub patience: Duration,
 }

@@ -73,7 +73,14 @@ impl Quarantine {
             let Some(id) = self.suspect(&cuts, &is_near) else { break };
             culprits.insert(id);
         }
-        culprits.iter().for_each(|&id| self.count_failure(id).since = Some((now, committed)));
+        for &id in &culprits {
+            // A last resort that fails again is the same fault, and must not lengthen the quarantine that follows.
+            let is_same_fault =
+                self.records.get(&id).and_then(|it| it.since).is_some_and(|(_, step)| step == committed);
+            let record =
+                if is_same_fault { self.records.entry(id).or_default() } else { self.count_failure(id) };
+            record.since = Some((now, committed));
+        }
         self.last_cut = Some(now);
         culprits
     }
@@ -174,7 +181,9 @@ mod tests {
     #[test]
     fn a_machine_is_eligible_again_only_after_its_time_and_a_commit() {
         let mut quarantine = Quarantine::default();
-        assert_eq!(culprits(&mut quarantine, &[2, 5], &[[2, 5]]), [2]);
+        for _ in 0..10 {
+            assert_eq!(culprits(&mut quarantine, &[2, 5], &[[2, 5]]), [2]);
+        }
         let after = |seconds, committed| {
             quarantine.eligibility(2, seconds * SECOND, Some(committed), Timeouts::default())
         };

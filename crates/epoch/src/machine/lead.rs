@@ -162,7 +162,11 @@ impl<C: LocalRanks, S: HintSocket> Machine<'_, C, S> {
         Some(match epoch {
             None => "the run began".into(),
             Some(epoch) if self.log_view.committed >= epoch.until => "the run was extended".into(),
-            Some(epoch) if !epoch.involves(self.heartbeat.id()) => "the run was resumed".into(),
+            Some(epoch)
+                if !epoch.involves(self.heartbeat.id()) && !self.detector.relies_on_link(leader.id) =>
+            {
+                "the run was resumed".into()
+            }
             _ if self.detector.heartbeat(leader.id).is_some() => format!("{leader}, the leader, fell silent"),
             _ => format!("{leader}, the leader, left or died"),
         })

@@ -39,6 +39,7 @@ pub(super) struct MemberState {
 impl<C: LocalRanks, S: HintSocket> Machine<'_, C, S> {
     /// Drops all that belongs to earlier epochs.
     pub(super) fn enter(&mut self, epoch: &Epoch) {
+        let last_was_barren = self.member.as_ref().is_some_and(|last| last.epoch.start == epoch.start);
         let was_member = self.stop_being_member();
         self.heartbeat.enter(epoch.number);
         let place = epoch.working_places().enumerate().find(|&(_, place)| {
@@ -52,7 +53,7 @@ impl<C: LocalRanks, S: HintSocket> Machine<'_, C, S> {
             loading: Some(self.log_view.log.clone()),
             finished: epoch.start,
             unsaved: BTreeMap::new(),
-            stall: Stall::beginning_now(),
+            stall: Stall::beginning_an_epoch(last_was_barren),
         });
         if was_member && self.member.is_none() {
             self.local_ranks.command(Command::Halt);

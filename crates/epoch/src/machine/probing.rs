@@ -22,11 +22,19 @@ pub(super) struct Stall {
     probes: u32,
     /// A rank to which a connection has broken, and that has yet to be probed.
     broken: Option<Rank>,
+    /// Whether to probe all hosts without waiting for the ranks.
+    is_doubtful: bool,
 }
 
 impl Stall {
     pub fn beginning_now() -> Self {
-        Self { since: Instant::now(), probes: 0, broken: None }
+        Self { since: Instant::now(), probes: 0, broken: None, is_doubtful: false }
+    }
+
+    /// If the last epoch ended without a commit, its fault may well be there still. Building can take seconds, so
+    /// the hosts are then probed meanwhile.
+    pub fn beginning_an_epoch(last_was_barren: bool) -> Self {
+        Self { is_doubtful: last_was_barren, ..Self::beginning_now() }
     }
 
     pub fn note_broken_connection(&mut self, peer: Rank) {
@@ -49,24 +57,31 @@ impl Stall {
         let timeout = intervals.timeouts.direct;
         let is_due = self.probes < MOST_PROBES_OF_A_STALL
             && self.since.elapsed() >= timeout / 4 + self.probes * timeout;
-        let suspect = self.broken.take().or(awaited.filter(|_| is_due))?;
+        let suspect = self.broken.take().or(awaited.filter(|_| is_due));
+        if suspect.is_none() && !std::mem::take(&mut self.is_doubtful) {
+            return None;
+        }
 
         // Launches on one host share its network, so one of them answers for all.
         let own_ip = epoch.members[place].listeners.ip;
-        let suspect_ip =
-            epoch.member_with(suspect).map(|member| member.listeners.ip).filter(|&ip| ip != own_ip)?;
+        let first_ip = match suspect {
+            Some(rank) => {
+                epoch.member_with(rank).map(|member| member.listeners.ip).filter(|&ip| ip != own_ip)?
+            }
+            None => own_ip,
+        };
         let mut hosts: Vec<_> = epoch
             .workers_with_ranks()
             .filter_map(|(member, ranks)| {
                 Some((ranks.start, SocketAddr::new(member.listeners.ip, *member.listeners.ports.first()?)))
             })
             .collect();
-        let first = hosts.iter().position(|(_, address)| address.ip() == suspect_ip)?;
+        let first = hosts.iter().position(|(_, address)| address.ip() == first_ip)?;
         hosts.rotate_left(first);
         hosts.retain(|(_, address)| address.ip() != own_ip);
         hosts.dedup_by_key(|(_, address)| address.ip());
         hosts.truncate(Probe::MOST_HOSTS);
         self.probes += 1;
-        Some(Probe { epoch: epoch.number, hosts, patience: timeout / 2 })
+        Some(Probe { epoch: epoch.number, hosts, suspects_first: suspect.is_some(), patience: timeout / 2 })
     }
 }

@@ -137,6 +137,25 @@ fn a_long_partition_does_not_slow_the_next_recovery() {
 }
 
 #[test]
+fn a_long_partition_costs_no_builds_and_no_long_quarantine() {
+    for lasting_s in 60..66 {
+        scenario(Physics { build: 5 * SECOND, ..QUICK }, async |world| {
+            let mut machines =
+                running(world, &Settings { min_machines: 4, window: 100, ..long_run(6) }).await;
+            partition(world, &machines[..3], &machines[3..]);
+            sleep(lasting_s * SECOND).await;
+            world.cuts.take();
+            let leader = machines.remove(0);
+            partition(world, &[leader], &machines);
+            assert!(world.pass(world.committed()).await < 14 * SECOND);
+            world.cuts.take();
+            sleep(45 * SECOND).await;
+            assert_eq!(sizes(world).await.last(), Some(&6));
+        });
+    }
+}
+
+#[test]
 fn nobody_is_evicted_for_a_brief_pause_for_lost_hints_or_for_a_store_that_stalls_for_some() {
     scenario(QUICK, async |world| {
         let machines = running(world, &long_run(4)).await;

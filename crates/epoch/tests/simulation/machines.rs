@@ -249,7 +249,7 @@ impl LocalRanks for Ranks {
     }
 
     /// A host answers unless it has vanished, or is cut off in either direction.
-    fn probe(&mut self, Probe { epoch, hosts, patience }: Probe) {
+    fn probe(&mut self, Probe { epoch, hosts, suspects_first, patience }: Probe) {
         let (world, machine) = (self.world.clone(), self.machine.clone());
         self.world.spawn(async move {
             let is_silent = |&(_, address): &(_, SocketAddr)| {
@@ -259,7 +259,7 @@ impl LocalRanks for Ranks {
                     || world.is_cut(host.index, me)
             };
             let mut silent: Vec<_> = hosts.iter().copied().filter(is_silent).collect();
-            if silent.first() == hosts.first() {
+            if !suspects_first || silent.first() == hosts.first() {
                 sleep(patience).await;
                 silent.retain(is_silent);
             } else {

@@ -18,19 +18,17 @@ const ATTEMPTS: u32 = 8;
 /// So many of them go to the suspect alone. Most probes end there, at the cost of one connection.
 const FIRST_ATTEMPTS: u32 = 2;
 
-pub async fn run(Probe { epoch, hosts, patience }: Probe) -> RankEvent {
-    let mut unanswered = Vec::new();
-    if let Some(&(_, suspect)) = hosts.first()
-        && !answers(suspect, FIRST_ATTEMPTS, patience / ATTEMPTS).await
-    {
-        let rest = hosts
-            .iter()
-            .map(|&(_, address)| answers(address, ATTEMPTS - FIRST_ATTEMPTS, patience / ATTEMPTS));
-        let answered = join_all(rest).await;
-        unanswered
-            .extend(hosts.iter().zip(answered).filter(|(_, answered)| !answered).map(|((rank, _), _)| rank));
+pub async fn run(Probe { epoch, hosts, suspects_first, patience }: Probe) -> RankEvent {
+    let (spacing, mut attempts) = (patience / ATTEMPTS, ATTEMPTS);
+    if let Some(&(_, suspect)) = hosts.first().filter(|_| suspects_first) {
+        if answers(suspect, FIRST_ATTEMPTS, spacing).await {
+            return RankEvent::Probed { epoch, unanswered: Vec::new() };
+        }
+        attempts -= FIRST_ATTEMPTS;
     }
-    RankEvent::Probed { epoch, unanswered }
+    let answered = join_all(hosts.iter().map(|&(_, address)| answers(address, attempts, spacing))).await;
+    let silent = hosts.iter().zip(answered).filter(|(_, answered)| !answered);
+    RankEvent::Probed { epoch, unanswered: silent.map(|(&(rank, _), _)| rank).collect() }
 }
 
 /// Counts attempts and not time, so that a pause of this process accuses nobody.
@@ -76,8 +74,13 @@ mod tests {
             // Connections to a full backlog are dropped.
             let _filler = TcpStream::connect(hosts[0].1).await.unwrap();
 
-            for expected in [&[0][..], &[], &[]] {
-                let probe = Probe { epoch: 7, hosts: hosts.clone(), patience: Duration::from_secs(1) };
+            for (suspects_first, expected) in [(true, &[0][..]), (true, &[]), (false, &[0])] {
+                let probe = Probe {
+                    epoch: 7,
+                    hosts: hosts.clone(),
+                    suspects_first,
+                    patience: Duration::from_secs(1),
+                };
                 let event = run(probe).await;
                 assert!(
                     matches!(event, RankEvent::Probed { epoch: 7, unanswered } if unanswered == expected)
