@@ -27,6 +27,9 @@ const HUGE_PAGE_HEAP_SHARE: f64 = 0.05;
 const HUGE_PAGE_HEAP_TURNS: u32 = 4;
 /// The share of the memory that `auto` may fill with synapses. The rest is for bursts and for saving.
 const AUTO_SHARE: f64 = 0.8;
+/// On a slow network, storing synapses must repay its build within this much simulated time, however long the run.
+/// Waiting for other machines hides most of the gain there, and every loss, return and new plan repeats the build.
+const REPAY_ON_SLOW_NETWORK_MS: f64 = 1000.0;
 /// A rank has the network as a message from its machine, and as what that is decoded to.
 const NETWORK_COPIES: u64 = 2;
 /// A thread with fewer has less to do than it costs to meet the others.
@@ -229,6 +232,8 @@ impl Resources {
     ) -> Config {
         let machine = &plan.machines()[plan.machine_of(rank)];
         let even_share = machine.memory_bytes as f64 * AUTO_SHARE / f64::from(machine.ranks);
+        let steps_to_repay =
+            if plan.has_slow_network() { network.ceil_to_steps(REPAY_ON_SLOW_NETWORK_MS) } else { Step::MAX };
         Config {
             threads: machine.threads as usize,
             synapses: self.synapses,
@@ -236,7 +241,7 @@ impl Resources {
                 .saturating_sub(self.process_bytes())
                 .saturating_sub(windows.total_bytes()),
             rates_hz: plan.rates_hz().to_vec(),
-            steps_left,
+            steps_left: steps_left.min(steps_to_repay),
             spin: self.own_cores,
             has_slow_network: plan.has_slow_network(),
             waits_every_round: plan.has_slow_network() && plan.splits_between_machines(network, rank),
