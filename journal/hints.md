@@ -64,6 +64,16 @@ silence has ended an epoch and it then turns out to be alive. That is the one ca
 Our first version doubled at every false alarm, but only twice. A review broke it both ways: a needed machine that froze for 9 s at each build stalled the run for ever, and pauses during a wait for machines made the next loss cost 9 s.
 The same review saw a recovery take three epochs, since each let in another machine whose quarantine had just run out. Those now return only right after a commit.
 
+With 1,000 machines on one host the first step now comes after 3 s, a window is committed 0.1 s after its last part, and a loss costs 5 s ([scaling](../docs/scaling.md#a-thousand-machines)).
+
+## With detection quick, the rebuild is what is left
+
+On real machines a new epoch came 0.8 to 3.6 s after each fault, and yet the next commit took 4.5 to 4.9 s more than a window, in the median. A fault every 30 s left 64 to 79% of the speed.
+The run was long, so `--synapses auto` stored nine tenths of the synapses, and built them for 1 to 5 s at each loss and again at each return. With `--synapses drawn` the same run was just as fast,
+since its ranks wait for the network anyway, and it built in 0.2 s. So on a slow network, storing must now repay its build within a biological second. halvard-full stored next to nothing there before, and does not change.
+
+Keeping the synapses of ranks whose neurons stay the same would help on any network. It needs plans that move little, and is not built.
+
 ## What real machines added
 
 256 machines of one core, halvard-medium, Ceph on three of them (which had 8 cores). About 34 work and the others stand by. A window takes 2.5 to 5 s.
