@@ -164,7 +164,8 @@ def plan(
 
     Returns:
         What `ranvier plan --json` prints: `memory_per_rank_mib`, `synapse_mode`, `groups`,
-            `working_machines`, `messages_per_step`, a rough `wall_s_per_bio_s`, and more.
+            `working_machines`, `messages_per_step`, a rough `wall_s_per_bio_s`, and more. That time
+            is for processors like this one, which is timed for it, so it varies a little between calls.
     """
     _check_names(layout, Layout.__annotations__)
     with contextlib.ExitStack() as inputs:

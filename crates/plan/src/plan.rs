@@ -194,6 +194,12 @@ impl Plan {
         }
     }
 
+    /// The time of its summary, if computing takes `work_factor` times the engine's estimate. Messages cost the same.
+    pub fn wall_s_per_bio_s(&self, network: &Network, work_factor: f64) -> f64 {
+        let costs = Costs { work_factor, ..self.costs.clone() };
+        Self { costs, ..self.clone() }.summary(network).wall_s_per_bio_s
+    }
+
     /// How it would fare under conditions that may not be those it was made for, which gave the `planned` workload.
     pub(crate) fn forecast(&self, forecaster: &Forecaster, planned: &Workload) -> Forecast {
         forecaster.forecast(&self.layout, self.scheme, planned)

@@ -7,6 +7,7 @@ use ranvier_model::{Network, Step};
 use ranvier_plan::{Options, Plan, Rank};
 use serde::Serialize;
 
+use crate::calibration::measure_work_factor;
 use crate::dry_run::{DryRun, DryRunTask};
 use crate::launch::end_step;
 use crate::resources::{Layout, Need, Resources};
@@ -67,7 +68,7 @@ pub struct Forecast {
     pub messages_per_step: f64,
     /// How long the busiest rank computes, over the mean.
     pub busiest_over_mean: f64,
-    /// Rough.
+    /// Rough, and for cores like those that were timed. Only this figure varies from one call to the next.
     pub wall_s_per_bio_s: f64,
 }
 
@@ -89,8 +90,8 @@ impl Rehearsal {
         Ok(Self { network, resources, plan, steps, window })
     }
 
-    /// Reckons all ranks.
-    pub fn forecast(&self) -> Forecast {
+    /// Reckons all ranks, and times this machine's cores for a tenth of a second.
+    pub fn forecast(&self) -> Result<Forecast, Error> {
         let Self { network, resources, plan, steps, window } = self;
         let summary = plan.summary(network);
         let needs = resources.needs(network, plan, *steps);
@@ -102,7 +103,9 @@ impl Rehearsal {
         let spikes_hz: f64 =
             rates.map(|(population, rate_hz)| population.neurons.len() as f64 * rate_hz).sum();
         let synapses: f64 = network.projections.iter().map(|it| network.expected_synapses(it)).sum();
-        Forecast {
+        let work_factor =
+            measure_work_factor(resources.machine.ranks.saturating_mul(resources.machine.threads))?;
+        Ok(Forecast {
             neurons: network.neuron_count(),
             synapses: synapses.round() as u64,
             mean_rate_hz: spikes_hz / f64::from(network.neuron_count()),
@@ -128,8 +131,8 @@ impl Rehearsal {
             groups: summary.groups,
             messages_per_step: summary.messages_per_step,
             busiest_over_mean: summary.imbalance,
-            wall_s_per_bio_s: summary.wall_s_per_bio_s,
-        }
+            wall_s_per_bio_s: plan.wall_s_per_bio_s(network, work_factor),
+        })
     }
 
     /// Builds one rank as a run would, in a process that `command` starts. No other rank is needed for that.

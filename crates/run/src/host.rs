@@ -7,12 +7,18 @@ use std::{fs, thread};
 use nix::errno::Errno;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::kill;
+use nix::time::ClockId;
 use nix::unistd::{Pid, gethostname, gettid};
 use procfs::process::Process;
 use procfs::{Current, Meminfo};
 
 use crate::address;
 use crate::launcher::number_in;
+
+/// The processor time that the calling thread has had.
+pub fn thread_cpu_time() -> Duration {
+    ClockId::CLOCK_THREAD_CPUTIME_ID.now().map_or(Duration::ZERO, Duration::from)
+}
 
 /// The cores that this process may use, after its affinity mask, its cgroup's quota and its allocation.
 pub fn cores() -> u32 {

@@ -6,6 +6,7 @@
 //! [`Rehearsal`], [`Wiring`] and [`repair`]. Nothing here knows of terminals or of Python.
 
 mod address;
+mod calibration;
 mod control;
 mod dry_run;
 mod error;

@@ -18,8 +18,8 @@ pub async fn plan(args: Plan, command: Vec<OsString>) -> Result<Exit> {
     let rehearsal =
         Rehearsal::new(Arc::new(network), &args.layout.into(), args.duration, args.window, args.round_trip)?;
     match (args.dry_run, args.json) {
-        (None, true) => print_json(&rehearsal.forecast())?,
-        (None, false) => print_table(forecast_table(rehearsal.forecast()))?,
+        (None, true) => print_json(&rehearsal.forecast()?)?,
+        (None, false) => print_table(forecast_table(rehearsal.forecast()?))?,
         (Some(rank), true) => print_json(&rehearsal.dry_run(&command, seed, rank)?)?,
         (Some(rank), false) => print_table(dry_run_table(rehearsal.dry_run(&command, seed, rank)?))?,
     }

@@ -123,6 +123,17 @@ fn dry_runs_build_what_a_run_builds() {
 }
 
 #[test]
+fn only_the_time_of_a_plan_varies() {
+    let lab = Lab::new();
+    let [first, second] = [(); 2].map(|()| {
+        let mut plan = lab.json("plan model --machines 3 --ranks 2 --memory 3GiB");
+        assert!(plan["wall_s_per_bio_s"].take().as_f64().is_some_and(|time_s| time_s > 0.0));
+        plan
+    });
+    assert_eq!(first, second);
+}
+
+#[test]
 fn the_plan_follows_the_memory_at_hand() {
     let lab = Lab::new();
     let plan = |options| lab.json(&format!("plan model --scale 2000 --threads 1 --memory 3GiB {options}"));

@@ -92,6 +92,18 @@ fn machines_stand_by_only_on_a_slow_network_and_those_that_work_use_all_their_ra
 }
 
 #[test]
+fn slower_cores_lengthen_the_computing_but_not_the_waiting() {
+    let network = wired("iaf_psc_exp", &[8000, 2000], &[(0, 0, 800, 1), (0, 1, 800, 1), (1, 0, 200, 1)]);
+    let slowdown = |count| {
+        let options = Options { placement: Placement::Interleaved, ..Options::default() };
+        let plan = plan_at(&network, &machines(count, 1, 1, 1), 10e-3, options);
+        plan.wall_s_per_bio_s(&network, 2.0) / plan.summary(&network).wall_s_per_bio_s
+    };
+    assert!((slowdown(1) - 2.0).abs() < 1e-9);
+    assert!((1.0..1.01).contains(&slowdown(4)));
+}
+
+#[test]
 fn more_machines_never_have_a_worse_forecast() {
     let dense =
         wired("iaf_psc_exp", &[400_000, 100_000], &[(0, 0, 8000, 1), (0, 1, 8000, 1), (1, 0, 2000, 1)]);

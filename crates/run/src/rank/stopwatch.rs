@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use nix::time::ClockId;
 use ranvier_engine::Tally;
 use ranvier_epoch::PhaseTimes;
 use ranvier_model::Step;
@@ -60,7 +59,7 @@ impl Stopwatch {
             trace: is_traced.then(|| (Vec::new(), since_1970.unwrap_or_default())),
             core: match own_cores {
                 true => Core::Own { queued: host::time_queued() },
-                false => Core::Shared { running: processor_time() },
+                false => Core::Shared { running: host::thread_cpu_time() },
             },
             tally: Tally::default(),
             messages: 0,
@@ -120,7 +119,7 @@ impl Stopwatch {
         let (running_share, queued) = match &mut self.core {
             Core::Own { queued } => (1.0, since(queued, host::time_queued())),
             Core::Shared { running } => (
-                since(running, processor_time()).div_duration_f64(compute + exchange).min(1.0),
+                since(running, host::thread_cpu_time()).div_duration_f64(compute + exchange).min(1.0),
                 Duration::ZERO,
             ),
         };
@@ -152,8 +151,4 @@ impl Stopwatch {
         (self.tally, self.messages) = (tally, messages);
         phase_times
     }
-}
-
-fn processor_time() -> Duration {
-    ClockId::CLOCK_THREAD_CPUTIME_ID.now().map_or(Duration::ZERO, Duration::from)
 }
