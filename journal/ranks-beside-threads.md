@@ -26,4 +26,19 @@ thread in a step and in a round, one for the slowest of a machine's cores, and o
 The worst case, `bursts`, was mostly something else: it fires at 21 Hz, and the theory gives 7.
 
 On the Xeon's times, to which these prices were fitted, the ratios are 0.66 to 1.17. On 14 of its cores in a quiet minute they were 0.76 to 1.88, and on an EPYC 0.50 to 0.98.
-The error that remains is the speed of the machine, which differs by more than the aim allows. Timing a small piece of work in `plan` would be the next thing to try.
+The error that remains is the speed of the machine, which differs by more than the aim allows.
+
+## Timing the machine (`bc359cb`)
+So `plan` now simulates 16,000 neurons with drawn synapses for a tenth of a second, and divides the time by what the engine's cost model gives at the rate that they fired.
+The quotient goes in as the `work_factor` that the balancer also fits, so it scales computing and leaves messages alone. `Machine::speed` would have scaled their handling too.
+It is measured on as many cores at once as the run would use, since busy cores slow each other, and in the threads' own processor time. Nothing was fitted for it.
+
+| foretold over measured, 7 models as 32 threads and as 32 ranks of an AMD EPYC | medians of three | beyond 1.5 | single pairs |
+|---|---|---|---|
+| fixed prices (`84b6fa3`) | 0.47 to 0.97 | 8 of 14 | 0.44 to 1.07 |
+| timed (`bc359cb`, applied to `84b6fa3`) | 0.67 to 1.29 | none | 0.65 to 1.41 |
+
+We kept it. `docs/scaling.md` has each case. The forecasts rose 1.3 to 1.7 times, and one factor cannot suit all models: brunel on threads was right before, and is now foretold 28% too long.
+The lowest is still `bursts`, for its rate. The Xeon was not measured again, for want of a quiet one. On a busy one, single cores gave factors of 0.77 to 1.39.
+
+The price is a figure that varies by up to 15% between calls. So it is only shown: the plan is chosen at the fixed prices, by `plan` as by a run, and the two still agree.

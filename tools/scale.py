@@ -198,9 +198,11 @@ def forecast(lab: Lab) -> None:
     for name in "brunel", "microcircuit", "halvard-small", "halvard-medium", "dense", "sparse", "bursts":
         for ranks in 1, len(CORES):
             model, options = find_model(name), f"--ranks {ranks}"
-            planned = summary_of(RANVIER, "plan", model, "--json", *options.split())["wall_s_per_bio_s"]
+            plan = partial(summary_of, RANVIER, "plan", model, "--json", *options.split())
+            planned = [plan()["wall_s_per_bio_s"] for _ in range(lab.repeats)]
             taken = [lab.run(model, 3000, options)["wall_s_per_bio_s"] for _ in range(lab.repeats)]
-            print(f"  {name}, {ranks} | {planned:.3g} | {spread(taken)} | {planned / median(taken):.2f}")
+            ratio = median(planned) / median(taken)
+            print(f"  {name}, {ranks} | {spread(planned)} | {spread(taken)} | {ratio:.2f}")
 
 
 def processor() -> str:
