@@ -89,3 +89,39 @@ Not covered on real machines: MPI, a directory as the store, stored synapses on 
 - *The balancer's tests* came to allow one late refinement (563dda6) and a retreat in two plans (b5ffe33). By reading, both still
   forbid flapping: the refinement must truly gain 2% and be followed by 200 windows without a plan, and going there and back would
   take three plans. But their world has one lasting balancer and independent noise of 5%, so they pass while real runs flap.
+
+## The third round: hints, and the new engine
+Someone who had written none of it checked c35c583, with five runs side by side on three Cephs, against one undisturbed run of the same
+binary. All 121 faults left the promises whole, and so did 11 more on 752b073. Each machine followed a timetable and worked out the
+victims from the log, so that half of the faults could strike the leader. Cuts were firewall rules that drop what arrives, and a power cut
+was a cut and a kill. Ten faults came from outside the VMs instead, and those that struck single machines or split them took as long.
+
+Recoveries are now shorter than the error of timing them through `status`, so these were read from the log's own times.
+
+**Detection is no longer the cost; the rebuild is.** With default options the median was 4.9 s and the speed under faults 70%, against
+aims of 4 s and 80%. `--synapses auto` stores what repays one build within the run, and these runs were launched for 400 s. But each
+fault costs two builds, one for the loss and one for the return. The same run on the same machines with `--synapses drawn` took the same
+0.7 s for a window, and gave 2.9 s and 86%. So storing gained nothing here.
+
+| also found | since |
+|---|---|
+| A needed machine that freezes for 9 s at each build stopped the run for good: no commit in 900 simulated seconds and 98 epochs, because its timeout grew only to 8 s. | It grows to 64 s (77525df). |
+| Timeouts grew while the run only waited, so the next loss took 9 s and not 3, in simulation. | Only a silence that ends an epoch counts (77525df). |
+| During a 3:3 partition with `--min-machines 4`, each hopeless epoch counted as a failure. A sound machine stayed out for 125 s after the healing. | All were back within 12 s of the last cut (752b073). A hopeless epoch is still written every 3 s. |
+| After the switch to drawn synapses on 32 machines, three new plans took a window from 2.6 s to 4.5 s and then 3.1 s. Minutes later it took 1.4 s. So that run has no calm speed to compare with. | Not understood. |
+| On one host, a one-way cut took three epochs and 8.8 s. Each failed epoch let in one more machine of the wrong side, as its earlier quarantine had run out. | Seen once. |
+| `verify` took 144 s for 658 windows of 32 parts on Ceph, with its processor nearly idle. | |
+
+By reading, no hint can change a result: it holds only counters that say when to read the store, and a sign of life that can delay an eviction
+for no longer than twice the store's timeout.
+
+**Tests that had been changed.**
+- *A short pause* now sets the old timeout of 8 s, which is fair, since a pause of 5 s is meant to end an epoch now. Another test holds the
+  default to a pause of 1.5 s.
+- *The writes of 128 machines* may now be one for each machine and window. The first case passes with 1,289 of 1,300, so it is tight, but it
+  left no limit in time: windows of 0.09 s gave 1,439 writes a second. A test of such a limit has been added.
+- *The growth of the timeout* had lost its test. With no limit on it, and with none of the growth for leaders, the simulation's tests still
+  passed (300 schedules, and none of those with 200 machines). Both have tests again.
+
+Not covered: a machine destroyed under `halvard-full`, more than 32 machines, several ranks on a machine, MPI, and a directory as the store.
+With default options no machine stood by, so the loss of one that does was not tried either.
