@@ -92,16 +92,17 @@ Not covered on real machines: MPI, a directory as the store, stored synapses on 
 
 ## The third round: hints, and the new engine
 Someone who had written none of it checked c35c583, with five runs side by side on three Cephs, against one undisturbed run of the same
-binary. All 121 faults left the promises whole, and so did 11 more on 752b073. Each machine followed a timetable and worked out the
+binary. All 121 faults left the promises whole, and so did 11 more on 752b073 and 6 on bcc6d53. Each machine followed a timetable and worked out the
 victims from the log, so that half of the faults could strike the leader. Cuts were firewall rules that drop what arrives, and a power cut
-was a cut and a kill. Ten faults came from outside the VMs instead, and those that struck single machines or split them took as long.
+was a cut and a kill. Twelve faults came from outside the VMs instead, and those that struck single machines or split them took as long.
 
 Recoveries are now shorter than the error of timing them through `status`, so these were read from the log's own times.
 
 **Detection is no longer the cost; the rebuild is.** With default options the median was 4.9 s and the speed under faults 70%, against
-aims of 4 s and 80%. `--synapses auto` stores what repays one build within the run, and these runs were launched for 400 s. But each
+aims of 4 s and 80%. `--synapses auto` stored what repaid one build within the run, and these runs were launched for 400 s. But each
 fault costs two builds, one for the loss and one for the return. The same run on the same machines with `--synapses drawn` took the same
-0.7 s for a window, and gave 2.9 s and 86%. So storing gained nothing here.
+0.7 s for a window, and gave 2.9 s and 86%. So storing gained nothing here. Since add3a1a it must repay within a biological second on a slow
+network, and six faults with default options then gave a median of 2.5 s and a worst of 3.3 s. That was not repeated on 32 machines.
 
 | also found | since |
 |---|---|
@@ -113,7 +114,7 @@ fault costs two builds, one for the loss and one for the return. The same run on
 | `verify` took 144 s for 658 windows of 32 parts on Ceph, with its processor nearly idle. | |
 
 By reading, no hint can change a result: it holds only counters that say when to read the store, and a sign of life that can delay an eviction
-for no longer than twice the store's timeout.
+only until the heartbeat in the store is overdue.
 
 **Tests that had been changed.**
 - *A short pause* now sets the old timeout of 8 s, which is fair, since a pause of 5 s is meant to end an epoch now. Another test holds the
@@ -124,4 +125,4 @@ for no longer than twice the store's timeout.
   passed (300 schedules, and none of those with 200 machines). Both have tests again.
 
 Not covered: a machine destroyed under `halvard-full`, more than 32 machines, several ranks on a machine, MPI, and a directory as the store.
-With default options no machine stood by, so the loss of one that does was not tried either.
+Nor was a machine lost while it stood by.
