@@ -101,8 +101,8 @@ impl FailureDetector {
         }
     }
 
-    /// Waits longer for one machine: its timeouts are doubled so often, and the direct one is then lengthened.
-    pub fn be_patient_with(&mut self, id: u64, doublings: u32, allowance: Duration) {
+    /// Doubles one machine's timeouts at least `doublings` times, and adds `allowance` to the direct one.
+    pub fn extend_timeouts(&mut self, id: u64, doublings: u32, allowance: Duration) {
         if let Some(peer) = self.peers.get_mut(&id) {
             (peer.doublings, peer.allowance) = (peer.doublings.max(doublings), allowance);
         }
@@ -116,9 +116,9 @@ impl FailureDetector {
     /// The leader has given up an epoch, which those who are silent now may be to blame for.
     pub fn note_failed_epoch(&mut self) {
         let silent: Vec<_> = self.watched().filter(|&id| self.liveness(id) > Liveness::Alive).collect();
-        silent
-            .into_iter()
-            .for_each(|id| _ = self.peers.entry(id).and_modify(|peer| peer.has_ended_epoch = true));
+        for id in silent {
+            self.peers.entry(id).and_modify(|peer| peer.has_ended_epoch = true);
+        }
     }
 
     pub fn forget(&mut self, mut is_forgotten: impl FnMut(u64, Liveness) -> bool) {
@@ -180,7 +180,7 @@ impl FailureDetector {
         result
     }
 
-    // What follows
+    // What is concluded from that
 
     /// A machine that is not watched, like this one, counts as alive.
     pub fn liveness(&self, id: u64) -> Liveness {
@@ -239,7 +239,7 @@ impl FailureDetector {
         self.peers.get(&id).is_some_and(|peer| peer.link.is_up(now, down_after))
     }
 
-    /// Whether hints have worked between this machine and that one, and nothing says that they have stopped to.
+    /// Whether that machine is judged by its hints, and so by the short timeout.
     pub fn relies_on_link(&self, id: u64) -> bool {
         self.peers.get(&id).is_some_and(|peer| peer.link.silence(self.direct_clock.now()).is_some())
     }

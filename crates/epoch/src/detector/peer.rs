@@ -22,7 +22,7 @@ pub(super) struct Peer {
     pub has_ended_epoch: bool,
     /// How often its timeouts are doubled.
     pub doublings: u32,
-    /// Is added to its direct timeout.
+    /// Added to its direct timeout, so that followers do not all give up their leader at the same moment.
     pub allowance: Duration,
 }
 
@@ -39,9 +39,16 @@ pub(super) struct Reading {
 
 impl Peer {
     pub fn new(link: Link) -> Self {
-        let (hint_address, reading, has_news, heard, has_ended_epoch, doublings, allowance) =
-            Default::default();
-        Self { hint_address, link, reading, has_news, heard, has_ended_epoch, doublings, allowance }
+        Self {
+            hint_address: None,
+            link,
+            reading: None,
+            has_news: false,
+            heard: None,
+            has_ended_epoch: false,
+            doublings: 0,
+            allowance: Duration::ZERO,
+        }
     }
 
     pub fn heartbeat(&self) -> Option<&Heartbeat> {

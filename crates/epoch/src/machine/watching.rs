@@ -96,14 +96,14 @@ impl<C: LocalRanks, S: HintSocket> Machine<'_, C, S> {
         if self.watches_everyone() {
             members.for_each(|member| self.detector.watch_process(&member.process, expects_hints));
             // A former follower no longer waits for its turn to suspect the old leader.
-            predecessor.into_iter().for_each(|id| self.detector.be_patient_with(id, 0, Duration::ZERO));
+            predecessor.into_iter().for_each(|id| self.detector.extend_timeouts(id, 0, Duration::ZERO));
         } else {
             // Not all followers race to replace a silent leader: the first member does, then two more, then four.
             let ahead = members.map(|member| member.process.id).take_while(|&id| id != me);
             let turn = (1 + ahead.filter(|&id| id != leader).count()).ilog2();
             let doublings = self.log_view.takeovers_since_commit.saturating_sub(TAKEOVERS_BY_CHANCE);
             self.detector.watch_process(&latest.leader, expects_hints);
-            self.detector.be_patient_with(leader, doublings, turn * self.intervals().hint);
+            self.detector.extend_timeouts(leader, doublings, turn * self.intervals().hint);
         }
         if self.heartbeat.role == Role::Standalone {
             self.detector.watch(leader);
