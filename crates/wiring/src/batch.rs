@@ -2,10 +2,9 @@
 
 use fearless_simd::prelude::*;
 use fearless_simd::{mask32x16, u32x16};
+use ranvier_model::Step;
 use ranvier_random::Draws;
 use ranvier_simd::{self as simd, Aligned, LANES};
-
-use crate::drawn::TileSynapse;
 
 /// The most rows or synapses in a batch.
 pub const BATCH: usize = Draws::ROOM;
@@ -47,6 +46,19 @@ pub struct SynapseBatch {
     pub entries: BatchColumn,
     /// How many synapses are in use.
     pub len: usize,
+}
+
+/// One synapse of a tile.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct TileSynapse {
+    /// The source's position.
+    pub source: u32,
+    /// With the source, this is the counter of its random words.
+    pub number: u32,
+    /// In steps.
+    pub delay: Step,
+    /// With the target counted from the first of the tile, or of the block that was asked for.
+    pub entry: u32,
 }
 
 impl Default for RowBatch {

@@ -23,11 +23,9 @@ mod spatial;
 mod table;
 
 pub use bands::{Bands, DelaySampler};
-pub use batch::{BATCH, RowBatch, SynapseBatch};
+pub use batch::{BATCH, RowBatch, SynapseBatch, TileSynapse};
 pub use constants::{MOST_NEURONS, MOST_SYNAPSES};
-pub use drawn::{
-    Executor, Request, RowLengths, TargetRule, Task, Tile, TileScratch, TileSynapse, Tiling, in_turn, tiles,
-};
+pub use drawn::{Executor, Request, RowLengths, TargetRule, Task, Tile, TileScratch, Tiling, in_turn, tiles};
 pub use entry::{ComputedWeights, TARGET_MASK};
 pub use listed::listed_synapses;
 pub use listing::{Listing, Method, synapse_digest, synapses, synapses_by, synapses_from};

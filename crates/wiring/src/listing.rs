@@ -6,7 +6,8 @@ use fearless_simd::Level;
 use ranvier_model::{ConnectionList, Digest, ModelError, Network, NeuronId, Synapse};
 use ranvier_simd::Instructions;
 
-use crate::drawn::{TileScratch, TileSynapse, Tiling, tiles};
+use crate::batch::TileSynapse;
+use crate::drawn::{TileScratch, Tiling, tiles};
 use crate::entry::{TARGET_MASK, weight_counts};
 use crate::listed::listed_synapses;
 use crate::scale::{FixedPointScale, fixed_point_scale, incoming};

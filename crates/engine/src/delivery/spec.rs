@@ -33,8 +33,6 @@ pub struct InputSpec {
     pub has_one_weight: bool,
     /// Whether its synapses have a state of their own. They are then always stored, and not by this module.
     pub is_ordered: bool,
-    /// If so, its [`bytes_each`](crate::ordered::bytes_each).
-    pub ordered_bytes_each: [usize; 3],
     /// Whether its weights differ from spike to spike.
     pub is_scaled: bool,
 }
@@ -70,7 +68,6 @@ impl InputSpec {
             lookahead: network.lookahead_steps(projection),
             reach: network.delay_steps(projection).end() + target.input_lag_steps(),
             is_ordered: projection.has_state(),
-            ordered_bytes_each: crate::ordered::bytes_each(projection),
             // Synapses that fail are told apart by the rest of their entries.
             has_one_weight: matches!(projection.weight, Value::Constant(_))
                 && projection.p_transmit().is_none(),

@@ -68,7 +68,7 @@ impl CostModel {
                 total.stored.fixed_ns += lookups_ns;
                 total.stored.neuron_ns +=
                     (stored_ns - blocks * lookups_ns) / all + lookups_ns / f64::from(MOST_NEURONS);
-                total.stored_bytes_each += blocks * memory::stored_bytes(spec, in_block) / all;
+                total.stored_bytes_each += blocks * memory::stored_bytes(network, spec, in_block) / all;
                 if spec.is_ordered {
                     total.procedural.neuron_ns += stored_ns / all;
                     continue;

@@ -71,7 +71,7 @@ impl EngineLayout {
         let inputs = self.all_inputs().map(|(spec, targets, is_stored)| {
             if spec.is_ordered {
                 // An event in flight takes four times the room of a static one.
-                return stored_bytes(spec, targets.len())
+                return stored_bytes(network, spec, targets.len())
                     + 4.0 * self.buffer_bytes(spec, targets.len(), true);
             }
             let drawn = match &spec.kind {
@@ -79,7 +79,7 @@ impl EngineLayout {
                 InputKind::List => 0.0,
                 InputKind::Patches(near) => Patch::bytes(near.degree, targets.len()),
             };
-            let stored = if is_stored { stored_bytes(spec, targets.len()) } else { 0.0 };
+            let stored = if is_stored { stored_bytes(network, spec, targets.len()) } else { 0.0 };
             INPUT_BYTES + drawn + stored + self.buffer_bytes(spec, targets.len(), is_stored)
         });
         let specs = self.targets.values().flat_map(|target| &target.inputs);
@@ -162,11 +162,11 @@ fn repeated_share(network: &Network, spec: &InputSpec) -> f64 {
 }
 
 /// The synapses of `spec` onto so many `targets` in a block, if they are stored.
-pub fn stored_bytes(spec: &InputSpec, targets: usize) -> f64 {
+pub fn stored_bytes(network: &Network, spec: &InputSpec, targets: usize) -> f64 {
     let (mean_row, synapses) = (spec.mean_row(targets), spec.synapses(targets));
     if spec.is_ordered {
         return ordered::bytes(
-            spec.ordered_bytes_each,
+            &network.projections[spec.projection],
             synapses,
             spec.sources_near(targets),
             targets as f64,

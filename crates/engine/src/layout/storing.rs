@@ -37,7 +37,7 @@ impl EngineLayout {
                 let storing_ns = self.storing_factor * cost::storing_ns(spec, &targets);
                 let saved_ns = gain_ns * f64::from(steps) - storing_ns;
                 if saved_ns > 0.0 && !(is_waiting && spec.bands(false).singles > 1) {
-                    let bytes = memory::stored_bytes(spec, targets.len());
+                    let bytes = memory::stored_bytes(network, spec, targets.len());
                     candidates.push((saved_ns / bytes, bytes, storing_ns, at, input));
                     block_saved_ns += saved_ns;
                 }

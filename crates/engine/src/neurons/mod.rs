@@ -17,6 +17,7 @@ mod state;
 mod stimulus;
 mod values;
 mod varying;
+mod workspace;
 
 use std::ops::Range;
 use std::sync::Arc;

@@ -5,8 +5,8 @@ use std::ops::Range;
 use ranvier_model::Step;
 
 use super::drive::DriveColumns;
-use super::equations::Workspace;
 use super::state::{StateArrays, Strip, StripColumn};
+use super::workspace::Workspace;
 use crate::{FaultKind, Sums};
 
 /// The equations of some neurons of one population.

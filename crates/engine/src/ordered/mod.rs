@@ -67,13 +67,9 @@ pub fn build(listing: &Listing) -> Result<Box<dyn OrderedInput>, ModelError> {
     })
 }
 
-/// The bytes of memory that the state of a `projection` takes for each synapse, each row and each target.
-pub fn bytes_each(projection: &Projection) -> [usize; 3] {
-    if projection.stdp().is_some() { StdpInput::BYTES } else { [TsodyksInput::BYTES, 0, 0] }
-}
-
-/// The memory of an input and its table, given its [`bytes_each`], for so many `synapses` from so many `sources` onto so many `targets`.
-pub fn bytes(bytes_each: [usize; 3], synapses: f64, sources: f64, targets: f64, has_one_delay: bool) -> f64 {
+/// The memory of an input and its table, for so many `synapses` of a `projection` from so many `sources` onto so many `targets`.
+pub fn bytes(projection: &Projection, synapses: f64, sources: f64, targets: f64, has_one_delay: bool) -> f64 {
+    let bytes_each = if projection.stdp().is_some() { StdpInput::BYTES } else { [TsodyksInput::BYTES, 0, 0] };
     let ([of_synapse, of_row, of_target], rows) = (bytes_each.map(|it| it as f64), rows(synapses, sources));
     SynapseTable::bytes(synapses, rows, has_one_delay)
         + synapses * of_synapse

@@ -3,7 +3,8 @@
 
 use ranvier_random::below;
 
-use super::tile::{Tile, TileSynapse};
+use super::tile::Tile;
+use crate::batch::TileSynapse;
 use crate::entry::TARGET_MASK;
 
 impl Tile {

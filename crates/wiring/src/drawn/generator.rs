@@ -9,8 +9,8 @@ use ranvier_simd::{self as simd, LANES, WIDE, Wide, dispatch, wide};
 
 use super::pairs::PairBatch;
 use super::targets::TargetSampler;
-use super::tile::{Tile, TileSynapse};
-use crate::batch::{BATCH, BatchColumn, RowBatch, RowCursor, SynapseBatch};
+use super::tile::Tile;
+use crate::batch::{BATCH, BatchColumn, RowBatch, RowCursor, SynapseBatch, TileSynapse};
 use crate::constants::BAND_SHIFT;
 use crate::entry::TARGET_MASK;
 

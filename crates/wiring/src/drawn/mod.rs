@@ -26,7 +26,7 @@ use ranvier_model::Network;
 pub use self::generator::{Request, TileScratch};
 pub use self::lengths::RowLengths;
 pub use self::rule::{RuleDescriptor, TargetRule};
-pub use self::tile::{Tile, TileSynapse};
+pub use self::tile::Tile;
 pub use self::tiling::Tiling;
 
 /// Work that does not depend on the other tasks that come with it.

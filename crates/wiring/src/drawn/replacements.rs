@@ -11,8 +11,9 @@ use ranvier_random::{FeistelPermutation, Purpose, below};
 use super::autapses::OwnSources;
 use super::generator::TileScratch;
 use super::rule::{Redraw, TargetRule};
-use super::tile::{Tile, TileSynapse};
+use super::tile::Tile;
 use crate::bands::DelaySampler;
+use crate::batch::TileSynapse;
 use crate::entry::TARGET_MASK;
 
 impl Tile {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use fearless_simd::Level;
 use fixedbitset::FixedBitSet;
-use ranvier_model::{Network, Step};
+use ranvier_model::Network;
 use ranvier_random::{Key, Purpose};
 
 use super::Executor;
@@ -14,6 +14,7 @@ use super::lengths::RowLengths;
 use super::targets::TargetSampler;
 use super::tiling::Tiling;
 use crate::bands::{Bands, DelaySampler};
+use crate::batch::TileSynapse;
 
 /// A projection's synapses onto consecutive targets.
 ///
@@ -42,19 +43,6 @@ pub struct TileCommon {
     pub tiling: Tiling,
     /// For the band that has the rest of the delays.
     pub rest_delays: Option<DelaySampler>,
-}
-
-/// One synapse of a tile.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct TileSynapse {
-    /// The source's position.
-    pub source: u32,
-    /// With the source, this is the counter of its random words.
-    pub number: u32,
-    /// In steps.
-    pub delay: Step,
-    /// With the target counted from the first of the tile, or of the block that was asked for.
-    pub entry: u32,
 }
 
 impl Tile {

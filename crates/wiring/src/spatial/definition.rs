@@ -9,10 +9,10 @@ use ranvier_random::Purpose;
 use ranvier_space::{Bounds, Offsets};
 
 use super::Patch;
-use super::rows::{ATANH, BELOW_ONE, CandidateProcess, OVERSHOOT, UNIT};
-use super::sampler::{Sampler, arrival, time_of};
+use super::rows::{ATANH, BELOW_ONE, OVERSHOOT, UNIT};
+use super::sampler::{CandidateProcess, Sampler, arrival, time_of};
 use super::values::{Computed, Delay, nearest_step};
-use crate::drawn::TileSynapse;
+use crate::batch::TileSynapse;
 use crate::entry::{ComputedWeights, TARGET_MASK};
 
 struct Candidate {

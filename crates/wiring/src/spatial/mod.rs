@@ -24,6 +24,7 @@ mod cells;
 mod definition;
 mod rows;
 mod sampler;
+mod thinning;
 mod thresholds;
 mod values;
 
@@ -36,7 +37,8 @@ use ranvier_model::{Degree, Network, Step};
 use ranvier_simd::{self as simd, LANES, dispatch};
 
 use self::cells::Cells;
-use self::sampler::{Candidates, Sampler, Thresholds};
+use self::sampler::Sampler;
+use self::thinning::{Candidates, Thresholds};
 use self::thresholds::SourceThresholds;
 use self::values::{SynapseValues, ValuesScratch};
 use crate::batch::{BATCH, SynapseBatch};
@@ -75,7 +77,7 @@ pub struct SpatialScratch {
     sources: Vec<u32>,
     steps: Vec<Step>,
     thresholds: Vec<u64>,
-    sampler: sampler::Scratch,
+    sampler: thinning::Scratch,
     values: ValuesScratch,
     batch: SynapseBatch,
 }

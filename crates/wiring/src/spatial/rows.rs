@@ -5,11 +5,11 @@ use std::f32::consts::{FRAC_1_SQRT_2, LN_2};
 
 use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, i32x16, mask32x16, u32x16};
-use ranvier_random::{FeistelPermutation, Purpose};
+use ranvier_random::Purpose;
 use ranvier_simd::{self as simd, LANES, WIDE, dispatch, wide};
 
 use super::cells::Leaves;
-use super::sampler::Sampler;
+use super::sampler::{CandidateProcess, Sampler};
 use crate::batch::{BATCH, BatchColumn, column};
 
 /// A row goes on a little past the highest candidate that can be kept, whatever the rounding.
@@ -20,23 +20,12 @@ pub const BELOW_ONE: f32 = 1.0 - f32::EPSILON / 2.0;
 /// The series of 2 atanh(s) / s in s², which is the logarithm of (1 + s) / (1 - s) over s.
 pub const ATANH: [f32; 5] = [2.0, 2.0 / 3.0, 2.0 / 5.0, 2.0 / 7.0, 2.0 / 9.0];
 
-/// How a row draws its candidates.
-#[derive(Clone, Copy)]
-pub enum CandidateProcess {
-    /// It skips along the cell's targets by geometric gaps, so each is a candidate with the bound as its probability.
-    Bernoulli,
-    /// Heights rise by exponential steps, and each candidate has any target.
-    Poisson,
-    /// The same, but the row takes so many `places` in a random `order`. Those beyond the cell's end are empty.
-    Distinct { order: FeistelPermutation, places: u32 },
-}
-
 /// Rows, each with its latest candidate. Floats are held as their bits.
 pub struct Columns {
     pub len: usize,
     pub slots: BatchColumn,
     /// The counter of a row's next random words, which also tells its latest candidate from all others. Under
-    /// [`Process::Bernoulli`] that is its source and the next target.
+    /// [`CandidateProcess::Bernoulli`] that is its source and the next target.
     pub counters: [BatchColumn; 2],
     /// Of the cell.
     pub firsts: BatchColumn,

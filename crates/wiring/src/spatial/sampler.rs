@@ -1,15 +1,9 @@
-//! From sources to their synapses' targets: rows draw candidates, and the profile keeps some of them.
+//! A spatial rule, made ready for drawing: its neurons, the size of its cells, and its random process.
 
-use fearless_simd::prelude::*;
-use fearless_simd::{Level, mask32x16, u32x16};
+use fearless_simd::Level;
 use ranvier_model::{Degree, Network, Positions, Projection, SpatialRule, View};
 use ranvier_random::{FeistelPermutation, Key, Purpose};
-use ranvier_simd::{self as simd, LANES, dispatch};
-use ranvier_space::{BINS, Bounds, Offsets};
 
-use super::cells::Cells;
-use super::rows::{CandidateProcess, Columns};
-use crate::batch::{BATCH, BatchColumn, column};
 use crate::constants::{CELLS_IN_REACH, LARGEST_CELL, LEAST_NEAREST_ROW, SMALLEST_PERMUTATION};
 
 /// All that decides which pairs of two populations a spatial rule joins.
@@ -31,14 +25,15 @@ pub struct Sampler {
     pub gap_scales: Vec<u32>,
 }
 
-/// The last arrival that each neuron with a fixed degree keeps.
+/// How a row draws its candidates.
 #[derive(Clone, Copy)]
-pub enum Thresholds<'a> {
-    None,
-    /// For each of the sources that are sampled.
-    OfSources(&'a [u64]),
-    /// For each target of the cells.
-    OfTargets(&'a [u64]),
+pub enum CandidateProcess {
+    /// It skips along the cell's targets by geometric gaps, so each is a candidate with the bound as its probability.
+    Bernoulli,
+    /// Heights rise by exponential steps, and each candidate has any target.
+    Poisson,
+    /// The same, but the row takes so many `places` in a random `order`. Those beyond the cell's end are empty.
+    Distinct { order: FeistelPermutation, places: u32 },
 }
 
 /// When a candidate arrives. The bits of a positive float rise with it, and a random word settles ties.
@@ -50,54 +45,6 @@ pub fn arrival(height: u32, probability: f64, word: u32) -> u64 {
 /// The bits of the float in an [`arrival`].
 pub fn time_of(arrival: u64) -> u32 {
     (arrival >> 32) as u32
-}
-
-/// At most a batch of candidates.
-pub struct Candidates {
-    pub columns: Columns,
-    pub offsets: Offsets,
-    probabilities: Vec<f64>,
-    /// 1 for each that is a synapse, and else 0.
-    is_kept: BatchColumn,
-}
-
-#[derive(Default)]
-pub struct Scratch {
-    rows: Columns,
-    candidates: Candidates,
-    open: Vec<(usize, usize)>,
-    points: Vec<[f64; 3]>,
-}
-
-impl Default for Candidates {
-    fn default() -> Self {
-        Self {
-            columns: Columns::default(),
-            offsets: Offsets::default(),
-            probabilities: Vec::new(),
-            is_kept: column(),
-        }
-    }
-}
-
-impl Candidates {
-    #[inline(always)]
-    pub fn are_kept<S: Simd>(&self, simd: S, at: usize) -> mask32x16<S> {
-        simd::load(simd, &self.is_kept[..], at).simd_gt(0)
-    }
-
-    /// The places of those that are synapses.
-    pub fn kept(&self) -> impl Iterator<Item = usize> {
-        self.is_kept[..self.columns.len]
-            .iter()
-            .enumerate()
-            .filter(|(_, is_kept)| **is_kept > 0)
-            .map(|(at, _)| at)
-    }
-
-    pub fn arrival(&self, at: usize) -> u64 {
-        arrival(self.columns.heights[at], self.probabilities[at], self.columns.words[at])
-    }
 }
 
 impl Sampler {
@@ -144,117 +91,5 @@ impl Sampler {
     #[inline]
     pub fn has_source(&self, source: u32) -> bool {
         self.source_view.position(source).is_some()
-    }
-
-    /// Draws the rows of some `sources`, and shows their candidates a batch at a time. A candidate's *slot* is the
-    /// place of its source in that list.
-    pub fn sample(
-        &self,
-        cells: &Cells,
-        sources: &[u32],
-        thresholds: Thresholds,
-        scratch: &mut Scratch,
-        show: &mut dyn FnMut(&mut Candidates),
-    ) {
-        let Scratch { rows, candidates, open, points } = scratch;
-        points.clear();
-        points.extend(sources.iter().map(|&source| self.sources.at(source)));
-        let mut thin = |candidates: &mut Candidates| {
-            self.thin(cells, sources, points, thresholds, candidates);
-            show(candidates);
-            candidates.columns.len = 0;
-        };
-        let mut draw = |rows: &mut Columns, candidates: &mut Candidates| {
-            self.begin(rows);
-            while self.advance(rows) {
-                if candidates.columns.len + rows.len > BATCH {
-                    thin(candidates);
-                }
-                candidates.columns.append(rows, self.process);
-            }
-        };
-        dispatch!(self.level, simd => for (slot, (&source, &point)) in sources.iter().zip(&*points).enumerate() {
-            cells.visit(simd, &self.rule.profile, &Bounds::point(point), open, #[inline(always)] |node, bins| {
-                let leaves = &cells.leaves[node];
-                let times = match thresholds {
-                    Thresholds::OfSources(each) => u32x16::splat(simd, time_of(each[slot])),
-                    _ => u32x16::load_array(simd, leaves.times),
-                };
-                rows.push(bins.simd_lt(BINS as u32), [slot as u32, source], leaves, bins, times);
-                if rows.len > BATCH - LANES {
-                    draw(rows, candidates);
-                }
-            });
-        });
-        draw(rows, candidates);
-        if candidates.columns.len > 0 {
-            thin(candidates);
-        }
-    }
-
-    /// Decides which candidates are synapses. `points` are the positions of the `sources`.
-    #[inline(never)]
-    fn thin(
-        &self,
-        cells: &Cells,
-        sources: &[u32],
-        points: &[[f64; 3]],
-        thresholds: Thresholds,
-        candidates: &mut Candidates,
-    ) {
-        let Candidates { columns, offsets, probabilities, is_kept } = candidates;
-        self.find_targets(columns);
-        let len = columns.len;
-        let (slots, targets, heights) =
-            (&columns.slots[..len], &columns.targets[..len], &columns.heights[..len]);
-        // A cell may reach beyond the targets that are wanted, whose positions then need not be worked out.
-        let (first, last, position_of) = (cells.targets.start, cells.targets.end - 1, self.targets.lookup());
-        let (is_kept, metric) = (&mut is_kept[..len], &self.rule.profile.metric);
-        let is_flipped = matches!(self.rule.degree, Degree::In(_));
-        offsets.measure(
-            self.level,
-            metric,
-            len,
-            #[inline(always)]
-            move |at| {
-                let (source, target) =
-                    (points[slots[at] as usize], position_of(targets[at].max(first).min(last)));
-                if is_flipped { [target, source] } else { [source, target] }
-            },
-        );
-        self.rule.profile.probabilities(self.level, offsets, probabilities);
-
-        let (probabilities, words) = (&probabilities[..len], &columns.words[..len]);
-        let place = |at: usize| (targets[at].max(first).min(last) - first) as usize;
-        let arrives = |at: usize| arrival(heights[at], probabilities[at], words[at]);
-        dispatch!(self.level, _simd => {
-            is_kept.fill(1);
-            keep(is_kept, #[inline(always)] |at| (probabilities[at] > 0.0) & (targets[at].wrapping_sub(first) <= last - first));
-            match thresholds {
-                Thresholds::None => keep(is_kept, #[inline(always)] |at| f64::from(f32::from_bits(heights[at])) <= probabilities[at]),
-                Thresholds::OfSources(each) => keep(is_kept, |at| arrives(at) <= each[slots[at] as usize]),
-                Thresholds::OfTargets(each) => keep(is_kept, |at| arrives(at) <= each[place(at)]),
-            }
-            if let Some(members) = &cells.members {
-                keep(is_kept, |at| members.contains(place(at)));
-            }
-            if self.bars_autapses {
-                match self.process {
-                    CandidateProcess::Bernoulli => {
-                        let sources = &columns.counters[0][..len];
-                        keep(is_kept, #[inline(always)] |at| sources[at] != targets[at]);
-                    }
-                    _ => keep(is_kept, |at| sources[slots[at] as usize] != targets[at]),
-                }
-            }
-        });
-    }
-}
-
-/// Rejects the candidates of which something does not hold.
-#[inline(always)]
-fn keep(is_kept: &mut [u32], holds: impl Fn(usize) -> bool) {
-    for (at, is_kept) in is_kept.iter_mut().enumerate() {
-        *is_kept &= u32::from(holds(at));
     }
 }

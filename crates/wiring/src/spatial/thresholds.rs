@@ -9,7 +9,8 @@ use std::sync::OnceLock;
 use ranvier_space::Bounds;
 
 use super::cells::Cells;
-use super::sampler::{Sampler, Scratch, Thresholds};
+use super::sampler::Sampler;
+use super::thinning::{Scratch, Thresholds};
 use super::{LISTED_SOURCES, chunks};
 use crate::constants::LARGEST_CELL;
 

@@ -7,7 +7,8 @@ use ranvier_random::{Draws, InverseCdf, Key, Purpose};
 use ranvier_simd::{self as simd, LANES, WIDE, dispatch, wide};
 use ranvier_space::{Formula, Offsets};
 
-use super::sampler::{Candidates, Sampler};
+use super::sampler::Sampler;
+use super::thinning::Candidates;
 use crate::bands::{Bands, DelaySampler};
 use crate::batch::SynapseBatch;
 use crate::entry::{ComputedWeights, TARGET_MASK};

@@ -1,7 +1,5 @@
 //! Neurons that follow compiled equations. This feeds the interpreter of `ranvier_equations`, a batch at a time.
 
-mod workspace;
-
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -12,12 +10,11 @@ use ranvier_model::{EquationModel, NeuronValue, Step, Value};
 use ranvier_random::{Key, Purpose, Words};
 use ranvier_simd::{dispatch, set_bits};
 
-pub use self::workspace::Workspace;
-use self::workspace::nonzero_lanes;
 use super::keys::PopulationKeys;
 use super::model::{NeuronModel, StepOutput, StripInput};
 use super::state::{STRIP, StateArrays, Strip};
 use super::values;
+use super::workspace::{Workspace, nonzero_lanes};
 use crate::FaultKind;
 
 pub struct EquationNeurons {
