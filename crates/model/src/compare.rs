@@ -9,9 +9,9 @@ use ranvier_space::Arrangement;
 
 use crate::error::Result;
 use crate::{
-    Assignment, ByDistance, Current, Digest, Drive, Dynamics, End, EquationModel, Iaf, IntervalDistribution,
-    Model, Network, Noise, NoiseProcess, Population, Positions, Projection, PscShape, Receptor, Rule, Span,
-    SpikeTrains, Step, SynapseModel, Value, View, WeightRecord,
+    ByDistance, Current, Digest, Drive, Dynamics, End, EquationModel, Iaf, IntervalDistribution, Model,
+    Network, Noise, NoiseProcess, Population, Positions, Projection, PscShape, Receptor, Rule, Span,
+    SpikeTrains, StateAssignment, Step, SynapseModel, Value, View, WeightRecord,
 };
 
 impl Model {
@@ -204,7 +204,7 @@ impl FactList {
         self.add(Aspect::Recording, "record", joined(traces, " and "));
         let names = population.dynamics.state_variables();
         let assignments =
-            population.assignments.iter().map(|Assignment { step, variable, neurons, value }| {
+            population.assignments.iter().map(|StateAssignment { step, variable, neurons, value }| {
                 format!("{} = {value} at {} ms{}", names[*variable], network.time_ms(*step), whose(neurons))
             });
         self.experiment("assignments", joined(assignments, " and "));

@@ -62,7 +62,7 @@ pub use rule::Rule;
 pub use seeds::Seeds;
 pub use short_term::{NmdaGating, SpikeFactor, Tsodyks};
 pub use spatial::{ByDistance, Degree, SpatialRule};
-pub use state::{Assignment, ElementType, NeuronStates, StateColumn};
+pub use state::{ElementType, NeuronStates, StateAssignment, StateColumn};
 pub use stimulus::*;
 pub use subscription::{Subscription, Territory};
 pub use synapse::{Stdp, SynapseModel, WeightBins, WeightRecord};

@@ -43,7 +43,7 @@ pub enum ElementType {
 
 /// A value that a variable of some neurons is given in the course of a run.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Assignment {
+pub struct StateAssignment {
     /// It is made between this step and the next.
     pub step: Step,
     /// An index into [`Dynamics::state_variables`].

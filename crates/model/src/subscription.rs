@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use ranvier_space::{Bounds, Cell};
 
-use crate::{Network, NeuronId, Projection, Step};
+use crate::{Network, NeuronId, PopulationRange, Projection, Step};
 
 /// A piece is covered with about this many boxes as a sender, and this many as a receiver.
 const SENDING_BOXES: u32 = 32;
@@ -40,7 +40,7 @@ pub struct Subscription {
 impl Territory {
     /// That of the owner of some neurons.
     pub fn new(network: &Network, owned: impl IntoIterator<Item = Range<NeuronId>>) -> Self {
-        let piece = |(population, neurons): (usize, Range<NeuronId>)| {
+        let piece = |(population, neurons): PopulationRange| {
             let (whole, len) = (&network.populations[population], neurons.len() as u32);
             let indices = neurons.start - whole.neurons.start..neurons.end - whole.neurons.start;
             let [sending, receiving] = [SENDING_BOXES, RECEIVING_BOXES].map(|boxes| {

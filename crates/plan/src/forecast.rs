@@ -6,9 +6,9 @@ use disjoint::DisjointSet;
 use ranvier_model::Step;
 
 use crate::cost::{LockStep, Workload};
+use crate::graph::{Lookaheads, PopulationGraph};
 use crate::machine::{hosts, rank_ranges};
 use crate::placement::{Group, Layout, Line, Segment};
-use crate::wiring::{Lookaheads, Wiring};
 use crate::{Costs, Machine, Rank};
 
 /// What each further thread adds to a rank's step, since its spikes must be fetched from another core's cache.
@@ -32,7 +32,7 @@ pub(crate) struct Coupling {
 
 /// The conditions under which plans are compared.
 pub(crate) struct Forecaster<'a> {
-    pub wiring: &'a Wiring<'a>,
+    pub graph: &'a PopulationGraph<'a>,
     pub groups: &'a [Group],
     pub machines: &'a [Machine],
     pub costs: &'a Costs,
@@ -49,13 +49,13 @@ pub(crate) struct Forecaster<'a> {
 
 impl<'a> Forecaster<'a> {
     pub fn new(
-        wiring: &'a Wiring<'a>,
+        graph: &'a PopulationGraph<'a>,
         groups: &'a [Group],
         machines: &'a [Machine],
         costs: &'a Costs,
     ) -> Self {
-        let lines = groups.iter().map(|group| Line::new(wiring.network, group)).collect();
-        let lookaheads = wiring.lookaheads(groups.iter().map(|group| &group.populations));
+        let lines = groups.iter().map(|group| Line::new(graph.network, group)).collect();
+        let lookaheads = graph.lookaheads(groups.iter().map(|group| &group.populations));
         let lookahead = lookaheads.inside.iter().copied().fold(lookaheads.between, Step::min);
         let slowdown = |machine: &Machine| {
             // One core's work varies more than a whole machine's does.
@@ -66,11 +66,11 @@ impl<'a> Forecaster<'a> {
         let (hosts, ranks, slowdowns) =
             (hosts(machines), rank_ranges(machines), machines.iter().map(slowdown).collect());
         Self {
-            wiring,
+            graph,
             groups,
             machines,
             costs,
-            workload: Workload::new(wiring, costs, machines),
+            workload: Workload::new(graph, costs, machines),
             lines,
             lookaheads,
             hosts,

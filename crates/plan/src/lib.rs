@@ -1,6 +1,6 @@
 //! Who computes which neurons, and who sends which spikes to whom. No plan can change a result.
 //!
-//! [`Plan::new`] finds groups of populations in the wiring, lays them on the machines in several ways, and keeps
+//! [`Plan::new`] finds groups of populations in the network, lays them on the machines in several ways, and keeps
 //! the way with the shortest forecast. The [`Balancer`] corrects that forecast by what windows took, and refines the
 //! plan. Each rank derives its own [`Routes`] from the plan, in integers, so both ends of a link agree. Nothing here
 //! does I/O. Each module uses only those below it:
@@ -15,12 +15,13 @@
 //! routes      the channels between ranks
 //! cost        what computing and waiting cost
 //! placement   which rank owns which neurons
-//! wiring, machine, options
+//! graph, machine, options
 //! ```
 
 mod balance;
 mod cost;
 mod forecast;
+mod graph;
 mod lockstep;
 mod machine;
 mod options;
@@ -29,9 +30,8 @@ mod plan;
 mod routes;
 mod search;
 mod transfer;
-mod wiring;
 
-pub use balance::{Balancer, Measured, Proposal};
+pub use balance::{Balancer, Measured, ProposedPlan};
 pub use cost::{Carrier, Costs, MeasuredWaits};
 pub use machine::Machine;
 pub use options::{ExchangeMode, Options, Pattern, Placement, UnknownChoice};

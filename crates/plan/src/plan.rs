@@ -7,10 +7,10 @@ use ranvier_model::{Network, NeuronId};
 use serde::{Deserialize, Serialize};
 
 use crate::forecast::{Forecaster, greatest};
+use crate::graph::PopulationGraph;
 use crate::placement::{Layout, Line, Ownership, Segment, grouping};
 use crate::routes::Scheme;
 use crate::search::Search;
-use crate::wiring::Wiring;
 use crate::{Costs, ExchangeMode, Machine, Options, Pattern, Placement, Rank, Routes};
 
 /// Who owns what, and how spikes travel. Its size is of the order of ranks plus populations.
@@ -64,9 +64,9 @@ impl Plan {
         options: &Options,
         fits: Fits,
     ) -> Self {
-        let wiring = Wiring::new(network);
-        let groups = grouping::groups(&wiring, options.placement);
-        Self::search(&Forecaster::new(&wiring, &groups, machines, costs), &[], options, fits)
+        let graph = PopulationGraph::new(network);
+        let groups = grouping::groups(&graph, options.placement);
+        Self::search(&Forecaster::new(&graph, &groups, machines, costs), &[], options, fits)
     }
 
     /// A quick plan in which the ranks keep most of the segments that are `held` now.
@@ -81,8 +81,8 @@ impl Plan {
     }
 
     pub(crate) fn of(forecaster: &Forecaster, layout: Layout, options: &Options) -> Self {
-        let &Forecaster { wiring, machines, costs, .. } = forecaster;
-        let scheme = Scheme::choose(wiring, machines, &layout, options);
+        let &Forecaster { graph, machines, costs, .. } = forecaster;
+        let scheme = Scheme::choose(graph, machines, &layout, options);
         Self { machines: machines.to_vec(), costs: costs.clone(), layout, scheme }
     }
 
@@ -153,14 +153,14 @@ impl Plan {
 
     /// The channels of `rank`.
     pub fn routes(&self, network: &Network, rank: Rank) -> Routes {
-        self.scheme.routes(&Wiring::new(network), &self.ownership(network), &self.machines, rank)
+        self.scheme.routes(&PopulationGraph::new(network), &self.ownership(network), &self.machines, rank)
     }
 
     /// What was chosen, and what to expect of it.
     pub fn summary(&self, network: &Network) -> Summary {
-        let (wiring, ownership) = (Wiring::new(network), self.ownership(network));
+        let (graph, ownership) = (PopulationGraph::new(network), self.ownership(network));
         let Self { machines, layout, scheme, .. } = self;
-        let forecaster = self.forecaster(&wiring);
+        let forecaster = self.forecaster(&graph);
         let (ranks_s, working_ranks) = (forecaster.ranks_s(layout), ownership.working_ranks().len());
         let mean_s = ranks_s.iter().sum::<f64>() / working_ranks as f64;
         let is_interleaved = matches!(&layout.groups[..], [only] if only.is_interleaved);
@@ -173,7 +173,7 @@ impl Plan {
             groups: ownership.groups().len(),
             working_machines: self.working_machine_count(),
             working_ranks: working_ranks as u32,
-            messages_per_step: scheme.messages_per_step(&wiring, &ownership, machines),
+            messages_per_step: scheme.messages_per_step(&graph, &ownership, machines),
             imbalance: (greatest(ranks_s.into_iter()) / mean_s).max(1.0),
             wall_s_per_bio_s: forecaster.step_s(layout) * 1000.0 / network.dt_ms,
         }
@@ -185,8 +185,8 @@ impl Plan {
         Self { costs, ..self.clone() }.summary(network).wall_s_per_bio_s
     }
 
-    pub(crate) fn forecaster<'a>(&'a self, wiring: &'a Wiring) -> Forecaster<'a> {
-        Forecaster::new(wiring, &self.layout.groups, &self.machines, &self.costs)
+    pub(crate) fn forecaster<'a>(&'a self, graph: &'a PopulationGraph) -> Forecaster<'a> {
+        Forecaster::new(graph, &self.layout.groups, &self.machines, &self.costs)
     }
 
     /// What [`owned`](Self::owned) gives for all ranks, ascending and with the owners.

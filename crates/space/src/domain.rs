@@ -35,12 +35,12 @@ pub(crate) struct Domain {
     pub mask: Option<Mask>,
     /// How many axes count for the radius.
     pub axes: usize,
-    pub whole: Piece,
+    pub whole: OffsetRegion,
 }
 
 /// The offsets in a box that have some radii.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Piece {
+pub(crate) struct OffsetRegion {
     pub radii: Interval,
     pub offsets: Bounds,
 }
@@ -66,7 +66,7 @@ impl Domain {
             radii.high = radii.high.min(norm(&[mask.radii().high * EDGE, depth]));
         }
         let is_empty = sides.iter().chain([&radii]).any(|side| side.low > side.high);
-        (!is_empty).then_some(Self { mask, axes, whole: Piece { radii, offsets } })
+        (!is_empty).then_some(Self { mask, axes, whole: OffsetRegion { radii, offsets } })
     }
 
     /// Leaves out the offsets beyond a radius.
@@ -75,12 +75,14 @@ impl Domain {
         for side in &mut sides[..self.axes] {
             *side = Interval::new(side.low.max(-radius), side.high.min(radius));
         }
-        self.whole =
-            Piece { radii: Interval { high: radius, ..self.whole.radii }, offsets: Bounds::spanning(sides) };
+        self.whole = OffsetRegion {
+            radii: Interval { high: radius, ..self.whole.radii },
+            offsets: Bounds::spanning(sides),
+        };
     }
 
     /// Covers the domain with pieces, each with bounds on a formula whose random number lies within `draw`.
-    pub fn cover(&self, formula: &Formula, draw: Interval) -> Vec<(Piece, Interval)> {
+    pub fn cover(&self, formula: &Formula, draw: Interval) -> Vec<(OffsetRegion, Interval)> {
         let halvings = if has_direction(formula) { HALVINGS } else { BINS.ilog2() };
         let pieces = (0..halvings).fold(vec![self.whole], |pieces, _| {
             pieces.iter().flat_map(|piece| self.halves(piece, formula)).collect()
@@ -94,7 +96,7 @@ impl Domain {
         &self,
         formula: &Formula,
         draw: Interval,
-        cover: &[(Piece, Interval)],
+        cover: &[(OffsetRegion, Interval)],
         allowed: Interval,
     ) -> Option<Fault> {
         let (mut suspects, mut seen) = (cover.to_vec(), 0);
@@ -126,7 +128,7 @@ impl Domain {
     }
 
     /// Bounds on each of the [`VARIABLES`] in a piece.
-    pub fn variables(&self, piece: &Piece, draw: Interval) -> [Interval; 5] {
+    pub fn variables(&self, piece: &OffsetRegion, draw: Interval) -> [Interval; 5] {
         let [dx, dy, dz] = piece.offsets.axes();
         let depth = if self.axes < 3 { dz.abs() } else { Interval::point(0.0) };
         let distance =
@@ -135,10 +137,10 @@ impl Domain {
     }
 
     /// Halves the radii or, for a formula that depends on direction, the longest side. Leaves out an empty half.
-    fn halves(&self, piece: &Piece, formula: &Formula) -> impl Iterator<Item = Piece> + use<> {
-        let Piece { radii, offsets } = *piece;
+    fn halves(&self, piece: &OffsetRegion, formula: &Formula) -> impl Iterator<Item = OffsetRegion> + use<> {
+        let OffsetRegion { radii, offsets } = *piece;
         if !has_direction(formula) {
-            return radii.halves().map(|radii| Some(Piece { radii, offsets })).into_iter().flatten();
+            return radii.halves().map(|radii| Some(OffsetRegion { radii, offsets })).into_iter().flatten();
         }
         let axes = if formula.uses(0) || formula.uses(3) { 3 } else { self.axes };
         let longest = (0..axes).max_by(|&a, &b| offsets.half[a].total_cmp(&offsets.half[b])).unwrap_or(0);
@@ -149,13 +151,13 @@ impl Domain {
             let radii = Interval::new(own.low.max(radii.low), own.high.min(radii.high));
             let is_met =
                 radii.low <= radii.high && self.mask.as_ref().is_none_or(|mask| mask.may_meet(&offsets));
-            is_met.then_some(Piece { radii, offsets })
+            is_met.then_some(OffsetRegion { radii, offsets })
         });
         halves.into_iter().flatten()
     }
 
     /// The variables at a few points of a piece.
-    fn samples(&self, piece: &Piece, formula: &Formula, draw: Interval) -> Vec<[f64; 5]> {
+    fn samples(&self, piece: &OffsetRegion, formula: &Formula, draw: Interval) -> Vec<[f64; 5]> {
         let [distance, ..] = self.variables(piece, draw);
         let places: Vec<[f64; 4]> = if has_direction(formula) {
             let points = [piece.offsets.center, piece.offsets.corners()[0]].into_iter();

@@ -6,7 +6,7 @@ use ranvier_equations::{Formula, Interval};
 use ranvier_simd::{LANES, unrolled};
 use serde::{Deserialize, Serialize};
 
-use crate::domain::{BINS, Domain, Fault, Piece};
+use crate::domain::{BINS, Domain, Fault, OffsetRegion};
 use crate::geometry::{Bounds, Metric, ROUNDER};
 use crate::mask::Mask;
 use crate::offsets::{Offsets, load};
@@ -133,7 +133,7 @@ impl Profile {
     /// Whether each pair of a center in the one box and a partner in the other has at least a `floor` as its probability.
     pub(crate) fn is_at_least(&self, floor: f64, centers: &Bounds, partners: &Bounds) -> bool {
         let offsets = self.metric.offsets(centers, partners);
-        let piece = Piece { radii: offsets.radii(self.domain.axes), offsets };
+        let piece = OffsetRegion { radii: offsets.radii(self.domain.axes), offsets };
         self.metric.is_unbroken(&offsets)
             && self.mask().is_none_or(|mask| mask.contains_all(&offsets))
             && self.probability.bounds(&self.domain.variables(&piece, NO_DRAW)).low >= floor
@@ -160,7 +160,7 @@ impl Profile {
         self.domain.find_fault(formula, draw, &cover, allowed).map_or_else(|| Ok(self.by_bin(&cover)), Err)
     }
 
-    fn by_bin(&self, cover: &[(Piece, Interval)]) -> Vec<Interval> {
+    fn by_bin(&self, cover: &[(OffsetRegion, Interval)]) -> Vec<Interval> {
         let mut bins: Vec<Option<Interval>> = vec![None; BINS];
         for &(piece, bounds) in cover {
             let last = &mut bins[((piece.radii.high * self.bins_a_unit) as usize).min(BINS - 1)];

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ranvier_model::NeuronId;
+use ranvier_model::{NeuronId, PopulationRange};
 use ranvier_wiring::MOST_NEURONS;
 
 use super::{BlockLayout, EngineLayout, FINEST_GRAIN, balance};
@@ -11,19 +11,17 @@ use super::{BlockLayout, EngineLayout, FINEST_GRAIN, balance};
 /// even shares, but cut through fewer tiles, each of which both neighbours have to draw.
 const GRAINS: [u32; 4] = [MOST_NEURONS, 2048, 512, FINEST_GRAIN];
 
-/// Consecutive neurons of the population with this index.
-type Piece = (usize, Range<NeuronId>);
-
 impl EngineLayout {
     /// Makes its blocks cover just these `pieces`, which are in order.
-    pub(super) fn cut(&mut self, pieces: Vec<Piece>) {
+    pub(super) fn cut(&mut self, pieces: Vec<PopulationRange>) {
         let (mut kept, uncovered) = keep(std::mem::take(&mut self.blocks), pieces);
         kept.iter_mut().for_each(|block| block.step_ns = self.estimate_ns(block.population, &block.neurons));
-        let piece_ns = |(population, neurons): &Piece| {
+        let piece_ns = |(population, neurons): &PopulationRange| {
             let blocks = self.blocks_of(*population, neurons.clone());
             blocks.map(|block| block.step_ns).sum::<f64>()
         };
-        let uncovered: Vec<(&Piece, f64)> = uncovered.iter().map(|piece| (piece, piece_ns(piece))).collect();
+        let uncovered: Vec<(&PopulationRange, f64)> =
+            uncovered.iter().map(|piece| (piece, piece_ns(piece))).collect();
         let total_ns =
             kept.iter().map(|block| block.step_ns).chain(uncovered.iter().map(|piece| piece.1)).sum();
         let threads = self.threads_for(total_ns);
@@ -38,7 +36,7 @@ impl EngineLayout {
     }
 
     /// Gives one thread after the other about `share_ns` of some pieces, each of which comes with its time.
-    fn shares(&self, pieces: &[(&Piece, f64)], share_ns: f64, grain: u32) -> Vec<BlockLayout> {
+    fn shares(&self, pieces: &[(&PopulationRange, f64)], share_ns: f64, grain: u32) -> Vec<BlockLayout> {
         let (mut blocks, mut before_ns) = (Vec::new(), 0.0);
         for &(&(population, ref neurons), piece_ns) in pieces {
             let (first_neuron, mut next) = (self.targets[&population].first_neuron, neurons.start);
@@ -99,7 +97,10 @@ impl EngineLayout {
 ///
 /// Neurons often come a few at a time. So that this does not end in many small blocks, a block is given up if the
 /// uncovered neurons beside it are at least half as many as its own.
-fn keep(blocks: Vec<BlockLayout>, mut pieces: Vec<Piece>) -> (Vec<BlockLayout>, Vec<Piece>) {
+fn keep(
+    blocks: Vec<BlockLayout>,
+    mut pieces: Vec<PopulationRange>,
+) -> (Vec<BlockLayout>, Vec<PopulationRange>) {
     pieces.dedup_by(|later, earlier| {
         let touch = later.0 == earlier.0 && later.1.start == earlier.1.end;
         earlier.1.end = if touch { later.1.end } else { earlier.1.end };

@@ -10,7 +10,7 @@ mod view;
 use std::time::Duration;
 
 use ranvier_model::Step;
-use ranvier_plan::{Plan, Proposal, Rank};
+use ranvier_plan::{Plan, ProposedPlan, Rank};
 use tokio::time::Instant;
 
 use self::change::{ChangeProgress, PlannedChange};
@@ -58,7 +58,7 @@ pub(crate) struct Leader {
     /// Why a new epoch is needed, and since when, counting only the time in which the store worked.
     vacancy: Option<(String, Duration)>,
     /// Set by a commit, after which it looks for a better epoch. Holds the balancer's proposal, if it made one.
-    opportunity: Option<Option<Proposal>>,
+    opportunity: Option<Option<ProposedPlan>>,
     /// A better epoch, which begins once the ranks stand at a window's end.
     change: Option<PlannedChange>,
     /// Of the latest epoch that it has led.
@@ -85,7 +85,7 @@ impl Leader {
     }
 
     /// The running epoch has committed a window, from which the balancer may have made a `proposal`.
-    pub fn measured(&mut self, proposal: Option<Proposal>) {
+    pub fn measured(&mut self, proposal: Option<ProposedPlan>) {
         self.opportunity = self.change.is_none().then_some(proposal);
     }
 
@@ -174,7 +174,7 @@ impl Leader {
         &mut self,
         view: &LeaderView,
         epoch: &Epoch,
-        proposal: Option<Proposal>,
+        proposal: Option<ProposedPlan>,
         plan_for: &mut PlanFor,
     ) -> Option<PlannedChange> {
         self.quarantine.note_members(epoch.ids(), view.since_launch(), view.intervals.timeouts);
@@ -202,7 +202,8 @@ impl Leader {
                 return Some(PlannedChange::new(&selection.chosen, plan, reason));
             }
         }
-        let (Proposal { plan, at }, reason) = (proposal?, "the measured costs called for a new plan".into());
+        let (ProposedPlan { plan, at }, reason) =
+            (proposal?, "the measured costs called for a new plan".into());
         let is_alive = |heartbeat: &&Heartbeat| view.liveness(heartbeat.id()) < Liveness::Silent;
         match epoch.members.iter().map(|member| staying(member).filter(is_alive)).collect::<Option<Vec<_>>>()
         {

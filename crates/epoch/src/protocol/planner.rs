@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::AddAssign;
 
 use ranvier_model::Network;
-use ranvier_plan::{Balancer, Measured, Plan, Proposal};
+use ranvier_plan::{Balancer, Measured, Plan, ProposedPlan};
 use ranvier_store::Commit;
 use tokio::time::Instant;
 
@@ -79,7 +79,7 @@ impl<'a> Planner<'a> {
         commit: &Commit,
         timing: &Timing,
         local_ranks: &impl LocalRanks,
-    ) -> Option<Proposal> {
+    ) -> Option<ProposedPlan> {
         if commit.start == epoch.start {
             // All wait for the rank that is ready last.
             self.move_s = timing.build_s();

@@ -29,8 +29,10 @@ impl Credentials {
     pub fn hello(&self, answerer: Rank, challenge: &Nonce, nonce: &Nonce) -> (Hello, blake3::Hash) {
         let sign = |role| self.sign(role, [self.me, answerer], [challenge, nonce]);
         let mut hello = [0; size_of::<Hello>()];
-        hello.copy_from_slice(&[&self.me.to_le_bytes()[..], nonce, sign(Signer::Caller).as_bytes()].concat());
-        (hello, sign(Signer::Answerer))
+        hello.copy_from_slice(
+            &[&self.me.to_le_bytes()[..], nonce, sign(HandshakeSide::Caller).as_bytes()].concat(),
+        );
+        (hello, sign(HandshakeSide::Answerer))
     }
 
     /// The caller's rank and its welcome, if `hello` meets `challenge`.
@@ -40,10 +42,10 @@ impl Credentials {
         let caller = Rank::from_le_bytes(*caller);
         let sign = |role| self.sign(role, [caller, self.me], [challenge, nonce]);
         // A hash compares in constant time.
-        (sign(Signer::Caller) == *proof).then(|| (caller, sign(Signer::Answerer).into()))
+        (sign(HandshakeSide::Caller) == *proof).then(|| (caller, sign(HandshakeSide::Answerer).into()))
     }
 
-    fn sign(&self, role: Signer, ranks: [Rank; 2], nonces: [&Nonce; 2]) -> blake3::Hash {
+    fn sign(&self, role: HandshakeSide, ranks: [Rank; 2], nonces: [&Nonce; 2]) -> blake3::Hash {
         let mut hasher = blake3::Hasher::new_keyed(&self.key);
         hasher.update(&[role as u8]).update(ranks.map(Rank::to_le_bytes).as_flattened());
         hasher.update(nonces[0]).update(nonces[1]).finalize()
@@ -52,7 +54,7 @@ impl Credentials {
 
 /// Keeps one side's proof from being played back as the other's.
 #[derive(Clone, Copy)]
-enum Signer {
+enum HandshakeSide {
     Caller,
     Answerer,
 }

@@ -11,17 +11,17 @@ use super::{Spread, size, stimulus};
 
 /// A model of the library, with the weight that moves its voltage by roughly 1 mV, a current that makes it fire,
 /// a parameter that may be drawn with its range, and a second variable.
-struct Kind(&'static str, f64, f64, (&'static str, f64, f64), &'static str);
+struct LibraryModel(&'static str, f64, f64, (&'static str, f64, f64), &'static str);
 
-const KINDS: [Kind; 8] = [
-    Kind("iaf_cond_exp", 10.0, 400.0, ("V_th", -55.0, -57.0), "g_in"),
-    Kind("iaf_cond_alpha", 4.0, 400.0, ("tau_syn_in", 2.0, 4.0), "dg_ex"),
-    Kind("aeif_cond_exp", 10.0, 900.0, ("Delta_T", 2.0, 1.0), "I_spike"),
-    Kind("hh_cond_exp_traub", 0.5, 200.0, ("g_L", 10.0, 12.0), "I_Na"),
-    Kind("izhikevich", 1.0, 10.0, ("d", 8.0, 2.0), "U_m"),
-    Kind("gif_psc_exp", 50.0, 250.0, ("C_m", 80.0, 100.0), "rate"),
-    Kind("iaf_psc_exp_multisynapse", 200.0, 450.0, ("tau_m", 10.0, 20.0), "I_syn_2"),
-    Kind("own", 200.0, 450.0, ("tau", 10.0, 20.0), "drift"),
+const LIBRARY_MODELS: [LibraryModel; 8] = [
+    LibraryModel("iaf_cond_exp", 10.0, 400.0, ("V_th", -55.0, -57.0), "g_in"),
+    LibraryModel("iaf_cond_alpha", 4.0, 400.0, ("tau_syn_in", 2.0, 4.0), "dg_ex"),
+    LibraryModel("aeif_cond_exp", 10.0, 900.0, ("Delta_T", 2.0, 1.0), "I_spike"),
+    LibraryModel("hh_cond_exp_traub", 0.5, 200.0, ("g_L", 10.0, 12.0), "I_Na"),
+    LibraryModel("izhikevich", 1.0, 10.0, ("d", 8.0, 2.0), "U_m"),
+    LibraryModel("gif_psc_exp", 50.0, 250.0, ("C_m", 80.0, 100.0), "rate"),
+    LibraryModel("iaf_psc_exp_multisynapse", 200.0, 450.0, ("tau_m", 10.0, 20.0), "I_syn_2"),
+    LibraryModel("own", 200.0, 450.0, ("tau", 10.0, 20.0), "drift"),
 ];
 
 /// The entry `own` of `neuron_models`. It has noise of each kind, and is linear so that any method can solve it.
@@ -43,7 +43,7 @@ pub fn own_model() -> impl Strategy<Value = Json> {
 }
 
 pub fn weight_per_mv(model: &str) -> Option<f64> {
-    KINDS.iter().find(|kind| kind.0 == model).map(|kind| kind.1)
+    LIBRARY_MODELS.iter().find(|kind| kind.0 == model).map(|kind| kind.1)
 }
 
 /// Gives a projection or a drive one of the receptors of its target's `model`, if it has to choose.
@@ -54,8 +54,8 @@ pub fn choose_receptor(table: &mut Json, model: &str, second: bool) {
 }
 
 pub fn neurons(dt: f64) -> impl Strategy<Value = Json> {
-    (0..KINDS.len()).prop_flat_map(move |kind| {
-        let Kind(model, per_mv, i_e, (parameter, near, far), variable) = KINDS[kind];
+    (0..LIBRARY_MODELS.len()).prop_flat_map(move |kind| {
+        let LibraryModel(model, per_mv, i_e, (parameter, near, far), variable) = LIBRARY_MODELS[kind];
         let drive = (stimulus::drive(dt, -0.1 * per_mv..0.3 * per_mv), any::<bool>()).prop_map(
             move |(mut drive, second)| {
                 choose_receptor(&mut drive, model, second);

@@ -8,7 +8,7 @@ use super::view;
 use super::view::Whole;
 use crate::error::Result;
 use crate::node::Node;
-use crate::{Assignment, Dynamics, Network, PscShape, View, schema};
+use crate::{Dynamics, Network, PscShape, StateAssignment, View, schema};
 
 /// The `assignments` of a population, in the order in which they are made.
 pub(super) fn assignments(
@@ -16,7 +16,7 @@ pub(super) fn assignments(
     dynamics: &Dynamics,
     whole: Whole,
     network: &Network,
-) -> Result<Vec<Assignment>> {
+) -> Result<Vec<StateAssignment>> {
     let mut all =
         population.each_of("assignments", |node| assignment(node, population, dynamics, whole, network))?;
     all.sort_by_key(|assignment| assignment.step);
@@ -29,7 +29,7 @@ fn assignment(
     dynamics: &Dynamics,
     whole: Whole,
     network: &Network,
-) -> Result<Assignment> {
+) -> Result<StateAssignment> {
     let names = dynamics.assignable_variables();
     if names.is_empty() {
         return node.refuse("these neurons have no variables to set", "remove this");
@@ -39,7 +39,7 @@ fn assignment(
     let name = variable.one_of("variable", variable.text()?, &names)?;
     let (value, size) = (node.require("value")?, neurons.as_ref().map_or(whole.size, View::size));
     let of_equations = |definition: &DefinitionNode| definition.defaults.value_of_variable(name, value, size);
-    Ok(Assignment {
+    Ok(StateAssignment {
         step: network.whole_steps("a time", time.number()?).map_err(|error| time.blame(error))?,
         variable: names.iter().position(|other| *other == name).expect("it is one of them"),
         value: match with_definition(population, of_equations)? {

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::rule::CandidatePairs;
 use crate::{
-    Assignment, Current, Drive, End, Ends, EquationModel, NeuronId, NeuronValue, Overlap, Positions,
-    Receptor, RenewalProcess, Rule, Span, SpikeFactor, SpikeTrains, Step, SynapseModel, Value, View,
+    Current, Drive, End, Ends, EquationModel, NeuronId, NeuronValue, Overlap, Positions, Receptor,
+    RenewalProcess, Rule, Span, SpikeFactor, SpikeTrains, StateAssignment, Step, SynapseModel, Value, View,
 };
 
 /// Populations and the projections between them.
@@ -30,6 +30,9 @@ pub struct Network {
     pub rate_limit_hz: Option<f64>,
 }
 
+/// The index of a population, and some consecutive neurons of it.
+pub type PopulationRange = (usize, Range<NeuronId>);
+
 /// Consecutive neurons of one kind.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Population {
@@ -42,7 +45,7 @@ pub struct Population {
     /// How they behave.
     pub dynamics: Dynamics,
     /// In the order in which they are made.
-    pub assignments: Vec<Assignment>,
+    pub assignments: Vec<StateAssignment>,
     /// Whether their spikes are kept for readers.
     pub record_spikes: bool,
     /// Whose, unless they are those of all.
@@ -217,7 +220,7 @@ impl Network {
     }
 
     /// Cuts `neurons` at the borders of populations, and gives each piece with its population's index.
-    pub fn pieces(&self, neurons: Range<NeuronId>) -> impl Iterator<Item = (usize, Range<NeuronId>)> {
+    pub fn pieces(&self, neurons: Range<NeuronId>) -> impl Iterator<Item = PopulationRange> {
         let rest = self.populations.iter().enumerate().skip(self.population_of(neurons.start));
         rest.map(move |(index, all)| {
             (index, all.neurons.start.max(neurons.start)..all.neurons.end.min(neurons.end))

@@ -22,9 +22,9 @@ pub(super) enum Cause {
 
 /// For each cause, the times of its moves.
 #[derive(Default)]
-pub(super) struct Backoff([Vec<f64>; 2]);
+pub(super) struct MoveBackoff([Vec<f64>; 2]);
 
-impl Backoff {
+impl MoveBackoff {
     pub fn threshold_s(&self, cause: Cause, now_s: f64, move_s: f64) -> f64 {
         let is_recent = |then_s: &&f64| now_s - **then_s < MEMORY_S[cause as usize];
         move_s.max(LEAST_MOVE_S)

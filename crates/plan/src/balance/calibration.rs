@@ -10,7 +10,7 @@ use ranvier_model::{Network, NeuronId};
 
 use super::profile::{StepProfile, midmean, ratio};
 use crate::cost::MeasuredWait;
-use crate::wiring::Wiring;
+use crate::graph::PopulationGraph;
 use crate::{Carrier, Costs, MeasuredWaits, Plan};
 
 /// A link is poor if its round trip is this many times the usual one.
@@ -30,7 +30,7 @@ pub(super) enum Unknown {
 }
 
 /// A working machine beside its forecast. The figures are logarithms.
-struct Comparison {
+struct ForecastError {
     machine: usize,
     ranks: Range<usize>,
     /// Of the time taken over the time expected.
@@ -42,11 +42,16 @@ struct Comparison {
 
 impl Plan {
     /// The same placement, with costs and speeds that explain the `profile`.
-    pub(super) fn calibrated(mut self, wiring: &Wiring, profile: &StepProfile, unknown: Unknown) -> Self {
+    pub(super) fn calibrated(
+        mut self,
+        graph: &PopulationGraph,
+        profile: &StepProfile,
+        unknown: Unknown,
+    ) -> Self {
         self.costs.rates_hz.clone_from(&profile.rates_hz);
         self.fit_links(profile);
-        self.fit_computing(wiring, profile, unknown);
-        self.fit_waiting(wiring, profile);
+        self.fit_computing(graph, profile, unknown);
+        self.fit_waiting(graph, profile);
         self
     }
 
@@ -77,8 +82,8 @@ impl Plan {
     /// The error that all machines share is put down to the engine's estimate, a machine's own error to its speed, and what
     /// is left to the neurons of each rank. But a machine says little about its speed if it has less than half the usual work,
     /// since overheads then count, or if its neurons are of another kind, as the price assumed for an operation shows.
-    fn fit_computing(&mut self, wiring: &Wiring, profile: &StepProfile, unknown: Unknown) {
-        let forecaster = self.forecaster(wiring);
+    fn fit_computing(&mut self, graph: &PopulationGraph, profile: &StepProfile, unknown: Unknown) {
+        let forecaster = self.forecaster(graph);
         let expected_s = forecaster.ranks_s(&self.layout);
         let comparisons = forecaster.ranks.iter().enumerate().map(|(machine, ranks)| {
             let ranks = ranks.start as usize..ranks.end as usize;
@@ -86,7 +91,7 @@ impl Plan {
                 .map(|it| it[ranks.clone()].iter().sum::<f64>());
             let amount_s = expected_s / ranks.len() as f64;
             let price_s = amount_s * forecaster.power(machine) / operations;
-            Comparison {
+            ForecastError {
                 machine,
                 ranks,
                 error: (taken_s / expected_s).ln(),
@@ -98,7 +103,7 @@ impl Plan {
         if comparisons.is_empty() {
             return;
         }
-        let usual = |figure: fn(&Comparison) -> f64| midmean(comparisons.iter().map(figure));
+        let usual = |figure: fn(&ForecastError) -> f64| midmean(comparisons.iter().map(figure));
         let (shared_error, amount, price) =
             (usual(|it| it.error), usual(|it| it.amount), usual(|it| it.price));
         self.costs.work_factor *= shared_error.exp();
@@ -113,7 +118,7 @@ impl Plan {
                 factors[rank] = profile.beyond_noise(error - shared_error - slowness).exp();
             }
         }
-        self.correct(wiring.network, &factors);
+        self.correct(graph.network, &factors);
     }
 
     /// Multiplies the costs of each rank's neurons by its factor. The borders of earlier plans stay where the costs differ
@@ -145,8 +150,8 @@ impl Plan {
 
     /// What a step took beyond computing was the wait of one coupling: that which explains it with the least factor. The
     /// others waited no longer than the step leaves room for.
-    fn fit_waiting(&mut self, wiring: &Wiring, profile: &StepProfile) {
-        let (forecaster, mut waits) = (self.forecaster(wiring), Vec::new());
+    fn fit_waiting(&mut self, graph: &PopulationGraph, profile: &StepProfile) {
+        let (forecaster, mut waits) = (self.forecaster(graph), Vec::new());
         let Costs { latency_s, work_factor, .. } = self.costs;
         let machines_s = forecaster.machines_s(&profile.busy_s);
         for coupling in forecaster.couplings(&forecaster.bins(self.layout.segments())) {

@@ -4,8 +4,8 @@ use super::backoff::Cause;
 use super::calibration::Unknown;
 use super::profile::{StepProfile, ratio};
 use crate::Plan;
+use crate::graph::PopulationGraph;
 use crate::placement::Layout;
-use crate::wiring::Wiring;
 
 /// Costs are fitted to so many windows, and to more of them while the challengers stay ahead.
 const FEW_WINDOWS: usize = 3;
@@ -15,7 +15,7 @@ const ABRUPT: f64 = 1.5;
 /// A move has done harm if each of the first few windows after it is this many times as slow as those before it.
 const HARM: f64 = 1.1;
 
-pub(super) struct History {
+pub(super) struct PlanHistory {
     pub plan: Plan,
     /// What calibration starts from, and what it has yet to find out.
     pub prior: Plan,
@@ -32,7 +32,7 @@ pub(super) struct History {
     fallback: Option<(Layout, StepProfile)>,
 }
 
-impl History {
+impl PlanHistory {
     /// `earlier` is the history of the plan before.
     pub fn new(plan: &Plan, first: &StepProfile, earlier: Option<Self>) -> Self {
         let is_way_back = |it: &Self| {
@@ -55,7 +55,7 @@ impl History {
 
     /// Adds a window in which the challenger would have saved `saved_s`, which may be negative. Gives the plan as the
     /// recent windows show it to be.
-    pub fn push(&mut self, wiring: &Wiring, profile: StepProfile, mut saved_s: f64) -> Plan {
+    pub fn push(&mut self, graph: &PopulationGraph, profile: StepProfile, mut saved_s: f64) -> Plan {
         let work = |it: &StepProfile| it.operations.iter().sum::<f64>();
         self.fallback.take_if(|(_, before)| {
             profile.step_s < HARM * before.step_s || work(&profile) > HARM * work(before)
@@ -74,7 +74,7 @@ impl History {
         let kept = if self.lead_s > 0.0 { MOST_WINDOWS } else { FEW_WINDOWS };
         self.recent.drain(..self.recent.len().saturating_sub(kept));
 
-        let present = self.calibrated(wiring, &StepProfile::typical(&self.recent));
+        let present = self.calibrated(graph, &StepProfile::typical(&self.recent));
         if self.unknown == Unknown::CostsAndSpeeds && self.recent.len() == FEW_WINDOWS {
             (self.prior, self.unknown) = (present.clone(), Unknown::Speeds);
         }
@@ -82,14 +82,14 @@ impl History {
     }
 
     /// The plan as a `profile` shows it to be.
-    pub fn calibrated(&self, wiring: &Wiring, profile: &StepProfile) -> Plan {
-        self.prior.clone().calibrated(wiring, profile, self.unknown)
+    pub fn calibrated(&self, graph: &PopulationGraph, profile: &StepProfile) -> Plan {
+        self.prior.clone().calibrated(graph, profile, self.unknown)
     }
 
     /// The plan with all that is known for sure. A single window may be an accident.
-    pub fn learnt(&self, wiring: &Wiring) -> Plan {
+    pub fn learnt(&self, graph: &PopulationGraph) -> Plan {
         if self.recent.len() > 1 {
-            self.calibrated(wiring, &StepProfile::typical(&self.recent))
+            self.calibrated(graph, &StepProfile::typical(&self.recent))
         } else {
             self.prior.clone()
         }

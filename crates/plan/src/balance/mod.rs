@@ -19,14 +19,14 @@ use std::ops::Range;
 
 use ranvier_model::{Network, Step};
 
-use self::backoff::{Backoff, Cause};
-use self::history::History;
+use self::backoff::{Cause, MoveBackoff};
+use self::history::PlanHistory;
 use self::phases::Phases;
 pub use self::profile::Measured;
 use self::profile::StepProfile;
 use crate::forecast::Forecaster;
+use crate::graph::PopulationGraph;
 use crate::placement::{Layout, grouping};
-use crate::wiring::Wiring;
 use crate::{Carrier, Costs, Fits, Machine, Options, Plan};
 
 /// A gain of less than this share of the time is within the error of the forecast.
@@ -40,7 +40,7 @@ const WINDOWS_OF_NOTICE: Step = 3;
 
 /// A plan to change to.
 #[derive(Clone, Debug, PartialEq)]
-pub struct Proposal {
+pub struct ProposedPlan {
     /// For the same machines as the present one.
     pub plan: Plan,
     /// The step at which it would best take over: the end of the measured window, which means as soon as can be, or
@@ -50,12 +50,12 @@ pub struct Proposal {
 
 /// Makes a run's plans: for new members, and from what windows took.
 pub struct Balancer<'a> {
-    wiring: Wiring<'a>,
+    graph: PopulationGraph<'a>,
     options: Options,
     carrier: Carrier,
     phases: Phases<'a>,
-    history: Option<History>,
-    backoff: Backoff,
+    history: Option<PlanHistory>,
+    backoff: MoveBackoff,
     /// The time of all windows so far.
     now_s: f64,
 }
@@ -64,12 +64,12 @@ impl<'a> Balancer<'a> {
     /// Its plans keep to `options`.
     pub fn new(network: &'a Network, options: Options, carrier: Carrier) -> Self {
         Self {
-            wiring: Wiring::new(network),
+            graph: PopulationGraph::new(network),
             options,
             carrier,
             phases: Phases::new(network),
             history: None,
-            backoff: Backoff::default(),
+            backoff: MoveBackoff::default(),
             now_s: 0.0,
         }
     }
@@ -83,12 +83,12 @@ impl<'a> Balancer<'a> {
         latency_s: Option<f64>,
         fits: Fits,
     ) -> Plan {
-        let groups = grouping::groups(&self.wiring, self.options.placement);
+        let groups = grouping::groups(&self.graph, self.options.placement);
         let latency_s = latency_s.unwrap_or(0.0).max(self.carrier.usual_latency_s());
         let (machines, held, costs) = match last {
             Some(last) if members.iter().any(|(_, place)| place.is_some()) => {
                 let history = self.history.as_ref().filter(|it| it.plan == *last);
-                let last = history.map_or_else(|| last.clone(), |it| it.learnt(&self.wiring));
+                let last = history.map_or_else(|| last.clone(), |it| it.learnt(&self.graph));
                 let (machines, mut held) = last.carried_over(members);
                 if last.layout.groups != groups {
                     held.clear();
@@ -100,7 +100,7 @@ impl<'a> Balancer<'a> {
             _ => {
                 // Another launch inherits the rates, which belong to the model, and nothing else.
                 let inherited = last.map(|last| Costs::at_rates(last.rates_hz().to_vec()));
-                let costs = inherited.unwrap_or_else(|| Costs::estimate(self.wiring.network));
+                let costs = inherited.unwrap_or_else(|| Costs::estimate(self.graph.network));
                 (
                     members.iter().map(|&(machine, _)| machine).collect(),
                     Vec::new(),
@@ -108,26 +108,32 @@ impl<'a> Balancer<'a> {
                 )
             }
         };
-        Plan::search(&Forecaster::new(&self.wiring, &groups, &machines, &costs), &held, &self.options, fits)
+        Plan::search(&Forecaster::new(&self.graph, &groups, &machines, &costs), &held, &self.options, fits)
     }
 
     /// Takes note of a `window` that ran under `plan`, in a run that ends at step `until`. A proposal `fits`.
-    pub fn observe(&mut self, plan: &Plan, window: &Measured, until: Step, fits: Fits) -> Option<Proposal> {
-        let profile = StepProfile::new(self.wiring.network, plan, window)?;
+    pub fn observe(
+        &mut self,
+        plan: &Plan,
+        window: &Measured,
+        until: Step,
+        fits: Fits,
+    ) -> Option<ProposedPlan> {
+        let profile = StepProfile::new(self.graph.network, plan, window)?;
         let mut history = self.history.take_if(|it| it.plan == *plan).unwrap_or_else(|| {
             let earlier = self.history.take();
             self.backoff.record(earlier.as_ref().and_then(|it| it.proposed), self.now_s);
-            History::new(plan, &profile, earlier)
+            PlanHistory::new(plan, &profile, earlier)
         });
         if self.now_s % RETRY_S + window.wall_s >= RETRY_S {
             history.prior.forget_idle_machines(self.carrier);
         }
         self.now_s += window.wall_s;
         let saved_s = history.challenger.take().map_or(0.0, |challenger| {
-            let present = history.calibrated(&self.wiring, &profile);
+            let present = history.calibrated(&self.graph, &profile);
             self.saving_s(&present, &challenger, &window.steps)
         });
-        let present = history.push(&self.wiring, profile, saved_s);
+        let present = history.push(&self.graph, profile, saved_s);
         history.challenger = Some(self.refined(&present, &|_| true).layout);
 
         let (now, length, cause) = (window.steps.end, window.steps.len() as Step, history.cause());
@@ -136,8 +142,8 @@ impl<'a> Balancer<'a> {
         let is_near = |phase: &Range<Step>| (phase.start - now) / length < WINDOWS_OF_NOTICE;
         let announced = phases.clone().take_while(is_near).find_map(repaying);
         let proposal = if let Some(layout) = history.way_back() {
-            let plan = Plan::of(&present.forecaster(&self.wiring), layout.clone(), &self.options);
-            fits(&plan).then_some(Proposal { plan, at: now })
+            let plan = Plan::of(&present.forecaster(&self.graph), layout.clone(), &self.options);
+            fits(&plan).then_some(ProposedPlan { plan, at: now })
         } else if history.lead_s >= self.backoff.threshold_s(cause, self.now_s, window.move_s) {
             // A plan for the present rates is of use only until they change again.
             let change = phases.next().filter(|_| cause == Cause::Rates).map(|phase| phase.start);
@@ -157,7 +163,7 @@ impl<'a> Balancer<'a> {
         window: &Measured,
         steps: Range<Step>,
         fits: Fits,
-    ) -> Option<Proposal> {
+    ) -> Option<ProposedPlan> {
         let mut present = present.clone();
         present.costs.rates_hz =
             self.phases.expected_rates_hz(steps.start, &window.steps, present.rates_hz());
@@ -167,17 +173,17 @@ impl<'a> Balancer<'a> {
         if !fits(&plan) {
             plan = Some(self.refined(&present, fits)).filter(|plan| pays(plan) && fits(plan))?;
         }
-        Some(Proposal { plan, at: steps.start })
+        Some(ProposedPlan { plan, at: steps.start })
     }
 
     fn refined(&self, plan: &Plan, fits: Fits) -> Plan {
         let held = Vec::from_iter(plan.layout.segments());
-        Plan::search(&plan.forecaster(&self.wiring), &held, &self.options, fits)
+        Plan::search(&plan.forecaster(&self.graph), &held, &self.options, fits)
     }
 
     /// How much sooner some `steps` are surely over with an `other` layout than with the `present` plan.
     fn saving_s(&self, present: &Plan, other: &Layout, steps: &Range<Step>) -> f64 {
-        let forecaster = present.forecaster(&self.wiring);
+        let forecaster = present.forecaster(&self.graph);
         let gain_s = (1.0 - LEAST_GAIN) * forecaster.step_s(&present.layout) - forecaster.step_s(other);
         gain_s * steps.len() as f64
     }

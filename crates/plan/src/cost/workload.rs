@@ -2,20 +2,20 @@
 
 use std::ops::Range;
 
-use ranvier_model::NeuronId;
+use ranvier_model::{NeuronId, PopulationRange};
 
-use crate::placement::{ALIGNMENT, Piece};
-use crate::wiring::Wiring;
+use crate::graph::PopulationGraph;
+use crate::placement::ALIGNMENT;
 use crate::{Costs, Machine};
 
 pub(crate) struct Workload {
-    populations: Vec<Population>,
+    populations: Vec<PopulationWork>,
     /// Ranges of neurons that cost alike, ascending.
     stretches: Vec<Stretch>,
 }
 
 #[derive(Clone)]
-struct Population {
+struct PopulationWork {
     neurons: Range<NeuronId>,
     neuron_s: f64,
     /// For having any of it: every incoming spike is looked up, however few targets it has.
@@ -34,9 +34,8 @@ struct Stretch {
 }
 
 impl Workload {
-    pub fn new(wiring: &Wiring, costs: &Costs, machines: &[Machine]) -> Self {
-        let (network, prices) =
-            (wiring.network, wiring.cost_model().at_rates(wiring.network, &costs.rates_hz));
+    pub fn new(graph: &PopulationGraph, costs: &Costs, machines: &[Machine]) -> Self {
+        let (network, prices) = (graph.network, graph.cost_model().at_rates(graph.network, &costs.rates_hz));
         let prices = || prices.iter().zip(&network.populations);
         let stored_bytes: f64 =
             prices().map(|(cost, it)| cost.stored_bytes_each * it.neurons.len() as f64).sum();
@@ -46,7 +45,7 @@ impl Workload {
             let is_stored = may_store && cost.stored.neuron_ns < cost.procedural.neuron_ns;
             let (line, cut_tile_ns) =
                 if is_stored { (cost.stored, 0.0) } else { (cost.procedural, cost.cut_tile_ns) };
-            Population {
+            PopulationWork {
                 neurons: population.neurons.clone(),
                 neuron_s: 1e-9 * line.neuron_ns,
                 piece_s: 1e-9 * line.fixed_ns.max(cost.stored.fixed_ns),
@@ -59,7 +58,7 @@ impl Workload {
 
     /// A workload in which all neurons cost the same, and nothing else costs anything.
     pub fn uniform(&self) -> Self {
-        let uniform = |it: &Population| Population {
+        let uniform = |it: &PopulationWork| PopulationWork {
             neuron_s: 1.0,
             piece_s: 0.0,
             tile_neurons: 1,
@@ -71,7 +70,7 @@ impl Workload {
     }
 
     /// `corrections` are as in [`Costs`].
-    fn of(populations: Vec<Population>, corrections: &[(NeuronId, f32)]) -> Self {
+    fn of(populations: Vec<PopulationWork>, corrections: &[(NeuronId, f32)]) -> Self {
         let stretches = corrections.iter().scan((0, 0.0), |(first, before_s), &(end, factor)| {
             let population = &populations[populations.partition_point(|it| it.neurons.end < end)];
             let stretch = Stretch {
@@ -87,14 +86,14 @@ impl Workload {
     }
 
     /// The cost of a piece, for a rank that has none of its neighbours.
-    pub fn work_s(&self, (population, neurons): &Piece) -> f64 {
+    pub fn work_s(&self, (population, neurons): &PopulationRange) -> f64 {
         self.before_s(neurons.end) - self.before_s(neurons.start)
             + self.overhead_s(*population, neurons.start, self.cuts_tile(*population, neurons.end))
     }
 
     /// How many of a piece's first neurons can be computed in `room_s`, which is too little for all.
-    pub fn neurons_within(&self, (population, neurons): &Piece, room_s: f64) -> u32 {
-        let Population { neurons: all, tile_neurons, cut_tile_s, .. } = &self.populations[*population];
+    pub fn neurons_within(&self, (population, neurons): &PopulationRange, room_s: f64) -> u32 {
+        let PopulationWork { neurons: all, tile_neurons, cut_tile_s, .. } = &self.populations[*population];
         let reach = |ends_in_tile| {
             let end_s = self.before_s(neurons.start) + room_s
                 - self.overhead_s(*population, neurons.start, ends_in_tile);
@@ -123,13 +122,13 @@ impl Workload {
 
     /// What a piece that begins with the `first` neuron costs beside its neurons.
     fn overhead_s(&self, population: usize, first: NeuronId, ends_in_tile: bool) -> f64 {
-        let Population { piece_s, cut_tile_s, .. } = self.populations[population];
+        let PopulationWork { piece_s, cut_tile_s, .. } = self.populations[population];
         let cut_tiles = u8::from(self.cuts_tile(population, first)) + u8::from(ends_in_tile);
         self.stretch_of(first).factor * (piece_s + cut_tile_s * f64::from(cut_tiles))
     }
 
     fn cuts_tile(&self, population: usize, cut: NeuronId) -> bool {
-        let Population { neurons, tile_neurons, .. } = &self.populations[population];
+        let PopulationWork { neurons, tile_neurons, .. } = &self.populations[population];
         cut != neurons.end && !(cut - neurons.start).is_multiple_of(*tile_neurons)
     }
 

@@ -1,4 +1,4 @@
-//! Finds the sets of populations that belong together. It reads the wiring, and never a name.
+//! Finds the sets of populations that belong together. It reads the projections, and never a name.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -7,7 +7,7 @@ use ranvier_model::Step;
 
 use super::Group;
 use crate::Placement;
-use crate::wiring::{Lookaheads, Wiring};
+use crate::graph::{Lookaheads, PopulationGraph};
 
 /// Every population in exactly one group.
 type Grouping = Vec<Vec<usize>>;
@@ -19,34 +19,34 @@ const LEAST_GAP: f64 = 1.5;
 const LEAST_SHARE: f64 = 0.15;
 
 /// The groups of a network: those that its delays set apart, or else those that are joined only sparsely.
-pub(crate) fn groups(wiring: &Wiring, placement: Placement) -> Vec<Group> {
+pub(crate) fn groups(graph: &PopulationGraph, placement: Placement) -> Vec<Group> {
     let group = |populations| Group { populations, is_interleaved: placement == Placement::Interleaved };
-    let dense = by_density(wiring);
+    let dense = by_density(graph);
     // Even in a single group, populations that are closely tied lie side by side.
     let single = Vec::from_iter((!dense.is_empty()).then(|| dense.concat()));
-    let is_most = |group: &Vec<usize>| 2 * neurons(wiring, group) > u64::from(wiring.network.neuron_count());
+    let is_most = |group: &Vec<usize>| 2 * neurons(graph, group) > u64::from(graph.network.neuron_count());
     let grouping = if placement == Placement::Interleaved {
         single
     } else {
-        let (apart, sparse) = (set_apart(wiring), is_sparse(wiring, &dense).then_some(dense));
+        let (apart, sparse) = (set_apart(graph), is_sparse(graph, &dense).then_some(dense));
         match apart {
             // Delays may set a few cells apart from a network without telling its areas from each other.
             Some(apart) if apart.iter().any(is_most) => sparse.unwrap_or(apart),
             apart => apart.or(sparse).unwrap_or(single),
         }
     };
-    if placement == Placement::Auto && wiring.has_space() {
-        return with_sheets(wiring, grouping);
+    if placement == Placement::Auto && graph.has_space() {
+        return with_sheets(graph, grouping);
     }
     grouping.into_iter().map(group).collect()
 }
 
 /// Makes one interleaved group of all that rules of distance join. The same fraction of each of its populations is
 /// about the same patch of the sheet, so a rank gets a compact one through all the layers.
-fn with_sheets(wiring: &Wiring, grouping: Grouping) -> Vec<Group> {
-    let (group_of, mut sets) = (wiring.group_of(&grouping), DisjointSet::with_len(grouping.len()));
+fn with_sheets(graph: &PopulationGraph, grouping: Grouping) -> Vec<Group> {
+    let (group_of, mut sets) = (graph.group_of(&grouping), DisjointSet::with_len(grouping.len()));
     let mut is_sheet = vec![false; grouping.len()];
-    for edge in wiring.edges.iter().filter(|edge| edge.is_spatial) {
+    for edge in graph.edges.iter().filter(|edge| edge.is_spatial) {
         sets.join(group_of[edge.source], group_of[edge.target]);
         is_sheet[group_of[edge.target]] = true;
     }
@@ -57,35 +57,35 @@ fn with_sheets(wiring: &Wiring, grouping: Grouping) -> Vec<Group> {
     sets.sets().into_iter().map(group).collect()
 }
 
-fn neurons(wiring: &Wiring, populations: &[usize]) -> u64 {
-    populations.iter().map(|&population| u64::from(wiring.size(population))).sum()
+fn neurons(graph: &PopulationGraph, populations: &[usize]) -> u64 {
+    populations.iter().map(|&population| u64::from(graph.size(population))).sum()
 }
 
 /// The finest grouping into several groups whose delays to each other are clearly longer than those inside them.
-fn set_apart(wiring: &Wiring) -> Option<Grouping> {
-    let lookaheads: BTreeSet<Step> = wiring.edges.iter().map(|edge| edge.lookahead).collect();
-    let groupings = lookaheads.into_iter().chain([Step::MAX]).map(|far| by_lookahead(wiring, far));
+fn set_apart(graph: &PopulationGraph) -> Option<Grouping> {
+    let lookaheads: BTreeSet<Step> = graph.edges.iter().map(|edge| edge.lookahead).collect();
+    let groupings = lookaheads.into_iter().chain([Step::MAX]).map(|far| by_lookahead(graph, far));
     groupings.take_while(|grouping| grouping.len() > 1).find(|grouping| {
-        let Lookaheads { inside, between } = wiring.lookaheads(grouping.iter());
+        let Lookaheads { inside, between } = graph.lookaheads(grouping.iter());
         let loosest = inside.into_iter().filter(|&lookahead| lookahead < Step::MAX).max();
         loosest.is_none_or(|loosest| f64::from(between) >= LEAST_GAP * f64::from(loosest))
     })
 }
 
 /// Whether the average group hears from less than half of the other groups' neurons.
-fn is_sparse(wiring: &Wiring, grouping: &Grouping) -> bool {
-    let group_of = wiring.group_of(grouping);
-    let between = wiring.edges.iter().filter(|edge| group_of[edge.source] != group_of[edge.target]);
+fn is_sparse(graph: &PopulationGraph, grouping: &Grouping) -> bool {
+    let group_of = graph.group_of(grouping);
+    let between = graph.edges.iter().filter(|edge| group_of[edge.source] != group_of[edge.target]);
     let feeds: BTreeSet<_> = between.map(|edge| (group_of[edge.source], group_of[edge.target])).collect();
-    let sizes: Vec<u64> = grouping.iter().map(|group| neurons(wiring, group)).collect();
+    let sizes: Vec<u64> = grouping.iter().map(|group| neurons(graph, group)).collect();
     let heard: u64 = feeds.into_iter().map(|(source, _)| sizes[source]).sum();
-    2 * heard < (grouping.len() as u64).saturating_sub(1) * u64::from(wiring.network.neuron_count())
+    2 * heard < (grouping.len() as u64).saturating_sub(1) * u64::from(graph.network.neuron_count())
 }
 
 /// The finest grouping in which every projection between groups has a lookahead of `far` or more.
-fn by_lookahead(wiring: &Wiring, far: Step) -> Grouping {
-    let mut sets = DisjointSet::with_len(wiring.populations());
-    for edge in wiring.edges.iter().filter(|edge| edge.lookahead < far) {
+fn by_lookahead(graph: &PopulationGraph, far: Step) -> Grouping {
+    let mut sets = DisjointSet::with_len(graph.populations());
+    for edge in graph.edges.iter().filter(|edge| edge.lookahead < far) {
         sets.join(edge.source, edge.target);
     }
     sets.sets()
@@ -93,9 +93,9 @@ fn by_lookahead(wiring: &Wiring, far: Step) -> Grouping {
 
 /// Greedy modularity (Newman 2004), for networks whose delays do not tell near from far. Two groups merge if
 /// they share more synapses for each step of lookahead than their totals would by chance.
-fn by_density(wiring: &Wiring) -> Grouping {
-    let mut ties = vec![BTreeMap::<usize, f64>::new(); wiring.populations()];
-    for edge in &wiring.edges {
+fn by_density(graph: &PopulationGraph) -> Grouping {
+    let mut ties = vec![BTreeMap::<usize, f64>::new(); graph.populations()];
+    for edge in &graph.edges {
         for (from, to) in [(edge.source, edge.target), (edge.target, edge.source)] {
             *ties[from].entry(to).or_default() += edge.synapses / f64::from(edge.lookahead);
         }
@@ -103,7 +103,7 @@ fn by_density(wiring: &Wiring) -> Grouping {
     let mut totals: Vec<f64> = ties.iter().map(|ties| ties.values().sum()).collect();
     let grand_total: f64 = totals.iter().sum();
 
-    let mut sets = DisjointSet::with_len(wiring.populations());
+    let mut sets = DisjointSet::with_len(graph.populations());
     let mut merged = true;
     while std::mem::take(&mut merged) {
         for group in 0..ties.len() {

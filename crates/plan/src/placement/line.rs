@@ -2,20 +2,17 @@
 
 use std::ops::Range;
 
-use ranvier_model::{Network, NeuronId};
+use ranvier_model::{Network, PopulationRange};
 
 use super::Group;
 
 /// Vector kernels like ranges that start at a multiple of this within their population.
 pub(crate) const ALIGNMENT: u32 = 64;
 
-/// Consecutive neurons of one population.
-pub(crate) type Piece = (usize, Range<NeuronId>);
-
 /// A group's neurons, in a row.
 pub(crate) struct Line {
     /// Each population with its neurons, and with the place on the line at which it ends.
-    populations: Vec<(Piece, u32)>,
+    populations: Vec<(PopulationRange, u32)>,
     pub is_interleaved: bool,
 }
 
@@ -34,7 +31,7 @@ impl Line {
     }
 
     /// The neurons that `span` stands for. No piece is empty.
-    pub fn pieces(&self, span: Range<u32>) -> impl Iterator<Item = Piece> {
+    pub fn pieces(&self, span: Range<u32>) -> impl Iterator<Item = PopulationRange> {
         let nearby = if self.is_interleaved {
             &self.populations[..]
         } else {

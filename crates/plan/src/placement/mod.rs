@@ -16,7 +16,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::line::{ALIGNMENT, Line, Piece};
+pub(crate) use self::line::{ALIGNMENT, Line};
 pub(crate) use self::ownership::Ownership;
 use crate::machine::hosts;
 use crate::{Machine, Rank};

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use ranvier_model::Network;
+use ranvier_model::{Network, PopulationRange};
 
-use super::{Layout, Line, Piece};
+use super::{Layout, Line};
 use crate::{PopulationSet, Rank};
 
 pub(crate) struct Ownership {
-    pieces: BTreeMap<Rank, Vec<Piece>>,
+    pieces: BTreeMap<Rank, Vec<PopulationRange>>,
     /// By population.
     owners: Vec<Vec<Rank>>,
     /// The layout's groups, but those that lie wholly in the same rank are one here, which saves channels.
@@ -67,7 +67,7 @@ impl Ownership {
     }
 
     /// What `rank` owns, in the order of the lines.
-    pub fn pieces(&self, rank: Rank) -> impl Iterator<Item = Piece> {
+    pub fn pieces(&self, rank: Rank) -> impl Iterator<Item = PopulationRange> {
         self.pieces.get(&rank).into_iter().flatten().cloned()
     }
 

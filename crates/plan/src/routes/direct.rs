@@ -12,11 +12,11 @@ use ranvier_model::{NeuronId, Projection, Step, Territory};
 use super::cadence::Cadence;
 use super::{Inbound, Outbound, Routes};
 use crate::Rank;
+use crate::graph::{Bundle, Edge, PopulationGraph};
 use crate::placement::Ownership;
-use crate::wiring::{Bundle, Edge, Wiring};
 
 pub(crate) struct Direct<'a> {
-    wiring: &'a Wiring<'a>,
+    graph: &'a PopulationGraph<'a>,
     ownership: &'a Ownership,
     cadence: Cadence,
     /// Of each working rank, if any rule depends on distance.
@@ -24,15 +24,15 @@ pub(crate) struct Direct<'a> {
 }
 
 /// What both ends know of a channel.
-struct Link {
+struct DirectChannel {
     bundle: Bundle,
     neurons: Option<Vec<Range<NeuronId>>>,
     slack: Step,
 }
 
 impl<'a> Direct<'a> {
-    pub fn new(wiring: &'a Wiring<'a>, ownership: &'a Ownership, overlap: bool) -> Self {
-        let sole_owners: Vec<Option<Rank>> = (0..wiring.populations())
+    pub fn new(graph: &'a PopulationGraph<'a>, ownership: &'a Ownership, overlap: bool) -> Self {
+        let sole_owners: Vec<Option<Rank>> = (0..graph.populations())
             .map(|population| {
                 let mut owners = ownership.owners(population);
                 owners.next().filter(|_| owners.next().is_none())
@@ -41,16 +41,16 @@ impl<'a> Direct<'a> {
         let crosses = |edge: &&Edge| {
             sole_owners[edge.source].is_none() || sole_owners[edge.source] != sole_owners[edge.target]
         };
-        let lookaheads = wiring.edges.iter().filter(crosses).map(|edge| edge.lookahead);
+        let lookaheads = graph.edges.iter().filter(crosses).map(|edge| edge.lookahead);
         let unknown = || ownership.working_ranks().into_iter().map(|rank| (rank, OnceCell::new())).collect();
-        let territories = wiring.has_space().then(unknown);
-        Self { wiring, ownership, cadence: Cadence::new(lookaheads, overlap), territories }
+        let territories = graph.has_space().then(unknown);
+        Self { graph, ownership, cadence: Cadence::new(lookaheads, overlap), territories }
     }
 
     pub fn routes(&self, rank: Rank) -> Routes {
         let own = self.ownership.populations(rank);
         let (mut needs, mut supplies) = (BTreeMap::<usize, Bundle>::new(), BTreeMap::<usize, Bundle>::new());
-        for edge in &self.wiring.edges {
+        for edge in &self.graph.edges {
             if own.contains(edge.target) {
                 needs.entry(edge.source).or_default().add(edge);
             }
@@ -59,12 +59,12 @@ impl<'a> Direct<'a> {
             }
         }
         let of_own = |end: fn(&Edge) -> usize| -> Vec<&Projection> {
-            let edges = self.wiring.edges.iter().filter(|edge| own.contains(end(edge)));
-            edges.map(|edge| &self.wiring.network.projections[edge.projection]).collect()
+            let edges = self.graph.edges.iter().filter(|edge| own.contains(end(edge)));
+            edges.map(|edge| &self.graph.network.projections[edge.projection]).collect()
         };
         let (incoming, outgoing) = (of_own(|edge| edge.target), of_own(|edge| edge.source));
         let inbound = self.by_peer(rank, &needs).filter_map(|(from, bundle)| {
-            let Link { bundle: Bundle { sources, lookahead }, neurons, slack } =
+            let DirectChannel { bundle: Bundle { sources, lookahead }, neurons, slack } =
                 self.link(from, rank, bundle, &incoming)?;
             Some(Inbound {
                 from,
@@ -77,7 +77,7 @@ impl<'a> Direct<'a> {
             })
         });
         let outbound = self.by_peer(rank, &supplies).filter_map(|(to, bundle)| {
-            let Link { bundle, neurons, .. } = self.link(rank, to, bundle, &outgoing)?;
+            let DirectChannel { bundle, neurons, .. } = self.link(rank, to, bundle, &outgoing)?;
             let period = self.cadence.period(bundle.lookahead);
             Some(Outbound {
                 to,
@@ -99,11 +99,17 @@ impl<'a> Direct<'a> {
     }
 
     /// Narrows the `bundle` between two ranks' populations down to what their neurons need, if anything.
-    fn link(&self, from: Rank, to: Rank, bundle: Bundle, projections: &[&Projection]) -> Option<Link> {
+    fn link(
+        &self,
+        from: Rank,
+        to: Rank,
+        bundle: Bundle,
+        projections: &[&Projection],
+    ) -> Option<DirectChannel> {
         let Some(territories) = &self.territories else {
-            return Some(Link { bundle, neurons: None, slack: 0 });
+            return Some(DirectChannel { bundle, neurons: None, slack: 0 });
         };
-        let network = self.wiring.network;
+        let network = self.graph.network;
         let [sender, receiver] = [from, to].map(|rank| {
             territories[&rank]
                 .get_or_init(|| Territory::new(network, self.ownership.pieces(rank).map(|piece| piece.1)))
@@ -112,7 +118,7 @@ impl<'a> Direct<'a> {
         let sources =
             subscription.neurons.iter().map(|neurons| network.population_of(neurons.start)).collect();
         let bundle = Bundle { sources, lookahead: subscription.lookahead };
-        Some(Link { bundle, neurons: Some(subscription.neurons), slack: subscription.slack })
+        Some(DirectChannel { bundle, neurons: Some(subscription.neurons), slack: subscription.slack })
     }
 
     /// Regroups bundles from the population at their far end to the other ranks that own some of it.

@@ -11,20 +11,20 @@ use ranvier_model::Step;
 use super::cadence::Cadence;
 use super::tree::{Hop, Tree};
 use super::{ChannelId, Inbound, Outbound, Routes};
+use crate::graph::{Edge, PopulationGraph};
 use crate::placement::Ownership;
-use crate::wiring::{Edge, Wiring};
 use crate::{Pattern, PopulationSet, Rank};
 
 /// A group that more groups feed gets more gateways, and one that feeds more gets more senders.
 const LINKS_PER_GATEWAY: usize = 12;
 
 pub(crate) struct Grouped {
-    groups: Vec<Group>,
-    links: Vec<Link>,
+    groups: Vec<GroupRoutes>,
+    links: Vec<GroupLink>,
     group_of: Vec<usize>,
 }
 
-struct Group {
+struct GroupRoutes {
     tree: Tree,
     /// Its own populations that feed anything.
     inner: Gather,
@@ -43,7 +43,7 @@ struct Gather {
 }
 
 /// The way from one group to another. It needs no channel if the sender is the gateway.
-struct Link {
+struct GroupLink {
     source: usize,
     target: usize,
     sender: Rank,
@@ -60,21 +60,25 @@ struct Supply {
 
 impl Grouped {
     pub fn new(
-        wiring: &Wiring,
+        graph: &PopulationGraph,
         ownership: &Ownership,
         hosts: &[usize],
         pattern: Pattern,
         overlap: bool,
     ) -> Self {
         let mut plan =
-            Self { groups: Vec::new(), links: Vec::new(), group_of: wiring.group_of(ownership.groups()) };
+            Self { groups: Vec::new(), links: Vec::new(), group_of: graph.group_of(ownership.groups()) };
         for index in 0..ownership.groups().len() {
             let tree = Tree::new(ownership.members(index), hosts, pattern);
-            plan.groups.push(Group { inner: Gather::new(tree.members.len()), imports: Gather::new(0), tree });
+            plan.groups.push(GroupRoutes {
+                inner: Gather::new(tree.members.len()),
+                imports: Gather::new(0),
+                tree,
+            });
         }
 
         let mut feeds = vec![BTreeMap::<usize, PopulationSet>::new(); plan.groups.len()];
-        for edge in &wiring.edges {
+        for edge in &graph.edges {
             let (source, target) = (plan.group_of[edge.source], plan.group_of[edge.target]);
             plan.groups[source].inner.populations.insert(edge.source);
             let group = &mut plan.groups[target];
@@ -115,7 +119,7 @@ impl Grouped {
                     shipped[source] += 1;
                     turn += 1;
                 }
-                self.links.push(Link { source, target, sender, gateway, populations });
+                self.links.push(GroupLink { source, target, sender, gateway, populations });
             }
             self.groups[target].imports.contributors = gateways.len();
         }
@@ -126,7 +130,7 @@ impl Grouped {
         let inner = spread.map(|group| group.inner.lookahead);
         let imports = self.groups.iter().map(|group| group.imports.lookahead);
         let cadence = Cadence::new(inner.chain(imports), overlap);
-        for Group { inner, imports, .. } in &mut self.groups {
+        for GroupRoutes { inner, imports, .. } in &mut self.groups {
             inner.period = cadence.period(inner.lookahead);
             imports.period = cadence.period(imports.lookahead);
         }
@@ -150,15 +154,15 @@ impl Grouped {
         gathering.chain(crossing.map(|link| 1.0 / f64::from(self.groups[link.target].imports.period))).sum()
     }
 
-    pub fn routes(&self, wiring: &Wiring, ownership: &Ownership, rank: Rank) -> Routes {
+    pub fn routes(&self, graph: &PopulationGraph, ownership: &Ownership, rank: Rank) -> Routes {
         let own = ownership.populations(rank);
-        let own_groups: BTreeMap<usize, &Group> =
+        let own_groups: BTreeMap<usize, &GroupRoutes> =
             own.iter().map(|population| self.group_of[population]).map(|at| (at, &self.groups[at])).collect();
 
         // A source in one of the rank's groups comes by that group's inner gather. Any other comes with the
         // imports of the group in which it is needed soonest.
         let mut needs = vec![[Vec::new(), Vec::new()]; self.groups.len()];
-        for edge in wiring.tightest_into(&own) {
+        for edge in graph.tightest_into(&own) {
             match self.group_of[edge.source] {
                 source if own_groups.contains_key(&source) => needs[source][0].push(edge),
                 _ => needs[self.group_of[edge.target]][1].push(edge),

@@ -6,9 +6,9 @@ use super::Routes;
 use super::direct::Direct;
 use super::grouped::Grouped;
 use super::tree::FAN_OUT;
+use crate::graph::PopulationGraph;
 use crate::machine::hosts;
 use crate::placement::{Layout, Ownership};
-use crate::wiring::Wiring;
 use crate::{ExchangeMode, Machine, Options, Pattern, Rank};
 
 /// On more ranks than this, direct exchange could give one too many peers.
@@ -25,7 +25,7 @@ pub(crate) struct Scheme {
 
 impl Scheme {
     /// Keeps to the `options`.
-    pub fn choose(wiring: &Wiring, machines: &[Machine], layout: &Layout, options: &Options) -> Self {
+    pub fn choose(graph: &PopulationGraph, machines: &[Machine], layout: &Layout, options: &Options) -> Self {
         let is_working = layout.working_machines(machines);
         let working: Vec<_> =
             machines.iter().zip(is_working).filter_map(|(it, works)| works.then_some(it)).collect();
@@ -36,21 +36,21 @@ impl Scheme {
             !must_be_woken
         } else {
             // Spikes from other groups take up to three hops, for which short delays leave no time.
-            let lookaheads = wiring.lookaheads(layout.groups.iter().map(|group| &group.populations));
+            let lookaheads = graph.lookaheads(layout.groups.iter().map(|group| &group.populations));
             let tightest = lookaheads.inside.iter().min();
             ranks == working.len() && tightest.is_some_and(|&inside| lookaheads.between / 2 < inside)
         };
         // On a sheet a rank has only its neighbours as peers, however many ranks there are.
         let is_local = || {
-            let ownership = Ownership::new(wiring.network, layout);
+            let ownership = Ownership::new(graph.network, layout);
             let (direct, ranks) =
-                (Direct::new(wiring, &ownership, working.len() > 1), ownership.working_ranks());
+                (Direct::new(graph, &ownership, working.len() > 1), ownership.working_ranks());
             direct.messages_a_tick(ranks[ranks.len() / 2]) <= MOST_DIRECT_RANKS as f64
         };
         let is_direct = match options.exchange {
             ExchangeMode::Auto => {
                 options.pattern == Pattern::Auto
-                    && (ranks <= MOST_DIRECT_RANKS && is_forwarding_slow || wiring.has_space() && is_local())
+                    && (ranks <= MOST_DIRECT_RANKS && is_forwarding_slow || graph.has_space() && is_local())
             }
             exchange => exchange == ExchangeMode::Direct,
         };
@@ -63,26 +63,42 @@ impl Scheme {
         Self { pattern: (!is_direct).then_some(pattern), overlap: working.len() > 1 }
     }
 
-    pub fn routes(self, wiring: &Wiring, ownership: &Ownership, machines: &[Machine], rank: Rank) -> Routes {
-        match self.grouped(wiring, ownership, machines) {
-            Some(grouped) => grouped.routes(wiring, ownership, rank),
-            None => Direct::new(wiring, ownership, self.overlap).routes(rank),
+    pub fn routes(
+        self,
+        graph: &PopulationGraph,
+        ownership: &Ownership,
+        machines: &[Machine],
+        rank: Rank,
+    ) -> Routes {
+        match self.grouped(graph, ownership, machines) {
+            Some(grouped) => grouped.routes(graph, ownership, rank),
+            None => Direct::new(graph, ownership, self.overlap).routes(rank),
         }
     }
 
     /// By all ranks together. Direct routes can have ranks x ranks channels, so of many ranks only a sample is counted.
-    pub fn messages_per_step(self, wiring: &Wiring, ownership: &Ownership, machines: &[Machine]) -> f64 {
-        if let Some(grouped) = self.grouped(wiring, ownership, machines) {
+    pub fn messages_per_step(
+        self,
+        graph: &PopulationGraph,
+        ownership: &Ownership,
+        machines: &[Machine],
+    ) -> f64 {
+        if let Some(grouped) = self.grouped(graph, ownership, machines) {
             return grouped.messages_per_step();
         }
-        let (direct, working) = (Direct::new(wiring, ownership, self.overlap), ownership.working_ranks());
+        let (direct, working) = (Direct::new(graph, ownership, self.overlap), ownership.working_ranks());
         let sample = working.iter().step_by(1 + working.len() / (2 * MOST_DIRECT_RANKS));
         let scale = working.len() as f64 / sample.len().max(1) as f64;
         let channels = sample.flat_map(|&rank| direct.routes(rank).outbound);
         channels.map(|channel| scale / f64::from(channel.period)).fold(0.0, |sum, it| sum + it)
     }
 
-    fn grouped(self, wiring: &Wiring, ownership: &Ownership, machines: &[Machine]) -> Option<Grouped> {
-        Some(Grouped::new(wiring, ownership, &hosts(machines), self.pattern?, self.overlap))
+    fn grouped(
+        self,
+        graph: &PopulationGraph,
+        ownership: &Ownership,
+        machines: &[Machine],
+    ) -> Option<Grouped> {
+        Some(Grouped::new(graph, ownership, &hosts(machines), self.pattern?, self.overlap))
     }
 }

@@ -18,7 +18,7 @@ const MOST_FRAGMENTATION: usize = 3;
 
 /// A rank's part of a bin.
 #[derive(Clone)]
-struct Share {
+struct RankLoad {
     rank: Rank,
     power: f64,
     segments: Vec<Segment>,
@@ -60,7 +60,7 @@ impl Cutter<'_> {
         let shares = bin.machines.iter().flat_map(|&machine| {
             let ranks = self.0.ranks[machine].clone();
             let power = self.0.power(machine) / ranks.len() as f64;
-            ranks.take(most_ranks).map(move |rank| Share { rank, power, segments: Vec::new() })
+            ranks.take(most_ranks).map(move |rank| RankLoad { rank, power, segments: Vec::new() })
         });
         let mut shares: Vec<_> = shares.collect();
         for segment in groups.iter().flat_map(|&group| of_group(held, group)) {
@@ -81,12 +81,12 @@ impl Cutter<'_> {
     }
 
     /// Gives each rank what it can compute in `step_s`, if nothing is left then.
-    fn fill(&self, groups: &[usize], mut shares: Vec<Share>, step_s: f64) -> Option<Vec<Share>> {
+    fn fill(&self, groups: &[usize], mut shares: Vec<RankLoad>, step_s: f64) -> Option<Vec<RankLoad>> {
         shares.iter_mut().for_each(|share| self.shed(share, step_s * share.power));
         let has_kept = shares.iter().any(|share| !share.segments.is_empty());
         let unowned = self.unowned(groups, &shares);
-        let room_s = |share: &Share| step_s * share.power - self.load_s(&share.segments);
-        let has_room = |share: &Share| room_s(share) > SLACK * step_s * share.power;
+        let room_s = |share: &RankLoad| step_s * share.power - self.load_s(&share.segments);
+        let has_room = |share: &RankLoad| room_s(share) > SLACK * step_s * share.power;
         let mut takers: VecDeque<usize> =
             (0..shares.len()).filter(|&taker| has_room(&shares[taker])).collect();
         for (group, mut span) in unowned {
@@ -118,7 +118,7 @@ impl Cutter<'_> {
     }
 
     /// Gives up what is beyond the quota, the cheapest segments first, so that fragments do not pile up.
-    fn shed(&self, share: &mut Share, quota_s: f64) {
+    fn shed(&self, share: &mut RankLoad, quota_s: f64) {
         let work_s = |segment: &Segment| self.0.work_s(segment.group, &segment.span);
         share.segments.sort_by(|a, b| work_s(b).total_cmp(&work_s(a)));
         while self.load_s(&share.segments) > (1.0 + SLACK) * quota_s
@@ -133,7 +133,7 @@ impl Cutter<'_> {
     }
 
     /// The spans of `groups` that are in no share, in order.
-    fn unowned(&self, groups: &[usize], shares: &[Share]) -> Vec<(usize, Range<u32>)> {
+    fn unowned(&self, groups: &[usize], shares: &[RankLoad]) -> Vec<(usize, Range<u32>)> {
         let mut kept: Vec<_> = shares.iter().flat_map(|share| share.segments.clone()).collect();
         kept.sort_unstable_by_key(|segment| (segment.group, segment.span.start));
         let gaps = groups.iter().flat_map(|&group| {
@@ -147,8 +147,8 @@ impl Cutter<'_> {
 
     /// Cuts between tiles, and rounding, can leave the last ranks with nothing. Each gets up to half of the longest
     /// segment, as far as it can compute that in `step_s`, so that every rank has neurons if there are enough.
-    fn employ_all(&self, shares: &mut [Share], step_s: f64) {
-        let lengths = |(owner, share): (usize, &Share)| {
+    fn employ_all(&self, shares: &mut [RankLoad], step_s: f64) {
+        let lengths = |(owner, share): (usize, &RankLoad)| {
             Vec::from_iter(
                 share.segments.iter().enumerate().map(|(nth, it)| (it.span.len() as u32, owner, nth)),
             )

@@ -180,7 +180,7 @@ impl Search<'_> {
 
     /// The ways of cutting `bins` into ranks.
     fn layouts(&self, bins: &[Bin]) -> Vec<Layout> {
-        let &Forecaster { wiring, groups, machines, costs, ref workload, .. } = self.forecaster;
+        let &Forecaster { graph, groups, machines, costs, ref workload, .. } = self.forecaster;
         let layout = |cut: &dyn Fn(&Bin) -> Vec<Segment>| {
             Layout::new(groups.to_vec(), bins.iter().flat_map(cut).collect())
         };
@@ -192,7 +192,7 @@ impl Search<'_> {
         // Ranks that take turns on the cores need not be even. A busy group then costs less on fewer of them,
         // since each has to look up all its spikes.
         if machines.iter().any(|machine| machine.ranks > machine.cores) {
-            let mut by_neurons = Forecaster::new(wiring, groups, machines, costs);
+            let mut by_neurons = Forecaster::new(graph, groups, machines, costs);
             by_neurons.workload = workload.uniform();
             layouts.push(layout(&|bin| Cutter(&by_neurons).cut_afresh(bin, self.held)));
         }
@@ -203,7 +203,7 @@ impl Search<'_> {
         let mean_s = machines_s.iter().sum::<f64>() / machine_count(bins) as f64;
         let price = if self.held.is_empty() { FIRST_PRICE_OF_LOAD } else { PRICE_OF_LOAD };
         let step_s = self.forecaster.step_of_bins_s(bins, machines_s) + price * mean_s;
-        let staying_share = staying_neurons as f64 / f64::from(self.forecaster.wiring.network.neuron_count());
+        let staying_share = staying_neurons as f64 / f64::from(self.forecaster.graph.network.neuron_count());
         // Even the smallest move has to be worth something.
         let moving_share = if staying_share < 1.0 { 1.1 - staying_share } else { 0.0 };
         // After a loss, neurons travel through the store while all wait. What else would pay can be handed over later.
@@ -213,7 +213,7 @@ impl Search<'_> {
 
     fn holds_all(&self) -> bool {
         let neurons: usize = self.held.iter().map(|segment| segment.span.len()).sum();
-        neurons == self.forecaster.wiring.network.neuron_count() as usize
+        neurons == self.forecaster.graph.network.neuron_count() as usize
     }
 
     /// How many neurons keep their rank.

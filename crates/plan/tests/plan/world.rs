@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use fastrand::Rng;
 use ranvier_model::{Network, Step, rates_after_hz, stimulus_changes};
-use ranvier_plan::{Balancer, Carrier, Machine, Measured, Options, Plan, Proposal};
+use ranvier_plan::{Balancer, Carrier, Machine, Measured, Options, Plan, ProposedPlan};
 use serde_json::json;
 
 use crate::fixtures::{checked, working};
@@ -80,7 +80,7 @@ pub struct World<'a> {
     pub rng: Rng,
     /// By how much a spell slows each machine now.
     slowdowns: Vec<f64>,
-    pending: Option<Proposal>,
+    pending: Option<ProposedPlan>,
     /// The step at which each phase of the stimuli begins, and its rates.
     phases: Vec<(Step, Vec<f64>)>,
 }
@@ -324,7 +324,8 @@ impl<'a> World<'a> {
             Some(later) => self.pending = Some(later),
             // Ranks are half a window past the commit when they hear of a plan.
             None => {
-                self.pending = proposal.map(|it| Proposal { at: it.at.max(end + steps.div_ceil(2)), ..it })
+                self.pending =
+                    proposal.map(|it| ProposedPlan { at: it.at.max(end + steps.div_ceil(2)), ..it })
             }
         }
     }

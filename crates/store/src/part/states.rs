@@ -15,11 +15,11 @@ const LARGE_COLUMN_BYTES: usize = 64 << 10;
 struct ColumnHeader<'a> {
     name: &'a str,
     element: ElementType,
-    shape: Shape,
+    shape: ColumnShape,
 }
 
 #[derive(Serialize, Deserialize)]
-enum Shape {
+enum ColumnShape {
     Values,
     Lists,
     /// So many values, which all of the neurons share.
@@ -32,9 +32,9 @@ pub fn encode(columns: &[StateColumn]) -> SectionBody {
         name: &column.name,
         element: column.element,
         shape: match column.list_lengths() {
-            Some(_) => Shape::Lists,
-            None if column.is_common() => Shape::Common(column.values.len() / column.element.bytes()),
-            None => Shape::Values,
+            Some(_) => ColumnShape::Lists,
+            None if column.is_common() => ColumnShape::Common(column.values.len() / column.element.bytes()),
+            None => ColumnShape::Values,
         },
     });
     let mut copied = postcard::to_stdvec(&Vec::from_iter(headers)).expect("names and flags can be encoded");
@@ -63,14 +63,16 @@ pub fn decode(body: &Bytes, neurons: usize) -> Option<Vec<StateColumn>> {
     let mut columns = Vec::new();
     for ColumnHeader { name, element, shape } in headers {
         columns.push(match shape {
-            Shape::Lists => {
+            ColumnShape::Lists => {
                 let lengths = take(neurons, size_of::<u32>())?;
                 let lengths = lengths.as_chunks().0.iter().map(|&length| u32::from_le_bytes(length));
                 let values = take(lengths.clone().map(|length| length as usize).sum(), element.bytes())?;
                 StateColumn::of_lists(name, element, lengths, values)
             }
-            Shape::Values => StateColumn::of_values(name, element, take(neurons, element.bytes())?),
-            Shape::Common(count) => StateColumn::of_common(name, element, take(count, element.bytes())?),
+            ColumnShape::Values => StateColumn::of_values(name, element, take(neurons, element.bytes())?),
+            ColumnShape::Common(count) => {
+                StateColumn::of_common(name, element, take(count, element.bytes())?)
+            }
         });
     }
     rest.is_empty().then_some(columns)

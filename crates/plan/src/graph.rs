@@ -47,14 +47,14 @@ pub(crate) struct Lookaheads {
 }
 
 /// All that a plan needs to know of the projections.
-pub(crate) struct Wiring<'a> {
+pub(crate) struct PopulationGraph<'a> {
     pub network: &'a Network,
     pub edges: Vec<Edge>,
     /// Takes a while to make for a large model, and most machines never plan.
     cost_model: OnceCell<CostModel>,
 }
 
-impl<'a> Wiring<'a> {
+impl<'a> PopulationGraph<'a> {
     pub fn new(network: &'a Network) -> Self {
         let edges = network.projections.iter().enumerate().map(|(index, projection)| Edge {
             projection: index,
