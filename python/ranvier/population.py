@@ -7,20 +7,28 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from itertools import accumulate, groupby
-from typing import TYPE_CHECKING, Self, TypeAlias
+from typing import Protocol, Self, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
 
 from ranvier import _native
+from ranvier._entry import NeuronValues, Recording
 from ranvier._indices import Indices, chosen
-from ranvier._tree import to_json
+from ranvier._tree import Tree, to_json
 from ranvier.errors import UnknownNameError, UsageError
 from ranvier.spatial.masks import Mask
+from ranvier.values import NeuronValue
 
-if TYPE_CHECKING:
-    from ranvier.model import Model
-    from ranvier.values import NeuronValue
+
+class _Owner(Protocol):
+    """What a population needs of the `Model` that it belongs to."""
+
+    _entries: dict[str, Tree]
+
+    def _values(self, name: str) -> NeuronValues: ...
+    def _set_values(self, neurons: Neurons, values: Mapping[str, object]) -> None: ...
+    def _record(self, neurons: Neurons, variables: Recording, interval: float | None) -> None: ...
 
 
 @dataclass(unsafe_hash=True, repr=False)
@@ -40,7 +48,7 @@ class Population:
     name: str
     neurons: range | tuple[int, ...]
     _whole: range | None = None
-    _model: Model | None = field(default=None, compare=False)
+    _model: _Owner | None = field(default=None, compare=False)
     # For a population of a run: its name, size and positions as JSON, if it has any.
     _layout: str | None = field(default=None, compare=False)
 
@@ -118,7 +126,7 @@ class Population:
         self._own_model()._record([self], variables, interval)
         return self
 
-    def _own_model(self) -> Model:
+    def _own_model(self) -> _Owner:
         if self._model is None:
             fix = f'take `model = run.model`, and use `model.populations["{self.name}"]`'
             raise UsageError(f'this "{self.name}" belongs to a run, and not to a model; {fix}')
@@ -206,7 +214,7 @@ class Assembly:
         self._own_model()._record(self.members, variables, interval)
         return self
 
-    def _own_model(self) -> Model:
+    def _own_model(self) -> _Owner:
         first, *others = (member._own_model() for member in self.members)
         if any(other is not first for other in others):
             raise UsageError("these populations belong to different models; change one model at a time")
