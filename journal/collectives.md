@@ -33,8 +33,8 @@ The host took the most time from the machine during the first column.
 
 **Decision: our patterns.** The blocking collectives have the best median in every column, by 1% to 11% over the
 butterfly, but the ranges overlap in all three. The one collective that would leave a rank free to forward and to obey,
-the non-blocking one, is slower than the butterfly everywhere. The program stays, because none of this was measured on
-a fabric that does collectives in its switches, where the answer may differ.
+the non-blocking one, is slower than the butterfly everywhere. None of this was measured on a fabric that does collectives in its
+switches, where the answer may differ. The program has since been removed, and 27081bd still has it.
 
 **The whole command** (`make bench-mpi`, with 3 s of the microcircuit; the same machine and commit; median and worst of
 5; equal digests):

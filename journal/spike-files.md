@@ -42,6 +42,6 @@ more round trip for a ranged read of a part over 64 kB.
 
 **Reading.** The reader keeps sections encoded and merges them through a heap, a step at a time, so a synchronous burst cannot blow up
 its memory. It pays a heap operation for nearly every spike of a sparse model; a counting sort over slices of time should be faster and
-was not built, because it loses that bound. `cargo run --release -p ranvier-store --example measure` times all this. Its only run so far
+was not built, because it loses that bound. `cargo run --release -p ranvier-store --example measure` timed all this at 27081bd (it is gone: `tools/benchmarks/read_speed.py` times real stores). Its only run so far
 was on a heavily loaded machine, so take it as a hint: with 1.0e9 spikes in 5,002 records, opening the log and reading one population
 over 100 ms took about a quarter of a second, nearly all of it for the log.

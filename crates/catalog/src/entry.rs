@@ -7,7 +7,7 @@ use ranvier_store::{LogSummary, Store};
 use serde::Serialize;
 
 /// The name that is shown if a store does not say who made its run.
-pub const UNKNOWN_USER: &str = "unknown";
+const UNKNOWN_USER: &str = "unknown";
 
 /// What tells a run from the others in a folder.
 #[derive(Clone, Debug, Serialize)]

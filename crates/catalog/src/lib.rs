@@ -10,7 +10,7 @@ use futures::{StreamExt, stream};
 use ranvier_store::{Store, StoreError};
 
 pub use self::comparison::{Comparison, SpikeComparison};
-pub use self::entry::{CatalogEntry, UNKNOWN_USER};
+pub use self::entry::CatalogEntry;
 pub use self::filter::Filter;
 
 const STORES_AT_ONCE: usize = 16;

@@ -32,10 +32,9 @@ pub use fault::{FaultKind, NeuronFault};
 pub use layout::{CostModel, Footprint, LinearCost, PopulationCost, footprint};
 pub use limits::check;
 pub use neurons::state_bytes;
-pub use ordered::{OrderedInput, RecentSpikes, saved_bytes_each, saved_synapses, weights_column};
+pub use ordered::{saved_bytes_each, saved_synapses, weights_column};
 pub use ranvier_simd::Instructions;
 pub use ranvier_wiring::{Method, synapse_digest, synapses, synapses_by};
-pub use sums::Sums;
 
 /// Raised by any change to the bits of a synapse, a spike or a saved state.
 pub const NUMERICS_VERSION: u32 = 4;

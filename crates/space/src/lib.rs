@@ -4,7 +4,7 @@
 //! without looking at the rest. A [`Profile`] is a mask and a probability, with bounds on it at each distance.
 //!
 //! ```text
-//! survey      how many partners a profile finds among some positions
+//! partners    how many partners a profile finds among some positions
 //! profile     a mask and a probability          domain    bounds on formulas, and their faults
 //! positions, cell, mask, offsets
 //! geometry
@@ -15,16 +15,16 @@ mod domain;
 mod geometry;
 mod mask;
 mod offsets;
+mod partners;
 mod positions;
 mod profile;
-mod survey;
 
 pub use cell::{Cell, curve_order};
 pub use domain::{BINS, Fault, VARIABLES};
 pub use geometry::{Bounds, Metric, Point};
 pub use mask::{Mask, Shape};
 pub use offsets::Offsets;
+pub use partners::{PartnerSample, Partners};
 pub use positions::{Arrangement, Positions};
 pub use profile::{NEGLIGIBLE, Profile};
 pub use ranvier_equations::{Formula, Interval};
-pub use survey::{Partners, Survey};

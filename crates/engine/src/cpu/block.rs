@@ -16,8 +16,9 @@ use crate::delivery::{
 };
 use crate::lock::lock;
 use crate::neurons::{self, Neurons};
+use crate::ordered::{OrderedInput, RecentSpikes};
 use crate::short_term::SourceFactors;
-use crate::{NeuronFault, OrderedInput, RecentSpikes, StateError};
+use crate::{NeuronFault, StateError};
 
 /// Reading the clock within every step would cost a small block much of its time. So how its time divides between
 /// the neurons and their input is taken from one advance in so many. A prime is out of step with any batches.

@@ -134,7 +134,7 @@ impl Scheduler {
         }
     }
 
-    /// Works until the generation changes, or else has long had nothing to do and says no.
+    /// Works until the generation changes. Returns `false` if it gave up sooner, after a long time without work.
     fn take_turn(&self, worker: &mut Worker) -> bool {
         let Ok(shared) = self.shared.read() else { return false };
         let (clock, mut turn) = (CoreClock::start(), self.turn(&shared, worker));
@@ -179,7 +179,7 @@ struct Turn<'a> {
 }
 
 impl Turn<'_> {
-    /// Works until it `is_over`, or else has long had nothing to do and says no.
+    /// Works until it `is_over`. Returns `false` if it gave up sooner, after a long time without work.
     fn work(&mut self, is_over: impl Fn() -> bool) -> bool {
         while !is_over() {
             // Preparing moves sums in and out of the cache. Where blocks are large, taking a whole one is cheaper.
@@ -242,7 +242,7 @@ impl Turn<'_> {
             || helps_others && others.iter().any(|&at| blocks[at].is_large() && prepare(at, false))
     }
 
-    /// Spins until it has work of its own again, or has done some for another thread. Says no if it gives up.
+    /// Spins until it has work of its own again, or has done some for another thread. Returns `false` if it gives up.
     fn idle(&mut self, is_over: impl Fn() -> bool) -> bool {
         let (began, mut seen_ready) = (Instant::now(), None::<(usize, Step)>);
         let sleep_after =

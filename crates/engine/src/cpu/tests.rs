@@ -7,7 +7,8 @@ use ranvier_model::{Model, StateColumn, arbitrary};
 use serde_json::json;
 
 use super::*;
-use crate::{OrderedInput, RecentSpikes, Sums};
+use crate::ordered::{OrderedInput, RecentSpikes};
+use crate::sums::Sums;
 
 /// Two engines with about half of the neurons each, which take turns step by step.
 fn run_pair(

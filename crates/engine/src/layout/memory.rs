@@ -98,7 +98,7 @@ impl EngineLayout {
             + self.threads() as f64 * (THREAD_BYTES + building.fold(0.0, f64::max))
     }
 
-    /// How many neurons of a `population` it hears.
+    /// How many neurons of a `population` can send spikes to the engine.
     fn heard(&self, network: &Network, population: usize) -> f64 {
         let is_spatial = |spec: &InputSpec| matches!(spec.kind, InputKind::Patches(_));
         let heard_by = |(&target, inputs): (&usize, &Target)| {

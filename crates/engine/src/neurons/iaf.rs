@@ -16,7 +16,7 @@ use super::model::{NeuronModel, StepOutput, StripInput};
 use super::propagators::{Propagators, Synaptic};
 use super::state::{STRIP, StateArrays, Strip, StripColumn};
 use super::values;
-use crate::Sums;
+use crate::sums::Sums;
 
 /// The initial voltage is keyed as if it were the parameter after the last.
 const INITIAL_V_M: u32 = 10;

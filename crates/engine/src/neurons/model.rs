@@ -7,7 +7,8 @@ use ranvier_model::Step;
 use super::drive::DriveColumns;
 use super::state::{StateArrays, Strip, StripColumn};
 use super::workspace::Workspace;
-use crate::{FaultKind, Sums};
+use crate::FaultKind;
+use crate::sums::Sums;
 
 /// The equations of some neurons of one population.
 ///

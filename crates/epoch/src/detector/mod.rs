@@ -113,7 +113,7 @@ impl FailureDetector {
         self.peers.values_mut().for_each(|peer| (peer.doublings, peer.has_ended_epoch) = (0, false));
     }
 
-    /// The leader has given up an epoch, which those who are silent now may be to blame for.
+    /// The leader has given up an epoch. The machines that are silent now may have been the cause.
     pub fn note_failed_epoch(&mut self) {
         let silent: Vec<_> = self.watched().filter(|&id| self.liveness(id) > Liveness::Alive).collect();
         for id in silent {

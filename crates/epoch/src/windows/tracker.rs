@@ -82,7 +82,7 @@ impl WindowTracker {
         self.committed = self.committed.max(step);
     }
 
-    /// What the leader should hear of a rank that has taken `step`, if anything.
+    /// What to report to the leader about a rank that has taken `step`, if anything.
     pub fn poll_position(&mut self, step: Step, now: Instant) -> Option<Position> {
         let has_new_speed = self.speedometer.tick(step, step < self.stop(), now);
         let proposal = self.proposal.map(|(proposal, _)| proposal);

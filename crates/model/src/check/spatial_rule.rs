@@ -1,6 +1,6 @@
 //! Projections that have a mask, or whose probability, weight or delay is a formula of distance.
 
-use ranvier_space::{Fault, Formula, Interval, Mask, Positions, Profile, Survey, VARIABLES};
+use ranvier_space::{Fault, Formula, Interval, Mask, PartnerSample, Positions, Profile, VARIABLES};
 
 use super::value::{LARGEST, value};
 use super::{Assembly, delay, rule_name, space};
@@ -9,8 +9,8 @@ use crate::node::Node;
 use crate::{ByDistance, Degree, End, MAX_DELAY_STEPS, Network, Rule, SpatialRule, Value, schema};
 
 /// A rule's synapses are estimated from the neighbourhoods of so many sources.
-const SURVEYED_SOURCES: u32 = 24;
-/// A survey that finds no synapse may have missed some.
+const SAMPLED_SOURCES: u32 = 24;
+/// A sample that finds no synapse may have missed some.
 const FEWEST_SYNAPSES: f64 = 1e-9;
 
 /// What a projection has for one pair of populations: its rule, its weight and its delay.
@@ -129,16 +129,15 @@ fn pair(
     };
 
     let view = &ends[0].1.view;
-    let spread = (0..SURVEYED_SOURCES).map(|nth| {
-        (u64::from(view.size()) * u64::from(2 * nth + 1) / u64::from(2 * SURVEYED_SOURCES)) as u32
-    });
+    let spread = (0..SAMPLED_SOURCES)
+        .map(|nth| (u64::from(view.size()) * u64::from(2 * nth + 1) / u64::from(2 * SAMPLED_SOURCES)) as u32);
     let centers: Vec<_> =
         spread.map(|position| view.index(position)).map(|index| sources.of(index..index + 1)[0]).collect();
-    let mut survey = Survey::new(&profile, &centers, targets, is_flipped);
+    let mut sample = PartnerSample::new(&profile, &centers, targets, is_flipped);
 
     if let Some(weight) = &mut weight {
         let all =
-            bounds(weight, &profile, &mut survey, Interval::new(-LARGEST, LARGEST)).or_else(|fault| {
+            bounds(weight, &profile, &mut sample, Interval::new(-LARGEST, LARGEST)).or_else(|fault| {
                 refuse(weight_node, "the weight", fault, "bound it, as with max(distance, 0.01)")
             })?[0];
         if all.abs().high > LARGEST {
@@ -153,7 +152,7 @@ fn pair(
         let fix =
             format!("keep it from {shortest_ms} to {longest_ms} ms, as with max({}, ...)", network.dt_ms);
         let by_bin =
-            bounds(delay, &profile, &mut survey, Interval::new(shortest_ms * (1.0 - 1e-9), longest_ms))
+            bounds(delay, &profile, &mut sample, Interval::new(shortest_ms * (1.0 - 1e-9), longest_ms))
                 .or_else(|fault| refuse(delay_node, "the delay", fault, &fix))?;
         let steps = |ms: f64| network.round_to_steps(ms).clamp(1, MAX_DELAY_STEPS);
         shortest_delays = by_bin.iter().map(|bounds| steps(bounds.low)).collect();
@@ -162,9 +161,9 @@ fn pair(
     }
 
     let share = f64::from(ends[1].1.view.size()) / network.populations[*ends[1].0].neurons.len() as f64;
-    let synapses = (survey.mean * share * f64::from(view.size())).max(FEWEST_SYNAPSES);
+    let synapses = (sample.mean * share * f64::from(view.size())).max(FEWEST_SYNAPSES);
     let rule =
-        SpatialRule { degree, profile, weight, delay_ms, partners: survey.most, synapses, shortest_delays };
+        SpatialRule { degree, profile, weight, delay_ms, partners: sample.most, synapses, shortest_delays };
     Ok((Rule::Spatial(Box::new(rule)), weights, delays))
 }
 
@@ -229,12 +228,12 @@ fn formula(node: Node, variables: &[&str]) -> Result<Formula> {
 fn bounds(
     value: &mut ByDistance,
     profile: &Profile,
-    survey: &mut Survey,
+    sample: &mut PartnerSample,
     allowed: Interval,
 ) -> std::result::Result<Vec<Interval>, Fault> {
     let (least, greatest) = value.draw.extremes();
     let by_bin = profile.bounds_of(&value.formula, Interval::new(least, greatest), allowed)?;
-    value.mean = survey.mean_of(&value.formula, &value.draw).unwrap_or(by_bin[0].middle());
+    value.mean = sample.mean_of(&value.formula, &value.draw).unwrap_or(by_bin[0].middle());
     Ok(by_bin)
 }
 

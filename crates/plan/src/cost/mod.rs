@@ -68,9 +68,4 @@ impl Costs {
         let uncorrected = network.populations.iter().map(|it| (it.neurons.end, 1.0));
         if self.corrections.is_empty() { uncorrected.collect() } else { self.corrections.clone() }
     }
-
-    /// The same work, with what messages usually take over `carrier`.
-    pub fn over(self, carrier: Carrier) -> Self {
-        Self { latency_s: carrier.usual_latency_s(), ..self }
-    }
 }

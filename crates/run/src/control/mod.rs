@@ -52,7 +52,7 @@ pub struct Setup {
 /// parent cannot simply stop reading it.
 pub const PIECES_IN_FLIGHT: usize = 2;
 
-/// What a process hears from its parent.
+/// A message from a process's parent.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum FromParent {
     Command(Command),

@@ -102,7 +102,7 @@ impl Beginning<'_> {
             }
             Err(interruption) => interruption,
         };
-        // The links stay open meanwhile. Otherwise peers would blame this rank in turn, and theirs them.
+        // The links stay open meanwhile. Closing them would make the peers report a failure too, and then their peers.
         self.sit_out(interruption)
     }
 

@@ -97,7 +97,7 @@ impl HeartbeatSampler {
 mod tests {
     use super::*;
 
-    /// The heartbeat of a rank that has spent a whole beat computing, or in the wait that is given.
+    /// The heartbeat of a rank that has spent a whole heartbeat interval computing, or in the wait that is given.
     fn heartbeat(rank: Rank, wait: Option<Option<Rank>>) -> RankHeartbeat {
         let (rank_progress, last) =
             (Arc::new(RankProgress::default()), Instant::now() - crate::control::HEARTBEAT_INTERVAL);

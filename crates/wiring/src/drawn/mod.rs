@@ -19,15 +19,22 @@ mod tile;
 mod tiling;
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use fearless_simd::Level;
+use fixedbitset::FixedBitSet;
 use ranvier_model::Network;
+use ranvier_random::{Key, Purpose};
 
+use self::autapses::OwnSources;
 pub use self::generator::{Request, TileScratch};
 pub use self::lengths::RowLengths;
 pub use self::rule::{RuleDescriptor, TargetRule};
+use self::targets::TargetSampler;
 pub use self::tile::Tile;
+use self::tile::TileCommon;
 pub use self::tiling::Tiling;
+use crate::bands::DelaySampler;
 
 /// Work that does not depend on the other tasks that come with it.
 pub type Task<'a> = Box<dyn FnOnce() + Send + 'a>;
@@ -50,11 +57,36 @@ pub fn tiles(
     targets: &Range<u32>,
     executor: Executor,
 ) -> Vec<Tile> {
-    let mut tiles = Tile::draw(level, network, seed, index, tiling, targets, executor);
+    let projection = &network.projections[index];
+    let key = Key::root(seed).child(Purpose::Projection, projection.stream);
+    let numbers = tiling.covering(targets);
+    let lengths = RowLengths::draw(level, key, projection, &tiling, numbers.clone(), executor);
+    let rest_delays =
+        tiling.bands.rest().map(|steps| DelaySampler::new(projection.delay_ms, network.dt_ms, steps));
+    let shared = Arc::new(TileCommon { tiling, rest_delays });
+    let tile = |(number, (lengths, synapses))| {
+        let (key, targets) = (key.child(Purpose::Tile, number), shared.tiling.targets_of(number));
+        Tile {
+            level,
+            shared: Arc::clone(&shared),
+            key: key.child(Purpose::Synapses, 0),
+            lengths,
+            sampler: TargetSampler::new(
+                shared.tiling.rule.targets,
+                key.child(Purpose::Permutation, 0),
+                &targets,
+            ),
+            own_sources: OwnSources::new(&shared.tiling.overlap, &targets),
+            targets,
+            rejects_autapses: false,
+            repeats: FixedBitSet::new(),
+            replacements: Vec::new(),
+            synapses,
+        }
+    };
+    let mut tiles: Vec<Tile> = numbers.zip(lengths).map(tile).collect();
     let reject = tiles.iter_mut().map(|tile| -> Task {
-        Box::new(move || {
-            tile.reject_forbidden(network, &network.projections[index], &mut TileScratch::default())
-        })
+        Box::new(move || tile.reject_forbidden(network, projection, &mut TileScratch::default()))
     });
     executor(reject.collect());
     tiles

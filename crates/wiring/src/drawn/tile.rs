@@ -5,10 +5,8 @@ use std::sync::Arc;
 
 use fearless_simd::Level;
 use fixedbitset::FixedBitSet;
-use ranvier_model::Network;
 use ranvier_random::{Key, Purpose};
 
-use super::Executor;
 use super::autapses::OwnSources;
 use super::lengths::RowLengths;
 use super::targets::TargetSampler;
@@ -46,46 +44,6 @@ pub struct TileCommon {
 }
 
 impl Tile {
-    /// The tiles of the projection with this `index` that hold any of `targets`, before any synapse is rejected.
-    pub(super) fn draw(
-        level: Level,
-        network: &Network,
-        seed: u64,
-        index: usize,
-        tiling: Tiling,
-        targets: &Range<u32>,
-        executor: Executor,
-    ) -> Vec<Self> {
-        let projection = &network.projections[index];
-        let key = Key::root(seed).child(Purpose::Projection, projection.stream);
-        let numbers = tiling.covering(targets);
-        let lengths = RowLengths::draw(level, key, projection, &tiling, numbers.clone(), executor);
-        let rest_delays =
-            tiling.bands.rest().map(|steps| DelaySampler::new(projection.delay_ms, network.dt_ms, steps));
-        let shared = Arc::new(TileCommon { tiling, rest_delays });
-        let tile = |(number, (lengths, synapses))| {
-            let (key, targets) = (key.child(Purpose::Tile, number), shared.tiling.targets_of(number));
-            Self {
-                level,
-                shared: Arc::clone(&shared),
-                key: key.child(Purpose::Synapses, 0),
-                lengths,
-                sampler: TargetSampler::new(
-                    shared.tiling.rule.targets,
-                    key.child(Purpose::Permutation, 0),
-                    &targets,
-                ),
-                own_sources: OwnSources::new(&shared.tiling.overlap, &targets),
-                targets,
-                rejects_autapses: false,
-                repeats: FixedBitSet::new(),
-                replacements: Vec::new(),
-                synapses,
-            }
-        };
-        numbers.zip(lengths).map(tile).collect()
-    }
-
     /// How the projection is cut.
     pub fn tiling(&self) -> &Tiling {
         &self.shared.tiling

@@ -34,7 +34,8 @@ pub use self::saving::{saved_synapses, weights_column};
 use super::columns::ColumnNames;
 use super::pending::PendingEvents;
 use super::{OrderedInput, RecentSpikes};
-use crate::{FaultKind, StateError, Sums};
+use crate::sums::Sums;
+use crate::{FaultKind, StateError};
 
 /// The synapses of one projection onto one block.
 pub struct StdpInput {

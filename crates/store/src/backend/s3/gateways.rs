@@ -13,15 +13,15 @@ use futures::future::{Either, select, select_ok};
 use object_store::{Error, ObjectStoreExt, aws::AmazonS3, path::Path};
 use tokio::time::{Instant, sleep, timeout};
 
-const LEAST_PATIENCE_MS: u64 = 1_000;
-const MOST_PATIENCE_MS: u64 = 16_000;
+const LEAST_PING_TIMEOUT_MS: u64 = 1_000;
+const MOST_PING_TIMEOUT_MS: u64 = 16_000;
 
 /// An answer within this time has met no long queue, and TCP has hardly had time to send a lost packet again.
 const PROMPT_ANSWER: Duration = Duration::from_millis(200);
 
 /// One connection can hang on a gateway that is well, so even a call with answered pings has a limit:
-/// this many times the patience, and time for its bytes at the slowest rate.
-const PATIENCES_A_CALL: u32 = 8;
+/// this many times the ping timeout, and time for its bytes at the slowest rate.
+const PING_TIMEOUTS_A_CALL: u32 = 8;
 const SLOWEST_BYTES_PER_S: u64 = 250_000;
 
 #[derive(Debug)]
@@ -31,7 +31,7 @@ pub struct Gateways {
     /// The one that is tried first.
     favourite: AtomicUsize,
     /// The wait before a ping, and for its answer. It grows while all gateways are slow.
-    patience_ms: AtomicU64,
+    ping_timeout_ms: AtomicU64,
 }
 
 /// Why a call failed.
@@ -75,7 +75,7 @@ impl Gateways {
     /// Each process starts at a gateway of its own choice, which spreads the load.
     pub fn new(clients: Vec<(String, AmazonS3)>, ping: Path) -> Self {
         let favourite = fastrand::usize(..clients.len()).into();
-        Self { clients, ping, favourite, patience_ms: LEAST_PATIENCE_MS.into() }
+        Self { clients, ping, favourite, ping_timeout_ms: LEAST_PING_TIMEOUT_MS.into() }
     }
 
     /// Tries each gateway at most once.
@@ -84,20 +84,21 @@ impl Gateways {
         bytes: u64,
         request: impl Fn(&'a AmazonS3) -> F,
     ) -> Result<T, Failure> {
-        let (first, patience_ms) = (self.favourite.load(Relaxed), self.patience_ms.load(Relaxed));
-        let patience = Duration::from_millis(patience_ms);
+        let (first, ping_timeout_ms) = (self.favourite.load(Relaxed), self.ping_timeout_ms.load(Relaxed));
+        let ping_timeout = Duration::from_millis(ping_timeout_ms);
         let transfer_time = Duration::from_secs(bytes / SLOWEST_BYTES_PER_S);
-        let (limit, is_transfer) = (patience * PATIENCES_A_CALL + transfer_time, !transfer_time.is_zero());
+        let (limit, is_transfer) =
+            (ping_timeout * PING_TIMEOUTS_A_CALL + transfer_time, !transfer_time.is_zero());
         let (mut reasons, mut timed_out) = (Vec::new(), false);
         for index in (first..self.clients.len()).chain(0..first) {
             let (name, client) = &self.clients[index];
             let began = Instant::now();
             let (answer, silence) =
-                (pin!(request(client)), pin!(timeout(limit, self.silence(index, patience, is_transfer))));
+                (pin!(request(client)), pin!(timeout(limit, self.silence(index, ping_timeout, is_transfer))));
             match select(answer, silence).await {
                 Either::Left((Ok(answer), _)) => {
-                    if patience_ms > LEAST_PATIENCE_MS && began.elapsed() < patience / 4 {
-                        self.patience_ms.store(patience_ms / 2, Relaxed);
+                    if ping_timeout_ms > LEAST_PING_TIMEOUT_MS && began.elapsed() < ping_timeout / 4 {
+                        self.ping_timeout_ms.store(ping_timeout_ms / 2, Relaxed);
                     }
                     return Ok(answer);
                 }
@@ -115,19 +116,19 @@ impl Gateways {
                 self.favourite.compare_exchange(index, (index + 1) % self.clients.len(), Relaxed, Relaxed);
         }
         if timed_out {
-            self.patience_ms.store((patience_ms * 2).min(MOST_PATIENCE_MS), Relaxed);
+            self.ping_timeout_ms.store((ping_timeout_ms * 2).min(MOST_PING_TIMEOUT_MS), Relaxed);
         }
         Err(Failure::Unanswered(reasons.join("; ")))
     }
 
     /// Ends when the gateway with this index leaves a ping unanswered.
-    async fn silence(&self, index: usize, patience: Duration, is_transfer: bool) {
+    async fn silence(&self, index: usize, ping_timeout: Duration, is_transfer: bool) {
         loop {
-            sleep(patience).await;
+            sleep(ping_timeout).await;
             let overdue = async {
-                sleep(patience).await;
+                sleep(ping_timeout).await;
                 while is_transfer && !self.is_another_prompt(index).await {
-                    sleep(patience).await;
+                    sleep(ping_timeout).await;
                 }
             };
             if !matches!(select(pin!(self.ping(index)), pin!(overdue)).await, Either::Left((Ok(()), _))) {

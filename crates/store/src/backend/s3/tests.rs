@@ -167,13 +167,13 @@ async fn a_gateway_that_answers_pings_gets_time_for_the_bytes_but_not_for_ever()
 }
 
 #[tokio::test(start_paused = true)]
-async fn patience_grows_while_all_gateways_are_slow_and_shrinks_with_quick_answers() {
+async fn the_ping_timeout_grows_while_all_gateways_are_slow_and_shrinks_with_quick_answers() {
     let (_, s3) = Service::with(1, |_, request| match request {
         "PUT quick" => OK,
         "PUT slow" => (5.0, 200, ""),
         _ => SILENT,
     });
-    // A call gives up after twice the patience: once before the ping, and once for its answer.
+    // A call gives up after twice the ping timeout: once before the ping, and once for its answer.
     let seconds_to_give_up = async || timed_put(&s3, "silent", 1).await.1;
     for expected in [2, 4, 8, 16, 32, 32] {
         assert_eq!(seconds_to_give_up().await, expected);

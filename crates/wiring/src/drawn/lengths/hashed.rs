@@ -57,7 +57,7 @@ impl HashedLengths {
     /// Lengths as the tables give them, and their total.
     pub fn independent(level: Level, key: Key, tables: Arc<LengthTables>, sources: u32) -> (Self, u64) {
         let lengths = Self { key, tables, stop: 0.0, last_mark: 0 };
-        let total = lengths.survey(level, sources, 0.0).0;
+        let total = lengths.scan_rows(level, sources, 0.0).0;
         (lengths, total)
     }
 
@@ -69,7 +69,7 @@ impl HashedLengths {
         let attempt = |attempt| {
             let key = key.child(Purpose::Attempt, attempt);
             let lengths = Self { key, tables: Arc::clone(&tables), stop: 0.0, last_mark: 0 };
-            let (drawn, early_rows) = lengths.survey(level, sources, enough_for(most_missing));
+            let (drawn, early_rows) = lengths.scan_rows(level, sources, enough_for(most_missing));
             let Some(last) = (total.checked_sub(drawn)? as usize).checked_sub(1) else {
                 return Some(lengths);
             };
@@ -169,7 +169,7 @@ impl HashedLengths {
 
     /// Goes through all rows. Gives the sum of their lengths before the top-up, and the source, band and mark
     /// of each row that may have an arrival by `until`.
-    fn survey(&self, level: Level, sources: u32, until: f64) -> (u64, Vec<[u32; 3]>) {
+    fn scan_rows(&self, level: Level, sources: u32, until: f64) -> (u64, Vec<[u32; 3]>) {
         let (mut total, mut early_rows, mut lengths) = (0, Vec::new(), column());
         dispatch!(level, simd => for (band, share) in (0..).zip(&self.tables.shares) {
             let (last_mark, bands) = (last_mark(share * until), [u32x16::splat(simd, band); simd::VECTORS]);

@@ -20,7 +20,7 @@ const SPLITS: u32 = 24;
 const SAMPLES: usize = 8;
 
 /// A sample of the pairs between some centers and all partners. It is good to about a tenth, and serves for estimates.
-pub struct Survey {
+pub struct PartnerSample {
     offsets: Offsets,
     /// How many connections each offset stands for.
     connections: Vec<f64>,
@@ -30,7 +30,7 @@ pub struct Survey {
     pub most: f64,
 }
 
-impl Survey {
+impl PartnerSample {
     /// Looks at the neighbourhood of each of some `centers`. `flipped` says that they are in truth the partners.
     pub fn new(profile: &Profile, centers: &[Point], partners: &Positions, flipped: bool) -> Self {
         let (mut pairs, mut shares, mut random) = (Vec::new(), Vec::new(), Key::root(0).stream());
@@ -70,7 +70,7 @@ impl Survey {
         Self { offsets, connections, mean, most }
     }
 
-    /// The mean of a formula over the connections, if the survey found any. `draw` gives its random number.
+    /// The mean of a formula over the connections, if the sample found any. `draw` gives its random number.
     pub fn mean_of(&mut self, formula: &Formula, draw: &Value) -> Option<f64> {
         let mut values = Vec::new();
         self.offsets.draws = vec![draw.expectation(|x| x); self.connections.len()];
