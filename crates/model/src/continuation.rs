@@ -30,7 +30,7 @@ impl Model {
         for (aspect, difference) in differences(self, earlier)? {
             let fix = match (aspect, continuation) {
                 (Aspect::Circuit, _) => {
-                    "change only params, weights, poisson, currents and assignments, or start from time 0"
+                    "change only weights, and the params, poisson, currents and assignments of populations, or start from time 0"
                 }
                 (Aspect::Initial, Continuation::Change) => {
                     "to set a variable now, add to the population's assignments"

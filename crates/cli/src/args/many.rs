@@ -31,7 +31,7 @@ pub struct SweepArgs {
     /// Run each of these trials
     #[arg(long, value_name = "LIST", value_parser = whole_numbers::<u32>)]
     pub trials: Option<std::vec::Vec<u32>>,
-    /// Begin every run where this one has come to; only the trial, stimulus and recording may differ
+    /// Begin every run where this one has come to; the trial, parameters, weights, stimulus and recording may differ
     #[arg(long, value_name = "STORE")]
     pub from: Option<String>,
     /// Replace the runs in the way that have another model or parent. Those that are right stay

@@ -246,7 +246,7 @@ pub struct SelectionArgs {
     /// Only what is stamped at or before this
     #[arg(long, value_name = "MS", value_parser = not_negative, allow_negative_numbers = true)]
     pub to: Option<f64>,
-    /// Only this population's, or in `spikes` and `voltages` a part's: E[10:50], E[::2], E[3,17]. Can be repeated
+    /// Only this population; can be repeated. `spikes`, `voltages` and `samples` also take a part: E[10:50], E[3,17]
     #[arg(long, value_name = "NAME")]
     pub population: Vec<String>,
 }

@@ -33,7 +33,16 @@ pub fn expression(origin: TextLocation<'_>) -> Result<Option<Expression<'_>>> {
 
 /// A number with its unit.
 pub fn quantity(origin: TextLocation<'_>) -> Result<Quantity> {
-    match Parser::new(origin)?.each(Parser::quantity)?[..] {
+    let without_sum = |parser: &mut Parser| {
+        let quantity = parser.quantity()?;
+        if parser.take(&["+", "-"]).is_some() {
+            return parser
+                .here()
+                .refuse("this is a sum, not one number", "work it out, and write it as in \"10*ms\"");
+        }
+        Ok(quantity)
+    };
+    match Parser::new(origin)?.each(without_sum)?[..] {
         [quantity] => Ok(quantity),
         _ => origin.refuse("this is not one number", "write it as in \"10*ms\""),
     }

@@ -197,6 +197,7 @@ fn mistakes_get_their_place_and_their_fix() {
         "populations.own.params.tau=20",
         "populations.own.params.tau=20*mV",
         "populations.own.params.tau=20ms",
+        "populations.own.params.tau=20*ms + 1*ms",
         "populations.own.params.tau=20*msec",
         "populations.own.params.R=1*nS",
         "populations.own.initial.rate=5",
