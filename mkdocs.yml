@@ -9,6 +9,8 @@ theme:
   palette: { primary: white, accent: blue }
   features: [content.code.copy, navigation.sections, navigation.footer]
 
+extra_css: [style.css]
+
 validation:
   anchors: warn
 

@@ -1,6 +1,7 @@
 nav:
-  - index.md
-  - Learn: [tutorial.md, gallery.md, from-nest.md, from-brian.md, pynn.md, neuron-models.md, equations.md, space.md, plasticity.md, changes.md, statistics.md, sweeps.md, runs.md, sonata.md, clusters.md, limits.md]
+  - Start: [index.md, tutorial.md, gallery.md, from-nest.md, from-brian.md, pynn.md, limits.md]
+  - Models: [neuron-models.md, equations.md, space.md, plasticity.md, short-term.md, sonata.md]
+  - Runs: [changes.md, sweeps.md, runs.md, clusters.md, results.md, statistics.md]
   - Speed: [performance.md, scaling.md, real-machines.md]
-  - Look up: [python.md, model-format.md, command-line.md, results.md]
-  - Go deeper: ["*.md"]
+  - Look up: [python.md, model-format.md, command-line.md]
+  - Go deeper: [validation.md, guarantees.md, "*.md"]

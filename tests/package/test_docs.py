@@ -20,6 +20,7 @@ from .support import ROOT
         "changes.md",
         "pynn.md",
         "space.md",
+        "plasticity.md",
         "short-term.md",
         "statistics.md",
         "sweeps.md",

@@ -1,6 +1,6 @@
 """Reads circuits of point neurons in the SONATA format, as BMTK writes them and PointNet runs them in NEST.
 
-It needs h5py and pandas: `pip install "ranvier[sonata]"`.
+It needs `pip install h5py pandas`.
 """
 
 from ranvier.sonata._circuit import Circuit, WeightFunction, load
