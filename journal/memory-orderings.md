@@ -1,8 +1,8 @@
 # Memory orderings are checked by loom, on the real files
 
 **Decision.** The lock-free code runs under the model checker loom in `make test`: the rings and the sleep flag of `exchange`, and the
-engine's `SpikeHistory`, `SpikeRing` and `Parker`. A test includes those source files with `#[path]`, and replaces only the one small module
-that they get their atomics from. `ranvier_loom::check` then weakens every ordering that it has met, one at a time, and fails unless some scenario notices.
+engine's `SpikeHistory`, `SpikeRing`, `Parker`, `Scheduler` and a block's `Progress`. A test includes those source files with `#[path]`, and replaces only the one small module
+that they get their atomics from. `ranvier_loom::check` then weakens every ordering that it has met, one at a time, and fails unless some scenario notices. For the scheduler it weakens only four.
 
 ## The problem
 
@@ -33,17 +33,35 @@ No ordering was too weak. All 14 that remain are needed, and this is how a weake
 
 The `Parker` also had three `SeqCst` accesses, which its fences make needless. They are `Relaxed` now. The tests take 0.9 s and 0.4 s on a busy machine.
 
+## The scheduler, and the reuse of slots
+
+These came later. The real `Scheduler` advances two blocks on two threads for two rounds, with a clock on which every wait is over at once. The blocks are
+stand-ins without neurons, but they claim their steps through the real `Progress`, which got a file of its own for that, and write to a real history.
+
+Loom never lets a load return a value that is stored later, so it cannot see an atomic slot being overwritten too soon. In the test a `SpikeRing`'s slots
+are therefore plain cells, for which that is a data race.
+
+| where | orderings | with a weaker one |
+|---|--:|---|
+| a block's `is_advancing` | 2 | a step is taken twice |
+| the scheduler's `unfinished` | 2 | a round ends before its caller sees that all blocks have |
+| a history's `complete`, again | 2 | a block overwrites a slot that the merge is reading |
+
+Again no ordering was too weak. The scenario reaches 22 more in the scheduler and in `Progress`, and passes with any one of them weakened. They stay as they are:
+they cost nothing on x86, and one small scenario is no proof. The release of `until`, for one, must publish `unfinished`, though loom does not notice its loss.
+The test allows one preemption and takes 1.4 s. With two it passed too, but a pass takes about half a minute.
+
 ## What went wrong on the way
 
 - Loom's `Condvar` holds its guard while it waits. When a planted deadlock unwound it, the guard's destructor panicked, and that aborted the test.
   Looping on `yield_now` in place of a `join` aborted in the same way. A condition variable of ten lines on `park` does not.
 - Loom orders a `SeqCst` load only after other `SeqCst` stores, and an atomic's first value is none. The stand-ins store it again, or `progress` would
   seem to be broken.
+- The scheduler seemed to deadlock. Loom had ordered the store that clears `is_advancing` before another thread's failed swap of it, which came earlier, so the flag
+  stayed set. Rust forbids that. The stand-ins now store by a swap once an atomic has been swapped.
+- Whether loom tries a load both before and after a store depends on which thread it starts with. The scenario for reuse noticed nothing until its two threads changed roles.
 
 ## What it does not show
 
-- Loom never lets a load return a value that is stored later. A `SpikeRing` reuses its slots with relaxed atomics, so that a writer cannot overwrite what a slow
-  reader needs is still only argued: the writer has acquired `complete`, or holds the merge's lock, and the window moves only between calls of the engine.
-  The shared-memory ring has no such gap, since its frames are plain bytes, whose races loom does see.
 - Threads are preempted at most three times in a scenario, and there are at most three of them.
-- The engine's `Scheduler` and `Block` spin on the clock, which loom cannot follow. All data of a block is behind its mutexes, and their atomics say only who goes next and how far.
+- The scheduler's scenario does not prepare steps, spin, steal a small block, or change the blocks while threads run. What those share is behind locks.

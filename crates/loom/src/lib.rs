@@ -9,6 +9,7 @@ pub mod sync;
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::panic::{self, Location};
+use std::path::Path;
 use std::sync::atomic::Ordering;
 
 pub use loom::{cell, thread};
@@ -28,13 +29,27 @@ thread_local! {
 /// # Panics
 /// If a scenario fails with the code as it is, or if none fails with a weaker ordering.
 pub fn check(preemptions: usize, scenarios: &[fn()]) -> usize {
+    check_where(preemptions, scenarios, |_| true)
+}
+
+/// As [`check`], but it weakens only the orderings on lines of source that contain one of the `texts`.
+pub fn check_lines(preemptions: usize, scenarios: &[fn()], texts: &[&str]) -> usize {
+    check_where(preemptions, scenarios, |site| {
+        let file = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(site.file());
+        let source = std::fs::read_to_string(file).expect("tests run where the sources are");
+        let line = source.lines().nth(site.line() as usize - 1).unwrap_or_default();
+        texts.iter().any(|text| line.contains(text))
+    })
+}
+
+fn check_where(preemptions: usize, scenarios: &[fn()], is_weakened: impl Fn(&Site) -> bool) -> usize {
     let run = |&scenario: &fn()| {
         let mut model = loom::model::Builder::new();
         (model.preemption_bound, model.max_branches) = (Some(preemptions), 10_000);
         model.check(scenario);
     };
     scenarios.iter().for_each(run);
-    let sites = SITES.take();
+    let sites: Vec<_> = SITES.take().into_iter().filter(is_weakened).collect();
     let goes_unnoticed = |site: &&Site| {
         WEAKENED.set(Some(site));
         let passes = panic::catch_unwind(|| scenarios.iter().for_each(run)).is_ok();

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::ops::{AddAssign, Range};
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicUsize};
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -11,6 +11,7 @@ use crossbeam_utils::CachePadded;
 use ranvier_model::{Network, NeuronId, NeuronStates, Payload, Step};
 use ranvier_wiring::FixedPointScale;
 
+use super::progress::Progress;
 use crate::delivery::{
     self, BlockProjection, Inputs, InputsContext, PartialInput, Preparation, STEPS_AHEAD, SpikeHistory,
 };
@@ -68,17 +69,6 @@ pub struct Work {
     /// The time for the neurons, and that for their input.
     pub update: Duration,
     pub deliver: Duration,
-}
-
-/// What threads look at to choose their work.
-#[derive(Default)]
-struct Progress {
-    step: AtomicU32,
-    is_advancing: AtomicBool,
-    is_large: AtomicBool,
-    /// Whether its last steps had an event for every other neuron. With fewer, adding them up early saves less than
-    /// it costs to fetch the sums again.
-    has_many_events: AtomicBool,
 }
 
 struct ComingStep {
@@ -200,7 +190,7 @@ impl Block {
             self.history_of.clone_from(context.history_of);
         }
         self.stride = self.inputs.lookahead().map_or(0, |steps| steps.min(STEPS_AHEAD));
-        self.progress = Progress { step: context.step.into(), ..Progress::default() }.into();
+        self.progress = Progress::at(context.step).into();
         let coming = |place: Step| {
             let step = context.step + 1 + place.wrapping_sub(context.step + 1) % STEPS_AHEAD;
             ComingStep {
@@ -218,7 +208,7 @@ impl Block {
 
     /// The last step that it has taken.
     pub fn step(&self) -> Step {
-        self.progress.step.load(Acquire)
+        self.progress.step()
     }
 
     /// Whether its last step was so much work that it pays for other threads to take it over or to join in.
@@ -229,7 +219,7 @@ impl Block {
     /// Whether it can take a step, at most `until`, and nobody is doing so.
     pub fn is_ready(&self, histories: &[SpikeHistory], until: Step) -> bool {
         let step = self.step();
-        step < until && !self.progress.is_advancing.load(Relaxed) && step < self.inputs.horizon(histories)
+        step < until && !self.progress.is_advancing() && step < self.inputs.horizon(histories)
     }
 
     /// Takes all steps through `until` that the known spikes allow. `None` if there are none, or if another
@@ -240,7 +230,7 @@ impl Block {
         until: Step,
         scratch: &mut ThreadScratch,
     ) -> Option<Advanced> {
-        if !self.is_ready(histories, until) || self.progress.is_advancing.swap(true, Acquire) {
+        if !self.is_ready(histories, until) || !self.progress.try_begin() {
             return None;
         }
         let (first, last) = (self.step() + 1, until.min(self.inputs.horizon(histories)));
@@ -272,7 +262,7 @@ impl Block {
             self.progress.has_many_events.store(2 * events > size, Relaxed);
             Advanced { step: last, completed_a_step }
         });
-        self.progress.is_advancing.store(false, Release);
+        self.progress.end();
         advanced
     }
 
@@ -307,7 +297,7 @@ impl Block {
         factors
             .iter_mut()
             .for_each(|factors| factors.follow(step, &neurons.spikes[fired_before..], payloads));
-        self.progress.step.store(step, Release);
+        self.progress.reach(step);
         work
     }
 
@@ -332,7 +322,7 @@ impl Block {
         }
         let preparation = Preparation { adds_to_sums, uses_buffers: is_owner };
         let (now, horizon) = (self.step(), self.inputs.horizon(histories));
-        let is_advancing = self.progress.is_advancing.load(Relaxed);
+        let is_advancing = self.progress.is_advancing();
         let steps = if is_advancing && self.stride > 0 {
             now + 2..=now + STEPS_AHEAD
         } else {

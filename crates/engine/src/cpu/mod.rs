@@ -5,6 +5,7 @@ mod block;
 mod builder;
 mod contention;
 mod parker;
+mod progress;
 mod scheduler;
 mod sources;
 #[cfg(test)]

@@ -12,9 +12,8 @@
 //! longer to hand out a task than a small network takes over a step.
 
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
 use std::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
 use ranvier_model::Step;
@@ -23,6 +22,7 @@ use super::block::{Block, ThreadScratch};
 use super::contention::{ContentionMeter, CoreClock};
 use super::parker::Parker;
 use crate::delivery::SpikeHistory;
+use crate::sync::{AtomicBool, AtomicU32, AtomicUsize, Instant};
 
 /// How long a small block must have been ready before it is stolen. Its owner is most likely about to come.
 const STEAL_AFTER: Duration = Duration::from_micros(10);
@@ -106,11 +106,12 @@ impl Scheduler {
         self.unfinished.store(shared.blocks.len(), Release);
         self.until.store(until, Release);
         self.parker.wake_all();
-        let is_over = || self.unfinished.load(Acquire) == 0 || self.stopped.load(Acquire);
+        let is_stopped = || self.stopped.load(Acquire);
+        let is_over = || self.unfinished.load(Acquire) == 0 || is_stopped();
         while !turn.work(is_over) {
             self.parker.park_unless(|| is_over() || self.has_work(shared));
         }
-        assert!(!self.stopped.load(Acquire), "{PANICKED}");
+        assert!(!is_stopped(), "{PANICKED}");
     }
 
     /// Prepares one step of a block, best one of the worker's own, if there is any to prepare.
