@@ -26,6 +26,20 @@ the results of such a store stay readable. What stays is the reading of format 1
 Trying that on a store made by 3914ed5 found a bug: `verify` called its state damaged, because since 4530768 it expected named columns there. For format 1 it now checks only the
 checksums and that each neuron is held once.
 
+**Names, again.** 18 type names were still defined more than once. One was a single concept, and is now `PopulationRange` in `model`. The others were two concepts each, so one of them
+was renamed (27081bd): the plan's `Wiring` is a `PopulationGraph`, and there are `ProposedPlan`, `StateAssignment` and so on. Four stay on purpose: a crate's own `Error` and `Result`, the `Waker`
+of each transport, and `MpiJob` with and without the feature.
+
+**Import circles.** There were four between sibling modules. `TileSynapse` moved to `batch`, the interpreter's `Workspace` out of `equations`, and thinning out of `sampler`. `InputSpec`
+no longer carries the sizes of ordered inputs. In Python, a `Population` knows its model through a protocol of four members. `tests/package/test_imports.py` keeps circles away. It reads text,
+so it misses one that runs through a re-export. It allows the circle of annotations in `pynn/`: PyNN requires each object to know the simulator, whose state lists them all, and
+the only ways out were to drop the types or to set the simulator from outside.
+
+**Dead code.** The compiler never calls a public item dead. So we made a copy with all crates as private modules of one, which lets it. That found three items: `Method::Definition`, which is the
+kernels' scalar twin, `Plan::groups`, which tests read, and `Costs::over`, which went with the example that used it. One dependency was unused. The experiment with
+[MPI's collectives](collectives.md) and the store's own benchmark are gone too (4117298). Of the repeats that a search for equal lines reported, one was worth merging, in `wiring`. The others are
+fields of dataclasses, options of two commands, or JSON types that are kept apart from the inner ones on purpose.
+
 **Left as it is.** `sweep` has a function of ten lines that replaces a file atomically, as `AtomicFile` in `export` does. Sharing it would make sweeps depend on HDF5 and Parquet.
 
 **Trying the recipes.** Someone who had not written the code added a quadratic neuron, an in-degree given as a percentage, a copy of a learning rule and a transport over Unix datagrams, on a branch

@@ -146,7 +146,7 @@ impl<'a> Forecaster<'a> {
     /// A step of these `bins`, if each machine computes for so long.
     pub fn step_of_bins_s(&self, bins: &[Bin], machines_s: &[f64]) -> f64 {
         let couplings = self.couplings(bins);
-        // With all machines in one bin, what a measurement of that width says of the time for computing holds too.
+        // With all machines in one bin, a measurement on that many machines also corrects the time for computing.
         let tried = self.costs.waits.estimate(couplings[0].lock_step).filter(|_| bins.len() == 1);
         let scale = tried.map_or(1.0, |it| it.work_factor / self.costs.work_factor);
         greatest(couplings.iter().map(|coupling| {

@@ -105,7 +105,7 @@ impl<'a> Mpi<'a> {
         }
         if needs_mpi || now >= self.next_poll {
             self.next_poll = now + POLL_INTERVAL;
-            // A probe that finds nothing is what makes Open MPI look at its queues, and only the next one tells.
+            // Open MPI looks at its queues only when a probe finds nothing, so it takes a second probe to see what came.
             _ = self.poll_mpi(each) || self.poll_mpi(each);
         }
         self.unreported.pop_front().map_or(Ok(has_frames), Err)

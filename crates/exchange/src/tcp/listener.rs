@@ -73,7 +73,7 @@ impl Waker {
         self.is_woken.store(true, Ordering::Release);
         let sleep_flag = self.sleep_flag.lock().unwrap_or_else(PoisonError::into_inner).upgrade();
         if sleep_flag.is_none_or(|flag| flag.wake(&Flushed::wait()) == Some(Sleep::InPoller)) {
-            // Only a closed descriptor could refuse, and this one is owned.
+            // This fails only on a closed descriptor, and the waker keeps its own open.
             let _ = self.poller.wake();
         }
     }

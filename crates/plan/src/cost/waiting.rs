@@ -95,7 +95,8 @@ impl MeasuredWaits {
             (Some(a), Some(b)) => (a, b),
             (Some(narrower), None) => return Some(narrower),
             (None, wider) => {
-                // At best the wait shrinks as the number of peers does. Hoping so has fewer tried where waiting is most of the time.
+                // Only more machines than this have been measured. Assume the best case, that the wait shrinks with the
+                // number of peers, so that a run which mostly waits tries fewer machines.
                 let it = wider?;
                 let share = (lock_step.machines - 1) as f64 / (width(&it) - 1) as f64;
                 let hope = share * it.lock_step.latencies() / lock_step.latencies();

@@ -173,7 +173,7 @@ impl Search<'_> {
         let machines = self.forecaster.machines;
         let well_linked = machines.iter().filter(|machine| machine.extra_latency_s == 0.0).count();
         let series = (0..=all.ilog2()).flat_map(|bits| [1 << bits, 3 << bits]);
-        // A spare that takes a lost machine's place makes one more than are left.
+        // `present + 1` is the case in which a spare takes the place of a lost machine.
         let counts = series.chain([all, well_linked, present, present + 1]);
         counts.filter(|count| (1..=all).contains(count)).collect()
     }

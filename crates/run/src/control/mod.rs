@@ -56,9 +56,9 @@ pub const PIECES_IN_FLIGHT: usize = 2;
 #[derive(Debug, Serialize, Deserialize)]
 pub enum FromParent {
     Command(Command),
-    /// It has passed on one of the pieces that it was sent.
+    /// The parent has passed on one of the pieces that it was sent.
     PieceTaken,
-    /// It lives.
+    /// The parent is alive.
     Heartbeat,
 }
 
@@ -67,7 +67,7 @@ pub enum FromParent {
 pub enum Message {
     /// On behalf of all the ranks that it answers for.
     Event(RankEvent),
-    /// That it lives, and how its ranks fare once they are all built.
+    /// The process is alive. Once all its ranks are built, this also has their progress.
     Heartbeat(Option<RankHeartbeat>),
     /// Sent after each heartbeat for as long as the stall lasts.
     Stall(StalledThread),

@@ -122,7 +122,7 @@ pub struct MessageWriter<W> {
     writer: W,
     unsent: Bytes,
     encoding: Option<JoinHandle<io::Result<Bytes>>>,
-    /// They follow once the message is encoded and written.
+    /// The message's large chunks, which are sent after it without being copied.
     detached: VecDeque<Bytes>,
 }
 

@@ -147,7 +147,7 @@ fn cores(local: &SimpleCommunicator) -> io::Result<(u32, u32)> {
     let mut ours = vec![0u8; mine.len()];
     local.all_reduce_into(&mine[..], &mut ours[..], SystemOperation::max());
     let count = |cores: &[u8]| cores.iter().map(|&core| u32::from(core)).sum::<u32>();
-    // Fewer than the mask means a quota, which the processes share.
+    // If a process may use fewer cores than its affinity mask has, there is a CPU quota, which the processes share.
     let together = if host::cores() < count(&mine) { host::cores() } else { count(&ours) };
     Ok((together, from_all(local, host::cores()).into_iter().fold(together, u32::min)))
 }

@@ -51,7 +51,7 @@ pub fn serve(context: &RankContext, fabric: &mut impl Fabric) -> Option<()> {
 struct Beginning<'a> {
     context: &'a RankContext,
     assignment: &'a Assignment,
-    /// Those that came with the assignment, and have not been obeyed.
+    /// The commands that came with the assignment, and have not been obeyed.
     commands: VecDeque<Command>,
     windows: WindowTracker,
     /// The spikes in flight of its neurons, as far as they have come.
@@ -60,9 +60,9 @@ struct Beginning<'a> {
 
 /// How a rank comes by an engine with all its neurons' state, once it has its links.
 enum EngineSource {
-    /// It has been built. In that case no peer has anything to say before it is.
+    /// The engine was built before the links were made, since none of its state comes from a peer.
     Built(Box<CpuEngine>),
-    /// It is built while the neurons travel.
+    /// The engine is built while the neurons travel.
     Handover(Box<Build>, NeuronTransfer),
 }
 
@@ -147,7 +147,7 @@ impl Beginning<'_> {
                 let earliest = began.checked_sub(LONGEST_STANDSTILL).unwrap_or(began);
                 (began, build.keeps_state) = (earlier.stepped_at.max(earliest), true);
             }
-            // This process has replaced the one that had them, and the machine is about to find that out.
+            // The neurons were lost with the process that this one replaces. The machine is about to find that out.
             None if handover.had_neurons() => return Err(Interruption::LinkBroken(rank)),
             None => {}
         }
@@ -217,7 +217,7 @@ impl Beginning<'_> {
 
     /// Takes in the commands about windows that have come. Any other ends the epoch.
     fn obey_all(&mut self) -> Result<(), Interruption> {
-        // None of those that came with the assignment ends it.
+        // The commands that came with the assignment never end the epoch.
         for command in self.commands.drain(..) {
             command.unless_for(&mut self.windows, self.assignment.start);
         }

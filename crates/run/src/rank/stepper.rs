@@ -18,7 +18,7 @@ use crate::resources::piece_bytes;
 
 /// How long the engine may keep a rank from its links when it forwards others' spikes without a progress thread.
 const FORWARDING_STRIDE: Duration = Duration::from_millis(1);
-/// The same when it has only commands to notice.
+/// How long the engine may keep any other rank from looking for commands.
 const LONGEST_STRIDE: Duration = Duration::from_millis(40);
 /// While a rank prepares, it looks this often whether the spikes have come. Its other threads may be waiting.
 const LOOK_EVERY: Duration = Duration::from_micros(50);
@@ -36,7 +36,7 @@ pub struct Stepper<'a> {
     stride_time: Duration,
     piece_bytes: usize,
     received: Vec<Spike>,
-    /// Working space for those of its own spikes and of others.
+    /// Working space for the payloads of the spikes that it sends or receives.
     payloads: Vec<Payload>,
 }
 
@@ -122,7 +122,7 @@ impl<'a> Stepper<'a> {
         Ok(())
     }
 
-    /// Says whether it got any further with that.
+    /// Hands over more of the window's end. Returns `false` if the outbox had no room.
     fn end_window(&mut self) -> bool {
         self.computation.end_window(self.context, || LinkCounts {
             round_trips: self.progress.take_round_trips(),
@@ -142,7 +142,8 @@ impl<'a> Stepper<'a> {
         is_interrupted
     }
 
-    /// Sleeps until there is a frame, a command or room in the outbox. If it `is_held`, it is not spikes that it lacks.
+    /// Sleeps until there is a frame, a command or room in the outbox. A rank that `is_held` waits for the
+    /// leader or the store, and not for spikes.
     fn wait(&mut self, is_held: bool) -> Result<(), Interruption> {
         let peer = lock(self.exchange).waiting_for().filter(|_| !is_held);
         self.context.rank_progress.begin_wait(peer, self.computation.stopwatch.now());

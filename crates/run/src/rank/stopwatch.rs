@@ -21,7 +21,7 @@ const SHORTEST_SPAN: Duration = Duration::from_micros(2);
 pub struct Stopwatch {
     build: Duration,
     last_lap: Instant,
-    /// Since the last effort was taken.
+    /// The times since they were last reported.
     laps: Laps,
     /// If the rank is traced: the spans since the last were taken, and the time of the last lap since 1970.
     trace: Option<(Vec<PhaseSpan>, Duration)>,
@@ -40,7 +40,7 @@ struct Laps {
     wait_by_peer: BTreeMap<Rank, Duration>,
 }
 
-/// What the kernel had counted for the rank's thread when the last effort was taken.
+/// What the kernel had counted for the rank's thread when the times were last reported.
 enum Core {
     /// The thread should have a core to itself, so its time in the queue for one is another program's doing.
     Own { queued: Duration },

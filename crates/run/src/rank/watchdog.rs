@@ -15,7 +15,7 @@ use crate::control::{HEARTBEAT_INTERVAL, StalledThread};
 
 /// A watched thread that has nothing to do still checks in this often.
 pub const LONGEST_WAIT: Duration = Duration::from_millis(500);
-/// Anything shorter may be one such wait.
+/// A shorter silence may be only an idle thread between two check-ins.
 const SHORTEST_STALL: Duration = LONGEST_WAIT.saturating_add(HEARTBEAT_INTERVAL);
 
 /// Watches the threads that have a loop. Those of the engine need no watching: when one of them holds on to its
