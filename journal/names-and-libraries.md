@@ -37,8 +37,10 @@ the only ways out were to drop the types or to set the simulator from outside.
 
 **Dead code.** The compiler never calls a public item dead. So we made a copy with all crates as private modules of one, which lets it. That found three items: `Method::Definition`, which is the
 kernels' scalar twin, `Plan::groups`, which tests read, and `Costs::over`, which went with the example that used it. One dependency was unused. The experiment with
-[MPI's collectives](collectives.md) and the store's own benchmark are gone too (4117298). Of the repeats that a search for equal lines reported, one was worth merging, in `wiring`. The others are
+[MPI's collectives](collectives.md) and the store's own benchmark are gone too (4117298), as is the example `round`, which timed shared memory against sockets. Of the repeats that a search for equal lines reported, one was worth merging, in `wiring`. The others are
 fields of dataclasses, options of two commands, or JSON types that are kept apart from the inner ones on purpose.
+
+So there was little to delete. The three examples were 488 lines. The shipped sources grew by about 80, mostly the headers and imports of files that were split, and the tests by about 290.
 
 **Left as it is.** `sweep` has a function of ten lines that replaces a file atomically, as `AtomicFile` in `export` does. Sharing it would make sweeps depend on HDF5 and Parquet.
 

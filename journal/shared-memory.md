@@ -5,7 +5,7 @@ the socket or MPI, which also keep their job of finding dead peers.
 
 **The problem.** The microcircuit took twice as long on 32 ranks as on 32 threads, and 1.6 times under MPI. Its ranks all
 exchange every two steps, in rounds of about 50 µs. A rank with 31 peers needs 147 µs to send a round over loopback sockets
-and 48 µs to receive it (the example `round` in `crates/exchange`, one run), so the system calls are the whole gap.
+and 48 µs to receive it (the example `round` in `crates/exchange` at 27081bd, one run), so the system calls are the whole gap.
 
 ## What was built
 
