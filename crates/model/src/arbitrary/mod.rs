@@ -300,9 +300,11 @@ impl Wire {
                 (json!({self.rule: fit((k * targets).div_ceil(sources), targets - itself)}), k)
             }
             ("pairwise_bernoulli", k) => (json!({self.rule: (k as f64 / sources as f64).min(1.0)}), k),
-            (_, k) => {
+            // The last two stand here for ends that they do not suit.
+            ("fixed_total_number" | "one_to_one" | "all_to_all", k) => {
                 (json!({"fixed_total_number": fit(k * targets + k / 2, sources * targets - banned)}), k)
             }
+            (other, _) => panic!("give {other} a case here, so that the tests on random models use it"),
         };
         let scale = weight_per_mv(model) / indegree.max(1) as f64;
         let (spread, near, far) = self.volley_mv;
@@ -318,5 +320,32 @@ impl Wire {
             (projection["synapse_model"], projection["params"]) = (json!(name), params.clone());
         }
         projection
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use proptest::strategy::ValueTree;
+    use proptest::test_runner::TestRunner;
+
+    use super::*;
+    use crate::schema;
+
+    /// A learning rule whose parameters are never valid is left out of every model, and nothing else would tell.
+    #[test]
+    fn each_connection_rule_and_synapse_model_occurs() {
+        let mut missing = BTreeSet::from_iter([schema::RULES, &schema::synapse_models()].concat());
+        missing.retain(|name| !["list", schema::STATIC_SYNAPSE].contains(name));
+        let (models, mut runner) = (plastic_model(), TestRunner::deterministic());
+        for _ in 0..200 {
+            let projections = models.new_tree(&mut runner).unwrap().current().tree["projections"].to_string();
+            missing.retain(|name| !projections.contains(&format!("{name:?}")));
+            if missing.is_empty() {
+                return;
+            }
+        }
+        panic!("no random model has {missing:?}");
     }
 }

@@ -73,7 +73,8 @@ impl Learning {
                 json!({"Wmax": w_max, "tau_plus": tau_ms, "Aplus": step, "Aminus": step, "Aplus_triplet": step})
             }
             "vogels_sprekeler_synapse" => json!({"Wmax": w_max, "tau": tau_ms, "eta": step, "alpha": 1}),
-            _ => return None,
+            "stdp_pl_synapse_hom" | crate::schema::STATIC_SYNAPSE => return None,
+            other => panic!("give {other} parameters here, so that the tests on random models use it"),
         })
     }
 }
