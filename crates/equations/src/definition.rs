@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::error::{DefinitionPart, Result, TextLocation};
-use crate::syntax::{self, EquationKind};
+use crate::syntax::{self, EquationKind, NumberKind};
 use crate::units::Dimension;
 
 /// The texts of a neuron model. An empty one is left out.
@@ -42,6 +42,8 @@ pub struct Declaration {
     pub name: String,
     /// What it measures.
     pub dimension: Dimension,
+    /// Which numbers it can hold.
+    pub kind: NumberKind,
     /// Whether it is clear that a plain number is in the unit in which it is held. It is not after `: Hz`.
     pub fits_plain_numbers: bool,
     /// Whether it is `(constant)` and nothing sets it. Such a name is meant as a parameter, whose default is 0.
@@ -59,6 +61,7 @@ impl Definition {
         let declarations = variables.map(|it| Declaration {
             name: it.name.name.to_owned(),
             dimension: it.unit.dimension,
+            kind: it.unit.kind,
             fits_plain_numbers: it.unit.fits_plain_numbers,
             is_parameter: it.flags.constant
                 && it.name.index.is_none()

@@ -37,4 +37,5 @@ pub mod math {
     pub use crate::machine::math::{exp, log};
 }
 pub use step::{MOST_SUBSTEPS, StepOutcome, StepRoutine};
+pub use syntax::NumberKind;
 pub use units::{Dimension, Quantity, Unit};

@@ -302,7 +302,11 @@ impl FactList {
         self.circuit("model.method", format_args!("{method:?}"));
         self.circuit("model.reset_within_step", reset_within_step);
         self.add(Aspect::Initial, "model.initial", without_layout(initial));
-        self.circuit("params", joined(model.params.iter().map(|(name, _)| name.clone()), ", "));
+        let functions = model.functions.iter().map(|function| format!("{}(t)", function.name));
+        self.circuit(
+            "params",
+            joined(model.params.iter().map(|(name, _)| name.clone()).chain(functions), ", "),
+        );
         for (name, value) in &model.params {
             self.experiment(&format!("params.{name}"), value);
         }

@@ -65,10 +65,14 @@ pub struct DeclaredUnit {
     pub fits_plain_numbers: bool,
 }
 
+/// The numbers that a variable can hold.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum NumberKind {
+    /// Any.
     Real,
+    /// Whole ones.
     Integer,
+    /// 0 and 1.
     Boolean,
 }
 

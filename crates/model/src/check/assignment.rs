@@ -1,6 +1,6 @@
 //! Values that variables are given in the course of a run.
 
-use ranvier_equations::{Dimension, Quantity};
+use ranvier_equations::{Dimension, NumberKind, Quantity};
 
 use super::definition::{DefinitionNode, with_definition};
 use super::value::neuron_value;
@@ -8,7 +8,7 @@ use super::view;
 use super::view::Whole;
 use crate::error::Result;
 use crate::node::Node;
-use crate::{Dynamics, Network, PscShape, StateAssignment, View, schema};
+use crate::{Dynamics, Network, NeuronValue, PscShape, StateAssignment, View, schema};
 
 /// The `assignments` of a population, in the order in which they are made.
 pub(super) fn assignments(
@@ -50,21 +50,42 @@ fn assignment(
     })
 }
 
-/// Refuses an assignment that gives a `(shared)` variable to only some neurons of their population.
-pub(super) fn check_shared(model: Node, network: &Network) -> Result<()> {
+/// Refuses an assignment that goes against what the equations declare of its variable.
+pub(super) fn check_declarations(model: Node, network: &Network) -> Result<()> {
     for (node, population) in model.each_of("populations", Ok)?.into_iter().zip(&network.populations) {
-        let whole = Whole::of(population);
-        for assignment in node.each_of("assignments", Ok)? {
-            let name = assignment.require("variable")?.text()?;
-            if view::chosen(assignment, whole)?.is_some_and(|part| part.size() < whole.size)
-                && with_definition(node, |definition| Ok(definition.defaults.is_shared(name)))? == Some(true)
-            {
-                let problem = format!("{name} is shared, but this sets it for only some neurons");
-                return assignment.refuse(problem, "set it for the whole population");
-            }
+        for table in node.each_of("assignments", Ok)? {
+            with_definition(node, |definition| check_declaration(table, definition, Whole::of(population)))?;
         }
     }
     Ok(())
+}
+
+fn check_declaration(
+    table: Node,
+    DefinitionNode { defaults, .. }: &DefinitionNode,
+    whole: Whole,
+) -> Result<()> {
+    let (name, value) = (table.require("variable")?.text()?, table.require("value")?);
+    let declared = defaults.declaration_of_variable(name).expect("it is one of the model's variables");
+    let size = view::chosen(table, whole)?.map_or(whole.size, |part| part.size());
+    if declared.is_shared && size < whole.size {
+        let problem = format!("{name} is shared, but this sets it for only some neurons");
+        return table.refuse(problem, "set it for the whole population");
+    }
+    let (kind, holds, fix): (_, fn(f64) -> bool, _) = match declared.kind {
+        NumberKind::Real => return Ok(()),
+        NumberKind::Integer => ("integer", |x| x.fract() == 0.0, "give whole numbers"),
+        NumberKind::Boolean => ("boolean", |x| x == 0.0 || x == 1.0, "give 0 or 1"),
+    };
+    let fits = match defaults.value_of_variable(name, value, size)? {
+        NeuronValue::Each(numbers) => numbers.iter().copied().all(holds),
+        common => common.as_constant().is_some_and(holds),
+    };
+    if fits {
+        Ok(())
+    } else {
+        value.refuse(format!("{name} is declared as {kind}, and cannot hold this"), fix)
+    }
 }
 
 fn dimension_in_iaf(dynamics: &Dynamics, variable: &str) -> Dimension {

@@ -39,7 +39,7 @@ const DEFAULT_DT_MS: f64 = 0.1;
 pub(crate) fn network(model: Node) -> Result<Network> {
     let mut network = described(model)?;
     definition::check_own_dimensions(model)?;
-    assignment::check_shared(model, &network)?;
+    assignment::check_declarations(model, &network)?;
     receptor::check_inputs(model, &mut network)?;
     Ok(network)
 }

@@ -155,9 +155,9 @@ impl<'a> Defaults<'a> {
             .any(|it| !it.fits_plain_numbers && Some(it.dimension) == self.dimensions.weights[receptor])
     }
 
-    /// Whether a `variable` has to be the same for all neurons.
-    pub fn is_shared(&self, variable: &str) -> bool {
-        self.declaration(self.declared_name(variable)).is_some_and(|it| it.is_shared)
+    /// What the equations say of a `variable`, which may be an item of a list.
+    pub fn declaration_of_variable(&self, variable: &str) -> Option<&Declaration> {
+        self.declaration(self.declared_name(variable))
     }
 
     /// The name under which a `variable` is declared. That of `g_2` may be the list `g`.

@@ -183,6 +183,29 @@ fn other_samples_make_another_model_that_may_continue_this_one() {
 }
 
 #[test]
+fn a_new_function_of_time_hides_no_other_difference() {
+    let with_function = MODEL.replace("gain = 1,", "gain = 1, unused = { interval = 1, values = [0] },");
+    let mut other = Model::from_toml(&with_function).unwrap();
+    other.set("populations.own.initial.v=-60").unwrap();
+    assert!(other.may_continue(&edited("").unwrap(), Continuation::Change).is_err());
+}
+
+#[test]
+fn an_integer_or_a_boolean_is_only_assigned_what_it_can_hold() {
+    let check = |kind: &str, value: &str| {
+        let own = json!({"equations": format!("x : {kind}")});
+        let assignment = format!(r#"{{"time": 1, "variable": "x", "value": {value}}}"#);
+        edited(&format!("neuron_models.own={own} & populations.own.assignments=[{assignment}]"))?.check()
+    };
+    let drawn = r#"{"uniform": {"min": 0, "max": 1}}"#;
+    for (kind, value) in [("integer", "[1, 2.5]"), ("integer", drawn), ("boolean", "2"), ("boolean", drawn)] {
+        let refusal = check(kind, value).unwrap_err().to_string();
+        assert!(refusal.contains(&format!("x is declared as {kind}")), "{refusal}");
+    }
+    assert!(check("integer", "[-3, 7]").is_ok() && check("boolean", "[0, 1]").is_ok());
+}
+
+#[test]
 fn the_results_of_a_model_with_wrong_dimensions_can_still_be_read() {
     let model = edited(r#"neuron_models.own={"equations": "dv/dt = -v : mV"}"#).unwrap();
     assert!(model.check().is_err() && model.check_for_reading().is_ok());
