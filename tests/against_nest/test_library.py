@@ -253,6 +253,31 @@ def test_parrot_neuron(tmp_path: Path) -> None:
     assert (ours, theirs) == ([15, 16, 30, 75, 76], [15, 16, 30, 75, 75])
 
 
+SET_IN_NEST = """
+import json, sys, nest
+model, params, changes = json.loads(sys.argv[1])
+cell, meter = nest.Create(model, params=params), nest.Create("voltmeter", params={"interval": 0.1})
+nest.Connect(meter, cell)
+for change in [{}, *changes]:
+    cell.set(change)
+    nest.Simulate(10)
+print(json.dumps(meter.events["V_m"].tolist()))
+"""
+
+
+@pytest.mark.parametrize("model", [name for name in LIBRARY if name.startswith(("aeif", "iaf_c", "iaf_p"))])
+def test_what_is_set_while_a_neuron_is_refractory_acts_as_in_nest(model: str) -> None:
+    params, changes = {"I_e": 3000.0, "t_ref": 12.0}, [{"V_m": -66.0}, {"V_reset": -75.0}, {}]
+    command = [sys.executable, "-c", SET_IN_NEST, json.dumps([model, params, changes])]
+    theirs = json.loads(subprocess.check_output(command, text=True).splitlines()[-1])
+    simulation = rv.Simulation(rv.Model(), threads=1, progress=False)
+    cell = simulation.model.add_population("cell", 1, model, params, record=["V_m"])
+    for change in [{}, *changes]:
+        cell.set(change)
+        simulation.run(10)
+    np.testing.assert_allclose(simulation.results.voltages().values[: len(theirs)], theirs, rtol=0, atol=1e-6)
+
+
 @pytest.mark.parametrize("model", LIBRARY)
 def test_each_model_has_a_test_and_documents_the_defaults_of_nest(model: str) -> None:
     assert any(name.startswith(f"test_{model}") for name in globals())

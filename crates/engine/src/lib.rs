@@ -37,4 +37,4 @@ pub use ranvier_simd::Instructions;
 pub use ranvier_wiring::{Method, synapse_digest, synapses, synapses_by};
 
 /// Raised by any change to the bits of a synapse, a spike or a saved state.
-pub const NUMERICS_VERSION: u32 = 4;
+pub const NUMERICS_VERSION: u32 = 5;

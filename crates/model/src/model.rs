@@ -93,12 +93,12 @@ impl Model {
 
     /// As [`Model::check`], for reading the results of a run. It lets pass what older versions ran and this one would not.
     pub fn check_for_reading(&self) -> Result<Network> {
-        check::described(Node::root(&self.tree))
+        check::described(Node { was_run: true, ..Node::root(&self.tree) })
     }
 
     /// The same without the projections, which takes far less time to check. It tells what is recorded.
     pub fn check_populations(&self) -> Result<Network> {
-        Ok(check::unconnected(Node::root(&self.tree))?.0)
+        Ok(check::unconnected(Node { was_run: true, ..Node::root(&self.tree) })?.0)
     }
 }
 

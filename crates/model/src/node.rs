@@ -16,6 +16,8 @@ pub(crate) struct Node<'a> {
     pub json: &'a Json,
     /// `None` where a number cannot have a unit.
     pub unit: Option<ExpectedUnit>,
+    /// Whether the model has been run already, perhaps by a version that let more pass.
+    pub was_run: bool,
 }
 
 /// The unit of the numbers at one place in a model, and below it.
@@ -28,12 +30,12 @@ pub(crate) struct ExpectedUnit {
 
 impl<'a> Node<'a> {
     pub fn root(root: &'a Json) -> Self {
-        Self { root, json: root, unit: None }
+        Self { root, json: root, unit: None, was_run: false }
     }
 
     /// The whole model that this is a part of.
     pub fn top(self) -> Self {
-        Self::root(self.root)
+        Self { json: self.root, unit: None, ..self }
     }
 
     /// Puts this place on an error.

@@ -20,6 +20,7 @@ pub struct Odes<'a> {
     pub dt_ms: f64,
 }
 
+#[derive(Clone, Copy)]
 pub struct Ode<'a> {
     pub origin: TextLocation<'a>,
     /// Its variable's number, and its value.

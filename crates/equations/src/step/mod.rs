@@ -1,6 +1,7 @@
 //! One step of a neuron, in NEST's order: solve the equations, add the input, run the update, test the threshold.
 
 mod neuron;
+mod shared;
 
 use serde::{Deserialize, Serialize};
 
@@ -107,6 +108,7 @@ pub fn programs(
         hidden.push(("solver.substep_ms", system.dt_ms));
         begin = locals.at_start(graph);
         substep = adaptive_substep(graph, system, &odes, &locals, length_slot, definition.reset_within_step);
+        shared::solve_apart(graph, system, &odes, &locals, [&mut begin, &mut substep]);
         SymbolicNeuron::new(graph, system)
     } else if takes_sums {
         // Nothing is repeated, so the whole step is one program.
@@ -179,13 +181,15 @@ struct SubstepLocals {
     elapsed: Slot,
     tries: Slot,
     spikes: Slot,
+    /// The number of the first [`Slot::Local`] after these.
+    first_unused: usize,
 }
 
 impl SubstepLocals {
     /// They come after the locals that stand for `not_refractory` and the previous values.
     fn after(system: &System) -> Self {
         let [elapsed, tries, spikes] = [1, 2, 3].map(|nth| Slot::Local(system.variables.len() + nth));
-        Self { elapsed, tries, spikes }
+        Self { elapsed, tries, spikes, first_unused: system.variables.len() + 4 }
     }
 
     fn at_start(&self, graph: &mut Graph) -> SlotUpdates {

@@ -45,6 +45,8 @@ pub struct StateVariable<'a> {
     pub derivative: Option<Id>,
     /// Whether only the reset changes it while the neuron is refractory.
     pub is_held: bool,
+    /// Whether it has to be the same for all neurons.
+    pub is_shared: bool,
     pub kind: NumberKind,
 }
 
@@ -133,6 +135,7 @@ fn variables<'a>(
                 previous,
                 derivative,
                 is_held,
+                is_shared: equation.flags.shared,
                 kind: equation.unit.kind,
             });
         }

@@ -32,6 +32,21 @@ fn each_method_has_the_error_of_its_order() {
 }
 
 #[test]
+fn a_shared_variable_does_not_depend_on_the_substeps_that_a_neuron_needs() {
+    let text = "dx/dt = -30*y : 1 (shared)\ndy/dt = 30*x : 1 (shared)\ndv/dt = (x - v)/tau : 1";
+    let [slow, quick] = [10.0, 1e-3].map(|tau| {
+        let mut neuron = Neuron::new(&solved(SolverMethod::Rkf45, text, "x = 1"), &[("tau", &[tau])]);
+        neuron.run(10);
+        let lag = 30.0 * tau;
+        let following = (30f64.cos() + lag * 30f64.sin() - (-1.0 / tau).exp()) / (1.0 + lag * lag);
+        assert_close(neuron.get("v"), following, 1e-4);
+        neuron.get("x")
+    });
+    assert_eq!(slow, quick);
+    assert_close(slow, 30f64.cos(), 1e-4);
+}
+
+#[test]
 fn stages_see_their_own_time() {
     for method in [SolverMethod::Rk4, SolverMethod::Rkf45] {
         let mut neuron = Neuron::new(&solved(method, "dx/dt = t**3 : 1", ""), &[]);

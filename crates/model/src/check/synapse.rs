@@ -79,13 +79,12 @@ fn stdp(node: Node, rule: usize, network: &Network, ends: [usize; 2], weight: &V
         };
         Ok((name.to_owned(), value))
     };
-    let of_target = |name, default| match node
-        .top()
-        .find(&format!("/populations/{}/params", ends[1]))
-        .and_then(|it| it.get(name))
-    {
-        Some(given) => number(given, Allowed::TimeConstant, network),
-        None => Ok(default),
+    let target =
+        node.top().find(&format!("/populations/{}", ends[1])).expect("the target was read from there");
+    let own_model = node.top().get("neuron_models").and_then(|all| all.get(target.json["model"].as_str()?));
+    let of_target = |name, default| {
+        let given = [Some(target), own_model].into_iter().find_map(|table| table?.get("params")?.get(name));
+        given.map_or(Ok(default), |given| number(given, Allowed::TimeConstant, network))
     };
     let mut stdp = Stdp {
         rule,

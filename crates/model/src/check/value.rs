@@ -126,6 +126,11 @@ fn unbounded(name: &str, table: Node) -> Result<Value> {
     let has_mean = matches!(name, "normal" | "exponential");
     let (table, of_scale) =
         if has_mean { (table, table.without_unit()) } else { (table.without_unit(), table) };
+    let needs_unit = of_scale.unit.is_some_and(|unit| !unit.takes_plain_numbers);
+    if needs_unit && table.get("scale").is_none() && !table.was_run {
+        let fix = "give it a scale with their unit, in the form \"1*UNIT\"";
+        return table.refuse("it is not clear in which unit these draws are", fix);
+    }
     let scale = sign * of_scale.optional("scale", factor)?.unwrap_or(1.0);
     let std = || table.require("std")?.number_that(|std| std >= 0.0, "a standard deviation of 0 or more");
     let moved =

@@ -108,6 +108,18 @@ fn a_later_value_needs_a_unit_where_an_initial_one_does() {
 }
 
 #[test]
+fn draws_need_a_unit_where_a_number_does() {
+    for drawn in [json!({"lognormal": {"mean": 1, "std": 1}}), json!({"gamma": {"shape": 2, "max": "9*kHz"}})]
+    {
+        let model = edited(&format!("populations.own.initial.rate={drawn}")).unwrap();
+        assert!(model.check().unwrap_err().to_string().contains("not clear in which unit these draws are"));
+        assert!(model.check_for_reading().is_ok() && model.check_populations().is_ok());
+    }
+    let scaled = json!({"lognormal": {"mean": 1, "std": 1, "scale": "1*Hz"}});
+    assert!(edited(&format!("populations.own.initial.rate={scaled}")).unwrap().check().is_ok());
+}
+
+#[test]
 fn a_weight_needs_a_unit_where_the_variable_that_it_is_added_to_does() {
     let check = |unit: &str, statement: &str, weight: &str| {
         let own = json!({"equations": format!("rate : {unit}"), "receptors": {"input": statement}});
@@ -135,6 +147,19 @@ fn the_bound_of_a_weight_may_have_its_unit() {
     };
     assert_eq!(bounded("0.02*uS").unwrap(), bounded("20").unwrap());
     assert!(bounded("20*pA").unwrap_err().to_string().contains("has to be in nS"));
+}
+
+#[test]
+fn synapses_learn_with_the_tau_minus_that_their_target_has_by_default() {
+    let mut model =
+        Model::from_toml(&MODEL.replace("gain = 1,", r#"gain = 1, tau_minus = "0.03*second","#)).unwrap();
+    let mut tau_minus_after = |change| {
+        model.set(change).unwrap();
+        model.check().unwrap().projections[0].stdp().unwrap().tau_minus_ms
+    };
+    assert_eq!(tau_minus_after("projections.0.synapse_model=stdp_synapse"), 20.0);
+    assert_eq!(tau_minus_after("projections.0.target=own"), 30.0);
+    assert_eq!(tau_minus_after("populations.own.params.tau_minus=5*ms"), 5.0);
 }
 
 #[test]
