@@ -17,6 +17,9 @@ pub(super) struct PlannedChange {
     pub reason: String,
     /// The step before which it should not take over.
     earliest: Step,
+    /// Its record has been offered to the log with a handover. An append that seems to have failed may still take effect,
+    /// so the ranks must never pass the step that it names.
+    is_offered: bool,
 }
 
 pub(super) enum ChangeProgress<'a> {
@@ -24,6 +27,8 @@ pub(super) enum ChangeProgress<'a> {
     Wait,
     /// It can no longer be done, and the ranks go on as they were.
     GiveUp,
+    /// It can no longer be done, and the ranks may not go on. Only an epoch from the last commit is safe.
+    Abort,
     Begin {
         members: Vec<&'a Heartbeat>,
         handover: Option<Step>,
@@ -32,7 +37,13 @@ pub(super) enum ChangeProgress<'a> {
 
 impl PlannedChange {
     pub fn new(members: &[&Heartbeat], plan: Plan, reason: String) -> Self {
-        Self { members: members.iter().map(|heartbeat| heartbeat.id()).collect(), plan, reason, earliest: 0 }
+        Self {
+            members: members.iter().map(|heartbeat| heartbeat.id()).collect(),
+            plan,
+            reason,
+            earliest: 0,
+            is_offered: false,
+        }
     }
 
     pub fn not_before(self, earliest: Step) -> Self {
@@ -41,7 +52,7 @@ impl PlannedChange {
 
     /// Holds the ranks of the `running` epoch, and says when the new one can begin.
     pub fn next<'a>(
-        &self,
+        &mut self,
         view: &LeaderView<'a>,
         running: &Epoch,
         scheduler: &mut WindowScheduler,
@@ -58,10 +69,14 @@ impl PlannedChange {
         let members: Option<Vec<_>> =
             self.members.iter().map(|&id| view.heartbeat(id).filter(is_ready)).collect();
         let Some(members) = members.filter(|_| end < running.until && !view.me.leaving) else {
+            if self.is_offered {
+                return ChangeProgress::Abort;
+            }
             scheduler.release();
             return ChangeProgress::GiveUp;
         };
         if is_handover && view.position(running).is_some_and(|position| position.step == end) {
+            self.is_offered = true;
             ChangeProgress::Begin { members, handover: Some(end) }
         } else if view.committed == end {
             ChangeProgress::Begin { members, handover: None }

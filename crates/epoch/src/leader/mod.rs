@@ -151,10 +151,11 @@ impl Leader {
                 Diagnosis::Doubtful(why) => Some(why),
                 Diagnosis::Over(why) => return Err(why),
             };
-        if let Some((change, scheduler)) = self.change.as_ref().zip(self.scheduler.as_mut()) {
+        if let Some((change, scheduler)) = self.change.as_mut().zip(self.scheduler.as_mut()) {
             match change.next(view, epoch, scheduler) {
                 ChangeProgress::Wait => {}
                 ChangeProgress::GiveUp => self.change = None,
+                ChangeProgress::Abort => return Err("a machine dropped out of a handover".into()),
                 ChangeProgress::Begin { members, handover } => {
                     let (plan, reason) = (change.plan.clone(), change.reason.clone());
                     return Ok(Decision::NewEpoch { members, plan, reason, handover });

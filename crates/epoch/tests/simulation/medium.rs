@@ -32,6 +32,8 @@ pub struct Disk {
     pub checkpoint_reads: u64,
     /// The same for a part with state.
     pub state_reads: u64,
+    /// How often a leader has tried to append an epoch with a handover.
+    pub handover_attempts: u64,
     pub weather: Weather,
     pub bug: Option<Bug>,
 }
@@ -44,6 +46,8 @@ pub struct Weather {
     pub flakiness: f64,
     /// Writing a part takes this much longer.
     pub part_time: Duration,
+    /// An attempt to append an epoch with a handover times out, and takes effect this much later.
+    pub handover_late_ms: Option<u64>,
     pub is_full: bool,
     pub is_away: bool,
     /// Clients that cannot reach it.
@@ -70,6 +74,7 @@ impl Medium {
             small_writes: 0,
             checkpoint_reads: 0,
             state_reads: 0,
+            handover_attempts: 0,
             weather,
             bug: None,
         })))
@@ -221,7 +226,12 @@ impl Client {
     async fn write(&self, key: &str, write: Write) -> Result<Creation, BackendError> {
         self.reach().await?;
         let (medium, key, power_cuts) = (self.medium.clone(), key.to_owned(), self.medium.disk().power_cuts);
-        let late_ms = medium.mishap().then(|| medium.disk().rng.u64(..3000));
+        let mut late_ms = medium.mishap().then(|| medium.disk().rng.u64(..3000));
+        if matches!(&write, Write::Create(record) if String::from_utf8_lossy(record).contains("\"handover\":{"))
+        {
+            medium.disk().handover_attempts += 1;
+            late_ms = late_ms.or(medium.disk().weather.handover_late_ms);
+        }
         let landing = tokio::spawn(async move {
             if let Some(ms) = late_ms {
                 tokio::time::sleep(Duration::from_millis(ms)).await;

@@ -8,6 +8,7 @@ use ranvier_model::Step;
 use tokio::time::sleep;
 
 use crate::machines::Fate;
+use crate::medium::Weather;
 use crate::recovery::{CLUSTER, SECOND, recovery, running, settings, sizes};
 use crate::world::{Bug, Physics, World, scenario, simulate};
 
@@ -158,6 +159,24 @@ fn a_join_and_a_new_plan_compute_no_step_twice_and_read_no_state() {
             assert_eq!((world.auditor.neuron_steps.get(), world.medium.disk().state_reads), (all, 0));
         });
     }
+}
+
+/// The newcomer falls silent while the leader cannot know whether its record is in the log.
+#[test]
+fn ranks_do_not_pass_the_step_of_a_handover_whose_record_may_still_arrive() {
+    scenario(QUICK, async |world| {
+        running(world, &by_clock(2)).await;
+        world.medium.disk().weather.handover_late_ms = Some(20_000);
+        let newcomer = world.launch(&by_clock(2));
+        assert!(world.within(600 * SECOND, || world.medium.disk().handover_attempts > 0).await);
+        world.medium.disk().weather.part_time = 30 * SECOND;
+        newcomer.set_paused(true);
+        sleep(12 * SECOND).await;
+        newcomer.set_paused(false);
+        sleep(12 * SECOND).await;
+        world.medium.disk().weather = Weather::default();
+        assert!(world.within(600 * SECOND, || world.committed() == QUICK.until).await);
+    });
 }
 
 #[test]
