@@ -1,5 +1,6 @@
 """Machines as namespaces on a bridge, running one model under the eyes of the recorder."""
 
+import json
 import os
 import signal
 import subprocess
@@ -9,6 +10,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+from tools.faults import models
 from tools.faults.promises import broken_promises
 from tools.faults.record import Entry, Recorder, answers, load, of_kind
 from tools.faults.reference import Reference
@@ -27,7 +29,7 @@ ENV = os.environ | {"PYTHONPATH": str(ROOT), "PATH": f"{os.environ['PATH']}:/usr
 class Lab:
     """Hosts are named by single letters. With an S3 store they share its loopback."""
 
-    def __init__(self, folder: Path, s3_store: str | None = None) -> None:
+    def __init__(self, folder: Path, s3_store: str | None = None, learns: bool = False) -> None:
         self.folder, self.disk = folder, folder / "disk"
         self.store = s3_store or str(self.disk / "store")
         self._is_bridged = s3_store is None
@@ -35,6 +37,14 @@ class Lab:
         self._groups: list[subprocess.Popen[bytes]] = []
         self._runs: dict[str, subprocess.Popen[bytes]] = {}
         self._hosts: set[str] = set()
+
+        self._model, self._traces = MODEL, []
+        pace = ["--read-every", "1", "--verify-every", "3"]
+        if learns:
+            (folder / "model.json").write_text(json.dumps(models.areas(count=4, size=250, inputs=50)))
+            self._model = [str(folder / "model.json"), "--threads", "1"]
+            self._traces = [f"--trace={trace}" for trace in models.TRACES]
+            pace += ["--weights-every", "0.3"]
 
         self.disk.mkdir()
         setup = f"mount -t tmpfs -o size=64m disk {self.disk}"
@@ -50,8 +60,8 @@ class Lab:
         )
         assert self._hub.stdout
         assert self._hub.stdout.readline(), "these tests need user namespaces, ip and nft"
-        pace = ["--read-every", "1", "--verify-every", "3"]
-        self._observer = self._start(None, *self._faults("record", "watch", *pace, RANVIER, self.store))
+        watch = self._faults("record", "watch", *pace, *self._traces, RANVIER, self.store)
+        self._observer = self._start(None, *watch)
 
     def close(self) -> None:
         for group in self._groups:
@@ -70,7 +80,7 @@ class Lab:
     ) -> None:
         for host in hosts:
             self._plug_in(host)
-            run = [RANVIER, "run", *MODEL, "--out", self.store, "--duration", duration_ms, *options]
+            run = [RANVIER, "run", *self._model, "--out", self.store, "--duration", duration_ms, *options]
             run += ["--placement", "area", "--timeout", timeout_s]
             run += ["--address", self.address(host)] * is_told_address
             recorded = self._faults("record", "launch", *run)
@@ -168,8 +178,8 @@ class Lab:
         self.launch("z", duration_ms=end_ms)
 
         store = self.folder / "undisturbed"
-        output_of(RANVIER, "run", *MODEL, "--out", store, "--duration", end_ms)
-        output_of(*self._faults("undisturbed-record", "follow", RANVIER, store), env=ENV)
+        output_of(RANVIER, "run", *self._model, "--out", store, "--duration", end_ms)
+        output_of(*self._faults("undisturbed-record", "follow", *self._traces, RANVIER, store), env=ENV)
         assert self._runs["z"].wait(PATIENCE_S) == self._observer.wait(PATIENCE_S) == 0
         reference = Reference(str(RANVIER), store, self.folder / "undisturbed-record")
         assert reference.slices, "the model is too quiet to show anything"

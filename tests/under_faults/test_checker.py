@@ -19,7 +19,7 @@ Record = list[Entry]
 
 @pytest.fixture(scope="module")
 def sound(tmp_path_factory: pytest.TempPathFactory) -> tuple[Record, Reference]:
-    with closing(Lab(tmp_path_factory.mktemp("sound"))) as lab:
+    with closing(Lab(tmp_path_factory.mktemp("sound"), learns=True)) as lab:
         lab.launch("ab", "--machines", 2)
         lab.await_commit(by="ab")
         lab.await_commit(by="ab")
@@ -29,9 +29,15 @@ def sound(tmp_path_factory: pytest.TempPathFactory) -> tuple[Record, Reference]:
         return lab.record(), reference
 
 
-def followed(record: Record) -> Record:
-    (follower,) = (read["reader"] for read in of_kind(record, "read") if read["end"] is None)
+def followed(record: Record, output: str = "spikes") -> Record:
+    whole = (read for read in of_kind(record, "read") if read["end"] is None)
+    (follower,) = (read["reader"] for read in whole if read["output"] == output)
     return [found for found in of_kind(record, "slice") if found["reader"] == follower]
+
+
+def a_read(output: str, asked_s: float, end: int) -> Entry:
+    asked = {"output": output, "asked_s": asked_s, "start": 0, "end": end}
+    return {"kind": "read", "reader": "", "code": 0, **asked}
 
 
 def another_digest(record: Record) -> None:
@@ -72,18 +78,50 @@ def the_end_lost(record: Record) -> None:
 
 
 def the_last_spike_lost(record: Record) -> None:
-    followed(record)[-1]["spikes"] -= 1
+    followed(record)[-1]["rows"] -= 1
 
 
 def a_range_that_stops_inside_a_window(record: Record) -> None:
     first, *_ = followed(record)
     record.append({**first, "reader": ""})
-    record.append({"kind": "read", "reader": "", "asked_s": 0, "start": 0, "end": 10**6, "code": 0})
+    record.append(a_read("spikes", asked_s=0, end=10**6))
 
 
 def a_stale_range(record: Record) -> None:
-    now_s = record[-1]["time_s"]
-    record.append({"kind": "read", "reader": "", "asked_s": now_s, "start": 0, "end": 1000, "code": 0})
+    record.append(a_read("spikes", asked_s=record[-1]["time_s"], end=1000))
+
+
+def a_stale_range_of_weights(record: Record) -> None:
+    record.append(a_read("weights --traces", asked_s=record[-1]["time_s"], end=1000))
+
+
+def another_sample(record: Record) -> None:
+    followed(record, "samples w")[3]["hash"] = "0"
+
+
+def a_sample_read_before_its_commit(record: Record) -> None:
+    followed(record, "samples V_m")[-1]["arrivals"][0][0] = answers(record, "status")[0]["time_s"]
+
+
+def the_last_histogram_lost(record: Record) -> None:
+    record.remove(followed(record, "weights --histogram")[-1])
+
+
+def live_weights_of_another_commit(record: Record) -> None:
+    live = [read for read in answers(record, "weights") if read["committed_ms"]]
+    live[0]["digest"] = of_kind(record, "weights")[-1]["digest"]
+
+
+def stale_weights(record: Record) -> None:
+    answers(record, "weights")[0]["asked_s"] = record[-1]["time_s"]
+
+
+def other_final_weights(record: Record) -> None:
+    of_kind(record, "weights")[-1]["digest"] = answers(record, "weights")[0]["digest"]
+
+
+def no_final_weights(record: Record) -> None:
+    of_kind(record, "weights")[-1]["code"] = 1
 
 
 def steps_without_a_member(record: Record) -> None:
@@ -116,6 +154,14 @@ def a_machine_giving_up(record: Record) -> None:
         (the_last_spike_lost, "readers_get_the_commits"),
         (a_range_that_stops_inside_a_window, "readers_get_the_commits"),
         (a_stale_range, "readers_get_the_commits"),
+        (a_stale_range_of_weights, "readers_get_the_commits"),
+        (another_sample, "readers_get_the_commits"),
+        (the_last_histogram_lost, "readers_get_the_commits"),
+        (a_sample_read_before_its_commit, "commits_last"),
+        (stale_weights, "commits_last"),
+        (live_weights_of_another_commit, "same_weights"),
+        (other_final_weights, "same_weights"),
+        (no_final_weights, "the_run_finishes"),
         (steps_without_a_member, "no_step_on_partial_input"),
         (a_machine_giving_up, "the_run_finishes"),
         (list.clear, "the_run_finishes"),
@@ -142,3 +188,11 @@ def test_a_spike_repeated_or_out_of_order_is_seen(rows: str) -> None:
 
     assert is_ordered("1,4 1,5 50,9 60,2")
     assert not is_ordered(rows)
+
+
+def test_the_last_bit_of_a_sample_changes_its_slice() -> None:
+    def hash_of(value: str) -> object:
+        (found,) = slices(io.BytesIO(f"step,neuron,w\n1,4,{value}\n".encode()))
+        return found["hash"]
+
+    assert hash_of("0.3") != hash_of("0.30000000000000004")

@@ -24,10 +24,18 @@ def arguments() -> argparse.Namespace:
     watch.add_argument("--status-every", type=float, default=0.2, metavar="SECONDS")
     watch.add_argument("--read-every", type=float, default=5, metavar="SECONDS")
     watch.add_argument("--verify-every", type=float, default=120, metavar="SECONDS")
-    follow = verbs.add_parser("follow", help="only follow a store's spikes, as for the undisturbed run")
+    watch.add_argument("--weights-every", type=float, metavar="SECONDS", help="for a model that learns")
+    follow = verbs.add_parser("follow", help="only read a store to its end, as for the undisturbed run")
     for verb in (watch, follow):
         verb.add_argument("ranvier")
         verb.add_argument("store")
+        verb.add_argument(
+            "--trace",
+            action="append",
+            default=[],
+            metavar="COMMAND",
+            help="also read what this prints, such as 'samples V_m' or 'weights --traces'; can be repeated",
+        )
 
     fault = verbs.add_parser("fault", help="note a fault, with Unix times")
     fault.add_argument("name")
@@ -49,10 +57,10 @@ def main() -> int:
         case "launch":
             return launch(Recorder(args.record), args.command)
         case "watch":
-            observer = Observer(Recorder(args.record), args.ranvier, args.store)
-            observer.watch(args.status_every, args.read_every, args.verify_every)
+            observer = Observer(Recorder(args.record), args.ranvier, args.store, args.trace)
+            observer.watch(args.status_every, args.read_every, args.verify_every, args.weights_every)
         case "follow":
-            Observer(Recorder(args.record), args.ranvier, args.store).read(["--follow"], 0, None)
+            Observer(Recorder(args.record), args.ranvier, args.store, args.trace).read_to_the_end()
         case "fault":
             Recorder(args.record).fault(args.name, args.began, args.ended, args.silenced)
         case "check":

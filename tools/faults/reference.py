@@ -4,11 +4,13 @@ import io
 import json
 import subprocess
 from bisect import bisect_right
+from collections.abc import Iterable
 from functools import cache
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 from .record import Entry, load, of_kind
-from .stream import slices
+from .stream import SPIKES, command_for, slices
 
 WORD = (1 << 64) - 1
 
@@ -25,7 +27,8 @@ class Reference:
             totals = commit["totals"]
             self._totals[commit["spikes"]["end"]] = (sum(totals["counts"]), int(totals["digest"], 16))
         self._last_step = max(self._totals)
-        self._ranvier, self._store = ranvier, store
+        self._weights: dict[int, str] = {}
+        self._ranvier, self._store = ranvier, str(store)
 
     def step(self, time_ms: float) -> int:
         return round(time_ms / self.dt_ms)
@@ -40,23 +43,45 @@ class Reference:
         known = sorted(self._totals)
         start = known[bisect_right(known, step) - 1]
         spikes, digest = self._totals[start]
-        for row in self._read(start, step).splitlines()[1:]:
+        for row in self._read(SPIKES, start, step).splitlines()[1:]:
             stamp, neuron = map(int, row.split(b","))
             spikes, digest = spikes + 1, (digest + _digest(stamp << 32 | neuron)) % (1 << 128)
         self._totals[step] = (spikes, digest)
         return spikes, f"{digest:032x}"
 
-    def slices_between(self, start: int, end: int) -> list[Entry]:
+    def weights(self, steps: Iterable[int]) -> dict[int, str]:
+        """The digests of the plastic weights, at least at those of the steps that the run reached.
+
+        A store keeps only its last weights. For earlier ones the run is made again, and stopped at each step.
+        """
+        with TemporaryDirectory() as again:
+            for step in sorted(set(steps).difference(self._weights)):
+                if step < self._last_step:
+                    run = [self._ranvier, "run", self._store, "--out", again, "--duration", self._ms(step)]
+                    subprocess.run(run, capture_output=True, check=True)
+                    self._weights[step] = self._weights_in(again)
+                elif step == self._last_step:
+                    self._weights[step] = self._weights_in(self._store)
+        return self._weights
+
+    def slices_between(self, output: str, start: int, end: int) -> list[Entry]:
         """What a reader of the steps after `start` and through `end` should get."""
-        whole = [found for found in self.slices if start < found["end"] <= end]
-        cut = self._read(max(start, whole[-1]["end"] if whole else 0), end)
+        whole = [found for found in self.slices if found["output"] == output and start < found["end"] <= end]
+        cut = self._read(output, max(start, whole[-1]["end"] if whole else 0), end)
         return whole + list(slices(io.BytesIO(cut)))
 
-    def _read(self, start: int, end: int) -> bytes:
+    def _read(self, output: str, start: int, end: int) -> bytes:
         if start >= end:
             return b""
-        span = ["--from", f"{start * self.dt_ms:.6f}", "--to", f"{end * self.dt_ms:.6f}"]
-        return _output_of(self._ranvier, "spikes", str(self._store), *span)
+        span = ["--from", self._ms(start), "--to", self._ms(end)]
+        return _output_of(*command_for(self._ranvier, output, self._store, *span))
+
+    def _weights_in(self, store: str) -> str:
+        command = command_for(self._ranvier, "weights --digest", store)
+        return subprocess.run(command, capture_output=True, check=True, text=True).stdout.strip()
+
+    def _ms(self, step: int) -> str:
+        return f"{step * self.dt_ms:.6f}"
 
 
 @cache

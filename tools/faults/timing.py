@@ -41,6 +41,14 @@ def summary(record: list[Entry]) -> Iterator[str]:
     statuses, faults = answers(record, "status"), of_kind(record, "fault")
     yield f"{len(faults)} faults: {dict(Counter(fault['name'] for fault in faults))}"
     yield f"entries: {dict(Counter(entry['kind'] for entry in record))}"
+    failed = (call["kind"] for call in of_kind(record, "status", "verify", "weights", "read") if call["code"])
+    yield f"calls that failed: {dict(Counter(failed))}"
+    rows: Counter[str] = Counter()
+    for found in of_kind(record, "slice"):
+        rows[found["output"]] += found["rows"]
+    yield f"rows read: {dict(rows)}"
+    digests = {read["digest"] for read in of_kind(record, "weights") if read["code"] == 0}
+    yield f"different weights read: {len(digests)}"
     for last in statuses[-1:]:
         yield f"at the end: {last['committed_ms']} ms, {last['spikes']} spikes, {last['epochs']} epochs"
     took_s: dict[str, list[float]] = {}
