@@ -80,15 +80,21 @@ impl Stdp {
 }
 
 impl WeightBins {
-    /// The number of the bin for a `weight`.
+    /// The number of the bin for a `weight`. One that lies on an edge belongs to the bin above it.
     pub fn of(&self, weight: f64) -> u32 {
-        (((weight - self.min) / (self.max - self.min) * f64::from(self.count)) as u32).min(self.count - 1)
+        // Rounding can put a weight on the wrong side of an edge, so it is compared with the nearest one.
+        let share = (weight - self.min) / (self.max - self.min);
+        let nearest = ((share * f64::from(self.count) + 0.5) as u32).min(self.count - 1);
+        nearest.saturating_sub((weight < self.edge(nearest)).into())
     }
 
     /// The edges of all bins, from `min` to `max`.
     pub fn edges(&self) -> Vec<f64> {
-        let edge = |nth| self.min + (self.max - self.min) * f64::from(nth) / f64::from(self.count);
-        (0..=self.count).map(edge).collect()
+        (0..=self.count).map(|nth| self.edge(nth)).collect()
+    }
+
+    fn edge(&self, nth: u32) -> f64 {
+        self.min + (self.max - self.min) * f64::from(nth) / f64::from(self.count)
     }
 
     /// The value of a sample which says that so many `synapses` onto its neuron lie in a `bin`.
@@ -99,5 +105,21 @@ impl WeightBins {
     /// The bin and the number of synapses that such a `value` stands for.
     pub fn of_sample(&self, value: f64) -> (u32, u64) {
         ((value as u64 % u64::from(self.count)) as u32, value as u64 / u64::from(self.count))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bin_holds_the_weights_from_its_lower_edge_to_just_below_the_next() {
+        for (min, max) in [(0.0, 100.0), (0.0, 1.0), (-0.3, 0.0)] {
+            let bins = WeightBins { min, max, count: 50 };
+            for (bin, edges) in (0..).zip(bins.edges().windows(2)) {
+                assert_eq!([edges[0], edges[1].next_down()].map(|weight| bins.of(weight)), [bin; 2]);
+            }
+            assert_eq!([-1e9, max, 1e9].map(|weight| bins.of(weight)), [0, 49, 49]);
+        }
     }
 }

@@ -105,6 +105,8 @@ fn draw(distributions: &Tsodyks<Value>, key: Key, table: &SynapseTable, mut take
                 take(of_source.map(|_, &(key, (least, most), sampler)| match sampler {
                     Some(sampler) => {
                         let drawn = sampler.draw(key.words([repeat, target])[0]);
+                        // A draw that is clipped at 0 comes out a hair above it, but a tau_fac of 0 is a case of its own.
+                        let drawn = if drawn.is_subnormal() { 0.0 } else { drawn };
                         (sampler.origin as f64 + f64::from(drawn)).clamp(least, most)
                     }
                     None => least,

@@ -107,6 +107,17 @@ fn each_weight_is_scaled_by_what_its_spike_releases_in_any_way_of_delivering_it(
 }
 
 #[test]
+fn a_tau_fac_that_is_clipped_to_0_does_not_facilitate_spikes_of_one_step() {
+    let hardly_ever_above_0 = json!({"normal": {"mean": -50, "std": 10, "min": 0, "clip": true}});
+    let [drawn, given] = [hardly_ever_above_0, json!(0)].map(|tau_fac| {
+        let keys = json!({"rule": {"fixed_total_number": 900}, "synapse_model": "tsodyks_synapse",
+            "params": {"tau_fac": tau_fac}});
+        run_alone(&metered(keys), 1, STEPS).samples
+    });
+    assert!(drawn.iter().zip(&given).all(|(drawn, given)| (drawn.value - given.value).abs() < 1e-8));
+}
+
+#[test]
 fn synapses_with_parameters_of_their_own_follow_them_on_any_ranks() {
     let (folder, mut runner) = (tempfile::tempdir().unwrap(), TestRunner::deterministic());
     // The first distribution is too narrow to matter, and the second is not.
