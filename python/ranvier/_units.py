@@ -77,6 +77,12 @@ def plain(value: Any, unit: str) -> Any:
     return np.vectorize(_rounded, otypes=[np.float64])(number / factor).tolist()
 
 
+def as_written(times: Any) -> Any:
+    """Widen an array of single precision by its digits. Otherwise 10.1 would round up to the step of 10.2."""
+    is_short = type(times) is np.ndarray and times.dtype in (np.float16, np.float32)
+    return times.astype(str).astype(np.float64) if is_short else times
+
+
 def _si_unit_of_brian(dimension: Any) -> str:
     return _product({base: dimension.get_dimension(base) for base in ("m", "kg", "s", "A", "K", "mol", "cd")})
 

@@ -268,6 +268,54 @@ def test_synapses_of_one_pair_keep_their_order_as_they_learn(receptor_type: str)
     assert projection.get("weight", format="list", with_address=False) == [0.5, 0.125, 0.25]
 
 
+def test_objects_of_an_earlier_setup_do_not_stand_for_new_ones() -> None:
+    old, current = meters(2), sim.DCSource(amplitude=1.0)
+    old.record("spikes")
+    sim.setup(threads=1)
+    new = meters(2)
+    sim.run(1)
+    sim.reset()
+    mistakes: list[Any] = [
+        old.get_data,
+        old[:1].get_spike_counts,
+        lambda: current.inject_into(new),
+        lambda: sim.DCSource().inject_into([old[0]]),
+        lambda: sim.Projection(old, new, sim.AllToAllConnector()),
+    ]
+    for mistake in mistakes:
+        with pytest.raises(ranvier.UsageError, match=r"before the last setup\(\)"):
+            mistake()
+
+
+def test_listed_synapses_of_two_projections_fail_independently() -> None:
+    source, cells = sim.Population(1, sim.SpikeSourceArray(spike_times=np.arange(1.0, 99))), meters(2)
+    for weight, rows in (1, [(0, 0, 0.3), (0, 1, 0.5)]), (10, [(0, 1, 0.5)]):
+        connector = sim.FromListConnector(rows, column_names=["p"])
+        sim.Projection(source, cells, connector, sim.SimpleStochasticSynapse(weight=weight))
+    sim.run(100)
+    assert set(np.diff(signal(cells)[:, 1]).round()) == {0, 1, 10, 11}
+
+
+def test_spike_times_of_single_precision_stay_on_their_steps() -> None:
+    source = sim.Population(1, sim.SpikeSourceArray(spike_times=np.array([10.1, 10.3], np.float32)))
+    source.record("spikes")
+    sim.run(11)
+    assert source.get_data().segments[0].spiketrains[0].magnitude.tolist() == [10.1, 10.3]
+
+
+def test_what_would_quietly_become_something_else_is_refused() -> None:
+    cells, either_sign = meters(4), sim.StaticSynapse(weight=drawn("normal", 0, 1))
+    with pytest.raises(errors.ConnectionError):
+        sim.Projection(cells, cells, sim.OneToOneConnector(), either_sign, receptor_type="excitatory")
+    with pytest.raises(NotImplementedError, match="allow_self_connections"):
+        sim.Projection(cells[:3], cells, sim.FixedNumberPreConnector(3, allow_self_connections=False))
+    noise = sim.NoisyCurrentSource(stdev=1.0, dt=0.25)
+    noise.inject_into(cells)
+    noise.record()
+    with pytest.raises(errors.InvalidParameterValueError, match=r"multiple of 0\.1 ms"):
+        sim.run(1)
+
+
 def test_what_cannot_be_simulated_is_refused() -> None:
     cells = sim.Population(2, sim.IF_cond_exp())
     with pytest.raises(NotImplementedError, match="ElectricalSynapse"):

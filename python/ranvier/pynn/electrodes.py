@@ -30,6 +30,7 @@ class CurrentSource(Untranslated):
     get_schema: Any
 
     def __init__(self, **parameters: Any) -> None:
+        self._state = simulator.state
         self._values: dict[str, Any] = {}
         self._injections: list[tuple[Population, NDArray[np.int64]]] = []
         self._is_recorded = False
@@ -51,7 +52,8 @@ class CurrentSource(Untranslated):
 
     def inject_into(self, cells: Any) -> None:
         """Let the current flow into a population, a view, an assembly or a list of cells."""
-        parts = list(CellSet.of(cells, simulator.state.populations).parts())
+        simulator.state.check_is_own(f"this {type(self).__name__}", self._state)
+        parts = list(CellSet.of(cells, self._state).parts())
         if not all(population.injectable for population, _ in parts):
             raise TypeError("Can't inject current into a spike source.")
         self._injections += parts
@@ -190,10 +192,13 @@ class NoisyCurrentSource(CurrentSource, electrodes.NoisyCurrentSource):
 
     def _current(self, steps: NDArray[np.int64]) -> NDArray[np.float64]:
         state = simulator.state
+        interval = state.steps_of(self.dt)
+        if interval < 1 or not np.isclose(interval * state.dt, self.dt):
+            raise errors.InvalidParameterValueError(
+                f"the dt of a NoisyCurrentSource is {self.dt:g} ms; give a multiple of {state.dt:g} ms"
+            )
         # The number of the draw at each step, which is -1 while the source is off.
-        draws = np.where(
-            self._is_on(steps), (steps - self._steps()[0]) // max(state.steps_of(self.dt), 1), -1
-        )
+        draws = np.where(self._is_on(steps), (steps - self._steps()[0]) // interval, -1)
         is_new = np.diff(draws, prepend=-2) != 0
         currents = np.zeros((is_new.sum(), max(sum(len(it) for _, it in self._injections), 1)))
         for row, draw in zip(currents, draws[is_new].tolist(), strict=True):

@@ -13,6 +13,7 @@ from ranvier.pynn.values import part
 
 if TYPE_CHECKING:
     from ranvier.pynn.populations import Population
+    from ranvier.pynn.simulator import State
 
 
 class CellSet:
@@ -27,14 +28,15 @@ class CellSet:
         self.ids, self._all_populations = ids, populations
 
     @classmethod
-    def of(cls, cells: Any, populations: list[Population]) -> CellSet:
+    def of(cls, cells: Any, state: State) -> CellSet:
         """Take the cells of a population, a view or an assembly, or a list of cells."""
-        members = getattr(cells, "populations", [cells])
-        ids = [
-            it.indices + int(it.whole.first_id) if hasattr(it, "whole") else np.fromiter(it, np.int64)
-            for it in members
-        ]
-        return cls(np.concatenate(ids), populations)
+        ids = []
+        for it in getattr(cells, "populations", [cells]):
+            is_view = hasattr(it, "whole")
+            for population in [it.whole] if is_view else {cell.parent.whole for cell in it}:
+                state.check_is_own(population.name, population.state)
+            ids.append(it.indices + int(it.whole.first_id) if is_view else np.fromiter(it, np.int64))
+        return cls(np.concatenate(ids), state.populations)
 
     def __len__(self) -> int:
         return len(self.ids)

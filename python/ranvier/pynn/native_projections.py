@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import hashlib
 from collections import defaultdict
 from collections.abc import Iterator, Mapping
 from typing import TYPE_CHECKING, NamedTuple
@@ -66,12 +67,17 @@ def of(projection: Projection) -> list[NativeProjection]:
                 table.columns["weight"][rows] * way.factor,
                 table.columns["delay"][rows],
             )
-            wiring = {"source": sources.native_end(), "target": targets.native_end()}
-            wiring |= given(
-                rule=projection.state.lists.add(synapses), stream=(projection.stream + len(lists)) % 2**32
-            )
+            wiring: Tree = {"source": sources.native_end(), "target": targets.native_end()}
+            # The next number would not do for a further list, since it may be the next projection's.
+            stream = mixed(projection.stream, len(lists)) if lists else projection.stream
+            wiring |= {"rule": projection.state.lists.add(synapses), "stream": stream}
             lists.append(_native(projection, wiring, way, targets, rows, projection.shared | values))
     return lists
+
+
+def mixed(stream: int, number: float | None) -> int:
+    """Return a stream that depends on another and on a number, and is unrelated to both."""
+    return int.from_bytes(hashlib.sha256(f"{stream} {number}".encode()).digest()[:4])
 
 
 def drawn(projection: Projection) -> Iterator[Synapses]:

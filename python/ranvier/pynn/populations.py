@@ -12,6 +12,7 @@ from pyNN import common, errors
 from pyNN.parameters import LazyArray, ParameterSpace, simplify
 
 from ranvier._tree import Tree
+from ranvier._units import as_written
 from ranvier.pynn import simulator
 from ranvier.pynn.recording import Recorder
 from ranvier.pynn.unsupported import refuse
@@ -92,6 +93,7 @@ class Population(Cells, common.Population):
     """Cells of one type.
 
     Attributes:
+        state: The simulation that it belongs to.
         name: That of the native population. It is the label, with a number if that is taken.
         parameters: An array by neuron for each, with PyNN's names and units.
         first_values: The same for the variables at time 0 of this segment.
@@ -102,7 +104,7 @@ class Population(Cells, common.Population):
     name: str
 
     def __init__(self, *arguments: Any, **keywords: Any) -> None:
-        state = simulator.state
+        self.state = state = simulator.state
         state.change_structure("a new population")
         self.first_values: dict[str, NDArray[np.float64]] = {}
         self.assignments: list[Tree] = []
@@ -181,7 +183,7 @@ def _sequences(name: str, lazy: LazyArray, size: int) -> NDArray[Any]:
     copies = np.empty(size, object)
     for index in range(size):
         value = values[index] if isinstance(values, np.ndarray) else values
-        copies[index] = lazy.dtype(np.array(lazy.dtype(value).value, float, ndmin=1))
+        copies[index] = lazy.dtype(np.array(as_written(lazy.dtype(value).value), float, ndmin=1))
         if name == "spike_times" and np.any(np.diff(copies[index].value) < 0):
             raise errors.InvalidParameterValueError(
                 f"the spike_times of cell {index} are not in rising order"

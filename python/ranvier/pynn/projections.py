@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import hashlib
 from collections.abc import Iterator, Mapping
 from typing import Any
 
@@ -24,8 +23,8 @@ from ranvier.pynn.synapses import StaticSynapse, Synapse
 from ranvier.pynn.table import Connection, Table
 from ranvier.pynn.unsupported import refuse
 
-# A rule's weights and delays are checked on at most so many draws.
-_CHECKED_DRAWS = 10_000
+# A rule's weights and delays are checked on a draw for each synapse, within these limits.
+_CHECKED_DRAWS = 100, 10_000
 # That of the generator which PyNN gives to a connector without one.
 _DEFAULT_SEED = connectors._get_rng(None).seed
 
@@ -63,7 +62,7 @@ class Projection(common.Projection):
             refuse(f"the synapse type {type(self.synapse_type).__name__}", "Take one from ranvier.pynn.")
         if source is not None or connector.location_selector is not None:
             refuse("synapses at a given place on a cell", "Its neurons are points.")
-        self.sources, self.targets = (CellSet.of(it, self.state.populations) for it in ends)
+        self.sources, self.targets = (CellSet.of(it, self.state) for it in ends)
         self.rule = Rule.of(connector, self.sources, self.targets)
         self.shared: dict[str, Shared] = {}
         self.stream = len(self.state.projections)
@@ -178,6 +177,7 @@ class Projection(common.Projection):
             connector.connect(self)
             self._table = Table.from_pieces(self._pieces, list(parameters))
             self._pieces.clear()
+            self._check_autapses(connector, self._table)
             # PyNN has drawn these too, but a list has no columns for them.
             for name in set(self.synapse_type.drawable).difference(getattr(connector, "column_names", ())):
                 if Distribution.of(parameters[name]):
@@ -185,6 +185,15 @@ class Projection(common.Projection):
         for name, values in self._table.columns.items():
             self.set_column(name, values)
         return {name: it for name, it in parameters.items() if name not in self._table.columns}
+
+    def _check_autapses(self, connector: Any, table: Table) -> None:
+        """Some of PyNN's connectors ignore the ban, or heed it only between a population and itself."""
+        is_banned = not getattr(connector, "allow_self_connections", True)
+        if is_banned and np.any(self.sources.ids[table.sources] == self.targets.ids[table.targets]):
+            refuse(
+                f"allow_self_connections=False with this {type(connector).__name__}",
+                "PyNN would ignore it. Give a number n that is no more than the cells to choose from.",
+            )
 
     def _convergent_connect(
         self, sources: Any, target: int, location_selector: None = None, **values: Any
@@ -250,10 +259,10 @@ class Projection(common.Projection):
 
     def _mix_into_stream(self, number: float | None) -> None:
         """Let a generator of the script decide the synapses, although it does not draw them."""
-        self.stream = int.from_bytes(hashlib.sha256(f"{self.stream} {number}".encode()).digest()[:4])
+        self.stream = native_projections.mixed(self.stream, number)
 
     def _typical(self, value: Shared) -> NDArray[np.float64]:
-        count = int(np.clip(self.rule.count if self.rule else 1, 1, _CHECKED_DRAWS))
+        count = int(np.clip(self.rule.count if self.rule else 1, *_CHECKED_DRAWS))
         return np.array([value]) if isinstance(value, float) else value.sample(count)
 
     @property

@@ -32,6 +32,19 @@ class Recorder(recording.Recorder):
                 record[name] = {"neurons": part(self._indices(cells)), "interval": self.sampling_interval}
         return record
 
+    def get(self, *arguments: Any, **keywords: Any) -> Any:
+        """Return the recorded data as a block of Neo's."""
+        self._check_is_current()
+        return super().get(*arguments, **keywords)
+
+    def count(self, *arguments: Any, **keywords: Any) -> Any:
+        """Return the number of spikes of each cell."""
+        self._check_is_current()
+        return super().count(*arguments, **keywords)
+
+    def _check_is_current(self) -> None:
+        simulator.state.check_is_own(self.population.name, self.population.state)
+
     def _record(self, variable: Any, new_ids: set[int], sampling_interval: float | None = None) -> None:
         if sampling_interval is not None and variable.name != "spikes":
             self.sampling_interval = sampling_interval

@@ -12,6 +12,7 @@ from pyNN import common
 
 from ranvier._clock import Clock
 from ranvier._lists import Lists
+from ranvier.errors import UsageError
 from ranvier.pynn.segment import Segment
 from ranvier.pynn.translation import Translation
 from ranvier.pynn.unsupported import refuse
@@ -126,6 +127,13 @@ class State(common.control.BaseState):
         if self.step > 0:
             refuse(f"{what} after run()", "Do that before the first run, or after reset().")
         self.is_edited = True
+
+    def check_is_own(self, what: str, made_in: State) -> None:
+        """Refuse an object of an earlier `setup()`. Its name and its numbers now mean other cells."""
+        if made_in is not self:
+            raise UsageError(
+                f"{what} was made before the last setup(); make it again, and read results before setup()"
+            )
 
     def _delay_extremes(self) -> list[float]:
         return [delay for projection in self.projections for delay in projection.delay_extremes()]
