@@ -76,7 +76,13 @@ def sweep(
         raise UsageError(f"slurm is one string; give its words, as in {slurm.split()}")
     if isinstance(start_from, Run):
         start_from._check_state_is_kept()
-    all_points, out = _combinations(points, vary or {}), _command.location(out)
+    points, vary = None if points is None else list(points), _axes(vary or {})
+    all_points, out = _combinations(points, vary), _command.location(out)
+    # Beside a `model`, the keys of a point are only labels. So the command has to vary the paths.
+    paths: Mapping[str, Iterable[Any]] = {}
+    if not callable(model) and any("model" in point for point in all_points):
+        paths = {path: values for path, values in vary.items() if path != "model"}
+        all_points = _combinations(points, {name: vary[name] for name in vary.keys() - paths.keys()})
     options = {
         "out": out,
         "duration": duration,
@@ -109,21 +115,24 @@ def sweep(
         )
         shared = _write_models(model, all_points, Path(folder), Path(lists))
         (file := Path(folder, "points.json")).write_text(to_json(all_points), encoding="utf-8")
-        table = _carry_out(["sweep", shared, f"--points={file}", *_command.flags(options), *sbatch], progress)
+        design = [f"--points={file}", *(f"--vary={path}={to_json(it)}" for path, it in paths.items())]
+        table = _carry_out(["sweep", shared, *design, *_command.flags(options), *sbatch], progress)
     for row in table:
         if measure and row["state"] == "finished":
             row.update(_columns(measure(Run(row["store"]))))
     return table
 
 
-def _combinations(
-    points: Iterable[Mapping[str, Any]] | None, vary: Mapping[str, Iterable[Any]]
-) -> list[Tree]:
+def _axes(vary: Mapping[str, Iterable[Any]]) -> dict[str, list[Any]]:
     for name, values in vary.items():
         if isinstance(values, str) or not isinstance(values, Iterable):
             raise UsageError(f'vary has one value for "{name}"; give a list of them')
+    return {name: list(values) for name, values in vary.items()}
+
+
+def _combinations(points: list[Mapping[str, Any]] | None, vary: Mapping[str, Iterable[Any]]) -> list[Tree]:
     grid = [dict(zip(vary, values, strict=True)) for values in itertools.product(*vary.values())]
-    listed = [{}] if points is None else list(points)
+    listed = [{}] if points is None else points
     if twice := {name for point in listed for name in point} & vary.keys():
         raise UsageError(f'"{min(twice)}" is in both `points` and `vary`; give it once')
     if not (grid and listed):

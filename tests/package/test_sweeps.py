@@ -81,3 +81,11 @@ def test_a_store_records_the_script_and_can_be_found_and_compared() -> None:
     other.note = "-second"
     assert (other.note, rv.list_runs("runs").column("note")) == ("-second", ["first", "-second"])
     assert rv.diff(found["store"], other)["model"] == ["populations.E.params.I_e is 0, not 90"]
+
+
+def test_paths_are_varied_in_the_points_own_models() -> None:
+    ring().save("own.json")
+    vary = {"populations.E.params.I_e": iter([0, 200])}
+    table = rv.sweep(ring(9), "own", 50, points=[{"model": "own.json"}], vary=vary, cores=2, progress=False)
+    by_hand = [rv.run(ring(it), duration=50, threads=1, progress=False).digest for it in (0, 200)]
+    assert table.column("spike_digest") == by_hand
