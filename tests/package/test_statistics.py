@@ -94,6 +94,12 @@ def test_a_sample_is_shared_out_and_has_the_correlations_of_the_whole(run: rv.Ru
     assert_array_equal(some.correlations, whole.correlations[np.ix_(rows, rows)])
 
 
+def test_a_sample_spans_the_whole_of_a_population(run: rv.Run) -> None:
+    sampled = run.statistics("drive", correlation_sample=16).sampled
+    assert len(sampled) == 16
+    assert set(np.diff(sampled, append=30)) == {1, 2}
+
+
 def test_a_part_has_the_statistics_of_its_neurons(run: rv.Run) -> None:
     part = run.statistics(run.populations["cells"][[1, 2, 9]]).to_dataframe().set_index("neuron")
     whole = run.statistics().to_dataframe().set_index("neuron")

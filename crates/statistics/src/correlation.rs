@@ -41,19 +41,32 @@ pub(crate) struct Coincidences {
     products: Vec<u64>,
 }
 
-/// Every `stride`th neuron of a group, from its first, as far as the `rows` last.
+/// A neuron for each of the `rows`, spread evenly over the whole of a group. Neighbours are often alike, as on a
+/// sheet, so a sample that ended early would be biased.
 struct GroupSample {
-    stride: u32,
+    group_size: u32,
     rows: Range<usize>,
+}
+
+impl GroupSample {
+    /// The row of the neuron at this position in the group, if it is sampled. The group is cut into as many equal
+    /// stretches as there are rows, and the first neuron of each is taken.
+    fn row_of(&self, position: u32) -> Option<usize> {
+        let (size, count) = (u64::from(self.group_size), self.rows.len() as u64);
+        let scaled = u64::from(position) * count;
+        (scaled % size < count).then(|| self.rows.start + (scaled / size) as usize)
+    }
 }
 
 impl Coincidences {
     pub fn new(groups: &[NeuronGroup], most_neurons: u32, bins: TimeBins) -> Self {
         let (mut neurons, mut samples) = (Vec::new(), Vec::new());
         for (group, share) in groups.iter().zip(fair_shares(groups, most_neurons)) {
-            let (stride, first_row) = ((group.size() / share.max(1)).max(1), neurons.len());
-            neurons.extend(group.iter().step_by(stride as usize).take(share as usize));
-            samples.push(GroupSample { stride, rows: first_row..neurons.len() });
+            let rows = neurons.len()..neurons.len() + share as usize;
+            let sample = GroupSample { group_size: group.size(), rows };
+            let sampled = (0..).zip(group.iter()).filter(|&(position, _)| sample.row_of(position).is_some());
+            neurons.extend(sampled.map(|(_, neuron)| neuron));
+            samples.push(sample);
         }
         let zeros = |length| vec![0; length];
         let (counts, totals, products) =
@@ -66,9 +79,7 @@ impl Coincidences {
     }
 
     pub fn add(&mut self, group: usize, position: u32) {
-        let GroupSample { stride, rows } = &self.samples[group];
-        let row = rows.start + (position / stride) as usize;
-        if position.is_multiple_of(*stride) && row < rows.end {
+        if let Some(row) = self.samples[group].row_of(position) {
             if self.counts[row] == 0 {
                 self.active.push(row);
             }
