@@ -92,3 +92,18 @@ def test_plots_show_the_sheet_and_a_neurons_partners(run: rv.Run) -> None:
     assert len(rv.plot.sheet(run, frames=3, ax=Figure().add_subplot()).child_axes) == 3
     ax = rv.plot.connections(run, run.populations["E"][5], ax=Figure().add_subplot())
     assert "8 negative" in [it.get_label() for it in ax.collections]
+
+
+@pytest.mark.parametrize(("side", "lowest", "partners"), [(4, -0.5, 4), (5, 0.01, 2), (4, 0.01, None)])
+def test_a_mask_that_ends_halfway_round_gives_all_neurons_the_same_partners_or_is_refused(
+    side: int, lowest: float, partners: int | None
+) -> None:
+    model = rv.Model()
+    ring = model.add_population("E", side, positions=rv.spatial.Grid((side, 1), (1, 1), wrap=True))
+    mask = rv.spatial.Rectangular((lowest, -0.1), (0.5, 0.1))
+    model.connect(ring, ring, rv.AllToAll(), mask=mask, weight=1, delay=1)
+    if partners is None:
+        with pytest.raises(rv.ModelError, match="exactly halfway round along x"):
+            model.synapses()
+    else:
+        assert np.bincount(model.synapses().source).tolist() == [partners] * side

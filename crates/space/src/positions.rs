@@ -138,6 +138,22 @@ impl Positions {
         indices
     }
 
+    /// Whether some neuron lies exactly halfway round an `axis` from one of the `others`, but for rounding. For drawn
+    /// positions that is taken never to happen.
+    pub fn has_opposite(&self, others: &Self, axis: usize) -> bool {
+        let is_drawn = [self, others].iter().any(|it| matches!(it.arrangement, Arrangement::Drawn { .. }));
+        let Some(period) = self.metric.period(axis).filter(|_| !is_drawn) else { return false };
+        let wrapped =
+            |positions: &Self, index, shift| self.metric.wrap(axis, positions.at(index)[axis] + shift);
+        let mut theirs = Vec::from_iter((0..others.size).map(|index| wrapped(others, index, 0.0)));
+        theirs.sort_unstable_by(f64::total_cmp);
+        (0..self.size).map(|index| wrapped(self, index, period / 2.0)).any(|opposite| {
+            let next = theirs.partition_point(|&it| it < opposite);
+            let nearest = [next, next + theirs.len() - 1].map(|at| theirs[at % theirs.len()]);
+            nearest.iter().any(|it| self.metric.wrap(axis, it - opposite).abs() <= 1e-9 * period)
+        })
+    }
+
     /// Covers some `neurons` with the largest cells that have at `most` so many, in order. The first and the last may
     /// have others too. The cells do not depend on the neurons that are asked for.
     pub fn cells(&self, neurons: &Range<u32>, most: u32) -> Vec<Cell> {

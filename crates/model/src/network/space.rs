@@ -53,10 +53,12 @@ impl Network {
         })
     }
 
-    /// Refuses a fixed degree for which some neuron has too few partners within its mask. This may have to look at
-    /// every neuron, and so is no part of [`Model::check`](crate::Model::check).
+    /// Refuses a fixed degree for which some neuron has too few partners within its mask, and a mask that leaves open
+    /// who the partners are. This may have to look at every neuron, and so is no part of
+    /// [`Model::check`](crate::Model::check).
     pub fn check_partners(&self) -> Result<()> {
         for projection in &self.projections {
+            self.check_halfway(projection)?;
             let Some((first, rule)) = self.sharing_degree(projection).next() else { continue };
             if let (true, Degree::In(degree) | Degree::Out(degree)) =
                 (std::ptr::eq(first, projection), rule.degree)
@@ -65,6 +67,29 @@ impl Network {
             }
         }
         Ok(())
+    }
+
+    /// A neuron that is exactly halfway round an axis lies on both sides. A mask that ends there on one side only would
+    /// hold it or not as the rounding falls.
+    fn check_halfway(&self, projection: &Projection) -> Result<()> {
+        let Some(mask) = projection.rule.spatial().and_then(|rule| rule.profile.mask()) else {
+            return Ok(());
+        };
+        let [sources, targets] = [projection.source, projection.target].map(|end| self.positions(end));
+        let is_open = |&axis: &usize| {
+            let bounds = mask.bounds();
+            let ends_halfway = |period: f64| bounds.axes()[axis].abs().high >= period / 2.0 * (1.0 - 1e-9);
+            bounds.center[axis] != 0.0
+                && sources.metric.period(axis).is_some_and(ends_halfway)
+                && sources.has_opposite(targets, axis)
+        };
+        let Some(axis) = (0..mask.dimensions()).find(is_open) else { return Ok(()) };
+        let problem = format!(
+            "the mask ends exactly halfway round along {}, where neurons lie on both sides at once",
+            ["x", "y", "z"][axis]
+        );
+        Err(ModelError::invalid(problem, "make it a little shorter, or center it")
+            .at(place(projection, "mask")))
     }
 
     fn check_partners_of(&self, projection: &Projection, degree: u32, is_indegree: bool) -> Result<()> {
@@ -98,22 +123,26 @@ impl Network {
 
         let (kind, name) =
             (if is_indegree { "sources" } else { "targets" }, &self.populations[population].name);
-        let place = positions.at(index)[..positions.dimensions]
+        let point = positions.at(index)[..positions.dimensions]
             .iter()
             .map(|x| (x * 1e4).round() / 1e4)
             .collect::<Vec<_>>();
         let problem = format!(
-            "neuron {index} of {name}, at {place:?}, needs {degree} {kind} but has {found} within reach"
+            "neuron {index} of {name}, at {point:?}, needs {degree} {kind} but has {found} within reach"
         );
         let fix = match found {
             0 => "widen the mask or the profile, or leave such neurons out",
             _ => "widen the mask, allow multapses, or ask for fewer",
         };
-        let path = vec![
-            PathKey::Name("projections".into()),
-            PathKey::Index(projection.number),
-            PathKey::Name("rule".into()),
-        ];
-        Err(ModelError::invalid(problem, fix).at(ErrorPlace { path, ..ErrorPlace::default() }))
+        Err(ModelError::invalid(problem, fix).at(place(projection, "rule")))
     }
+}
+
+fn place(projection: &Projection, key: &str) -> ErrorPlace {
+    let path = vec![
+        PathKey::Name("projections".into()),
+        PathKey::Index(projection.number),
+        PathKey::Name(key.into()),
+    ];
+    ErrorPlace { path, ..ErrorPlace::default() }
 }

@@ -16,6 +16,7 @@ fn impossible_rules_get_these_messages() {
         let populations = [
             population("torus", json!({"extent": [1, 1], "wrap": true})),
             population("grid", json!({"grid": [20, 20], "extent": [1, 1]})),
+            population("wrapped", json!({"grid": [16, 25], "extent": [1, 1], "wrap": true})),
             json!({"name": "nowhere", "size": 1, "model": "iaf_psc_exp"}),
         ];
         let model = Model::from_tree(json!({"populations": populations, "projections": [projection]}));
