@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Iterable, Mapping, Sequence
+from numbers import Real
 from typing import TypeAlias
 
 import numpy as np
@@ -95,7 +96,7 @@ def recording(
     spikes: bool | Indices, traced: Mapping[str, int | Indices] | None = None, interval: float | None = None
 ) -> Tree | None:
     """Spell a population's `record`."""
-    if isinstance(spikes, int) and spikes not in (0, 1):
+    if isinstance(spikes, Real) and spikes not in (0, 1):
         raise ModelError(f"record_spikes={spikes} is no part; for the first neurons, give slice({spikes})")
     kept = (False if not spikes else None) if np.isscalar(spikes) else {"neurons": ascending_tree(spikes)}
     traces = {name: given(neurons=indices_tree(it), interval=interval) for name, it in (traced or {}).items()}

@@ -141,6 +141,12 @@ def neuron_column(name: str, values: ArrayLike) -> NDArray[np.uint32]:
     return neurons
 
 
+def check_unmasked(values: ArrayLike) -> None:
+    """Refuse masked entries. As a plain array, they would be the numbers below the mask."""
+    if np.ma.is_masked(values):
+        raise ModelError("this array has masked entries; say what they stand for, as with `.filled(0)`")
+
+
 def _reals(name: str, values: ArrayLike | None) -> NDArray[np.float64] | None:
     return None if values is None else np.ascontiguousarray(_column(name, values), np.float64)
 
@@ -148,6 +154,7 @@ def _reals(name: str, values: ArrayLike | None) -> NDArray[np.float64] | None:
 def _column(name: str, values: ArrayLike) -> NDArray[np.generic]:
     if holds_unit(values):
         raise ModelError(f"{name} has a unit; give plain numbers in ms, mV, pA or nS")
+    check_unmasked(values)
     column = np.asarray(values)
     if column.ndim != 1 or column.dtype.kind not in "iuf":
         raise ModelError(f"{name} is not a flat array of numbers; give one number for each synapse")

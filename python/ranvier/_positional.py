@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from ranvier._lists import neuron_column
+from ranvier._lists import check_unmasked, neuron_column
 from ranvier._tree import parse, to_json
 from ranvier._units import holds_unit
 from ranvier.errors import ModelError
@@ -98,6 +98,7 @@ def _plain(values: Any) -> NDArray[Any]:
     """Convert to NumPy. An array with a unit is read like any value, since NumPy would drop the unit."""
     if holds_unit(values):
         values = parse(to_json({"values": values}))["values"]
+    check_unmasked(values)
     try:
         array = np.asarray(values)
     except ValueError:

@@ -44,6 +44,9 @@ def _plain(value: object) -> object:
         return _units.spelt(value)
     if isinstance(value, np.ndarray | np.generic):
         return value.tolist()
+    # Iterating over a data frame would give the names of its columns.
+    if hasattr(value, "to_numpy"):
+        return value.to_numpy()
     if isinstance(value, Mapping):
         return dict(value)
     if isinstance(value, Iterable):

@@ -22,7 +22,7 @@ from ranvier._indices import Indices, indices_tree
 from ranvier._lists import Lists
 from ranvier._positional import in_model_order, without_arrays
 from ranvier._tree import Tree, checked, given, parse, to_json
-from ranvier._units import holds_unit, plain
+from ranvier._units import as_written, holds_unit, plain
 from ranvier.equations import Method, NeuronModel
 from ranvier.errors import ModelError
 from ranvier.population import (
@@ -248,7 +248,7 @@ class Model:
         record_spikes: bool | Indices = True,
     ) -> Population:
         """Add a neuron for each list of `times` (ms), which fires at those."""
-        params, record = {"times": list(times)}, recording(record_spikes)
+        params, record = {"times": list(map(as_written, times))}, recording(record_spikes)
         return self._add(
             name=name,
             size=len(params["times"]),

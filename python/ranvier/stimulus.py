@@ -125,8 +125,9 @@ def as_signal(value: Any) -> Any:
 
 def share_of(value: Any, own: slice | NDArray[np.intp], size: int) -> Any:
     """Return an input for `size` neurons, or a piece of it, with its arrays cut to the `own` ones."""
+    value = _by_position(value)
     if isinstance(value, Schedule | Sampled):
-        return replace(value, values=[share_of(it, own, size) for it in value.values])  # type: ignore[union-attr]
+        return replace(value, values=[share_of(it, own, size) for it in _by_position(value.values)])
     if isinstance(value, Poisson | Current | Sine | GaussianNoise | OrnsteinUhlenbeck):
         return replace(value, **{key: share_of(it, own, size) for key, it in vars(value).items()})
     if np.ndim(value) == 0:
@@ -138,3 +139,8 @@ def share_of(value: Any, own: slice | NDArray[np.intp], size: int) -> Any:
     return (
         value[own] if isinstance(own, slice) or isinstance(value, np.ndarray) else [value[at] for at in own]
     )
+
+
+def _by_position(value: Any) -> Any:
+    """Drop the labels by which pandas would index a series, and iterate over a data frame."""
+    return value.to_numpy() if hasattr(value, "to_numpy") else value

@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+import pandas as pd
 import pytest
 import scipy.sparse
 
@@ -248,3 +249,36 @@ def test_neurons_that_are_set_one_by_one_are_checked_and_leave_copies_alone() ->
     assert cells.get("V_th").tolist() == list(range(-79, 21))
     assert cells.get("V_m").tolist() == list(range(100))
     assert set(before.populations["cells"].get("V_th")) == {-55}
+
+
+def test_the_tables_of_pandas_count_by_position_as_arrays_do() -> None:
+    def model_with(convert: Callable[[Any], Any]) -> dict[str, Any]:
+        model, exc, _ = two_populations()
+        series = pd.Series([10.0, 20.0, 30.0], index=[2, 0, 1])
+        schedule = rv.Schedule([1, 2], convert(pd.DataFrame([[10.0, 20.0], [30.0, 40.0]])))
+        model.stimulate(exc[[2, 1, 0]], rv.Current(convert(series)))
+        model.stimulate(exc[:2], rv.Current(schedule))
+        model.add_population("two", 2, currents=rv.Current(schedule))
+        return model.to_dict()
+
+    assert model_with(lambda it: it) == model_with(np.asarray)
+
+
+def test_numbers_below_a_mask_do_not_become_weights() -> None:
+    model, exc, inh = two_populations()
+    weights: Any = np.ma.masked_array(np.ones((2, 2)), np.eye(2, dtype=bool))
+    with pytest.raises(rv.ModelError, match="masked"):
+        model.connect(exc[:2], inh[:2], weight=weights, delay=1)
+    with pytest.raises(rv.ModelError, match="masked"):
+        model.connect(exc, inh, rv.FromArrays([0, 1], [0, 1], weights[0]), delay=1)
+
+
+def test_spike_times_of_single_precision_stay_on_their_steps() -> None:
+    model, times = rv.Model(), [1.1, 10.1, 100.3, 100.45]
+    model.add_spike_source("given", [np.array(times, np.float32)])
+    assert model.to_dict()["populations"][0]["params"]["times"] == [times]
+
+
+def test_a_share_of_neurons_is_no_part_to_record() -> None:
+    with pytest.raises(rv.ModelError, match="is no part"):
+        rv.Model().add_population("E", 10, record_spikes=0.2)
