@@ -249,3 +249,9 @@ def test_spikes_of_nodes_outside_the_node_set_are_left_out_with_a_warning(folder
     with pytest.warns(UserWarning, match=f"{27 * 14} spikes"):
         trains = load(folder).model.to_dict()["populations"][3]["params"]["times"]
     assert [node for node, train in enumerate(trains) if train] == [2, 5]
+
+
+def test_a_pulse_that_pointnet_would_skip_is_pointed_out(folder: Path) -> None:
+    in_config(inputs={"clamp": CONFIG["inputs"]["clamp"] | {"delay": [0.0, 250.0]}})(folder)
+    with pytest.warns(UserWarning, match="not in PointNet"):
+        load(folder)

@@ -196,6 +196,8 @@ def _pulses(entry: Tree, dt: float) -> list[Current]:
         raise ModelError(
             "pulses that overlap or are out of order are not supported; give each an input of its own"
         )
+    if any(onset <= dt for onset in onsets):
+        warnings.warn("a pulse whose delay is one step or less is given, but not in PointNet", stacklevel=3)
     # In PointNet the current reaches the neuron through a connection, whose delay is one step.
     return [
         Current(it, onset + dt, onset + length + dt)
