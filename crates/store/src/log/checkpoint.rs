@@ -94,7 +94,11 @@ impl Store {
             change: log.change_record(),
             repairs: log.repairs.clone(),
         };
-        self.backend.put(&checkpoint_key(records), vec![seal(&checkpoint)]).await?;
+        if let Err(error) = self.backend.put(&checkpoint_key(records), vec![seal(&checkpoint)]).await {
+            // Whoever writes a newer checkpoint deletes the unfinished writes of older ones, which nobody needs then.
+            let is_overtaken = self.list_checkpoints().await?.first().is_some_and(|&newest| newest > records);
+            return if is_overtaken { Ok(()) } else { Err(error.into()) };
+        }
 
         let names = self.backend.list(LOG_CHECKPOINTS).await?;
         let ours_and_older = newest_first(&names).into_iter().filter(|&covered| covered <= records);

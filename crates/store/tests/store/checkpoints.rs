@@ -235,3 +235,19 @@ async fn a_log_without_a_checkpoint_is_read_though_every_attempt_is_cut_short() 
     }
     assert!(attempts > 1 && progress == Some(history.into()));
 }
+
+/// That happens to `verify --repair` beside a live run.
+#[tokio::test]
+async fn a_checkpoint_that_fails_is_no_error_once_a_newer_one_has_overtaken_it() {
+    let (folder, script) = (tempfile::tempdir().unwrap(), Script::small());
+    let (tap, store) = Tap::on(folder.path());
+    let mut history = write("ec", &script, &store).await;
+    let older = history.clone();
+    script.commit(&store, &mut history, 1, 1).await;
+    tap.dials().lose_put = true;
+    assert!(store.checkpoint_log(&older).await.is_err());
+
+    store.checkpoint_log(&history).await.unwrap();
+    tap.dials().lose_put = true;
+    store.checkpoint_log(&older).await.unwrap();
+}

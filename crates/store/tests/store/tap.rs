@@ -24,6 +24,8 @@ pub struct Dials {
     pub made_durable: BTreeSet<String>,
     /// The next creation takes effect, but reports an error.
     pub lose_answer: bool,
+    /// The next put fails, as it does when another process has deleted its temporary file.
+    pub lose_put: bool,
     /// Creation overwrites, as on S3 services that ignore the condition.
     pub ignore_condition: bool,
     /// Every so many ranged reads fail.
@@ -49,6 +51,9 @@ impl Tap {
 #[async_trait]
 impl Backend for Tap {
     async fn put(&self, key: &str, chunks: Vec<Bytes>) -> Result<(), BackendError> {
+        if std::mem::take(&mut self.dials().lose_put) {
+            return Err(BackendError::Transient("no such file".into()));
+        }
         self.directory.put(key, chunks).await
     }
 
