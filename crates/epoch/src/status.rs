@@ -104,9 +104,11 @@ pub async fn status(
     machines.extend(others.map(|heartbeat| state_of(&heartbeat.process, 0..0)));
 
     let leading = alive.iter().find(|heartbeat| Some(heartbeat.id()) == leader);
+    // An older heartbeat may be from before it led, and then says only what that machine waited for.
+    let is_current = |heartbeat: &&&Heartbeat| log.epoch().is_some_and(|it| heartbeat.epoch >= it.number);
     let state = if !alive.iter().any(|heartbeat| heartbeat.until > log.committed()) {
         if log.is_finished() { State::Finished } else { State::Stopped }
-    } else if let Some(why) = leading.and_then(|heartbeat| heartbeat.waiting.clone()) {
+    } else if let Some(why) = leading.filter(is_current).and_then(|heartbeat| heartbeat.waiting.clone()) {
         State::Waiting(why)
     } else if !silent.is_empty() && is_any_member_heard {
         State::Waiting(format!("for a sign of life from {silent}"))

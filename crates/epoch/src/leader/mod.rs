@@ -9,7 +9,7 @@ mod view;
 
 use std::time::Duration;
 
-use ranvier_model::Step;
+use ranvier_model::{Network, Step};
 use ranvier_plan::{Plan, ProposedPlan, Rank};
 use tokio::time::Instant;
 
@@ -71,12 +71,15 @@ impl Leader {
         Self { since, vacancy: Some((reason, store_time)), ..Self::default() }
     }
 
-    pub fn epoch_began(&mut self, epoch: &Epoch, settings: &Settings) {
+    pub fn epoch_began(&mut self, epoch: &Epoch, settings: &Settings, network: &Network) {
         (self.diagnosis, self.vacancy) = (FailureDiagnosis::default(), None);
         (self.opportunity, self.change) = (None, None);
         let earlier = self.scheduler.as_ref();
-        self.scheduler =
-            Some(WindowScheduler::new(settings.window, epoch.until, epoch.first_schedule(), earlier));
+        let mut scheduler =
+            WindowScheduler::new(settings.window, epoch.until, epoch.first_schedule(), earlier);
+        let has_idle_rank = |plan: &Plan| plan.working_rank_count(network) < epoch.working_ranks().count();
+        scheduler.has_idle_rank = epoch.metadata.plan.as_ref().is_some_and(has_idle_rank);
+        self.scheduler = Some(scheduler);
     }
 
     /// The ranks stood still for at most `stall` to save the window.

@@ -55,9 +55,13 @@ impl<'a> Leadership<'a> {
 
     pub(super) fn enter(&mut self, known: &Knowledge, epoch: &Epoch) {
         let first = || Leader::new(epoch.number, epoch.metadata.reason.clone(), known.detector.store_time());
+        if known.leads() && self.leader.is_none() {
+            // What it waited for as a follower is not what the run waits for.
+            self.held_up = None;
+        }
         self.leader = known.leads().then(|| self.leader.take().unwrap_or_else(first));
         if let Some(leader) = self.leader.as_mut().filter(|_| !epoch.members.is_empty()) {
-            leader.epoch_began(epoch, known.settings);
+            leader.epoch_began(epoch, known.settings, known.network);
         }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use ranvier_model::Step;
 use tokio::time::Instant;
 
-use super::{Position, Schedule, WINDOW_TIME, WindowLength, multiple_after, speedometer};
+use super::{Position, Schedule, WINDOW_TIME, WindowLength, multiple_after, speedometer, steps_in};
 
 /// A window lasts at least this many times as long as the ranks stand still to save it.
 const TIME_OVER_STALL: u32 = 25;
@@ -50,10 +50,12 @@ pub(crate) struct WindowScheduler {
     /// What the stall of the last window calls for.
     least_time: Duration,
     hold: Hold,
-    /// How many steps the limit was last put ahead of the ranks.
+    /// The steps of the narrow lead. A wide one is not passed on, since under the next plan a rank may run ahead.
     lead_steps: Step,
     /// The ranks began without a limit, because they all depend on each other.
     is_in_lockstep: bool,
+    /// A rank without neurons always runs to the limit, even if a late proposal makes it seem not to.
+    pub has_idle_rank: bool,
 }
 
 /// Whether the ranks are to stand still at a window's end, for a change of plan.
@@ -84,6 +86,7 @@ impl WindowScheduler {
             length,
             until,
             is_in_lockstep: first.limit >= until,
+            has_idle_rank: false,
             schedule: first,
             requests: 0,
             window_began: None,
@@ -208,6 +211,7 @@ impl WindowScheduler {
         let Some(lead) = self.narrow_lead(situation) else { return };
         if position.step_after(2 * lead / 3) >= self.schedule.limit {
             self.set_limit(position, lead, self.schedule.limit);
+            self.lead_steps = steps_in(lead, position.steps_per_s).max(1);
         }
     }
 
@@ -217,9 +221,11 @@ impl WindowScheduler {
     fn fit_limit_to_spread(&mut self, situation: &Situation, position: Position, proposed: Step) {
         let Some(narrow) = self.narrow_lead(situation).filter(|_| !self.is_in_lockstep) else { return };
         // A rank that waits at the limit is at least two thirds of the lead ahead, even just after an extension.
-        let are_together = proposed < self.schedule.limit.min(position.step_after(narrow / 2));
+        let are_together =
+            !self.has_idle_rank && proposed < self.schedule.limit.min(position.step_after(narrow / 2));
         let wide = LEAST_WIDE_LEAD.max(WIDE_LEAD_CYCLES * self.cycle_time);
         self.set_limit(position, if are_together { wide.max(narrow) } else { narrow }, proposed);
+        self.lead_steps = steps_in(narrow, position.steps_per_s).max(1);
     }
 
     fn narrow_lead(&self, situation: &Situation) -> Option<Duration> {
@@ -232,7 +238,7 @@ impl WindowScheduler {
     /// Puts the limit where the slowest rank will be after the `lead`, but not before the step `least`.
     fn set_limit(&mut self, position: Position, lead: Duration, least: Step) {
         let limit = position.step_after(lead).max(position.step.saturating_add(1));
-        (self.schedule.limit, self.lead_steps) = (limit.min(self.until).max(least), limit - position.step);
+        self.schedule.limit = limit.min(self.until).max(least);
     }
 }
 
@@ -277,6 +283,18 @@ mod tests {
         assert!(limit_after(&mut held_up, 90, 200) < 300);
         // This one stood there until the request, which came with an extension.
         assert!(limit_after(&mut starting_with(200), 100, 200) < 300);
+    }
+
+    #[test]
+    fn the_next_epoch_begins_with_the_narrow_lead() {
+        let mut scheduler = starting_with(200);
+        assert_eq!((limit_after(&mut scheduler, 100, 120), scheduler.lead_steps()), (900, 150));
+    }
+
+    #[test]
+    fn the_limit_stays_near_if_a_rank_has_no_neurons() {
+        let mut scheduler = WindowScheduler { has_idle_rank: true, ..starting_with(200) };
+        assert_eq!(limit_after(&mut scheduler, 100, 120), 250);
     }
 
     #[test]

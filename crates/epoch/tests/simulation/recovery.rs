@@ -111,6 +111,19 @@ fn status_neither_gives_ranks_to_a_machine_that_stands_by_nor_waits_for_it() {
 }
 
 #[test]
+fn status_does_not_call_the_run_a_spare_when_a_machine_that_stood_by_takes_the_lead() {
+    scenario(CLUSTER, async |world| {
+        running(world, &Settings { plan: Default::default(), ..settings(3) }).await[0]
+            .interrupt(Interrupt::Abort);
+        for _ in 0..300 {
+            let state = world.status().await.state;
+            assert!(!matches!(&state, State::Waiting(why) if why.contains("spare")), "{state:?}");
+            sleep(SECOND / 100).await;
+        }
+    });
+}
+
+#[test]
 fn a_job_that_is_stopped_commits_the_window_in_progress_though_most_machines_stand_by() {
     for min_machines in [1, 8] {
         scenario(CLUSTER, async |world| {
