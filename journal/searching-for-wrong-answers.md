@@ -40,3 +40,37 @@ against 5.0 to 5.3 s. We first gave `iaf_psc_exp_multisynapse` the same cure, an
 distribution. And after a change of the NMDA parameters a jump can come out negative, which is passed on as 0.
 
 The tests on random models used to leave out a new connection rule or learning rule without a word. They now fail (83d7748).
+
+## The engine, saving, and moving neurons
+
+**No wrong spike, sample or weight was found.** The faults that were found cost time, or gave a false message.
+
+**A differential fuzzer** made 1,781 odd models, a tenth of them small members of `examples/family.py`. They had populations of 1 to 70,000 neurons, total synchrony, every
+rule, lists, parts, unions and space, plastic and short-term synapses, and delays of 1 to 65,000 steps, with ranges on both sides of each power of two. Each ran once on one thread,
+and 3,900 more runs took 1 to 35 ranks, each mode of synapses, exchange and placement, and odd windows. Those were resumed at odd steps, or ran on up to three machines of one host
+that were killed, paused, stopped and joined. Spikes, samples, weights and their records were compared byte for byte. So were what a live reader had followed, random ranges of
+time and neurons, and a quarter of the stores again after files had been damaged and repaired.
+
+At first that tested little, since a small run ends before any neuron moves. So three quarters of the runs used a build that was patched for the search, with overflow checks on.
+It slowed the steps down, proposed a random plan at each commit, split blocks and stored synapses at random, and saved in pieces as small as 2 kB. The runs had 23,810 epochs in all.
+Another 18 models were not compared to the end: 16 lacked the memory that they were given, and said so, and two were too slow with such small pieces. The fuzzer and the patch were not kept.
+
+**An oracle** in NumPy took the exported synapses and the recorded spikes of 528 static models, and computed each step of the three `iaf_psc` models by a matrix exponential.
+All 31 million samples agreed, to a thousandth of a mV, or more where the input was large, and so did the spikes. 3914ed5 could not serve as an oracle, since its numerics differ.
+
+**These held too.**
+
+- Three million synapses onto one neuron, whose source fires 64 times in a step, gave the exact sum. Weights from 10⁻⁶⁰ to 10¹⁵ did too, and those beyond were refused.
+- A run of 4 × 10⁹ steps delivered its spikes on time around the steps 2²⁴ and 2³¹, and at its end.
+- On a disk that filled up at five different points, the run waited, said why, and ended with the right digest once there was room.
+- Stores of 3914ed5, a fork among them, gave the same spikes and voltages as with that program. They could be verified and exported, and were refused for resuming.
+
+| what was found | how | the fix |
+|---|---|---|
+| A leader whose append of a handover had timed out could give the change up, and let the ranks go on. When the record then arrived after all, they had passed its step. The simulated run hung. Real ranks would report a broken link and roll back, but pieces of two epochs could by then have met in one window | 1 of 30,000 new schedules of the simulation, seed 1000701825 | Once the record has been offered, the ranks stay where they are, and giving up means an epoch from the last commit (c434620). Then 40,000 schedules by the clock passed |
+| `verify --repair` beside a live run could fail with "No such file", when the run's newer checkpoint of the log deleted its temporary file | the fuzzer, twice | A checkpoint that has been overtaken is no error |
+| A window took 25 s. A new epoch inherited the wide lead of the old plan, and a rank without neurons ran to its end at once | the check on real machines | Only the narrow lead is inherited, and the limit is never widened beside such a rank |
+| `status` said that the run was waiting "to be needed, as a spare", from the last heartbeat that a new leader had written as a follower | the same | It believes only a heartbeat of the latest epoch |
+
+**Left as they are.** A plan can still give a rank no neurons, and windows then last as long as the narrow lead, about 3 s. Stored rows are moved to a delay buffer a batch of spikes at a
+time, so the bound on a burst's memory holds only between batches: that neuron with three million synapses took 762 MiB stored and 18 MiB drawn.
