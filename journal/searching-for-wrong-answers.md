@@ -74,3 +74,40 @@ All 31 million samples agreed, to a thousandth of a mV, or more where the input 
 
 **Left as they are.** A plan can still give a rank no neurons, and windows then last as long as the narrow lead, about 3 s. Stored rows are moved to a delay buffer a batch of spikes at a
 time, so the bound on a burst's memory holds only between batches: that neuron with three million synapses took 762 MiB stored and 18 MiB drawn.
+
+## Space, PyNN, SONATA, sweeps and the Python API
+
+**What held.**
+
+- 1,866 random rules in space against all pairs in NumPy: pairs, degrees, weights and delays. They had lengths from 10⁻⁶ to 10⁶, sheets far from the origin, neurons on one
+  line or one point, each axis wrapped or not, turned and moved masks, and parts of populations.
+- 438 of those, static or plastic, resumed on other numbers of ranks and as lists of the same synapses. And 24 sheets of 17,000 neurons on up to 12 ranks, with masks far from
+  their sources and delays that *fall* with distance. All digests were equal.
+- 123 random PyNN scripts with views, assemblies, STDP and Tsodyks synapses gave NEST's voltages to 0.002 mV. PyNN's backend for NEST often fails on assemblies or connects them
+  otherwise, so it got the same synapses as lists between whole populations.
+- PointNet's spikes with repeated input spikes, node ids in reverse, delays of half steps and another `dt`. All three exports of a forked run that records parts.
+
+So here too the hard parts were right. The errors lay where a value is translated from someone else's convention.
+
+| found | how wrong | now |
+|---|---|---|
+| `vary` in Python, with points that name their own `model` | The paths became labels: the table showed 0 and 900 pA for two equal runs | applied (8ddccd7) |
+| The sample for correlations | Its stride was rounded down, so of 3,900 neurons it took the first 2,000: half of a sheet | spread over all (eb55786) |
+| A mask from 0 to exactly half way round an even grid | Half of the neurons lacked their last partner. NEST is uneven there too | refused (6411dc3) |
+| PyNN's objects from before the last `setup` | A current source gave no current, and a population returned the data of its successor | refused (7fa2ffb) |
+| A PyNN projection that becomes several lists | The second took the next projection's stream. Two stochastic synapses then passed on the same 467 of 899 spikes | independent (7fa2ffb) |
+| Weights of both signs in a small PyNN projection | Four synapses were checked on four draws, so `normal(0, 1)` became its positive half | checked on 100 or more (7fa2ffb) |
+| `allow_self_connections=False` where PyNN makes the list; a recorded noise with `dt` off the grid | ignored; rounded | refused (7fa2ffb) |
+| A data frame as a schedule; a series with a shuffled index | The names of the columns became the currents; neurons got each other's | by position (ae5fe88) |
+| A masked array of weights | The numbers below the mask became synapses | refused (ae5fe88) |
+| Spike times in single precision | 10.1 ms fired at 10.2 | on their step (ae5fe88) |
+| A SONATA pulse that begins at 0 | We give it and PointNet skips it | a warning (9480b22) |
+
+**The mask** could have taken a neuron that either way round puts inside. That needs a second offset in the kernels and in the bounds, for a case that a slightly shorter mask avoids.
+The refusal is among the checks of a launch, so older stores stay readable.
+
+**Wrong guesses.** Two PyNN projections that share a `RandomDistribution` get equal weights, and so does a second `set`. That is PyNN, which copies the generator, and NEST's backend does the same.
+Four weights of one seed all lay between 2.0 and 2.5 deviations, which has a chance of under one in 200,000; 20,000 other streams and all pairs of 3,000 rows showed no excess.
+A plastic rule and its own list seemed to learn differently. They differ in their shortest delay, and so in which of the last spikes count when weights are read or parameters change.
+
+**Left, and now in the docs.** A region takes each neuron by its shortest way, so a slanted bar does not wind round a torus. NEST rounds times just after a step in two ways of its own.
