@@ -19,8 +19,11 @@ test: test-rust test-python
 test-rust:
 	cargo test --locked --workspace
 
+# One worker for each 8 cores, since most tests start a simulation with several threads. Those with faults rest on timeouts,
+# so they get the machine to themselves.
 test-python: build package
-	$(BIN)/pytest
+	$(BIN)/pytest --ignore tests/under_faults --numprocesses $$(( $(CORES) / 8 )) --dist loadfile
+	$(BIN)/pytest tests/under_faults
 
 # PyNN's own scenarios and examples, which only its source distribution has.
 test-pynn: package $(PYNN)
@@ -32,8 +35,9 @@ $(PYNN): | package
 	tar --extract --file $(PYNN).tar.gz --directory target
 
 # Apart from `make test`, since it takes Ceph from Debian's packages, and faketime.
+# With --workspace, the build of `make test` serves again. For one package alone, its dependencies would get other features.
 test-s3: build package
-	tools/ceph/with-ceph.sh cargo test --locked -p ranvier-store --test store s3 -- --ignored
+	tools/ceph/with-ceph.sh cargo test --locked --workspace --test store s3 -- --ignored
 	tools/ceph/with-ceph.sh $(BIN)/pytest tests/package/test_s3.py
 	tools/ceph/with-ceph.sh $(BIN)/pytest tests/under_faults -k ceph
 
@@ -43,8 +47,8 @@ test-cephfs: build package
 
 # These three take Open MPI and libclang, and the last two also MPICH and Slurm: see docs/clusters.md.
 test-mpi:
-	cargo test --locked -p ranvier-exchange --features mpi --test mpi
-	cargo test --locked -p ranvier-cli --features mpi --test processes mpi::
+	cargo test --locked --workspace --features mpi --test mpi
+	cargo test --locked --workspace --features mpi --test processes mpi::
 
 test-mpich:
 	MPICC=mpicc.mpich cargo build --locked --release -p ranvier-cli --features mpi --target-dir target/mpich

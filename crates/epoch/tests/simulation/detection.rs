@@ -270,6 +270,20 @@ fn a_machine_whose_parts_do_not_reach_the_store_is_left_out_unless_it_is_needed_
 }
 
 #[test]
+fn on_a_slow_store_a_machine_that_is_late_with_its_parts_gets_as_long_again_as_the_others_took() {
+    scenario(QUICK, async |world| {
+        let machines = running(world, &Settings { window: WindowLength::fixed(100), ..long_run(4) }).await;
+        world.medium.disk().weather.part_time = 40 * SECOND;
+        world.medium.disk().weather.stuck_uploads.insert(machines[1].process.id);
+        // The others give up on calls after 16 and 32 s, so they have saved after 88 s. A fixed wait would end 16 s later.
+        sleep(160 * SECOND).await;
+        assert_eq!(world.epochs().await.len(), 1);
+        sleep(30 * SECOND).await;
+        assert_eq!(world.epochs().await.len(), 2);
+    });
+}
+
+#[test]
 fn a_machine_that_is_needed_and_always_late_gets_more_time() {
     for (freeze_s, limit_s) in [(3, 30), (9, 60), (30, 200)] {
         scenario(Physics { build: 2 * SECOND, ..QUICK }, async |world| {
