@@ -101,6 +101,9 @@ So here too the hard parts were right. The errors lay where a value is translate
 | A data frame as a schedule; a series with a shuffled index | The names of the columns became the currents; neurons got each other's | by position (ae5fe88) |
 | A masked array of weights | The numbers below the mask became synapses | refused (ae5fe88) |
 | Spike times in single precision | 10.1 ms fired at 10.2 | on their step (ae5fe88) |
+| A value of `quantities` in PyNN | PyNN drops the unit, so 500 pA became 500 nA, and a `SpikeTrain` in seconds fired a thousand times too early | converted where PyNN states a unit, and else refused |
+| `v` set while a `GIF_cond_exp`, an `IF_cond_exp_gsfa_grr` or an `AdExp` is refractory | Their equations are PyNN's own copies, which the cure of the library had missed. The next spike came 0.8 ms late, or not at all | as in NEST |
+| A population that a script holds, after `model.set` has changed a size | `E[-10:]` took the last ten of the old size | it follows its model |
 | A SONATA pulse that begins at 0 | We give it and PointNet skips it | a warning (9480b22) |
 
 **The mask** could have taken a neuron that either way round puts inside. That needs a second offset in the kernels and in the bounds, for a case that a slightly shorter mask avoids.

@@ -404,10 +404,12 @@ class Model:
 
     def _adopt(self, tree: Tree) -> Self:
         self._tree, self._lists = tree, self._lists.of(tree)
+        # A script keeps the populations that it was given, and their sizes may just have changed.
+        kept = {name: it for name, it in getattr(self, "_populations", {}).items() if it._model is self}
         self._populations: dict[str, Population] = {}
         self._entries: dict[str, Tree] = {}
         for entry in tree["populations"]:
-            self._enrol(entry)
+            self._enrol(entry, kept.get(entry["name"]))
         return self
 
     def _checked_alone(self, populations: list[Tree], own: Tree | None = None, **rest: object) -> Tree:
@@ -532,9 +534,12 @@ class Model:
         """Check the whole model, since a population's parameters decide which receptors it has."""
         self._adopt(checked({**self._tree, "populations": list(entries.values())}))
 
-    def _enrol(self, entry: Tree) -> Population:
+    def _enrol(self, entry: Tree, kept: Population | None = None) -> Population:
         name, first = entry["name"], self._size()
-        self._populations[name] = Population(name, range(first, first + int(entry["size"])), _model=self)
+        neurons = range(first, first + int(entry["size"]))
+        if kept is not None:
+            object.__setattr__(kept, "neurons", neurons)
+        self._populations[name] = Population(name, neurons, _model=self) if kept is None else kept
         self._entries[name] = entry
         return self._populations[name]
 

@@ -31,7 +31,7 @@ class _Owner(Protocol):
     def _record(self, neurons: Neurons, variables: Recording, interval: float | None) -> None: ...
 
 
-@dataclass(unsafe_hash=True, repr=False)
+@dataclass(repr=False)
 class Population:
     """Neurons of one kind, or some of them.
 
@@ -59,6 +59,10 @@ class Population:
 
     def __len__(self) -> int:
         return self.size
+
+    def __hash__(self) -> int:
+        # The neurons of a whole population do not count, since they follow its model when a size is changed.
+        return hash((self.name, self.neurons if self._whole else None))
 
     def __setattr__(self, name: str, value: object) -> None:
         # It is frozen by hand, to tell those who come from NEST and Brian what to write instead.

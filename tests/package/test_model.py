@@ -137,6 +137,15 @@ def test_scaling_keeps_each_neurons_inputs(model: rv.Model) -> None:
     assert len(half.synapses("V2/E").source) == 50 * 25
 
 
+def test_a_population_follows_its_model_when_a_size_is_changed() -> None:
+    model = rv.Model()
+    first, second = (model.add_population(name, 10, "iaf_psc_exp") for name in "AB")
+    model.set("populations.A.size", 30)
+    assert (len(first), first[-2:].indices, second.first) == (30, range(28, 30), 30)
+    model.copy().set("populations.A.size", 5)
+    assert len(first) == 30
+
+
 def join(model: rv.Model, rule: rv.Rule, target: str | rv.Population = "V2/E", delay: float = 1) -> None:
     model.connect("V1/E", target, rule, weight=1, delay=delay)
 

@@ -168,8 +168,6 @@ def test_ctrl_c_leaves_no_process_and_a_store_that_resumes(model: rv.Model, whol
         env={**os.environ, "MARK": mark},
         stderr=subprocess.PIPE,
         process_group=0,
-        # A shell's background jobs inherit an ignored SIGINT.
-        preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
     ) as python:
         run = rv.open("store", wait=True)
         next(run.follow())

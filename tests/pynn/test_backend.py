@@ -1,11 +1,13 @@
 """What PyNN's own scenarios do not look at."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
+import neo
 import numpy as np
 import pytest
+import quantities as pq
 from pyNN import errors
 
 import ranvier.pynn
@@ -345,3 +347,38 @@ def test_each_cell_type_runs_and_records_all_that_it_offers(name: str) -> None:
     signals = cells.get_data().segments[0].analogsignals
     assert len(signals) == len(cells.celltype.recordable) - 1
     assert all(np.isfinite(it.magnitude).all() for it in signals)
+
+
+def test_values_with_units_are_converted_to_those_of_pynn() -> None:
+    cells = sim.Population(2, sim.IF_curr_exp(i_offset=500 * pq.pA, cm=[200 * pq.pF, 1 * pq.nF]))
+    cells.set(tau_m=lambda index: (index + 1) * 0.01 * pq.s)
+    cells.initialize(v=-0.06 * pq.V)
+    np.testing.assert_equal(cells.get(["i_offset", "cm", "tau_m"]), [0.5, [0.2, 1], [10, 20]])
+
+    sources = sim.Population(1, sim.SpikeSourceArray(spike_times=neo.SpikeTrain([0.001, 0.003], 1, "s")))
+    projection = sim.Projection(sources, cells[:1], sim.AllToAllConnector())
+    projection.set(delay=0.002 * pq.s)
+    assert projection.get("delay", "list", with_address=False) == [2]
+
+    sources.record("spikes")
+    cells.record("v", sampling_interval=0.002 * pq.s)
+    sim.run(4)
+    assert sources.get_data().segments[0].spiketrains[0].magnitude.tolist() == [1, 3]
+    [voltages] = cells.get_data().segments[0].analogsignals
+    assert (len(voltages), voltages.magnitude[0, 0]) == (3, -60)
+
+
+@pytest.mark.parametrize(
+    "make",
+    [
+        lambda: sim.StaticSynapse(weight=5 * pq.pA),
+        lambda: sim.SpikePairRule(0.02 * pq.s),
+        lambda: sim.DCSource().set_parameters(amplitude=5 * pq.pA),
+        lambda: sim.ExpPSR(tau_syn=0.005 * pq.s),
+        lambda: sim.LIF(cm=sim.RandomDistribution("normal", mu=200 * pq.pF, sigma=1)),
+        lambda: sim.FromListConnector([(0, 1, 5 * pq.pA, 1.0)]),
+    ],
+)
+def test_other_values_with_units_are_refused(make: Callable[[], object]) -> None:
+    with pytest.raises(errors.InvalidParameterValueError, match="has a unit"):
+        make()

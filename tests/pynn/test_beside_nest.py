@@ -83,6 +83,26 @@ def test_standard_cells(
     assert_same(script, nest, tolerance)
 
 
+@pytest.mark.parametrize(
+    "name", ["IF_curr_exp", "IF_cond_exp", "IF_cond_exp_gsfa_grr", "GIF_cond_exp", "AdExp"]
+)
+def test_a_voltage_that_is_set_while_a_cell_is_refractory(nest: ModuleType, name: str) -> None:
+    def script(sim: Any) -> dict[str, Any]:
+        sharp = {"delta_v": 1e-6} if name == "GIF_cond_exp" else {}
+        celltype = getattr(sim, name)(i_offset=5.0, tau_refrac=12.0, **sharp)
+        if name == "AdExp":
+            celltype = sim.PointNeuron(celltype, AMPA=sim.AlphaPSR(e_syn=0.0))
+        cells = sim.Population(1, celltype)
+        cells.record(["spikes", "v"])
+        sim.run(10)
+        cells.initialize(v=-85.0)
+        sim.run(15)
+        # The two differ in which sample first shows a change, and a GIF cell in that of its next spike.
+        return {key: it[110:200] if key == "v" else it for key, it in recorded(cells).items()}
+
+    assert_same(script, nest, 1e-3)
+
+
 @pytest.mark.parametrize("shape", ["AlphaPSR", "BetaPSR"])
 def test_a_composed_cell(nest: ModuleType, shape: str) -> None:
     def script(sim: Any) -> dict[str, Any]:

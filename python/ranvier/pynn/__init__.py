@@ -26,6 +26,7 @@ from ranvier.pynn.populations import Assembly, Population, PopulationView
 from ranvier.pynn.projections import Projection
 from ranvier.pynn.sources import *
 from ranvier.pynn.synapses import *
+from ranvier.pynn.units import FromListConnector
 from ranvier.pynn.unsupported import *
 
 # PyNN's `get_simulator`, and many scripts, look for a backend below `pyNN`.

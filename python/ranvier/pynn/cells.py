@@ -56,6 +56,9 @@ NATIVE_NAMES = {
     "v_thresh": "V_th",
 }
 
+# NEST keeps these cells at the reset potential while they are refractory, even if a script sets another.
+HELD_AT_RESET = "V_m = V_m if not_refractory else V_reset"
+
 
 class Input(NamedTuple):
     """What becomes of the weights for one of PyNN's receptor types."""
@@ -176,12 +179,13 @@ def _with_exponential_conductances(equations: str, **rest: str) -> Tree:
     """Define a leaky neuron. Its further `equations` give a current `I_own`, which flows in."""
     return {
         "equations": f"""
-            dV_m/dt = (g_L*(E_L - V_m) + I_syn + I_own + I_e + I_stim) / C_m : mV (unless refractory)
+            dV_m/dt = (g_L*(E_L - V_m) + I_syn + I_own + I_e + I_stim) / C_m if not_refractory else 0 : mV
             I_syn = g_ex*(E_ex - V_m) + g_in*(E_in - V_m) : pA
             dg_ex/dt = -g_ex/tau_syn_ex : nS
             dg_in/dt = -g_in/tau_syn_in : nS
             {equations}""",
         "receptors": {"positive": "g_ex += weight", "negative": "g_in -= weight"},
+        "update": HELD_AT_RESET,
         "refractory": "t_ref",
         **rest,
     }

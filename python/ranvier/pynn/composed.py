@@ -9,7 +9,8 @@ from typing import ClassVar
 from pyNN.standardmodels import cells, receptors
 
 from ranvier._tree import Tree
-from ranvier.pynn.cells import NATIVE_NAMES, Input, Neuron
+from ranvier.pynn.cells import HELD_AT_RESET, NATIVE_NAMES, Input, Neuron
+from ranvier.pynn.units import TakesUnits
 from ranvier.pynn.values import Parameters, native_factor
 
 __all__ = [
@@ -26,7 +27,7 @@ __all__ = [
 ]
 
 
-class LIF(cells.LIF):
+class LIF(TakesUnits, cells.LIF):
     """A leaky integrate-and-fire membrane."""
 
     definition: ClassVar[Tree] = {
@@ -38,22 +39,23 @@ class LIF(cells.LIF):
     }
 
 
-class AdExp(cells.AdExp):
+class AdExp(TakesUnits, cells.AdExp):
     """An adaptive exponential membrane."""
 
     definition: ClassVar[Tree] = {
         "equations": """
-            dV_m/dt = (g_L*(E_L - V) + I_spike - w + I_syn + I_e + I_stim) / C_m : mV (unless refractory)
+            dV_m/dt = (g_L*(E_L - V) + I_spike - w + I_syn + I_e + I_stim) / C_m if not_refractory else 0 : mV
             V = min(V_m, V_peak) : mV
             I_spike = g_L*Delta_T * exp((V - V_th)/Delta_T) if Delta_T > 0 else 0 : pA
-            dw/dt = (a*(V - E_L) - w) / tau_w : pA""",
+            dw/dt = (a*((V if not_refractory else V_reset) - E_L) - w) / tau_w : pA""",
+        "update": HELD_AT_RESET,
         "threshold": "V_m >= (V_peak if Delta_T > 0 else V_th)",
         "reset": "V_m = V_reset; w += b",
         "reset_within_step": True,
     }
 
 
-class Response:
+class Response(TakesUnits):
     """A receptor's equations, its current, and what a spike does. An `@` stands for the receptor's prefix."""
 
     equations: ClassVar[str]

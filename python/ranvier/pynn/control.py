@@ -15,6 +15,7 @@ from ranvier.pynn import simulator
 from ranvier.pynn.populations import Population
 from ranvier.pynn.projections import Projection
 from ranvier.pynn.synapses import StaticSynapse
+from ranvier.pynn.units import in_unit
 from ranvier.reading import Run
 
 __all__ = [
@@ -65,6 +66,7 @@ def setup(
     Returns:
         The rank of the script, which is always 0.
     """
+    timestep, min_delay, max_delay = in_unit("a time", (timestep, min_delay, max_delay), "ms")
     common.setup(timestep, min_delay, max_delay=max_delay, **options)
     if options.get("spike_precision") == "off_grid":
         warnings.warn("spike_precision='off_grid' is ignored: Ranvier's spikes lie on the grid", stacklevel=2)

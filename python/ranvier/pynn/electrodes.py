@@ -15,6 +15,7 @@ from ranvier._clock import Clock
 from ranvier._tree import Tree
 from ranvier.pynn import simulator
 from ranvier.pynn.ends import CellSet
+from ranvier.pynn.units import in_pynn_units, units_of
 from ranvier.pynn.values import Untranslated, by_neuron, native_factor, part
 
 if TYPE_CHECKING:
@@ -48,7 +49,7 @@ class CurrentSource(Untranslated):
         """Change parameters from now on."""
         for name in parameters.keys() - self._values.keys():
             raise errors.NonExistentParameterError(name, type(self).__name__, self._values)
-        self._take(ParameterSpace(parameters, self.get_schema()))
+        self._take(ParameterSpace(in_pynn_units(parameters, units_of(type(self))), self.get_schema()))
 
     def inject_into(self, cells: Any) -> None:
         """Let the current flow into a population, a view, an assembly or a list of cells."""

@@ -15,6 +15,7 @@ from ranvier._tree import Tree
 from ranvier._units import as_written
 from ranvier.pynn import simulator
 from ranvier.pynn.recording import Recorder
+from ranvier.pynn.units import in_pynn_units, units_of
 from ranvier.pynn.unsupported import refuse
 from ranvier.pynn.values import by_neuron, part
 
@@ -59,6 +60,7 @@ class Cells:
         schema = self.celltype.get_schema()
         for name in parameters.keys() - schema.keys():
             raise errors.NonExistentParameterError(name, type(self.celltype).__name__, schema)
+        parameters = in_pynn_units(parameters, units_of(self.celltype))
         values = _evaluated(ParameterSpace(parameters, schema, (self.size,), type(self.celltype)), self.size)
         for name, array in values.items():
             self.whole.parameters[name][self.indices] = array
@@ -66,7 +68,7 @@ class Cells:
 
     def initialize(self, **initial_values: Any) -> None:
         """Set variables now, and for the start of each later segment."""
-        for variable, value in initial_values.items():
+        for variable, value in in_pynn_units(initial_values, units_of(self.celltype)).items():
             self.whole.set_variable(variable, self.indices, LazyArray(value, (self.size,), float).evaluate())
 
     def _set_cell_initial_value(self, cell: ID, variable: str, value: float) -> None:

@@ -21,6 +21,7 @@ from ranvier.pynn.native_projections import NativeProjection
 from ranvier.pynn.rules import Rule
 from ranvier.pynn.synapses import StaticSynapse, Synapse
 from ranvier.pynn.table import Connection, Table
+from ranvier.pynn.units import FromListConnector, in_pynn_units, units_of
 from ranvier.pynn.unsupported import refuse
 
 # A rule's weights and delays are checked on a draw for each synapse, within these limits.
@@ -114,6 +115,10 @@ class Projection(common.Projection):
             self._is_fixed = True
         return self._table
 
+    def set(self, **attributes: Any) -> None:
+        """Set parameters: to a number, an array, a `RandomDistribution` or a function of the distance."""
+        super().set(**in_pynn_units(attributes, units_of(self.synapse_type)))
+
     def column(self, name: str) -> NDArray[Any]:
         """Return a parameter as it is now, or the indices of one end, for each row of the table."""
         if name == "weight" and self.synapse_type.learns and self.state.step > 0:
@@ -170,7 +175,7 @@ class Projection(common.Projection):
 
     def _connect_by_list(self, connector: Any, parameters: dict[str, LazyArray]) -> dict[str, LazyArray]:
         """Make the table, and return those of the `parameters` that are still to be set."""
-        if type(connector) is connectors.FromListConnector and connector.conn_list.size:
+        if type(connector) in (FromListConnector, connectors.FromListConnector) and connector.conn_list.size:
             self._table = Table.from_list(connector, self.shape, list(parameters))
         else:
             self._pieces: list[tuple[NDArray[np.int64], int, dict[str, Any]]] = []

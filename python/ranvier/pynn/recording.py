@@ -12,6 +12,7 @@ from pyNN import recording
 
 from ranvier._tree import Tree
 from ranvier.pynn import simulator
+from ranvier.pynn.units import in_unit
 from ranvier.pynn.values import part
 
 
@@ -47,7 +48,7 @@ class Recorder(recording.Recorder):
 
     def _record(self, variable: Any, new_ids: set[int], sampling_interval: float | None = None) -> None:
         if sampling_interval is not None and variable.name != "spikes":
-            self.sampling_interval = sampling_interval
+            self.sampling_interval = in_unit("sampling_interval", sampling_interval, "ms")
         simulator.state.is_edited = True
 
     def _reset(self) -> None:

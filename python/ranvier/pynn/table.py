@@ -10,6 +10,8 @@ from numpy.typing import ArrayLike, NDArray
 from pyNN import common, errors
 from pyNN.random import RandomDistribution
 
+from ranvier.pynn.units import in_unit
+
 if TYPE_CHECKING:
     from ranvier.pynn.projections import Projection
 
@@ -117,7 +119,7 @@ class Connection(common.Connection):
     def __setattr__(self, name: str, value: float) -> None:
         if not self._projection.synapse_type.has_parameter(name):
             raise AttributeError(f"a synapse of this type has no parameter {name}")
-        self._projection.set_column(name, value, self._row)
+        self._projection.set_column(name, in_unit(name, value, None), self._row)
 
     def as_tuple(self, *names: str) -> tuple[Any, ...]:
         """Return some of its attributes."""

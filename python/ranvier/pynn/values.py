@@ -10,6 +10,8 @@ from numpy.typing import ArrayLike, NDArray
 from pyNN.errors import InvalidParameterValueError
 from pyNN.standardmodels import build_translations
 
+from ranvier.pynn.units import TakesUnits
+
 Parameters: TypeAlias = Mapping[str, NDArray[Any]]
 """For each of PyNN's names, an array by neuron in PyNN's unit."""
 
@@ -40,7 +42,7 @@ def part(indices: NDArray[np.int64]) -> Any:
     return {"start": int(indices[0]), "stop": int(indices[-1]) + 1, "step": int(gaps.max(initial=1))}
 
 
-class Untranslated:
+class Untranslated(TakesUnits):
     """A model of PyNN's whose parameters keep their names and units until a run."""
 
     def __init_subclass__(cls) -> None:
