@@ -44,8 +44,11 @@ said() { grep --quiet --fixed-strings -- "$1" last.log || fail "nobody said: $1"
 # same_digest STORE [OPTIONS...]: holds a store against an undisturbed run in one process.
 same_digest() {
   rm -rf reference
-  ranvier run model --out reference --duration "$(committed_ms "$1")" --threads 1 "${@:2}" >reference.log 2>&1
+  # A window may end at any step, so the time must not be rounded.
+  local end_ms
+  end_ms=$(field "$1" '["committed_ms"]')
+  ranvier run model --out reference --duration "$end_ms" --threads 1 "${@:2}" >reference.log 2>&1
   [[ $(field "$1" '["spike_digest"]') == $(field reference '["spike_digest"]') ]] || fail "$1 has another digest"
   ranvier verify "$1" >verify.log || fail "$1 is damaged"
-  echo "ok: $1"
+  echo "ok: $1, at $end_ms ms"
 }
