@@ -1,7 +1,10 @@
 # Faults are aimed at handovers and saves, and a replaced test must fail for a planted bug
 
+**Decision.** Faults at random times miss the short moments that matter, so they are aimed at handovers and saves. A test that replaces another has to fail
+for a planted bug.
+
 Windows by the clock, streamed output and handovers were checked by someone who had not written them: with real processes under aimed faults, and
-by comparing each test that was replaced with its successor. No spike, sample or weight was ever wrong. Two defects were found and fixed.
+by comparing each test that was replaced with its successor. No spike, sample or weight was ever wrong. Three defects were found and fixed.
 
 ## The runs
 
@@ -31,8 +34,8 @@ and 18 digests of weights that were read while the runs went on, equalled those 
 2. **A change of plan could hang the run for ever.** With a rate limit, a change can be decided while a window's end is agreed already. Ranks that had
    slowed down proposed an earlier step, and were held there, where no window ended. A change that goes through the store, such as relieving a spare, then
    waited for a commit that never came. This was found by reading. The first guess, that a slow store would be enough, did not reproduce it. Fixed in 523b615.
-3. **Not fixed: `ranvier weights` on a running run often fails**, in about a quarter of the calls here, because the next commit deletes the state that it is
-   reading. The error is clear, no answer was wrong, and the docs now say so. A cure has to keep a state for its readers.
+3. **`ranvier weights` on a running run often failed**, in about a quarter of the calls here, because the next commit deleted the state that it was
+   reading. The error was clear, and no answer was wrong. Since 253ccf8 it first takes a copy of one commit.
 
 ## The replaced tests
 

@@ -1,6 +1,6 @@
 # Running over MPI without a second program
 
-**Decision.** MPI carries only spikes. The first rank of each node also plays the machine, so the protocol, the plan and the rank's loop are
+**Decision.** MPI carries only spikes, and the neurons that move at a handover. The first rank of each node also plays the machine, so the protocol, the plan and the rank's loop are
 those of TCP. A loss ends the job, and the next one resumes.
 
 **The problem.** Under MPI the launcher starts every rank, none can be replaced, and the library has no way to sleep

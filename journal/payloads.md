@@ -1,7 +1,7 @@
 # A spike's factor is worked out at its source, travels in the frames, and is saved as that neuron's state
 
 **Decision.** Where the synapses of a projection share their parameters, short-term plasticity and NMDA saturation are one factor for each spike. The source's
-owner works it out. It follows its volley on the wire, and while it is in flight it is a list in the source's saved state, and no part of the tail. The synapses
+owner works it out. It follows its group of spikes on the wire, and while it is in flight it is a list in the source's saved state, apart from the in-flight spikes. The synapses
 stay ordinary drawn or stored rows, whose events are scaled on their way to the sums. `bernoulli_synapse` takes the same way. Only parameters that are drawn for each
 synapse need an ordered input (eccb1c9).
 

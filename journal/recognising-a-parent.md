@@ -1,6 +1,6 @@
 # Recognising a fork's parent
 
-**Decision.** A fork knows its parent by a digest of the parent's genesis, with the step and the digest of its spikes. So a warm-up may be
+**Decision.** A fork knows its parent by a digest of the parent's run header, with the step and the digest of its spikes. So a warm-up may be
 moved or computed again, but another one in its place is refused.
 
 **The problem.** `--from` was read only when the store was new. Whoever redid a warm-up and ran the trials again got the old trials, with

@@ -1,7 +1,7 @@
 # Output streams through the machine, in pieces
 
-**Decision.** A rank hands over its spikes and samples whenever they fill a piece of 4 MiB, and its state in pieces too. Its machine packs them into parts of 16 MiB and writes four at a
-time. Each stage takes more only when it has room. A rank copies all its state at once if half its spare memory holds that, and otherwise stands still while it streams (240ca5d).
+**Decision.** A rank hands over its spikes and samples whenever they fill a piece of 4 MiB, and its state in pieces too. Its machine packs them into parts of up to 16 MiB and writes up to four at a
+time, or [fewer to a slow store](limiting-uploads.md). Each stage takes more only when it has room. A rank copies all its state at once if half its spare memory holds that, and otherwise stands still while it streams (240ca5d).
 
 **The problem.** A window passed whole through five places, and six copies of it were budgeted. With 20M neurons a run took three times the memory of one with a single commit. With 100M a
 rank spent 5.5 s on one frame and was taken for dead. Plastic weights are a thousand times larger.
