@@ -69,3 +69,15 @@ step made the build panic. And a limit on stored synapses was checked before the
 It also found that the golden digests pinned neither the bands of delays nor the groups of sources: their models were too small to
 have any, so a change of the wiring passed unnoticed. `golden_wiring.txt` now pins them, and `delivery.rs` compares the paths
 that only large models take with plain sums (e278e50).
+
+## With numerics version 5
+
+All of docs/validation.md was made again with 77a53db, NEST's side included, and every rate kept its limit.
+
+**A wrong suspicion.** The microcircuit's three seeds spread far less here than in NEST: L5E fired at 7.62 to 7.66 Hz, against 7.48 to 7.84. That could have meant
+that our exact totals make networks too much alike. But 14 seeds gave 7.38 to 7.86 Hz. At a fifth of the size, 96 seeds here and 24 in NEST had standard deviations
+of 0.33 and 0.39 Hz, and no population differed in its mean or its spread (p > 0.25). The first three seeds just happen to be alike.
+
+**The macaque's metastable state** gave 10.9 Hz over 2 s, where the older numerics had given 13.8 and the paper has 14.6. So it was run on for as long as there was time, and gave
+12.8 Hz over 9.8 s. Its single seconds have a deviation of 2.3 Hz, which puts the paper's mean a little over two standard errors away, and less if they are correlated. That settles nothing:
+it would take the paper's 100 s, or the same model in NEST.
