@@ -19,7 +19,8 @@ field() {
   ranvier status "$1" --json 2>/dev/null | python3 -c "import json, sys; print(json.load(sys.stdin)$2)" 2>/dev/null
 }
 
-committed_ms() { field "$1" '["committed_ms"].__ceil__()' || echo 0; }
+# Rounded down, so that a run which stopped at 10.2 ms has not passed 10 before it goes on.
+committed_ms() { field "$1" '["committed_ms"].__floor__()' || echo 0; }
 
 has_passed() { (($(committed_ms "$1") > $2)); }
 
@@ -45,10 +46,13 @@ said() { grep --quiet --fixed-strings -- "$1" last.log || fail "nobody said: $1"
 same_digest() {
   rm -rf reference
   # A window may end at any step, so the time must not be rounded.
-  local end_ms
-  end_ms=$(field "$1" '["committed_ms"]')
+  local end_ms digest
+  end_ms=$(field "$1" '["committed_ms"]') || fail "$1 cannot be read"
+  # The digest of no spikes is all zeros, and would prove nothing.
+  digest=$(field "$1" '["spike_digest"]') && [[ $digest == *[1-9a-f]* ]] || fail "$1 has no spikes to compare"
   ranvier run model --out reference --duration "$end_ms" --threads 1 "${@:2}" >reference.log 2>&1
-  [[ $(field "$1" '["spike_digest"]') == $(field reference '["spike_digest"]') ]] || fail "$1 has another digest"
+  [[ $(field reference '["committed_ms"]') == "$end_ms" ]] || fail "the reference did not end at $end_ms ms"
+  [[ $(field reference '["spike_digest"]') == "$digest" ]] || fail "$1 has another digest"
   ranvier verify "$1" >verify.log || fail "$1 is damaged"
   echo "ok: $1, at $end_ms ms"
 }
