@@ -104,7 +104,13 @@ So here too the hard parts were right. The errors lay where a value is translate
 | A value of `quantities` in PyNN | PyNN drops the unit, so 500 pA became 500 nA, and a `SpikeTrain` in seconds fired a thousand times too early | converted where PyNN states a unit, and else refused |
 | `v` set while a `GIF_cond_exp`, an `IF_cond_exp_gsfa_grr` or an `AdExp` is refractory | Their equations are PyNN's own copies, which the cure of the library had missed. The next spike came 0.8 ms late, or not at all | as in NEST |
 | A population that a script holds, after `model.set` has changed a size | `E[-10:]` took the last ten of the old size | it follows its model |
+| A unit on what a method, a `partial`, an `IndexBasedExpression` or an iterator gives, in an array of objects, or in a `LazyArray` | The first cure knew only plain functions and lists, so 500 pA were still 500 nA. Its closure also kept a cell type from being pickled | converted, and refused in a `LazyArray` |
+| Spike times in single precision *with* a unit; a second `sampling_interval` of 2 s after one of 2 ms | A `SpikeTrain` was converted in single precision, off its step; the two passed as equal, and all cells were sampled every 2 s | on their step; refused |
+| `E[:]`, after a change of size | It was a copy, which kept the old size | it is `E` |
 | A SONATA pulse that begins at 0 | We give it and PointNet skips it | a warning (9480b22) |
+
+**Units that PyNN drops before we see them** remain: in `FixedProbabilityConnector(10 * pq.percent)`, which connects all pairs, and in the rows of a `FromListConnector` that is imported from PyNN itself.
+The changed equations of the three cells give the same voltages as before, to the bit, where no script sets one, with refractory periods from 0 to 2 ms.
 
 **The mask** could have taken a neuron that either way round puts inside. That needs a second offset in the kernels and in the bounds, for a case that a slightly shorter mask avoids.
 The refusal is among the checks of a launch, so older stores stay readable.

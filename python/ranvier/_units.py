@@ -51,8 +51,9 @@ def held(value: Any) -> tuple[NDArray[np.float64], str]:
             )
         return np.array(numbers), units[0]
     if hasattr(value, "simplified"):
-        powers = value.simplified.dimensionality.items()
-        return _in_held_unit(value.simplified.magnitude, _product({it.symbol: power for it, power in powers}))
+        in_si = (as_written(value.magnitude) * value.units).simplified
+        powers = {it.symbol: power for it, power in in_si.dimensionality.items()}
+        return _in_held_unit(in_si.magnitude, _product(powers))
     if hasattr(value, "dim"):
         return _in_held_unit(value, _si_unit_of_brian(value.dim))
     raise ModelError(f'{value} has a unit of an unknown library; give it as a string, as in "10*ms"')

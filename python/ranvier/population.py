@@ -42,7 +42,7 @@ class Population:
     Attributes:
         name: Unique in the model.
         neurons: Their numbers, in the order in which they were chosen. They count from 0 through all of the
-            model's populations.
+            model's populations. If a size is changed, a part keeps the numbers that it had.
     """
 
     name: str
@@ -152,7 +152,8 @@ class Population:
         """Return other neurons of the same whole population."""
         whole = self._whole or range(self.first, self.first + self.size)
         if len(neurons) == len(whole) and (neurons == whole or neurons == tuple(whole)):
-            return replace(self, neurons=whole, _whole=None)
+            # A copy would not follow its model when a size is changed.
+            return replace(self, neurons=whole, _whole=None) if self._whole else self
         return replace(self, neurons=neurons, _whole=whole)
 
     def _ascending(self) -> Population:

@@ -140,8 +140,9 @@ def test_scaling_keeps_each_neurons_inputs(model: rv.Model) -> None:
 def test_a_population_follows_its_model_when_a_size_is_changed() -> None:
     model = rv.Model()
     first, second = (model.add_population(name, 10, "iaf_psc_exp") for name in "AB")
+    all_of_first = first[:]
     model.set("populations.A.size", 30)
-    assert (len(first), first[-2:].indices, second.first) == (30, range(28, 30), 30)
+    assert (len(first), all_of_first[-2:].indices, second.first) == (30, range(28, 30), 30)
     model.copy().set("populations.A.size", 5)
     assert len(first) == 30
 

@@ -1,6 +1,8 @@
 """What PyNN's own scenarios do not look at."""
 
+import pickle
 from collections.abc import Callable, Iterator
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -9,6 +11,8 @@ import numpy as np
 import pytest
 import quantities as pq
 from pyNN import errors
+from pyNN.core import IndexBasedExpression
+from pyNN.parameters import LazyArray, Sequence
 
 import ranvier.pynn
 
@@ -368,9 +372,61 @@ def test_values_with_units_are_converted_to_those_of_pynn() -> None:
     assert (len(voltages), voltages.magnitude[0, 0]) == (3, -60)
 
 
+def picoamperes(index: Any, step: float = 500) -> Any:
+    return (index + 1) * step * pq.pA
+
+
+@pytest.mark.parametrize(
+    "currents", [picoamperes, partial(picoamperes, step=500), iter([500 * pq.pA, 1 * pq.nA])]
+)
+def test_any_function_or_iterator_may_give_values_with_units(currents: object) -> None:
+    celltype = sim.IF_curr_exp(i_offset=currents)
+    if callable(currents):
+        celltype = pickle.loads(pickle.dumps(celltype))
+    assert sim.Population(2, celltype).get("i_offset").tolist() == [0.5, 1]
+
+
+def test_a_function_of_the_indices_may_give_delays_with_a_unit() -> None:
+    class Delay(IndexBasedExpression):  # type: ignore[misc]
+        def __call__(self, source: Any, target: Any) -> Any:
+            return (source + self.projection.pre.size) * 0.001 * pq.s
+
+    cells = sim.Population(2, sim.IF_curr_exp())
+    projection = sim.Projection(cells, cells[:1], sim.AllToAllConnector(), sim.StaticSynapse(delay=Delay()))
+    assert projection.get("delay", "list", with_address=False) == [2, 3]
+
+
+def test_spike_times_with_units_in_other_containers() -> None:
+    segment = neo.Segment()
+    segment.spiketrains.append(neo.SpikeTrain(np.array([10.1], np.float32), 20, "ms"))
+    for times in (segment.spiketrains, np.array([Sequence([0.0101] * pq.s)], object)):
+        sources = sim.Population(1, sim.SpikeSourceArray(spike_times=times))
+        assert sources.get("spike_times").value.tolist() == [10.1]
+
+
+def test_a_parameter_in_a_unit_that_pynn_writes_without_a_numerator() -> None:
+    assert sim.Population(1, sim.Izhikevich(a=20 / pq.s)).get("a") == 0.02
+
+
+def test_sampling_intervals_are_compared_in_one_unit() -> None:
+    cells = sim.Population(3, sim.IF_curr_exp())
+    cells[:1].record("v", sampling_interval=2)
+    cells[1:2].record("v", sampling_interval=0.002 * pq.s)
+    with pytest.raises(ValueError, match="same sampling interval"):
+        cells[2:].record("v", sampling_interval=2 * pq.s)
+
+
+def cells_with_an_edited_type() -> object:
+    celltype = sim.IF_curr_exp()
+    celltype.parameter_space["i_offset"] = 500 * pq.pA
+    return sim.Population(1, celltype)
+
+
 @pytest.mark.parametrize(
     "make",
     [
+        cells_with_an_edited_type,
+        lambda: sim.IF_curr_exp(i_offset=LazyArray(500.0, shape=(2,)) * pq.pA),
         lambda: sim.StaticSynapse(weight=5 * pq.pA),
         lambda: sim.SpikePairRule(0.02 * pq.s),
         lambda: sim.DCSource().set_parameters(amplitude=5 * pq.pA),

@@ -15,7 +15,7 @@ from ranvier._tree import Tree
 from ranvier._units import as_written
 from ranvier.pynn import simulator
 from ranvier.pynn.recording import Recorder
-from ranvier.pynn.units import in_pynn_units, units_of
+from ranvier.pynn.units import in_pynn_units, in_unit, units_of
 from ranvier.pynn.unsupported import refuse
 from ranvier.pynn.values import by_neuron, part
 
@@ -173,6 +173,8 @@ def _evaluated(space: ParameterSpace, size: int) -> dict[str, NDArray[Any]]:
     for name, lazy in space.items():
         if isinstance(lazy, ParameterSpace) or name.endswith(".locations"):
             continue
+        # A script may have written into a cell type's `parameter_space`.
+        in_unit(name, lazy, None)
         is_number = lazy.dtype in (int, float)
         arrays[name] = np.empty(size, float if is_number else object)
         arrays[name][:] = lazy.evaluate(simplify=True) if is_number else _sequences(name, lazy, size)

@@ -33,6 +33,10 @@ class Recorder(recording.Recorder):
                 record[name] = {"neurons": part(self._indices(cells)), "interval": self.sampling_interval}
         return record
 
+    def record(self, variables: Any, ids: Any, sampling_interval: Any = None, locations: Any = None) -> None:
+        """Convert the interval before PyNN compares it with that of the cells which are recorded already."""
+        super().record(variables, ids, in_unit("sampling_interval", sampling_interval, "ms"), locations)
+
     def get(self, *arguments: Any, **keywords: Any) -> Any:
         """Return the recorded data as a block of Neo's."""
         self._check_is_current()
@@ -48,7 +52,7 @@ class Recorder(recording.Recorder):
 
     def _record(self, variable: Any, new_ids: set[int], sampling_interval: float | None = None) -> None:
         if sampling_interval is not None and variable.name != "spikes":
-            self.sampling_interval = in_unit("sampling_interval", sampling_interval, "ms")
+            self.sampling_interval = sampling_interval
         simulator.state.is_edited = True
 
     def _reset(self) -> None:

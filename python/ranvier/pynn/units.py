@@ -2,15 +2,19 @@
 
 from __future__ import annotations
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from copy import copy
+from functools import partial
+from itertools import chain
 from numbers import Real
-from types import FunctionType
 from typing import Any
 
 import numpy as np
+from neo.core.spiketrainlist import SpikeTrainList
 from pyNN import connectors
+from pyNN.core import IndexBasedExpression
 from pyNN.errors import InvalidParameterValueError
-from pyNN.parameters import ArrayParameter
+from pyNN.parameters import ArrayParameter, LazyArray
 from pyNN.random import RandomDistribution
 
 from ranvier._units import has_unit, plain
@@ -28,18 +32,51 @@ def in_unit(name: str, value: Any, unit: str | None) -> Any:
             raise InvalidParameterValueError(
                 f"{name} has a unit, which PyNN would drop; give a plain number in ms, mV, nA, nF, uS or Hz"
             )
-        numbers = plain(value, f"1*{unit}")
+        numbers = plain(value, f"1{unit}" if unit.startswith("/") else f"1*{unit}")
         return np.array(numbers) if isinstance(numbers, list) else numbers
     if isinstance(value, ArrayParameter) and has_unit(value.value):
         return type(value)(in_unit(name, value.value, unit))
     if isinstance(value, RandomDistribution):
         # Not all of its parameters have the unit of its draws.
         in_pynn_units({f"the {key} of {name}": it for key, it in value.parameters.items()}, {})
-    if isinstance(value, FunctionType):
-        return lambda *indices: in_unit(name, value(*indices), unit)
-    if isinstance(value, list | tuple) and not all(issubclass(it, Real) for it in set(map(type, value))):
-        return [in_unit(name, it, unit) for it in value]
+    if isinstance(value, LazyArray):
+        in_unit(name, [value.base_value, *(operand for _, operand in value.operations)], None)
+        return value
+    if callable(value):
+        kind = _ConvertedByIndex if isinstance(value, IndexBasedExpression) else _Converted
+        return kind(name, value, unit)
+    if isinstance(value, Iterator):
+        return map(partial(in_unit, name, unit=unit), value)
+    if _may_hold_units(value):
+        items = list(value)
+        converted = [in_unit(name, it, unit) for it in items]
+        return converted if any(new is not old for new, old in zip(converted, items, strict=True)) else value
     return value
+
+
+def _may_hold_units(value: Any) -> bool:
+    is_of_objects = getattr(value, "dtype", None) == np.dtype(object) and np.ndim(value) > 0
+    is_list = is_of_objects or isinstance(value, list | tuple | SpikeTrainList)
+    return is_list and not all(issubclass(it, Real) for it in set(map(type, value)))
+
+
+class _Converted:
+    """A function whose results are converted. Unlike a closure, it can be pickled."""
+
+    def __init__(self, name: str, function: Any, unit: str | None) -> None:
+        self.name, self.function, self.unit = name, function, unit
+
+    def __call__(self, *arguments: Any) -> Any:
+        return in_unit(self.name, self.function(*arguments), self.unit)
+
+
+class _ConvertedByIndex(_Converted, IndexBasedExpression):
+    """PyNN knows by this class that a function takes indices, and gives it the projection."""
+
+    def __call__(self, *indices: Any) -> Any:
+        function = copy(self.function)
+        function.projection = self.projection
+        return in_unit(self.name, function(*indices), self.unit)
 
 
 def units_of(model: Any) -> Mapping[str, str]:
@@ -60,5 +97,7 @@ class FromListConnector(connectors.FromListConnector):
     """Connects by a list, with a row for each synapse."""
 
     def __init__(self, conn_list: Any, *arguments: Any, **keywords: Any) -> None:
-        in_unit("a value in conn_list", conn_list, None)
+        # One flat list is checked much faster than many short rows.
+        values = list(chain.from_iterable(conn_list)) if isinstance(conn_list, list) else conn_list
+        in_unit("a value in conn_list", values, None)
         super().__init__(conn_list, *arguments, **keywords)
