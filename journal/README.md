@@ -95,6 +95,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [Searching for silent wrong answers](searching-for-wrong-answers.md)
 - [Checking from outside, on real machines](checking-from-outside.md)
 - [Faults aimed at handovers and saves, and the tests that were replaced](checking-clock-windows.md)
+- [Checking the third design from outside](checking-the-third-design.md)
 
 **For the scientist**
 

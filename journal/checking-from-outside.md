@@ -1,11 +1,11 @@
 # Checking from outside, on real machines
 
 **Decision.** The four promises are also checked as a client sees them, by recording readers and `status` while real machines fail, and
-comparing with an undisturbed run. Three rounds found slow recoveries, and no wrong spike.
+comparing with an undisturbed run. Three rounds found slow recoveries, and no wrong spike. [A fourth](checking-the-third-design.md) added weights and traces.
 
 **The problem.** The simulation replaces the rank's loop, the processes, TCP and the store, and was written by those who wrote
 the protocol. So the promises were read again, by someone who had written none of it, as statements about what clients see.
-[The guarantees](../docs/guarantees.md) have the checks and the figures.
+[The guarantees](../docs/guarantees.md) have the checks, and the figures are at the end of this page.
 
 ## What is recorded
 The follower of the long run printed 200 million spikes. The recorder keeps a hash and a count for each 50 steps and checks the
@@ -129,3 +129,46 @@ only until the heartbeat in the store is overdue.
 
 Not covered: a machine destroyed under `halvard-full`, more than 32 machines, several ranks on a machine, MPI, and a directory as the store.
 Nor was a machine lost while it stood by.
+
+## The figures of the three rounds
+
+Five runs of `halvard-medium --scale 0.25` went through **121 faults** on 6 to 32 machines, with Ceph as the store, at commit c35c583.
+The machines were VMs on shared hosts, with a round trip of about 2 ms and processors that differ by up to a factor of two.
+
+**The record kept all four promises.** Each run's spikes, 439 million in all, were those of one undisturbed process, in all that
+`status`, `verify`, the ranged readers and a follower were told. Only calls that came while the store was stalled failed.
+
+Three of the runs had a fault every 30 s: a kill, a power cut, a pause of 6 to 15 s, a machine cut off from everything, or a partition
+with two sides or one way. Half of them struck the leader. The times are the log's own, from the fault to the first commit of the next
+epoch, less the time of a calm window. The aims are a median of 4 s, a worst of 10 s, and 80% of the calm speed.
+
+| machines | options | faults | window | rebuild | median | worst | of the calm speed |
+|---|---|--:|--:|--:|--:|--:|--:|
+| 8 of 2 cores | default | 20 | 0.7 s | 1.7 to 5.4 s | **4.9 s** | 9.3 s | **70%** |
+| the same | `--synapses drawn` | 20 | 0.7 s | 0.1 to 0.3 s | 2.9 s | 3.8 s | 86% |
+| 8 of 4 cores | `--placement area` | 20 | 0.6 s | 1.4 to 2.9 s | **4.5 s** | 6.4 s | **79%** |
+| 32 of 1 core | `--placement area` | 20 | 1.3 s | 1.2 to 2.9 s | **4.8 s** | 6.9 s | **64%** |
+| the same | also `--synapses drawn` | 11 | 1.4 s | 0.1 to 0.2 s | 4.0 s | 5.0 s | not measured |
+| 8 others of 2 cores | default, at bcc6d53 | 6 | 0.9 s | 0.2 to 0.3 s | 2.5 s | 3.3 s | about 86% |
+
+The figures in bold miss their aims. The new epoch began about 1 s after a kill, 2 s after a power cut or a pause, and 2.3 to 3.6 s
+after a partition, on 8 machines as on 32. The rest was the rebuild: a long run stored this model's synapses, and built them again when a
+machine was lost and once more when it returned. On such a network the default now draws them. The last row shows that, but it is
+one short run, and its calm speed is taken from the windows between the faults.
+
+The other cases ran on 6 machines of 2 cores with `--placement area`. Their times include a window, and a rebuild of 2 to 6 s.
+
+| case | result |
+|---|---|
+| 15 minutes with three busy loops on each machine | nobody evicted |
+| then one Ceph member paused for 11 s, and later all three | nobody evicted; 11.8 and 15.0 s between commits |
+| a machine pauses for 6 s in every 12, eight times | it held the run up three times and was otherwise left out; 69% of the calm speed |
+| `--min-machines 4`, a 3:3 partition for 60 s, healed while a member is cut off | no commit during the partition; the next after 9.1 s, or **11.5 s** if that member led |
+| the same at 752b073 | 5.1 s, or **10.9 s** if it led |
+| power cut of all machines, relaunched 2 s later | 7.9 s; 6.9 s on 8 machines and 10.7 s on 32 |
+| UDP blocked | nobody evicted for it; then 9.6 s after a kill, 8.0 s after a partition and 13.8 s after a pause of the leader |
+| a machine loses the store and nothing else | 20 s, whether or not it leads |
+| 5% of packets lost | 1.4 times slower, and nobody evicted |
+
+Two earlier rounds, of 51 and 34 faults on 8 machines, also kept every promise. They had the first engine and no hints, and the next commit
+came after a median of 15.0 and 12.8 s, and at worst after 31.5 s.
