@@ -33,8 +33,6 @@ struct Participation {
     loading: Option<Loading>,
     /// What the ranks were last told.
     schedule: Schedule,
-    /// The end of the last window that the ranks have finished.
-    finished: Step,
     stall: Stall,
 }
 
@@ -98,7 +96,6 @@ impl Membership {
             place,
             loading,
             schedule: schedule.clone(),
-            finished: start,
             stall: Stall::beginning_an_epoch(last.is_some_and(|last| last.start >= start)),
         });
         known.command(Command::Begin(Box::new(Assignment {
@@ -196,7 +193,8 @@ impl Membership {
     /// A step of the window in progress, if this machine is a member.
     pub(super) fn step_in_progress(&self, known: &Knowledge) -> Option<Step> {
         if let Some(current) = &self.current {
-            return Some(current.finished + 1);
+            // This may lie beyond a window that is not finished, since ranks step on while they hand one in.
+            return Some(known.heartbeat.step.unwrap_or(0).max(current.epoch.start) + 1);
         }
         // One that stands by computes nothing. Its leaving still ends the epoch if it leads, or if too few are left.
         let steps =
@@ -225,7 +223,6 @@ impl Membership {
             // After a handover, the last window of the epoch before is still to be saved.
             (RankEvent::Piece(piece), current) => {
                 if let Some((end, current)) = self.saver.push(*piece).zip(current) {
-                    current.finished = end;
                     current.note_step(known, end);
                 }
             }

@@ -164,6 +164,21 @@ fn a_stop_commits_the_window_in_progress_and_an_abort_does_not() {
 }
 
 #[test]
+fn a_stop_also_commits_the_window_that_ranks_have_begun_while_they_still_hand_in_the_one_before() {
+    scenario(LAPTOP, async |world| {
+        let machine = launch(world, &world.experiment, 3000);
+        world.pass(0).await;
+        // Simulated ranks hand in a window at once. Real ones step on meanwhile, and may report this.
+        machine.report(RankEvent::Progress { epoch: 1, step: 61, waiting_for: None });
+        sleep(MS).await;
+        assert_eq!(machine.finished.get(), 30);
+        machine.interrupt(Interrupt::Stop);
+        world.settle().await;
+        assert_eq!((machine.outcome().ending, machine.outcome().log.committed()), (Ending::Stopped, 90));
+    });
+}
+
+#[test]
 fn a_stop_does_not_wait_for_ever_for_a_store_that_is_full() {
     scenario(Physics { tick: 50 * MS, ..LAPTOP }, async |world| {
         let machine = launch(world, &world.experiment, 3000);
