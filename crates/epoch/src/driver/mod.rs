@@ -75,7 +75,12 @@ pub async fn take_part(
     driver.carry_out_actions();
     let cost = driver.protocol.known.log.meter.cost;
     driver.leave(matches!(ending, Ok(Ending::Aborted))).await;
-    Ok(Outcome { ending: ending?, log: log.into_inner().summary, cost })
+    let (ending, mut log) = (ending?, log.into_inner().summary);
+    if ending == Ending::Stopped {
+        // A machine may see that its leader has left before it has seen the leader's last commit.
+        _ = timeout(Duration::from_secs(1), store.refresh(&mut log)).await;
+    }
+    Ok(Outcome { ending, log, cost })
 }
 
 struct Driver<'a, R, S> {

@@ -62,13 +62,15 @@ impl PlannedChange {
         scheduler.hold(self.earliest, is_handover);
         let Some(end) = scheduler.held_at() else { return ChangeProgress::Wait };
 
+        // A machine that is asked to stop stays for its window, and giving up after the offer would lose that.
+        let stays = |heartbeat: &Heartbeat| self.is_offered || !heartbeat.leaving;
         let is_ready = |heartbeat: &&Heartbeat| {
             let is_alive = view.liveness(heartbeat.id()) < Liveness::Silent;
-            is_alive && !heartbeat.leaving && heartbeat.listeners.is_some() && heartbeat.until > end
+            is_alive && stays(heartbeat) && heartbeat.listeners.is_some() && heartbeat.until > end
         };
         let members: Option<Vec<_>> =
             self.members.iter().map(|&id| view.heartbeat(id).filter(is_ready)).collect();
-        let Some(members) = members.filter(|_| end < running.until && !view.me.leaving) else {
+        let Some(members) = members.filter(|_| end < running.until && stays(view.me)) else {
             if self.is_offered {
                 return ChangeProgress::Abort;
             }

@@ -43,6 +43,7 @@ pub(crate) struct Protocol<'a> {
 
 /// A request to leave once the window in progress is committed.
 struct StopRequest {
+    /// The epoch in which the window can be committed. Any later one has dropped it.
     epoch: u64,
     /// A step of that window.
     step: Step,
@@ -126,6 +127,10 @@ impl<'a> Protocol<'a> {
         let known = &mut self.known;
         let predecessor = known.log.leader().map(|leader| leader.id);
         known.log.enter(epoch)?;
+        // A handover loses no work, so the window that a stop waits for can still be committed.
+        if let Some(stop) = self.stop.as_mut().filter(|_| epoch.handover.is_some()) {
+            stop.epoch += 1;
+        }
         self.membership.enter(known, epoch);
         // What was there at the launch is most often the end of an earlier one, and no news.
         if known.news.written > 0 && !epoch.members.is_empty() {

@@ -133,6 +133,36 @@ fn a_stop_commits_what_was_computed_before_it() {
 }
 
 #[test]
+fn a_stop_just_before_a_handover_commits_the_window_that_ends_there() {
+    for leaver in [0, 1] {
+        scenario(QUICK, async |world| {
+            let machines = running(world, &by_clock(2)).await;
+            world.medium.disk().weather.handover_late_ms = Some(200);
+            world.launch(&by_clock(2));
+            assert!(world.within(600 * SECOND, || world.medium.disk().handover_attempts > 0).await);
+            machines[leaver].interrupt(Interrupt::Stop);
+            assert!(world.within(20 * SECOND, || !machines[leaver].is_alive()).await);
+            let handover = &world.epochs().await[1];
+            assert!(handover.handover.is_some());
+            assert!(machines[leaver].outcome().log.committed() >= handover.start);
+        });
+    }
+}
+
+#[test]
+fn machines_that_stop_together_all_name_the_last_commit() {
+    for moment in 0..20 {
+        scenario(QUICK, async |world| {
+            let machines = running(world, &by_clock(4)).await;
+            sleep(moment * SECOND / 20).await;
+            machines.iter().for_each(|machine| machine.interrupt(Interrupt::Stop));
+            world.settle().await;
+            assert!(machines.iter().all(|machine| machine.outcome().log.committed() == world.committed()));
+        });
+    }
+}
+
+#[test]
 fn machines_that_admit_to_different_ends_commit_nothing_of_that_and_only_lose_an_epoch() {
     let aftermath = simulate(1, QUICK, Some(Bug::EndElsewhere), async |world| {
         running(world, &by_clock(2)).await;
