@@ -36,17 +36,16 @@ def text_of(cell: Cell) -> str:
 
 
 def markdown(name: str, table: Table, page: Path) -> str:
-    """The caption, the plot, the table and the command. The README gets only caption and table."""
+    """The caption, the plot, the table and the command. The README gets no plot."""
     columns = list(zip(*table["rows"], strict=True))
     rule = ["---" if all(isinstance(cell, str) for cell in column) else "--:" for column in columns]
     rows = [table["columns"], rule, *([text_of(cell) for cell in row] for row in table["rows"])]
     parts = [table["caption"], "\n".join(f"| {' | '.join(row)} |" for row in rows)]
-    if page.name != "README.md":
-        if "plot" in table:
-            picture = os.path.relpath(PLOTS / f"{name}.png", page.parent)
-            parts.insert(1, f"![Bars of the {table['plot']['axis']}, as in the table below]({picture})")
-        if "command" in table:
-            parts.append(f"To measure it again: `{table['command']}`")
+    if "plot" in table and page.name != "README.md":
+        picture = os.path.relpath(PLOTS / f"{name}.png", page.parent)
+        parts.insert(1, f"![Bars of the {table['plot']['axis']}, as in the table below]({picture})")
+    if "command" in table:
+        parts.append(f"To measure it again: `{table['command']}`")
     return "\n" + "\n\n".join(parts) + "\n\n"
 
 
