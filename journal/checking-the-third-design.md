@@ -1,9 +1,10 @@
 # Checking the third design from outside
 
 **Decision.** The check on real machines now compares all that a client can read: spikes, samples, recorded weights, and the plastic weights of live
-commits. Its models have every kind of state, and its faults are aimed at leaders and at moves of neurons. **One binary, of 77a53db, went through 192 faults with no wrong spike,
-sample or weight, no lost commit and no hang.** The two faults of the program that a first pass had found are gone. Two promises about timing said a little more than is true, and
-the guarantees were reworded.
+commits. Its models have every kind of state, and its faults are aimed at leaders and at moves of neurons. **The final binary, of c2ef0af, went through 127 faults with no wrong spike,
+sample or weight, no lost commit and no hang.** So did that of 77a53db, through 192 faults of more kinds. Between the two lie only three fixes to stopping, which these checks called for.
+Of the final binary's 50 stops, 49 committed all that each machine had reported. In the other, one machine got its signal after the leader had left. One promise about timing said a little
+more than is true, and the guarantees were reworded.
 
 **The problem.** [The earlier rounds](checking-from-outside.md) had static synapses, one rank a machine, S3 alone, and no handovers, and compared only spikes. A weight that
 a recovery loses may take seconds to change a spike, and a wrong sample never does. This round was again made by someone who had written none of the program.
@@ -83,7 +84,7 @@ The check of run A printed one complaint: the next commit came 35.4 s after that
 ### What was found
 
 - **A stop may commit only the window that is being saved.** In one of 18 stops, the machine that computed had reported 482,890.6 ms just before the signal, and left with 482,743.3 ms committed. That cost about half a second of work.
-  By reading, `step_in_progress` names the step after the last finished window, and the ranks had already passed the end of the next. Not fixed.
+  By reading, `step_in_progress` names the step after the last finished window, and the ranks had already passed the end of the next. Fixed in 5bf7e0a.
 - **Only a broken link makes a killed process known in half the timeout.** A machine that computes alone has none, and took the whole 2 s, eight times of eight.
 - **Much state on one machine makes long windows.** In B the rank stood still for 0.1 to 0.5 s to save about 50 MB, and a window is 25 times that. It is the documented limit of 4%, but a recovery then takes up to 11 s.
 - A partition in D took two epochs and 12.8 s, because the first let in a machine of the other side that had been waiting to join.
@@ -94,9 +95,50 @@ The check also takes an epoch's members from `status`, which names the new ones 
 
 One slip of the check's own: the record of run E was packed just before its leader exited, so that exit code is missing.
 
+## The repeat after the last fix
+
+The timetable was shortened and given many more stops: of a worker, the leader or all, straight after a report of progress, while loading, and around a handover. Each signal must end in exit code 75 within 25 s,
+with a commit at or beyond the last step that the machine had reported. That is asked both of the log and of the machine's last line. On the records of the second pass, this check finds the one known stop and no other.
+
+**5bf7e0a did not pass.** Runs A to D had 179 faults, of which 80 were stops. The short commit of the second pass did not come back, but two other flaws showed, and c2ef0af fixed both. The results of these runs were therefore not compared.
+
+| found | cause |
+|---|---|
+| 2 stops committed nothing, and left within 0.4 s | A handover began 0.2 s after the signal, and a machine took any new epoch to mean that its window was lost |
+| In 8 of 28 stops of all machines, all on CephFS, the window was committed but a machine named an older commit | It saw that the leader had left before it had read the leader's last commit |
+
+**c2ef0af** has a SHA-256 that begins with `13c9fcc6b099555b`. Its three runs took 10 minutes, with the networks, stores and options of the second pass. All checks of `tools/faults` passed.
+
+| | A | C | D |
+|---|--:|--:|--:|
+| process or rank killed | 16 | 16 | 16 |
+| power cut of one machine, or of all | 3 | 3 | 3 |
+| leader destroyed, and later replaced | 1 | | 1 |
+| paused | 2 | 2 | 2 |
+| cut off, cut in one direction, or partitioned | 4 | 4 | 4 |
+| SIGTERM to one or all | 17 | 16 | 17 |
+| **faults** | **43** | **41** | **43** |
+| that struck the leader, alone or with others | 18 | 17 | 19 |
+| that struck a worker or the leader in a handover | 11 | 11 | 15 |
+| spikes, millions | 13.6 | 15.3 | 17.5 |
+| different sets of weights read | 49 | 49 | 50 |
+| from one machine's loss to the next commit, median and worst, s | 3.4, 4.9 | 4.1, 7.9 | 4.2, 8.1 |
+
+The 50 stops had 135 signals. 16 stops came in a handover, and 6 just after a rank's death. Every signal ended in exit code 75, after 1.3 s in the median and 3.5 s at worst, and no last line differed from the log.
+
+**The check complained of one signal.** In a stop of all machines in C, one got its signal 1.1 s after the others. They had committed their window and left, the leader among them, and 0.2 s before the signal a new epoch had begun. So the 50 ms that this machine had
+computed beyond that commit could no longer be saved, and it left at once. The signal found no window in progress that could be committed, but the check was left as it is.
+
+No stop of these runs fell in the moment before a handover, where 5bf7e0a had failed. So that was tried with three launches on one machine, by sending the signal while the handover's record was being written.
+5bf7e0a left before the handover's step was committed in 31 of 51 tries, and c2ef0af in none of 50. These launches were too brief to report much progress, which is why they were held to that step.
+
+Two limits remain, by reading. Ranks report their step every 250 ms, so a stop may not wait for a window that began since. And a machine that is loading, or stands at a window's end, waits for a whole new window, within the 25 s.
+
+Not repeated: runs B, E and F, faults of the store and of UDP, a machine that loses only the store or only what it receives, too few machines, and the exports and reports. Without run F, `no_step_on_partial_input` had little to see.
+
 ## The promises
 
-"Record" names the check of `tools/faults`, "log" means that it was read from the log's times and reasons, and "not seen" that it was not checked from outside in this round.
+The outcomes are those of the second pass, unless they name the repeat. "Record" names the check of `tools/faults`, "log" means that it was read from the log's times and reasons, and "not seen" that it was not checked from outside in this round.
 Rows without a source are from [the guarantees](../docs/guarantees.md), which name their tests.
 
 | promise | how | outcome |
@@ -143,7 +185,7 @@ Rows without a source are from [the guarantees](../docs/guarantees.md), which na
 | Repeated pauses, hung threads, spares, a full store, two launches, other durations, ranks that keep dying, clocks that disagree | not seen | the tests in the guarantees, and `tests/under_faults` |
 | MPI ends the job and names the rank; Slurm requeues (clusters.md) | not seen | `make test-mpi test-mpich test-slurm` |
 | **Stopping** | | |
-| SIGTERM commits the window in progress within 25 s, and exits with 75; the others need no timeout | record: `the_run_finishes`, and log | kept but for **one window in 18 stops**. Each exited with 75 within 6.6 s, and the next epoch began by the time it had left |
+| SIGTERM commits the window in progress within 25 s, and exits with 75; the others need no timeout | record: `the_run_finishes`, and log | **broken** in one of 18 stops, and in 2 of 80 after the first fix. Kept in the repeat's 50, but for one signal that came after the leader had left. Each exited with 75 within 6.6 s, and the next epoch began by the time it had left |
 | Exit code 0 means finished, and a run may resume with another duration (command-line.md) | record: `the_run_finishes` | kept |
 | A run with fewer machines says so (command-line.md) | by reading the record | kept |
 | Ctrl-C leaves no process; sweeps and PyNN scripts resume (sweeps.md, pynn.md) | not seen | `ctrl_c_leaves_no_process_and_a_store_that_resumes`, `a_sweep_grows_without_touching_its_finished_runs`, `test_a_script_with_a_store_resumes_on_other_ranks_and_each_segment_has_its_own_noise` |
