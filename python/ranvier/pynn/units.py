@@ -26,7 +26,10 @@ def in_pynn_units(values: Mapping[str, Any], units: Mapping[str, str]) -> dict[s
 
 
 def in_unit(name: str, value: Any, unit: str | None) -> Any:
-    """Do that for one value: a number, an array, a `Sequence`, or a list or a function of those."""
+    """Return a value as plain numbers in `unit`. Without a `unit`, refuse a value that has one.
+
+    It may be a number, an array, a `Sequence`, or a list or a function of those. Errors call it `name`.
+    """
     if has_unit(value):
         if not unit:
             raise InvalidParameterValueError(
