@@ -136,6 +136,13 @@ Two limits remain, by reading. Ranks report their step every 250 ms, so a stop m
 
 Not repeated: runs B, E and F, faults of the store and of UDP, a machine that loses only the store or only what it receives, too few machines, and the exports and reports. Without run F, `no_step_on_partial_input` had little to see.
 
+## A test that was wrong, and MPI
+
+`make test-slurm` failed with "KILL has another digest". It rounded the killed job's last commit up to a whole ms before it made the undisturbed run, and windows now end at any step.
+Four stores that ended between two ms had the digest of a run to the same step, and none that of the rounded one. So the test now compares at the very step. Someone else checked that change,
+and closed three older ways to pass without proof: two empty digests, a store without spikes, and a job that seemed to have gone on only through the rounding (2f2da4d).
+`make test-slurm` and `make test-mpich` then passed with the code of c2ef0af.
+
 ## The promises
 
 The outcomes are those of the second pass, unless they name the repeat. "Record" names the check of `tools/faults`, "log" means that it was read from the log's times and reasons, and "not seen" that it was not checked from outside in this round.

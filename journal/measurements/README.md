@@ -12,6 +12,8 @@ the pages in the repository without numbers. So the tables are written into the 
 **The figures after the third design** were nearly all measured again, at 77a53db or later; each table names its commit. Since then only the way in which a run stops has changed.
 
 - **Compare them only within a table.** The README's earlier 0.29 s for the microcircuit came from an Intel Xeon. The same engine gave 0.35 to 0.66 s within an hour on one AMD machine, so the README now shows the range.
+- **One earlier round of three runs is left out,** since other work shared the machine. Ranvier's ranges in it were 0.38 to 0.44 s for the microcircuit, 0.40 to 0.64 for halvard-small, 0.37 to 0.56 for bursts
+  and 37 to 43 for halvard-full. NEST's microcircuit took up to 20 s.
 - **Small models have become slower.** In turn on one quiet machine, five times each, the two versions took these seconds for a biological second, as medians with the worst in brackets.
   We put that down to [one kind of delay buffer](../one-delay-buffer.md) and to coarse shares. It is **a loss**, of 13 to 19% on three of the four.
 
