@@ -18,6 +18,8 @@ from ranvier.stimulus import as_signal
 Recording: TypeAlias = str | Iterable[str] | Mapping[str, int | Indices]
 """The names of variables, to record them of all neurons. Or for each name, of which neurons."""
 
+SOURCES = ("poisson_source", "gamma_source", "refractory_source", "spike_source")
+
 
 class NeuronValues:
     """The parameters and the initial values of a population, defaults included.
@@ -35,7 +37,7 @@ class NeuronValues:
         params, initial = dict(named_params), dict(named_initial)
         self._running_variables = variables if now > 0 else []
         # Sources have no defaults, so all of their parameters are in the entry.
-        self._is_source = not params
+        self._is_source = entry["model"] in SOURCES
         if self._is_source:
             params = {name: _numbers(_of_source(name, it)) for name, it in entry.get("params", {}).items()}
         self._tables = {"params": params, "initial": initial}
@@ -99,7 +101,7 @@ def recording(
     if isinstance(spikes, Real) and spikes not in (0, 1):
         raise ModelError(f"record_spikes={spikes} is no part; for the first neurons, give slice({spikes})")
     kept = (False if not spikes else None) if np.isscalar(spikes) else {"neurons": ascending_tree(spikes)}
-    traces = {name: given(neurons=indices_tree(it), interval=interval) for name, it in (traced or {}).items()}
+    traces = {name: given(neurons=_traced(it), interval=interval) for name, it in (traced or {}).items()}
     return {**given(spikes=kept), **traces} or None
 
 
@@ -112,8 +114,26 @@ def by_variable(variables: Recording | None) -> dict[str, int | Indices]:
     )
     if not all(isinstance(name, str) for name in names):
         raise ModelError('say which variables to record, as in ["V_m"], or of whom, as in {"V_m": [0, 17]}')
-    # Spikes are recorded anyway.
-    return {name: True for name in names if name != "spikes"}
+    return dict.fromkeys(names, True)
+
+
+def with_recording(
+    entry: Tree, variables: Recording, indices: Sequence[int] | None, interval: float | None
+) -> Tree:
+    """Return a population's entry that also records these variables, of some neurons or else of all."""
+    record, whose = dict(entry.get("record", {})), True if indices is None else indices
+    traced = dict.fromkeys(by_variable(variables), whose)
+    if traced.pop("spikes", False) and record.get("spikes", True) is not True:
+        del record["spikes"]
+        record |= recording(whose) or {}
+    return {**entry, "record": record | (recording(True, traced, interval) or {})}
+
+
+def _traced(whose: int | Indices) -> object:
+    """Spell all neurons as a slice without an end, which still holds if their number is changed."""
+    if isinstance(whose, bool | np.bool_):
+        return indices_tree(slice(None)) if whose else 0
+    return indices_tree(whose)
 
 
 def _of_source(name: str, value: object) -> object:

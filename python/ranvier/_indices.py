@@ -25,13 +25,15 @@ def chosen(
     if isinstance(indices, slice):
         some = neurons[indices] if (indices.step or 1) > 0 else tuple(neurons[indices])
     else:
-        array = np.atleast_1d(indices)
-        try:
-            places = np.arange(len(neurons))[array if array.size else []]
-        except IndexError:
-            fix = f"give a slice, a mask, or whole numbers below {len(neurons)}"
-            raise UsageError(f"these are not indices of the neurons of {whose}; {fix}") from None
-        some = tuple(neurons[place] for place in places.flat)
+        array, size = np.atleast_1d(indices), len(neurons)
+        if array.dtype == bool and array.shape == (size,):
+            array = np.flatnonzero(array)
+        if array.size and not (
+            array.dtype.kind in "iu" and -size <= int(array.min()) and int(array.max()) < size
+        ):
+            fix = f"give a slice, a mask, or whole numbers below {size}"
+            raise UsageError(f"these are not indices of the neurons of {whose}; {fix}")
+        some = tuple(neurons[place] for place in array.ravel().tolist())
         if len(set(some)) < len(some):
             raise UsageError(f"this chooses a neuron of {whose} twice; give each index once")
     if not some:

@@ -43,7 +43,9 @@ def _plain(value: object) -> object:
     if _units.has_unit(value):
         return _units.spelt(value)
     if isinstance(value, np.ndarray | np.generic):
-        return value.tolist()
+        if value.dtype.kind == "M":
+            raise TypeError("a date cannot be part of a model; give the time since the start of the run")
+        return _units.as_written(value).tolist()
     # Iterating over a data frame would give the names of its columns.
     if hasattr(value, "to_numpy"):
         return value.to_numpy()

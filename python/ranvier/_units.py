@@ -1,10 +1,12 @@
-"""Values that carry a unit: those of Brian 2 and `quantities`, recognised without importing either.
+"""Numbers that mean more than NumPy would make of them: those with a unit, and those in single precision.
 
+Values of Brian 2 and `quantities` are recognised without importing either. A time delta has a unit too.
 A model file writes such a value as a string, as in `"10*ms"`. The native side knows what the units mean.
 """
 
 from __future__ import annotations
 
+from datetime import timedelta
 from typing import Any
 
 import numpy as np
@@ -13,10 +15,14 @@ from numpy.typing import NDArray
 from ranvier import _native
 from ranvier.errors import ModelError
 
+# Time steps that are powers of two are multiples of this, in ms. Times on their grids are exact in binary.
+_FINEST_BINARY_STEP = 2**-7
+
 
 def has_unit(value: object) -> bool:
     """Whether it is a number or an array with a unit, which NumPy would drop without a word."""
-    return hasattr(value, "dimensionality") or hasattr(getattr(value, "dim", None), "get_dimension")
+    is_of_brian = hasattr(getattr(value, "dim", None), "get_dimension")
+    return is_of_brian or hasattr(value, "dimensionality") or _is_time_delta(value)
 
 
 def holds_unit(value: object) -> bool:
@@ -28,7 +34,7 @@ def holds_unit(value: object) -> bool:
 
 def is_timed_array(value: object) -> bool:
     """Whether it is a `TimedArray` of Brian 2."""
-    return has_unit(value) and hasattr(value, "dt") and hasattr(value, "values")
+    return has_unit(value) and all(hasattr(value, name) for name in ("dim", "dt", "values"))
 
 
 def spelt(value: Any) -> object:
@@ -36,7 +42,8 @@ def spelt(value: Any) -> object:
     if is_timed_array(value):
         samples = _in_held_unit(value.values, _si_unit_of_brian(value.dim))
         return {"interval": _rounded(1000 * float(value.dt)), "values": written(*samples)}
-    return written(*held(value))
+    # Most angles of a model are in degrees, and would take a bare number of radians for that.
+    return written(held(value)[0], "radian") if _is_angle(value) else written(*held(value))
 
 
 def held(value: Any) -> tuple[NDArray[np.float64], str]:
@@ -44,18 +51,24 @@ def held(value: Any) -> tuple[NDArray[np.float64], str]:
     if isinstance(value, str):
         return _in_held_unit(1, value)
     if isinstance(value, list | tuple):
-        numbers, units = zip(*(held(it) if holds_unit(it) else (it, "1") for it in value), strict=True)
+        items = (held(it) if holds_unit(it) else (as_written(it), "1") for it in value)
+        numbers, units = zip(*items, strict=True)
         if len(set(units)) > 1:
             raise ModelError(
                 "the items of this list differ in their units; give each a unit of the same kind"
             )
         return np.array(numbers), units[0]
+    if _is_time_delta(value):
+        deltas = np.asarray(value.to_numpy() if hasattr(value, "to_numpy") else value, "timedelta64")
+        if np.datetime_data(deltas.dtype)[0] == "generic":
+            raise ModelError(f"the time delta {value} has no unit; give it one, or give a number of ms")
+        return np.asarray(deltas / np.timedelta64(1, "ms")), "ms"
     if hasattr(value, "simplified"):
-        in_si = (as_written(value.magnitude) * value.units).simplified
+        in_si = (_before_widening(value.magnitude) * value.units).simplified
         powers = {it.symbol: power for it, power in in_si.dimensionality.items()}
         return _in_held_unit(in_si.magnitude, _product(powers))
     if hasattr(value, "dim"):
-        return _in_held_unit(value, _si_unit_of_brian(value.dim))
+        return _in_held_unit(as_written(np.asarray(value)), _si_unit_of_brian(value.dim))
     raise ModelError(f'{value} has a unit of an unknown library; give it as a string, as in "10*ms"')
 
 
@@ -69,19 +82,68 @@ def written(numbers: NDArray[np.float64], unit: str) -> object:
 
 
 def plain(value: Any, unit: str) -> Any:
-    """Return numbers in this `unit` if the value has one, as `"10*ms"` has, and else the value as it is."""
+    """Return numbers in this `unit` if the value has one, as `"10*ms"` has, and else the value as written."""
     if not holds_unit(value):
-        return value
+        return as_written(value)
     (number, its_unit), (factor, wanted_unit) = held(value), held(unit)
     if its_unit != wanted_unit:
         raise ModelError(f"{value} cannot be converted to {unit}; give a unit of that kind")
     return np.vectorize(_rounded, otypes=[np.float64])(number / factor).tolist()
 
 
-def as_written(times: Any) -> Any:
-    """Widen an array of single precision by its digits. Otherwise 10.1 would round up to the step of 10.2."""
-    is_short = type(times) is np.ndarray and times.dtype in (np.float16, np.float32)
-    return times.astype(str).astype(np.float64) if is_short else times
+def in_degrees(angle: Any) -> Any:
+    """Return plain degrees for an angle with a unit, or for a list of them. Anything else stays as it is."""
+    if isinstance(angle, list | tuple) and holds_unit(angle):
+        return [in_degrees(it) for it in angle]
+    if not _is_angle(angle):
+        return angle
+    return np.vectorize(_rounded, otypes=[np.float64])(
+        _before_widening(angle.magnitude) * _degrees(angle)
+    ).tolist()
+
+
+def as_written(value: Any) -> Any:
+    """Widen single precision by its digits. By its bits, 10.1 ms would round up to the step of 10.2.
+
+    It takes a number or an array of NumPy, a series of pandas, or a list of those, and leaves all else alone.
+    """
+    if isinstance(value, list | tuple):
+        is_plain = set(map(type, value)) <= {int, float}
+        return value if is_plain else [as_written(it) for it in value]
+    if getattr(value, "dtype", None) not in (np.float16, np.float32) or has_unit(value):
+        return value
+    short = value.to_numpy() if hasattr(value, "to_numpy") else np.asanyarray(value)
+    if np.ma.is_masked(short):
+        return value
+    # A decimal fraction fills all bits. So 10000.09375, with bits to spare, is meant as it is.
+    with np.errstate(invalid="ignore", over="ignore"):
+        is_exact = short % np.maximum(16 * np.spacing(abs(short)), _FINEST_BINARY_STEP) == 0
+    return np.where(is_exact, short, short.astype(str).astype(np.float64))[()]
+
+
+def _before_widening(numbers: NDArray[Any]) -> Any:
+    """As `as_written`, where multiplying by a unit of `quantities` may have widened the array already."""
+    with np.errstate(invalid="ignore", over="ignore"):
+        short = np.asarray(numbers, np.float32)
+        was_short = np.array_equal(short, numbers) and np.any(short % _FINEST_BINARY_STEP)
+    return as_written(short if was_short else numbers)
+
+
+def _is_time_delta(value: object) -> bool:
+    return isinstance(value, timedelta) or getattr(getattr(value, "dtype", None), "kind", None) == "m"
+
+
+def _is_angle(value: Any) -> bool:
+    """Whether it is an angle of `quantities`. Those of Brian 2 are plain numbers."""
+    match list(value.dimensionality.items()) if hasattr(value, "simplified") else None:
+        case [(unit, 1)]:
+            is_derived = unit not in unit.definition.dimensionality
+            return unit.name == "radian" or (is_derived and _is_angle(unit.definition))
+    return False
+
+
+def _degrees(angle: Any) -> float:
+    return float(np.degrees(float(angle.units.simplified.magnitude)))
 
 
 def _si_unit_of_brian(dimension: Any) -> str:

@@ -151,8 +151,13 @@ class Samples(Events):
         return {neuron: (self.times[own], self.values[own]) for neuron, own in pairs}
 
     def to_dataframe(self) -> pandas.DataFrame:
-        """Return the table that spikes give, with a column that is named after the variable as well."""
-        return super().to_dataframe().assign(**{self.variable: self.values})
+        """Return the table that spikes give, with a column that is named after the variable as well.
+
+        If that name is taken, as `x` is for neurons with positions, the column is called `value`.
+        """
+        table = super().to_dataframe()
+        table["value" if self.variable in table else self.variable] = self.values
+        return table
 
 
 @dataclass(frozen=True, eq=False, repr=False)

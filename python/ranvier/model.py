@@ -17,12 +17,12 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from ranvier import _native
-from ranvier._entry import NeuronValues, Recording, by_variable, recording
+from ranvier._entry import SOURCES, NeuronValues, Recording, by_variable, recording, with_recording
 from ranvier._indices import Indices, indices_tree
 from ranvier._lists import Lists
 from ranvier._positional import in_model_order, without_arrays
 from ranvier._tree import Tree, checked, given, parse, to_json
-from ranvier._units import as_written, holds_unit, plain
+from ranvier._units import as_written, has_unit, holds_unit, is_timed_array, plain
 from ranvier.equations import Method, NeuronModel
 from ranvier.errors import ModelError
 from ranvier.population import (
@@ -38,7 +38,7 @@ from ranvier.population import (
 )
 from ranvier.rules import FromArrays, Matrix, Rule
 from ranvier.spatial import Formula, Mask, Points, Positions
-from ranvier.stimulus import Current, Poisson, Signal, as_signal, share_of
+from ranvier.stimulus import Current, Poisson, Sampled, Signal, as_signal, share_of, with_signals
 from ranvier.values import NeuronValue, Value
 
 _MOST_LIST_ITEMS = 64
@@ -100,7 +100,7 @@ class Model:
     @classmethod
     def from_dict(cls, tree: Mapping[str, Any]) -> Self:
         """Take what a model file would hold."""
-        return cls()._adopt(_with_warnings(checked(tree)))
+        return cls()._adopt(_with_warnings(checked(with_signals(tree, [], _functions(tree)))))
 
     def to_dict(self) -> dict[str, Any]:
         """Return a copy of what a model file would hold, for `from_dict`.
@@ -171,10 +171,12 @@ class Model:
                 `{"g_ex": 5, "w": [0, 17]}`.
             record_interval: The time between samples, in ms. The default is `dt`.
         """
-        traced = {
-            variable: size * bool(whose) if isinstance(whose, bool | np.bool_) else whose
-            for variable, whose in {**given(V_m=record_V_m), **by_variable(record)}.items()
-        }
+        traced = {**given(V_m=record_V_m), **by_variable(record)}
+        if "spikes" in traced:
+            if record_spikes is not True:
+                raise ModelError("both `record` and record_spikes say whose spikes are kept; give one")
+            whose = traced.pop("spikes")
+            record_spikes = slice(whose) if type(whose) is int and whose else whose
         if record_interval is not None and not traced:
             raise ModelError("there is a record_interval but no neurons to record; give record_V_m or record")
         return self._add(
@@ -248,7 +250,7 @@ class Model:
         record_spikes: bool | Indices = True,
     ) -> Population:
         """Add a neuron for each list of `times` (ms), which fires at those."""
-        params, record = {"times": list(map(as_written, times))}, recording(record_spikes)
+        params, record = {"times": list(times)}, recording(record_spikes)
         return self._add(
             name=name,
             size=len(params["times"]),
@@ -360,7 +362,11 @@ class Model:
         if isinstance(path, str) == (value is ...):
             raise ModelError("give a path and a value, or one dictionary of paths and values")
         changes = {path: value} if isinstance(path, str) else path
-        assignments = [f"{path}={to_json(self._storable(value))}" for path, value in changes.items()]
+        functions = _functions(self._tree)
+        assignments = [
+            f"{path}={to_json(with_signals(self._storable(value), path.split('.'), functions))}"
+            for path, value in changes.items()
+        ]
         return self._adopt(parse(_native.overridden(to_json(self._tree), assignments)))
 
     def scaled(self, factor: float) -> Self:
@@ -470,7 +476,8 @@ class Model:
         entry = self._entries[part.name]
         arrays = {**(entry.get("initial", {}) if self._now == 0 else {}), **entry.get("params", {})}
         if not part._whole or not all(
-            isinstance(value, Real) and _is_by_neuron(arrays.get(name)) for name, value in values.items()
+            isinstance(value, Real) and not has_unit(value) and _is_by_neuron(arrays.get(name))
+            for name, value in values.items()
         ):
             return False
         # One neuron that keeps its values is checked with them, since some values must be the same for all.
@@ -493,7 +500,7 @@ class Model:
             return False
         for name, value in values.items():
             for index in part.indices:
-                arrays[name][index] = float(value)
+                arrays[name][index] = float(as_written(value))
         return True
 
     def _advance(self, time: float) -> None:
@@ -525,9 +532,8 @@ class Model:
     def _record(self, neurons: Neurons, variables: Recording, interval: float | None) -> None:
         entries = dict(self._entries)
         for part in select(self._populations, self._members(neurons)):
-            entry, whose = entries[part.name], part.indices if part._whole else part.size
-            added = recording(True, dict.fromkeys(by_variable(variables), whose), interval) or {}
-            entries[part.name] = {**entry, "record": {**entry.get("record", {}), **added}}
+            indices = part.indices if part._whole else None
+            entries[part.name] = with_recording(entries[part.name], variables, indices, interval)
         self._adopt_entries(entries)
 
     def _adopt_entries(self, entries: Mapping[str, Tree]) -> None:
@@ -538,7 +544,7 @@ class Model:
         name, first = entry["name"], self._size()
         neurons = range(first, first + int(entry["size"]))
         if kept is not None:
-            object.__setattr__(kept, "neurons", neurons)
+            object.__setattr__(kept, "_neurons", neurons)
         self._populations[name] = Population(name, neurons, _model=self) if kept is None else kept
         self._entries[name] = entry
         return self._populations[name]
@@ -576,6 +582,20 @@ def _end(members: list[Population]) -> object:
     return spelt[0] if len(spelt) == 1 else spelt
 
 
+def _functions(tree: Mapping[str, Any]) -> list[str]:
+    """Return the names of the parameters of a model's own equations that are functions of time."""
+    definitions = tree.get("neuron_models")
+    return [
+        name
+        for definition in (definitions.values() if isinstance(definitions, Mapping) else ())
+        if isinstance(definition, Mapping) and isinstance(params := definition.get("params"), Mapping)
+        for name, value in params.items()
+        if is_timed_array(value)
+        or isinstance(value, Sampled)
+        or (isinstance(value, Mapping) and "values" in value)
+    ]
+
+
 def _with_warnings(tree: Tree) -> Tree:
     """Point out, at the line that loads a model, the parts of it that have no effect."""
     for message in _native.ignored_keys(to_json(tree)):
@@ -586,7 +606,7 @@ def _with_warnings(tree: Tree) -> Tree:
 def _stand_in(entry: Tree) -> Tree:
     """All of a population that a projection's checks look at. Parameters can add receptors."""
     kept: Tree = {key: entry[key] for key in ("name", "size", "model", "positions") if key in entry}
-    if entry["model"] in ("poisson_source", "gamma_source", "refractory_source", "spike_source"):
+    if entry["model"] in SOURCES:
         return {**kept, "model": "poisson_source", "params": {"rate": 0}}
     return {**kept, "params": {name: _of_first_neuron(it) for name, it in entry.get("params", {}).items()}}
 

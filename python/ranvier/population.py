@@ -5,7 +5,7 @@ from __future__ import annotations
 import re
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, replace
 from itertools import accumulate, groupby
 from typing import Protocol, Self, TypeAlias
 
@@ -25,13 +25,14 @@ class _Owner(Protocol):
     """What a population needs of the `Model` that it belongs to."""
 
     _entries: dict[str, Tree]
+    _populations: dict[str, Population]
 
     def _values(self, name: str) -> NeuronValues: ...
     def _set_values(self, neurons: Neurons, values: Mapping[str, object]) -> None: ...
     def _record(self, neurons: Neurons, variables: Recording, interval: float | None) -> None: ...
 
 
-@dataclass(repr=False)
+@dataclass(repr=False, eq=False)
 class Population:
     """Neurons of one kind, or some of them.
 
@@ -41,16 +42,15 @@ class Population:
 
     Attributes:
         name: Unique in the model.
-        neurons: Their numbers, in the order in which they were chosen. They count from 0 through all of the
-            model's populations. If a size is changed, a part keeps the numbers that it had.
     """
 
     name: str
-    neurons: range | tuple[int, ...]
-    _whole: range | None = None
-    _model: _Owner | None = field(default=None, compare=False)
+    # The numbers of its neurons, and for a part those of the whole, as they were when it was chosen.
+    _neurons: range | tuple[int, ...]
+    _chosen_from: range | None = None
+    _model: _Owner | None = None
     # For a population of a run: its name, size and positions as JSON, if it has any.
-    _layout: str | None = field(default=None, compare=False)
+    _layout: str | None = None
 
     def __getitem__(self, indices: Indices) -> Population:
         if isinstance(indices, Mask):
@@ -60,9 +60,14 @@ class Population:
     def __len__(self) -> int:
         return self.size
 
+    def __eq__(self, other: object) -> bool:
+        if not isinstance(other, Population):
+            return NotImplemented
+        return (self.name, self.neurons, self._whole) == (other.name, other.neurons, other._whole)
+
     def __hash__(self) -> int:
-        # The neurons of a whole population do not count, since they follow its model when a size is changed.
-        return hash((self.name, self.neurons if self._whole else None))
+        # The numbers of its neurons do not count, since they follow its model when a size is changed.
+        return hash((self.name, (self.size, self.indices[0]) if self._whole else None))
 
     def __setattr__(self, name: str, value: object) -> None:
         # It is frozen by hand, to tell those who come from NEST and Brian what to write instead.
@@ -80,6 +85,20 @@ class Population:
         return f"<Population {self.name!r}: {size} neurons>"
 
     @property
+    def neurons(self) -> range | tuple[int, ...]:
+        """Their numbers, in the order in which they were chosen.
+
+        They count from 0 through all of the model's populations, and follow it if a size is changed.
+        """
+        whole = self._whole
+        if whole is None or whole == self._chosen_from:
+            return self._neurons
+        indices = self.indices
+        if isinstance(indices, range):
+            return chosen(whole, range(indices[0], indices[-1] + 1, indices.step), f'"{self.name}"')
+        return chosen(whole, indices, f'"{self.name}"')
+
+    @property
     def first(self) -> int:
         """The number of the neuron whose index is 0, also where this is a part."""
         return (self._whole or self.neurons)[0]
@@ -87,7 +106,7 @@ class Population:
     @property
     def size(self) -> int:
         """How many neurons there are."""
-        return len(self.neurons)
+        return len(self._neurons)
 
     @property
     def area(self) -> str:
@@ -97,9 +116,10 @@ class Population:
     @property
     def indices(self) -> Sequence[int]:
         """The neurons' indices within the whole population."""
-        if isinstance(self.neurons, range):
-            return range(self.neurons[0] - self.first, self.neurons[-1] + 1 - self.first, self.neurons.step)
-        return [neuron - self.first for neuron in self.neurons]
+        neurons, first = self._neurons, (self._chosen_from or self._neurons)[0]
+        if isinstance(neurons, range):
+            return range(neurons[0] - first, neurons[-1] + 1 - first, neurons.step)
+        return [neuron - first for neuron in neurons]
 
     @property
     def positions(self) -> NDArray[np.float64]:
@@ -130,6 +150,13 @@ class Population:
         self._own_model()._record([self], variables, interval)
         return self
 
+    @property
+    def _whole(self) -> range | None:
+        """For a part, the numbers that the neurons of the whole population have now."""
+        if self._chosen_from and self._model and (whole := self._model._populations.get(self.name)):
+            return range(whole.first, whole.first + whole.size)
+        return self._chosen_from
+
     def _own_model(self) -> _Owner:
         if self._model is None:
             fix = f'take `model = run.model`, and use `model.populations["{self.name}"]`'
@@ -153,8 +180,10 @@ class Population:
         whole = self._whole or range(self.first, self.first + self.size)
         if len(neurons) == len(whole) and (neurons == whole or neurons == tuple(whole)):
             # A copy would not follow its model when a size is changed.
-            return replace(self, neurons=whole, _whole=None) if self._whole else self
-        return replace(self, neurons=neurons, _whole=whole)
+            if self._model and self._whole:
+                return self._model._populations.get(self.name, self)
+            return replace(self, _neurons=whole, _chosen_from=None) if self._whole else self
+        return replace(self, _neurons=neurons, _chosen_from=whole)
 
     def _ascending(self) -> Population:
         """Return the same neurons in the order of the model. A `range` of neurons always is."""

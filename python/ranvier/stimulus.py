@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass, replace
 from typing import Any, TypeAlias
 
@@ -123,13 +123,27 @@ def as_signal(value: Any) -> Any:
     return Schedule(samples["interval"] * np.arange(len(samples["values"])), samples["values"])
 
 
+def with_signals(value: Any, keys: Sequence[str], functions: Collection[str]) -> Any:
+    """Apply `as_signal` to each rate and amplitude in a piece of a model, which lies at these `keys`.
+
+    The parameters that are named in `functions` belong to equations, which take samples.
+    """
+    if isinstance(value, Mapping):
+        return {key: with_signals(it, [*keys, key], functions) for key, it in value.items()}
+    if isinstance(value, list | tuple) and value and isinstance(value[0], Mapping):
+        return [with_signals(it, keys, functions) for it in value]
+    *tables, key = "", *keys
+    is_function = "neuron_models" in tables or ("params" in tables and key in functions)
+    return as_signal(value) if key in ("rate", "amplitude") and not is_function else value
+
+
 def share_of(value: Any, own: slice | NDArray[np.intp], size: int) -> Any:
     """Return an input for `size` neurons, or a piece of it, with its arrays cut to the `own` ones."""
     value = _by_position(value)
-    if isinstance(value, Schedule | Sampled):
-        return replace(value, values=[share_of(it, own, size) for it in _by_position(value.values)])
-    if isinstance(value, Poisson | Current | Sine | GaussianNoise | OrnsteinUhlenbeck):
-        return replace(value, **{key: share_of(it, own, size) for key, it in vars(value).items()})
+    if isinstance(value, Poisson | Current | Schedule | Sampled | Sine | GaussianNoise | OrnsteinUhlenbeck):
+        return replace(value, **share_of(vars(value), own, size))
+    if isinstance(value, Mapping):
+        return {key: _share_of_entry(key, it, own, size) for key, it in value.items()}
     if np.ndim(value) == 0:
         return value
     if len(value) != size:
@@ -139,6 +153,13 @@ def share_of(value: Any, own: slice | NDArray[np.intp], size: int) -> Any:
     return (
         value[own] if isinstance(own, slice) or isinstance(value, np.ndarray) else [value[at] for at in own]
     )
+
+
+def _share_of_entry(key: str, value: Any, own: slice | NDArray[np.intp], size: int) -> Any:
+    """The `times` and the `values` of a schedule run over time, and not over neurons."""
+    if key == "values":
+        return [share_of(it, own, size) for it in _by_position(value)]
+    return value if key == "times" else share_of(value, own, size)
 
 
 def _by_position(value: Any) -> Any:

@@ -7,6 +7,10 @@ from typing import Any, ClassVar, TypeAlias
 
 from numpy.typing import ArrayLike
 
+from ranvier._units import in_degrees
+
+_ANGLES = {"phase", "azimuth_angle", "polar_angle"}
+
 
 class Part:
     """A piece of a model that knows how a model file spells it."""
@@ -16,6 +20,7 @@ class Part:
     def to_tree(self) -> Any:
         """Return the piece as it stands in a model file."""
         given = {name: value for name, value in vars(self).items() if value is not None}
+        given |= {name: in_degrees(given[name]) for name in given.keys() & _ANGLES}
         return {self.key: given} if self.key else given
 
 

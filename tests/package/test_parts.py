@@ -1,5 +1,6 @@
 """Parts of populations and unions of them: to connect, stimulate, record and read."""
 
+import tracemalloc
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -220,7 +221,8 @@ def test_true_records_the_voltage_of_all_neurons() -> None:
     model = rv.Model()
     model.add_population("all", 7, record_V_m=True)
     model.add_population("none", 7, record_V_m=False)
-    assert [it["record"]["V_m"]["neurons"] for it in model.to_dict()["populations"]] == [7, 0]
+    assert [it["record"]["V_m"]["neurons"] for it in model.to_dict()["populations"]] == [{}, 0]
+    assert rv.run(model, 1, progress=False).traced == list(range(7))
 
 
 @pytest.mark.parametrize(
@@ -282,3 +284,59 @@ def test_spike_times_of_single_precision_stay_on_their_steps() -> None:
 def test_a_share_of_neurons_is_no_part_to_record() -> None:
     with pytest.raises(rv.ModelError, match="is no part"):
         rv.Model().add_population("E", 10, record_spikes=0.2)
+
+
+@pytest.mark.parametrize("size", [2, 6])
+def test_recording_all_neurons_holds_for_a_new_size(size: int) -> None:
+    model = rv.Model()
+    model.add_population("added", 3, record=["V_m"])
+    model.add_population("asked", 3).record("V_m")
+    for resized in model.scaled(size / 3), model.set("populations.*.size", size):
+        assert rv.run(resized, 1, progress=False).traced == list(range(2 * size))
+
+
+def test_asking_for_spikes_records_them() -> None:
+    model = rv.Model()
+    firing = {"I_e": 500}
+    model.add_population("whole", 2, params=firing, record_spikes=False).record("spikes")
+    model.add_population("part", 2, params=firing, record_spikes=False)[1].record(["spikes", "V_m"])
+    model.add_population("anyway", 2, params=firing)[0].record("spikes")
+    assert set(rv.run(model, 50, progress=False).spikes().neurons) == {0, 1, 3, 4, 5}
+    with pytest.raises(rv.ModelError, match="whose spikes"):
+        model.add_population("both", 2, record=["spikes"], record_spikes=False)
+
+
+def test_a_part_follows_its_model_when_a_size_is_changed() -> None:
+    model = rv.Model()
+    model.add_population("A", 10)
+    cells = model.add_population("B", 10)
+    sliced, listed = cells[1:10:4], cells[[7, 2]]
+    labels = {sliced: "sliced", listed: "listed"}
+    model.set("populations.A.size", 20)
+    assert (sliced.first, list(sliced.neurons), listed.neurons) == (20, [21, 25, 29], (27, 22))
+    assert (listed[0].neurons, labels[cells[[7, 2]]]) == ((27,), "listed")
+    model.set("populations.B.size", 8)
+    with pytest.raises(rv.UsageError, match="below 8"):
+        list(sliced.neurons)
+
+
+def test_arrays_that_are_spelt_as_in_a_file_follow_the_order_of_the_chosen_neurons() -> None:
+    def voltages(amplitude: Any) -> list[float]:
+        model = rv.Model()
+        first, second = (model.add_population(name, 3, record_V_m=True) for name in "AB")
+        model.stimulate(second[1] + first[[2, 0]], rv.Current(amplitude))
+        return list(rv.run(model, 1, progress=False).voltages().values)
+
+    each = [100, 200, 300]
+    assert voltages({"times": [0], "values": [each]}) == voltages(each)
+    assert voltages({"sine": {"amplitude": each, "frequency": 50}}) == voltages(rv.Sine(each, 50))
+
+
+def test_choosing_one_neuron_takes_no_memory_for_the_others() -> None:
+    cells = rv.Model().add_population("E", 50_000_000)
+    tracemalloc.start()
+    try:
+        assert cells[-1].neurons == (49_999_999,)
+        assert tracemalloc.get_traced_memory()[1] < 1_000_000
+    finally:
+        tracemalloc.stop()

@@ -107,3 +107,11 @@ def test_a_mask_that_ends_halfway_round_gives_all_neurons_the_same_partners_or_i
             model.synapses()
     else:
         assert np.bincount(model.synapses().source).tolist() == [partners] * side
+
+
+def test_a_variable_named_x_does_not_take_the_column_of_a_position() -> None:
+    model = rv.Model()
+    neuron = rv.NeuronModel("own", "x : 1", initial="x = 3")
+    model.add_population("E", 1, neuron, record=["x"], positions=[[5.0, 7.0]])
+    table = rv.run(model, 0.1, progress=False).samples("x").to_dataframe()
+    assert table[["x", "y", "value"]].to_numpy().tolist() == [[5, 7, 3]]

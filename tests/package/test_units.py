@@ -1,9 +1,12 @@
 """Values with units: strings, those of `quantities`, and those of Brian 2 if it is installed."""
 
 from collections.abc import Callable
+from datetime import timedelta
+from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
+import pandas as pd
 import pytest
 import quantities as pq
 from matplotlib.figure import Figure
@@ -132,3 +135,85 @@ def test_a_timed_array_of_brian_counts_from_0_and_keeps_its_last_value() -> None
 
     rate, current = (b2.TimedArray([0, 0, 0, 600] * unit, 2.1 * b2.ms) for unit in (b2.Hz, b2.pA))
     assert digest(rate, current) == digest(*[rv.Schedule([6.3], [600])] * 2)
+
+
+def test_a_timed_array_keeps_its_last_value_wherever_it_is_given() -> None:
+    amperes = SimpleNamespace(get_dimension=lambda base: int(base == "A"))
+    current: Any = SimpleNamespace(dim=amperes, dt=1e-3, values=np.array([100e-12, 200e-12]))
+    model = rv.Model()
+    model.add_population("E", 1, currents=rv.Current(current))
+    expected, spelt = model.to_dict(), model.to_dict()
+    spelt["populations"][0]["currents"] = [{"amplitude": current}]
+    assert rv.Model.from_dict(spelt).to_dict() == expected
+    assert model.set("populations.E.currents.0.amplitude", current).to_dict() == expected
+    assert model.set("populations.E.currents", [{"amplitude": current}]).to_dict() == expected
+
+    own = rv.NeuronModel("own", "dv/dt = rate(t)/pF : mV", params={"rate": current})
+    model.add_population("own", 1, own)
+    expected = model.to_dict()
+    assert model.set("neuron_models.own.params.rate", current).to_dict() == expected
+
+
+SINGLE = np.array([10.1, 100.3], np.float32)
+TRAINS = {
+    "array": SINGLE,
+    "list": list(SINGLE),
+    "series": pd.Series(SINGLE),
+    "ms": SINGLE * pq.ms,
+    "seconds": np.array([0.0101, 0.1003], np.float32) * pq.s,
+    "time deltas": pd.Series(np.array([10_100_000, 100_300_000], "timedelta64[ns]")),
+    "single deltas": [timedelta(milliseconds=10.1), np.timedelta64(100_300, "us")],
+}
+
+
+def test_times_fall_on_their_steps_in_any_form() -> None:
+    model = rv.Model()
+    for name, times in TRAINS.items():
+        model.add_spike_source(name, [times])
+        model.add_spike_source(f"{name}, set", [[1.0]]).set(times=[times])
+    trains = rv.run(model, np.float32(100.3), progress=False).spikes().trains()  # type: ignore[arg-type]
+    assert [it.tolist() for it in trains] == [[10.1, 100.3]] * 2 * len(TRAINS)
+
+
+@pytest.mark.parametrize("times", [np.array([10000.09375], np.float32), [40000.09375] * pq.ms])
+def test_times_on_a_binary_grid_stay_as_they_are(times: Any) -> None:
+    model = rv.Model(dt=1 / 32)
+    model.add_spike_source("source", [times])
+    assert rv.run(model, 40001, progress=False).spikes().times.tolist() == np.asarray(times).tolist()
+
+
+def test_parameters_and_schedules_in_single_precision_mean_their_digits() -> None:
+    def spelt(number: Any) -> object:
+        model = rv.Model()
+        current = rv.Current(rv.Schedule(np.array([100.3], number), [100]), stop=number(200.3))
+        cells = model.add_population("E", 100, params={"t_ref": np.full(100, 4.3, number)}, currents=current)
+        cells[0].set(t_ref=number(2.7))
+        cells[1:3].set(t_ref=np.array([1.1, 1.2], number))
+        return model.to_dict()
+
+    assert spelt(np.float32) == spelt(np.float64)
+
+
+def test_an_angle_with_a_unit_is_in_degrees_for_the_model_and_in_radians_for_equations() -> None:
+    def spelt(angle: Any) -> object:
+        model = rv.Model()
+        sheet = rv.spatial.Grid([3, 3], [1, 1])
+        model.add_population("E", 9, positions=sheet, currents=rv.Current(rv.Sine(1, 1, phase=angle)))
+        mask = rv.spatial.Elliptical(0.9, 0.1, azimuth_angle=angle)
+        model.connect("E", "E", rv.AllToAll(), weight=1, delay=1, mask=mask)
+        return model.to_dict()
+
+    assert spelt(90 * pq.deg) == spelt(np.pi / 2 * pq.rad) == spelt(90)
+    model = rv.Model()
+    own = rv.NeuronModel("own", "dv/dt = sin(angle)/ms : 1", params={"angle": 90 * pq.deg})
+    assert model.add_population("own", 1, own).get("angle") == pytest.approx([np.pi / 2])
+    model.add_population("E", 1, currents=rv.Current(rv.Sine(1, 1)))
+    with pytest.raises(rv.ModelError, match="radian"):
+        model.set("populations.E.currents.0.amplitude.sine.phase", 90 * pq.deg)
+
+
+def test_a_part_of_neurons_without_parameters_is_no_source() -> None:
+    neuron = rv.NeuronModel("plain", "dv/dt = -v/(10*ms) : volt\nrate : 1/ms")
+    cells = rv.Model().add_population("E", 3, neuron)
+    cells[:2].set(rate="5*Hz", v="-60*mV")
+    assert (cells.get("rate").tolist(), cells.get("v").tolist()) == ([0.005, 0.005, 0], [-60, -60, 0])

@@ -1,0 +1,18 @@
+# Times in single precision landed a step late
+
+**How it showed.** Spikes at float32 10.1 and 100.3 ms fired at 10.2 and 100.4, if they came as a list, as a series, through `set` or with a unit. A
+`t_ref` of 4.3 lasted 4.4 ms, and a schedule began a step late.
+
+**Cause.** Only `add_spike_source` widened single precision by its digits, and only for bare arrays. All else was widened by its bits, to
+10.100000381, and then rounded up to the grid. Multiplying by a unit of `quantities` widens an array before Ranvier sees it.
+
+**Fix.** `_units.as_written` is applied where any number of NumPy becomes JSON (`_tree._plain`), and by `plain` for durations and spans. An array with
+a unit counts as widened if all its numbers fit single precision and some are no multiple of 1/128. A number that is such a multiple and has four bits
+to spare keeps its bits, so that a time on a binary grid, such as 10000.09375, stays on its step. The columns of a connection list keep their bits, as
+do SONATA's spike times, since NEST takes those so.
+
+**Test.** `test_times_fall_on_their_steps_in_any_form`, `test_times_on_a_binary_grid_stay_as_they_are` and
+`test_parameters_and_schedules_in_single_precision_mean_their_digits` in `tests/package/test_units.py`.
+
+**Cost.** Every parameter in single precision changes in its eighth digit, times or not. The rule does not know `dt`: a float32 time beyond 32 s on a
+grid of 1/32 ms has no bits to spare, and is still taken by its digits.
