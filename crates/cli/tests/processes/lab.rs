@@ -1,5 +1,6 @@
 //! A folder with a model in it, and ways to run and watch the command there.
 
+use std::cmp::Ordering;
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
@@ -157,8 +158,8 @@ impl Job {
 
     /// Its ranks and relays, oldest first.
     pub fn workers(&self) -> Vec<Pid> {
-        let mut processes = self.processes();
-        processes.sort_by_key(|stat| (stat.starttime, stat.pid));
+        let (mut processes, pid_max) = (self.processes(), procfs::sys::kernel::pid_max().unwrap());
+        processes.sort_by(|a, b| a.starttime.cmp(&b.starttime).then(order_of_issue(a.pid, b.pid, pid_max)));
         processes.iter().map(|stat| Pid::from_raw(stat.pid)).filter(|&pid| pid != self.pid()).collect()
     }
 
@@ -176,6 +177,19 @@ impl Job {
         eventually("an exit", || self.0.try_wait().unwrap().is_some());
         self.0.wait().unwrap().code()
     }
+}
+
+/// Which of two pids was given out first, if that was within one tick of the clock. The kernel counts up to `pid_max`
+/// and then begins again, so a pid that is far below another is the later one.
+fn order_of_issue(a: i32, b: i32, pid_max: i32) -> Ordering {
+    if (a - b).abs() < pid_max / 2 { a.cmp(&b) } else { b.cmp(&a) }
+}
+
+#[test]
+fn processes_keep_their_order_when_pids_wrap_round() {
+    let mut pids = [301, 32_767, 300, 32_760];
+    pids.sort_by(|&a, &b| order_of_issue(a, b, 32_768));
+    assert_eq!(pids, [32_760, 32_767, 300, 301]);
 }
 
 impl Drop for Job {
