@@ -8,7 +8,6 @@ from typing import Any
 
 from pyNN import common
 from pyNN.connectors import FixedProbabilityConnector
-from pyNN.recording import get_io
 
 from ranvier.launch import Options
 from ranvier.pynn import simulator
@@ -84,9 +83,7 @@ def setup(
 
 def end(compatible_output: bool = True) -> None:
     """Write the files that `record` was given. The results can be read until the next `setup`."""
-    for population, variables, filename in simulator.state.write_on_end:
-        population.write_data(get_io(filename), variables)
-    simulator.state.write_on_end = []
+    simulator.state.files.write()
 
 
 def get_runs() -> list[Run]:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Callable
 from copy import deepcopy
+from itertools import accumulate
 from typing import Any
 
 import numpy as np
@@ -13,7 +14,7 @@ from pyNN.parameters import LazyArray, ParameterSpace, simplify
 
 from ranvier._tree import Tree
 from ranvier._units import as_written
-from ranvier.pynn import simulator
+from ranvier.pynn import blocks, files, simulator
 from ranvier.pynn.recording import Recorder
 from ranvier.pynn.units import in_pynn_units, in_unit, units_of
 from ranvier.pynn.unsupported import refuse
@@ -43,6 +44,37 @@ class Assembly(common.Assembly):
         rows = np.asarray(self.positions, np.float64).T
         return lambda indices: rows[indices]
 
+    def get_data(
+        self, variables: Any = "all", gather: bool = True, clear: bool = False, annotations: Any = None
+    ) -> Any:
+        """Return the data of all members as one block. Views share a recorder, so clearing comes last."""
+        offsets = accumulate((it.size for it in self.populations), initial=0)
+        block = blocks.joined(
+            [blocks.shifted(it.get_data(variables), next(offsets)) for it in self.populations]
+        )
+        block.name, block.description = self.label, self.describe()
+        block.annotate(**annotations or {})
+        if clear:
+            self._clear()
+        return block
+
+    def write_data(
+        self,
+        io: Any,
+        variables: Any = "all",
+        gather: bool = True,
+        clear: bool = False,
+        annotations: Any = None,
+    ) -> None:
+        """Write the data of all members. They are cleared only once that has succeeded."""
+        files.write(self.get_data(variables, annotations=annotations), io)
+        if clear:
+            self._clear()
+
+    def _clear(self) -> None:
+        for member in self.populations:
+            member.recorder.clear()
+
 
 class Cells:
     """What a population and a view of it have in common."""
@@ -52,6 +84,7 @@ class Cells:
     # The population that holds their values, and their indices there.
     whole: Population
     indices: NDArray[np.int64]
+    all_cells: NDArray[Any]
     celltype: Any
     size: int
 
@@ -70,6 +103,17 @@ class Cells:
         """Set variables now, and for the start of each later segment."""
         for variable, value in in_pynn_units(initial_values, units_of(self.celltype)).items():
             self.whole.set_variable(variable, self.indices, LazyArray(value, (self.size,), float).evaluate())
+
+    def record(
+        self, variables: Any, to_file: Any = None, sampling_interval: Any = None, locations: Any = None
+    ) -> None:
+        """Record variables, or with `None` no more. `end()` writes them `to_file`, if that is given."""
+        super().record(variables, None, sampling_interval, locations)  # type: ignore[misc]
+        if to_file and to_file is not True and variables is not None:
+            self.whole.recorder.file = to_file
+            self.whole.state.files.add(
+                to_file, self, [variables] if isinstance(variables, str) else list(variables)
+            )
 
     def _set_cell_initial_value(self, cell: ID, variable: str, value: float) -> None:
         cell.as_view().initialize(**{variable: value})

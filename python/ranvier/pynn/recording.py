@@ -5,19 +5,20 @@ from __future__ import annotations
 from collections.abc import Iterable
 from typing import Any
 
+import neo
 import numpy as np
 import quantities as pq
 from numpy.typing import NDArray
 from pyNN import recording
 
 from ranvier._tree import Tree
-from ranvier.pynn import simulator
+from ranvier.pynn import blocks, files, simulator
 from ranvier.pynn.units import in_unit
 from ranvier.pynn.values import part
 
 
 class Recorder(recording.Recorder):
-    """It holds no data. Each question is answered from the store, from the time of the last `clear` on."""
+    """It holds only earlier segments. The present one is read from the store, since the last `clear`."""
 
     _simulator = simulator
     sampling_interval: float
@@ -37,10 +38,44 @@ class Recorder(recording.Recorder):
         """Convert the interval before PyNN compares it with that of the cells which are recorded already."""
         super().record(variables, ids, in_unit("sampling_interval", sampling_interval, "ms"), locations)
 
-    def get(self, *arguments: Any, **keywords: Any) -> Any:
-        """Return the recorded data as a block of Neo's."""
+    def get(
+        self,
+        variables: Any,
+        gather: bool = False,
+        filter_ids: Iterable[int] | None = None,
+        clear: bool = False,
+        annotations: dict[str, Any] | None = None,
+        locations: Any = None,
+    ) -> Any:
+        """Return the recorded data as a block of Neo's, which shares nothing with what is kept here."""
         self._check_is_current()
-        return super().get(*arguments, **keywords)
+        population = self.population
+        wanted = variables if variables == "all" else self._localize_variables(variables, locations)
+        names = None if wanted == "all" else [it.name for it in wanted]
+        ids = np.fromiter(population.all_cells if filter_ids is None else filter_ids, np.int64)
+        block = neo.Block(population.label, population.describe())
+        block.segments.extend([blocks.selection(it, names, population, ids) for it in self.cache])
+        if simulator.state.running:
+            block.segments.append(self._get_current_segment(filter_ids, wanted))
+        block.rec_datetime = block.segments[0].rec_datetime if block.segments else None
+        block.annotate(**self.metadata | (annotations or {}))
+        if clear:
+            self.clear()
+        return block
+
+    def write(
+        self,
+        variables: Any,
+        file: Any = None,
+        gather: bool = False,
+        filter_ids: Iterable[int] | None = None,
+        clear: bool = False,
+        **others: Any,
+    ) -> None:
+        """Write the recorded data. They are cleared only once that has succeeded."""
+        files.write(self.get(variables, gather, filter_ids, **others), file or self.file)
+        if clear:
+            self.clear()
 
     def count(self, *arguments: Any, **keywords: Any) -> Any:
         """Return the number of spikes of each cell."""

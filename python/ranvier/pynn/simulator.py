@@ -13,6 +13,7 @@ from pyNN import common
 from ranvier._clock import Clock
 from ranvier._lists import Lists
 from ranvier.errors import UsageError
+from ranvier.pynn.files import Files
 from ranvier.pynn.segment import Segment
 from ranvier.pynn.translation import Translation
 from ranvier.pynn.unsupported import refuse
@@ -57,7 +58,7 @@ class State(common.control.BaseState):
         self.populations: list[Population] = []
         self.projections: list[Projection] = []
         self.current_sources: list[CurrentSource] = []
-        self.lists = Lists()
+        self.lists, self.files = Lists(), Files()
         self.segment_counter = -1
         self.reset()
 

@@ -1,0 +1,55 @@
+"""The files that `record` is given, and `end` writes."""
+
+from __future__ import annotations
+
+import os
+from collections import defaultdict
+from typing import TYPE_CHECKING, Any
+
+from pyNN.recording import get_io
+
+from ranvier.pynn import blocks
+
+if TYPE_CHECKING:
+    from ranvier.pynn.populations import Cells, Population
+
+
+class Files:
+    """Each file gets all that was recorded to it, by however many calls."""
+
+    def __init__(self) -> None:
+        self._wanted: dict[Any, list[tuple[Cells, list[str]]]] = defaultdict(list)
+
+    def add(self, file: Any, cells: Cells, variables: list[str]) -> None:
+        """Note what goes to a file, which is a path or one of Neo's writers."""
+        self._wanted[file].append((cells, variables))
+
+    def write(self) -> None:
+        """Write the files, and forget each that is written."""
+        by_place = defaultdict(list)
+        for file in self._wanted:
+            by_place[os.path.realpath(getattr(file, "filename", file))].append(file)
+        for spellings in by_place.values():
+            block = _block([it for file in spellings for it in self._wanted[file]])
+            write(block, spellings[0])
+            for file in spellings:
+                del self._wanted[file]
+
+
+def write(block: Any, file: Any) -> None:
+    """Write a block to a path or to one of Neo's writers."""
+    (get_io(os.fspath(file)) if isinstance(file, str | os.PathLike) else file).write_block(block)
+
+
+def _block(wanted: list[tuple[Cells, list[str]]]) -> Any:
+    ids: dict[Population, dict[str, set[int]]] = defaultdict(lambda: defaultdict(set))
+    for cells, variables in wanted:
+        for variable in variables:
+            ids[cells.whole][variable].update(cells.all_cells)
+    parts, offset = [], 0
+    for population, by_variable in ids.items():
+        for variable, cells_of_variable in by_variable.items():
+            block = population.recorder.get(variable, filter_ids=cells_of_variable)
+            parts.append(blocks.shifted(block, offset))
+        offset += population.size
+    return blocks.joined(parts)
