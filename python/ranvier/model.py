@@ -76,7 +76,7 @@ class Model:
     """
 
     # Set if this is the model of a run whose synapses this release cannot make again.
-    _other_numerics: str | None = None
+    _other_wiring: str | None = None
 
     def __init__(self, name: str = "model", *, dt: float = 0.1, rate_limit: float | None = None) -> None:
         dt, rate_limit = plain(dt, "ms"), plain(rate_limit, "Hz")
@@ -392,9 +392,9 @@ class Model:
 
         With a `source`, they are only those of the neuron that has this model-wide number.
         """
-        if self._other_numerics:
+        if self._other_wiring:
             fix = "use the release that made it, or Model.from_dict(model.to_dict()) for the new network"
-            raise ValueError(f"{self._other_numerics}; {fix}")
+            raise ValueError(f"{self._other_wiring}; {fix}")
         targets = bounds(select(self._populations, target))
         with TemporaryDirectory(prefix="ranvier-") as folder:
             return Synapses(*_native.synapses(self._to_json(Path(folder)), seed, targets, source))

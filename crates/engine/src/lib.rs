@@ -37,4 +37,7 @@ pub use ranvier_simd::Instructions;
 pub use ranvier_wiring::{Method, synapse_digest, synapses, synapses_by};
 
 /// Raised by any change to the bits of a synapse, a spike or a saved state.
-pub const NUMERICS_VERSION: u32 = 5;
+pub const NUMERICS_VERSION: u32 = 6;
+
+/// The numerics versions that draw the same synapses as this one. Their runs' synapses and weights can be listed.
+pub const SAME_WIRING: std::ops::RangeInclusive<u32> = 5..=NUMERICS_VERSION;

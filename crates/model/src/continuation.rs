@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use crate::compare::{Aspect, differences};
 use crate::error::{ModelError, Result};
-use crate::{Dynamics, Model, Network, Step};
+use crate::{Dynamics, Model, Network, Step, moved_input};
 
 /// Where a model goes on from another's state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,7 +52,9 @@ impl Model {
                 fix,
             ));
         }
-        has_room_for_spikes_in_flight(&self.check()?, &earlier.check()?)?;
+        let (network, earlier) = (self.check()?, earlier.check()?);
+        has_room_for_spikes_in_flight(&network, &earlier)?;
+        moved_input::check(&network, &earlier)?;
         relisted.dedup();
         Ok(Relisted(relisted))
     }

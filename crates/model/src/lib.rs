@@ -22,6 +22,7 @@ mod list;
 mod list_id;
 mod mean_field;
 mod model;
+mod moved_input;
 mod named_values;
 mod nest;
 mod network;

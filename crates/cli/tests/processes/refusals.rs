@@ -46,9 +46,12 @@ fn the_synapses_of_a_run_with_other_numerics_are_not_made_up() {
     runtime.block_on(async {
         let [new, old] = ["store", "old"].map(|name| Store::open(lab.path(name).to_str().unwrap()).unwrap());
         let header = new.header().await.unwrap().unwrap();
-        old.create_run(RunHeader { numerics: 1, ..header }).await.unwrap();
+        old.create_run(RunHeader { numerics: 1, ..header.clone() }).await.unwrap();
+        let recent = Store::open(lab.path("recent").to_str().unwrap()).unwrap();
+        recent.create_run(RunHeader { numerics: 5, ..header }).await.unwrap();
     });
     assert_eq!(lab.stdout("synapses store --digest"), lab.stdout("synapses model --digest"));
+    assert_eq!(lab.stdout("synapses recent --digest"), lab.stdout("synapses model --digest"));
     assert!(lab.refusal("synapses old --digest").contains("numerics version 1"));
     let rerun = lab.command("run old --out again --duration 1").output().unwrap();
     assert!(rerun.status.success() && String::from_utf8_lossy(&rerun.stderr).contains("another network"));

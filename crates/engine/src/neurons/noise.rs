@@ -80,7 +80,8 @@ impl NoiseSampler {
     /// The noise in `step`, for each place of the members, and more to fill the last vector.
     pub fn at(&mut self, step: Step) -> &[f32] {
         let time = match self.process {
-            NoiseProcess::Held { interval_steps } => (step - self.first_step) / interval_steps,
+            // The time at which the interval begins, so that no other start or length brings a number back.
+            NoiseProcess::Held { interval_steps } => step - 1 - (step - self.first_step) % interval_steps,
             NoiseProcess::OrnsteinUhlenbeck { .. } => step,
         };
         let slot = self.draw(time.into());

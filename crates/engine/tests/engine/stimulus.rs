@@ -149,3 +149,17 @@ fn long_schedules_are_followed_step_by_step() {
     }
     assert!(run.spikes.iter().map(|spike| spike.step).eq((1..=STEPS).step_by(2)));
 }
+
+#[test]
+fn gaussian_noise_is_new_noise_when_its_start_or_its_interval_is_changed() {
+    let first_values = |start: u32, interval: u32| {
+        let noise = json!({"noise": {"gaussian": {"std": 1, "interval": interval}}, "start": start});
+        let network = network(json!({"populations": [with(meters(1), json!({"currents": [noise]}))]}));
+        run_alone(&network, 1, 400).samples.into_iter().map(|sample| sample.value).collect::<Vec<_>>()
+    };
+    let before = &first_values(0, 1)[..200];
+    for (start, interval) in [(20, 1), (0, 2)] {
+        let after = &first_values(start, interval)[200..];
+        assert!(after.iter().all(|value| !before.contains(value)), "from {start} ms, every {interval} ms");
+    }
+}

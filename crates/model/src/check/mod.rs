@@ -16,6 +16,7 @@ mod signal;
 mod space;
 mod spatial_rule;
 mod stimulus;
+mod stream;
 mod synapse;
 mod time;
 mod value;
@@ -41,6 +42,7 @@ pub(crate) fn network(model: Node) -> Result<Network> {
     definition::check_own_dimensions(model)?;
     assignment::check_declarations(model, &network)?;
     receptor::check_inputs(model, &mut network)?;
+    stream::check_streams(model, &network)?;
     Ok(network)
 }
 

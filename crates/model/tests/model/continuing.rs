@@ -174,3 +174,36 @@ fn weights_that_learn_are_state_and_cannot_be_set_on_the_way() {
         assert_eq!(later.may_continue(&earlier, Change).is_ok(), is_allowed, "{change}");
     }
 }
+
+#[test]
+fn an_input_that_has_drawn_numbers_keeps_its_place_in_its_list() {
+    let with = |list: &str, entries: &[&str]| format!("populations.L2.3.{list}=[{}]", entries.join(","));
+    let (pulse, bias) =
+        (r#"{"amplitude": 50, "stop": 5}"#, r#"{"amplitude": {"normal": {"mean": 0, "std": 9}}}"#);
+    let ending_bias = r#"{"amplitude": {"normal": {"mean": 0, "std": 9}}, "stop": 90}"#;
+    let slow = r#"{"noise": {"ornstein_uhlenbeck": {"std": 1, "tau": 100}}}"#;
+    let white = r#"{"noise": {"gaussian": {"std": 1, "interval": 1}}}"#;
+    let (plain, drawn) =
+        (r#"{"rate": 5, "weight": 1}"#, r#"{"rate": 5, "weight": {"uniform": {"min": 0, "max": 1}}}"#);
+    let table: [(&str, &[&str], &[&str], bool); 10] = [
+        ("currents", &[pulse, bias], &[bias], true),
+        ("currents", &[pulse, bias], &[ending_bias], true),
+        ("currents", &[ending_bias, bias], &[bias], true),
+        ("currents", &[bias], &[pulse, bias], true),
+        ("currents", &[pulse, slow], &[slow], true),
+        ("poisson", &[plain, drawn], &[drawn], true),
+        ("currents", &[bias, pulse], &[ending_bias], false),
+        ("currents", &[bias], &[bias, ending_bias], false),
+        ("currents", &[pulse, white], &[white], false),
+        ("poisson", &[drawn, plain], &[plain], false),
+    ];
+    for (list, before, after, is_refused) in table {
+        let outcome =
+            edited(&with(list, after)).unwrap().may_continue(&edited(&with(list, before)).unwrap(), Change);
+        assert_eq!(
+            outcome.is_err_and(|it| it.to_string().contains("has moved")),
+            is_refused,
+            "{before:?} to {after:?}"
+        );
+    }
+}

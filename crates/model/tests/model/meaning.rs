@@ -128,3 +128,12 @@ fn edge_cases_are_valid() {
         network(overrides);
     }
 }
+
+#[test]
+fn a_projection_does_not_get_the_stream_of_another_by_its_place() {
+    let refusal = |overrides| edited(overrides).unwrap().check().err().map(|error| error.to_string());
+    assert!(refusal("projections.0.stream=1").is_some_and(|it| it.contains("projection 0 has too")));
+    assert_eq!(refusal("projections.0.stream=1; projections.1.stream=1"), None);
+    let certain = "projections.0.stream=1; projections.0.rule=all_to_all; projections.0.weight=1; projections.0.delay=1";
+    assert_eq!(refusal(certain), None);
+}

@@ -9,7 +9,7 @@ mod wiring;
 
 pub use removal::{SilentMachines, clear_for, remove_run};
 pub use repair::repair;
-pub use source::{Downloads, ModelSource, other_numerics};
+pub use source::{Downloads, ModelSource, other_numerics, other_wiring};
 pub use status::{MachineStatus, StatusReport};
 pub(crate) use summary::mib;
 pub use summary::{Results, RunSummary};

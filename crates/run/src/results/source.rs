@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use ranvier_engine::NUMERICS_VERSION;
+use ranvier_engine::{NUMERICS_VERSION, SAME_WIRING};
 use ranvier_model::{ErrorKind, Model, Network, Seeds};
 use ranvier_store::{ModelChange, RunHeader, Store};
 use serde::Deserialize;
@@ -18,6 +18,8 @@ pub struct ModelSource {
     pub seeds: Option<Seeds>,
     /// If that run had other numerics than this release, a sentence that says so.
     pub other_numerics: Option<String>,
+    /// The same, if those also drew other synapses.
+    pub other_wiring: Option<String>,
     /// If that run's model was changed on the way, the time from which this one holds.
     pub changed_at_ms: Option<f64>,
     /// The store to take the lists from, unless all were read from their own files.
@@ -31,15 +33,24 @@ pub struct Downloads {
     _folder: Option<TempDir>,
 }
 
-/// A message for the user if the run has another numerics version, so that this release would draw other synapses and
-/// spikes from its model and seed.
+/// A message for the user if the run has another numerics version, so that this release may give other spikes for
+/// its model and seed.
 pub fn other_numerics(RunHeader { numerics, version, .. }: &RunHeader) -> Option<String> {
+    let effect = match SAME_WIRING.contains(numerics) {
+        true => "draws the same network, but gives other spikes for the models that the changelog names",
+        false => "draws another network from the same seed",
+    };
     (*numerics != NUMERICS_VERSION).then(|| {
         format!(
             "the run was made by Ranvier {version} with numerics version {numerics}, and this release, with version \
-             {NUMERICS_VERSION}, draws another network from the same seed"
+             {NUMERICS_VERSION}, {effect}"
         )
     })
+}
+
+/// The same message, but only if this release cannot tell which synapses the run had.
+pub fn other_wiring(header: &RunHeader) -> Option<String> {
+    other_numerics(header).filter(|_| !SAME_WIRING.contains(&header.numerics))
 }
 
 impl ModelSource {
@@ -68,7 +79,7 @@ impl ModelSource {
     }
 
     fn of_file(model: Model, lists_in: Option<Store>) -> Self {
-        Self { model, seeds: None, other_numerics: None, changed_at_ms: None, lists_in }
+        Self { model, seeds: None, other_numerics: None, other_wiring: None, changed_at_ms: None, lists_in }
     }
 
     async fn of_store(location: &str) -> Result<Self, Error> {
@@ -85,6 +96,7 @@ impl ModelSource {
             model,
             seeds: Some(header.seeds()),
             other_numerics: other_numerics(header),
+            other_wiring: other_wiring(header),
             changed_at_ms: change.map(|change| header.time_grid().ms(change.step)),
             lists_in: Some(store.clone()),
         })
