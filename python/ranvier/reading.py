@@ -101,7 +101,7 @@ class Run:
     def _model(self, text: str) -> Model:
         model = Model.from_dict(point_to_store(parse(text), self.store))
         model._lists_store = self._temporary if model._lists else None
-        model._other_wiring = self._log.origin()["other_wiring"]
+        model._other_wiring = self._log.origin()["other_numerics"]
         return model
 
     @cached_property
