@@ -77,7 +77,7 @@ def load(
         weight_functions: For edges that name a `weight_function`. They are called as BMTK's PointNet does.
         ignore: The names of `inputs` and `reports` to leave out.
     """
-    path = Path(config).absolute()
+    path, ignore = Path(config).absolute(), [ignore] if isinstance(ignore, str) else list(ignore)
     tree = read_config(path)
     _check_settings(tree)
     run, types = tree.get("run", {}), read_node_types(tree)
@@ -99,6 +99,9 @@ def load(
                 clamps += [(name, chosen, pulse) for pulse in _pulses(entry, model.dt)]
             else:
                 raise _unsupported(name, 'input_type "{}" with module "{}"'.format(*kind))
+    if not run.get("precise_times", True) or run.get("allow_offgrid_spikes"):
+        # NEST then takes a time for the nearest microsecond.
+        trains = [np.round(it, 3).tolist() for it in trains]
     traced, interval = _traces(tree, ignore, node_sets, virtual)
 
     first = 0
@@ -170,20 +173,32 @@ def _add_spikes(
         raise ModelError('a list as "input_file" is not supported; give one file')
     if entry.get("use_parrot_neurons"):
         raise ModelError('"use_parrot_neurons" is not supported; remove it, and add one step to the delays')
-    spikes, wanted = _files.read_spikes(path, entry["module"]), list(nodes["population"][chosen].unique())
-    # BMTK gives the trains of a file's only population to the node set, whatever the file calls them.
-    if len(wanted) == 1 and spikes["population"].nunique(dropna=False) == 1:
-        spikes["population"] = wanted[0]
-    if len(spikes) and not spikes["population"].isin(wanted).any():
-        raise ModelError(f"{path} has spikes, but none of {' or '.join(wanted)}; check the names in it")
-    for population, own in spikes[spikes["population"].isin(wanted)].groupby("population"):
+    wanted = list(nodes["population"][chosen].unique())
+    for population, own in _spikes_of(wanted, path, entry).items():
         kept = own[own["node_ids"].isin(nodes["node_id"][chosen & (nodes["population"] == population)])]
         if left_out := len(own) - len(kept):
             message = f"{left_out} spikes in {path} are of nodes outside the node set, and are left out"
             warnings.warn(message, stacklevel=3)
-        neurons = neurons_of(nodes, str(population), kept["node_ids"])
+        neurons = neurons_of(nodes, population, kept["node_ids"])
         for neuron, time in zip(neurons.tolist(), kept["timestamps"].tolist(), strict=True):
             trains[neuron].append(time)
+
+
+def _spikes_of(populations: list[str], path: str, entry: Tree) -> dict[str, DataFrame]:
+    """Return the spikes that an input has for some populations of nodes."""
+    found = _files.read_spikes(path, entry["module"])
+    key = next(filter(entry.get, ("default_population", "population", "populations")), None)
+    if key and found.keys() - {None}:
+        named = np.ravel(entry[key]).tolist()
+        if missing := set(named) - found.keys():
+            raise ModelError(f'{path} has no population "{min(missing)}"; check "{key}"')
+        found = {name: found[name] for name in named}
+    # BMTK gives the trains of a file's only population to the node set, whatever the file calls them.
+    if len(populations) == len(found) == 1:
+        return dict(zip(populations, found.values(), strict=True))
+    if found.keys().isdisjoint(populations) and any(map(len, found.values())):
+        raise ModelError(f"{path} has spikes, but none of {' or '.join(populations)}; check the names in it")
+    return {name: found[name] for name in populations if name in found}
 
 
 def _pulses(entry: Tree, dt: float) -> list[Current]:

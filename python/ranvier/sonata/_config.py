@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import re
 from collections.abc import Iterator
 from pathlib import Path
@@ -15,17 +16,22 @@ _INCLUDES = "network", "simulation"
 
 
 def read_config(path: Path, including: tuple[Path, ...] = ()) -> Tree:
-    """Read a file and those that it includes. Paths of files and folders become absolute."""
-    path = path.resolve()
+    """Read a file and those that it includes. Paths of files and folders become absolute.
+
+    As in PointNet, a section of `simulation` replaces that of `network`, and both replace the file's own.
+    """
+    # Links are not followed: a folder that links to a shared configuration has its own files beside the link.
+    path = Path(os.path.normpath(path.absolute()))
     tree = read_json(path)
     manifest = {name.lstrip("$"): value for name, value in tree.pop("manifest", {}).items()}
     variables = {"configdir": str(path.parent), "workingdir": str(Path.cwd()), **manifest}
     # Where results go is no part of the model, and may use variables that only a run can fill in.
     tree.pop("output", None)
     config: Tree = _resolved(tree, "", variables, path)
-    for included in [Path(config.pop(key)).resolve() for key in _INCLUDES if key in config]:
-        if included not in (path, *including):
-            config = {**read_config(included, (path, *including)), **config}
+    including = path.resolve(), *including
+    for included in [Path(config.pop(key)) for key in _INCLUDES if key in config]:
+        if included.resolve() not in including:
+            config |= read_config(included, including)
     return config
 
 

@@ -53,6 +53,7 @@ def _synapses(
     config: Tree, entry: Tree, population: Any, nodes: DataFrame, functions: Mapping[str, WeightFunction]
 ) -> Iterator[DataFrame]:
     """For each type, yield the model-wide `source` and `target`, and `weight`, `delay` and `receptor`."""
+    is_parrot = np.broadcast_to(nodes.get("model_template") == "nest:parrot_neuron", len(nodes))
     for type_id, edges in _files.by_type(entry, population, "edge"):
         with within(f"type {type_id}"):
             template = str(_shared(edges, "model_template") or "static_synapse")
@@ -79,9 +80,12 @@ def _synapses(
                 _column(edges, "receptor_type", 0),
             )
             weight = np.broadcast_to(np.asarray(weight, np.float64), len(edges))
-            yield _optional("pandas").DataFrame(
+            table = _optional("pandas").DataFrame(
                 {**ends, "weight": weight, "delay": delay, "receptor": receptor}
             )
+            # NEST's parrot does not repeat what arrives at its port 1, so such a synapse does nothing.
+            is_idle = (receptor == 1) & is_parrot[ends["target"]]
+            yield table[~is_idle] if is_idle.any() else table
 
 
 def _with_parameters(config: Tree, edges: DataFrame) -> DataFrame:

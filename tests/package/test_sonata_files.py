@@ -1,0 +1,203 @@
+"""SONATA's files, written by hand.
+
+Two virtual nodes fire at 10 and 20 ms, and each makes one neuron fire when its spike arrives.
+"""
+
+import json
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import h5py
+import numpy as np
+import pytest
+
+import ranvier as rv
+
+CIRCUIT: dict[str, Any] = {
+    "components": {"point_neuron_models_dir": ".", "synaptic_models_dir": "."},
+    "networks": {
+        "nodes": [{"nodes_file": f"{it}.h5", "node_types_file": f"{it}.csv"} for it in ("v1", "lgn")],
+        "edges": [{"edges_file": "edges.h5", "edge_types_file": "edges.csv"}],
+    },
+}
+INPUT = {"input_type": "spikes", "module": "sonata", "input_file": "spikes.h5", "node_set": "lgn"}
+SIMULATION: dict[str, Any] = {"run": {"tstop": 50.0, "dt": 0.1}, "inputs": {"lgn": INPUT}}
+AS_BUILT = [(12, 0), (22, 1)]
+
+
+def write_json(name: str, tree: object) -> None:
+    Path(name).write_text(json.dumps(tree))
+
+
+def configure(**sections: object) -> None:
+    write_json("config.json", CIRCUIT | SIMULATION | sections)
+
+
+def write_spikes(name: str, **times_by_population: Any) -> None:
+    with h5py.File(name, "w") as file:
+        for population, times in times_by_population.items():
+            file[f"spikes/{population}/node_ids"] = np.arange(len(times), dtype=np.uint64)
+            file[f"spikes/{population}/timestamps"] = np.asarray(times)
+
+
+def add_rows(group: Any, kind: str) -> None:
+    group[f"{kind}_type_id"], group[f"{kind}_group_id"], group[f"{kind}_group_index"] = [1, 1], [0, 0], [0, 1]
+    group.create_group("0")
+
+
+@pytest.fixture(autouse=True)
+def _circuit(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(tmp_path)
+    for name in "v1", "lgn":
+        with h5py.File(f"{name}.h5", "w") as file:
+            add_rows(file.create_group(f"nodes/{name}"), "node")
+    with h5py.File("edges.h5", "w") as file:
+        edges = file.create_group("edges/lgn_to_v1")
+        add_rows(edges, "edge")
+        for end, population in ("source", "lgn"), ("target", "v1"):
+            edges[f"{end}_node_id"] = [0, 1]
+            edges[f"{end}_node_id"].attrs["node_population"] = population
+        edges["0/syn_weight"] = [100.0, 100.0]
+    Path("v1.csv").write_text(
+        "node_type_id model_type model_template dynamics_params\n"
+        "1 point_neuron nest:iaf_psc_delta cell.json\n"
+    )
+    Path("lgn.csv").write_text("node_type_id model_type\n1 virtual\n")
+    Path("edges.csv").write_text("edge_type_id delay\n1 2.0\n")
+    write_json("cell.json", {})
+    write_spikes("spikes.h5", lgn=[10.0, 20.0])
+    configure()
+
+
+def simulated(config: str = "config.json", **options: Any) -> list[tuple[float, int]]:
+    circuit = rv.sonata.load(config, **options)
+    spikes = circuit.to_dataframe(rv.run(circuit.model, 50, threads=1, progress=False).spikes("v1"))
+    return sorted(zip(spikes.timestamps.round(6).tolist(), spikes.node_ids.tolist(), strict=True))
+
+
+@pytest.mark.parametrize(
+    "table",
+    [
+        "edge_type_id syn_weight delay\n1  5.0\n",
+        "edge_type_id syn_weight delay note\r\n1  5.0 \r\n2 1 1 some\r\n",
+        'edge_type_id note syn_weight delay\n1 "two words"  5.0\n',
+        " edge_type_id syn_weight delay\n0 1  5.0\n1 2 1 1\n",
+        "edge_type_id  syn_weight  delay\n1             NULL        5.0\n",
+        "edge_type_id\tsyn_weight\tdelay\n1\tNULL\t5.0\n",
+    ],
+)
+def test_a_table_of_types_may_have_empty_fields_or_aligned_columns(table: str) -> None:
+    Path("edges.csv").write_text(table)
+    assert simulated() == [(15, 0), (25, 1)]
+
+
+@pytest.mark.parametrize(
+    ("table", "named"),
+    [
+        ("edge_type_id  syn_weight  delay\n1                         5.0\n", "number of fields"),
+        ("edge_type_id delay\n1 2.0\n1 4.0\n", "two edge types with the id 1"),
+    ],
+)
+def test_a_table_of_types_that_has_two_meanings_is_refused(table: str, named: str) -> None:
+    Path("edges.csv").write_text(table)
+    with pytest.raises(rv.ModelError, match=named):
+        rv.sonata.load("config.json")
+
+
+def test_the_simulations_file_overrides_the_networks_and_both_the_one_that_includes_them() -> None:
+    Path("deaf").mkdir()
+    write_json("deaf/cell.json", {"V_th": 100.0})
+    write_json("network.json", CIRCUIT | {"components": {"point_neuron_models_dir": "deaf"}})
+    write_json("simulation.json", SIMULATION | {"components": CIRCUIT["components"]})
+    write_json("config.json", {"simulation": "simulation.json", "network": "network.json", "inputs": {}})
+    assert simulated() == AS_BUILT
+
+
+def test_a_linked_configuration_reads_the_files_beside_the_link() -> None:
+    shared = [it for it in Path.cwd().iterdir() if it.name != "spikes.h5"]
+    Path("experiment").mkdir()
+    for file in shared:
+        Path("experiment", file.name).symlink_to(file)
+    write_spikes("experiment/spikes.h5", lgn=[30.0, 40.0])
+    assert simulated("experiment/config.json") == [(32, 0), (42, 1)]
+
+
+@pytest.mark.parametrize("key", ["population", "populations", "default_population"])
+def test_an_input_plays_the_population_that_it_names(key: str) -> None:
+    write_spikes("spikes.h5", lgn=[10.0, 20.0], second_trial=[30.0, 40.0])
+    configure(inputs={"lgn": INPUT | {key: "second_trial"}})
+    assert simulated() == [(32, 0), (42, 1)]
+    configure(inputs={"lgn": INPUT | {key: "third_trial"}})
+    with pytest.raises(rv.ModelError, match='no population "third_trial"'):
+        simulated()
+
+
+def test_a_silent_population_does_not_play_the_spikes_of_another() -> None:
+    write_spikes("spikes.h5", lgn=np.empty(0), other=[30.0, 40.0])
+    assert simulated() == []
+
+
+def test_ignoring_one_name_leaves_the_names_that_it_contains() -> None:
+    configure(reports={"lgn_weights": {"module": "weight_recorder"}})
+    assert simulated(ignore="lgn_weights") == AS_BUILT
+
+
+@pytest.mark.parametrize(("is_precise", "arrival"), [(True, 12.2), (False, 12.1)])
+def test_a_time_in_single_precision_is_rounded_as_precise_times_says(
+    is_precise: bool, arrival: float
+) -> None:
+    write_spikes("spikes.h5", lgn=np.array([10.1, 20.0], np.float32))
+    configure(run=SIMULATION["run"] | {"precise_times": is_precise})
+    assert simulated() == [(arrival, 0), (22, 1)]
+
+
+def test_the_delay_of_a_type_does_not_take_the_precision_of_another_group() -> None:
+    Path("edges.csv").write_text("edge_type_id syn_weight delay\n1 100 0.35\n")
+    with h5py.File("edges.h5", "r+") as file:
+        edges = file["edges/lgn_to_v1"]
+        edges["edge_group_id"][:], edges["edge_group_index"][:] = [1, 0], [0, 0]
+        edges["1/delay"] = np.array([0.35], np.float32)
+    assert simulated() == [(10.3, 0), (20.4, 1)]
+
+
+def test_each_node_may_name_its_own_file_of_parameters() -> None:
+    write_json("deaf.json", {"V_th": 100.0})
+    with h5py.File("v1.h5", "r+") as file:
+        file["nodes/v1/0/dynamics_params"] = ["cell.json", "deaf.json"]
+    assert simulated() == [(12, 0)]
+
+
+def test_a_parrot_repeats_only_what_arrives_at_its_port_0() -> None:
+    Path("v1.csv").write_text("node_type_id model_type model_template\n1 point_neuron nest:parrot_neuron\n")
+    with h5py.File("edges.h5", "r+") as file:
+        file["edges/lgn_to_v1/0/syn_weight"][:] = 1
+        file["edges/lgn_to_v1/0/dynamics_params/receptor_type"] = [1, 0]
+    assert simulated() == [(22, 1)]
+
+
+def stored_outside(group: Any) -> None:
+    group.create_dataset("nsyns", (2,), "u1", external=[("cell.json", 0, 2)])
+
+
+def linked(group: Any) -> None:
+    group["nsyns"] = h5py.ExternalLink("spikes.h5", "spikes/lgn/timestamps")
+
+
+def linked_by_a_detour(group: Any) -> None:
+    group.file["outside"] = h5py.ExternalLink("spikes.h5", "/")
+    group["nsyns"] = h5py.SoftLink("/outside/spikes/lgn/timestamps")
+
+
+def virtual(group: Any) -> None:
+    layout = h5py.VirtualLayout((2,), "f8")
+    layout[:] = h5py.VirtualSource("spikes.h5", "spikes/lgn/timestamps", (2,))
+    group.create_virtual_dataset("nsyns", layout)
+
+
+@pytest.mark.parametrize("add", [stored_outside, linked, linked_by_a_detour, virtual])
+def test_an_hdf5_file_cannot_take_data_from_another_file(add: Callable[[Any], None]) -> None:
+    with h5py.File("edges.h5", "r+") as file:
+        add(file["edges/lgn_to_v1/0"])
+    with pytest.raises(rv.ModelError, match=r"(nsyns|outside) from another file"):
+        rv.sonata.load("config.json")
