@@ -10,7 +10,7 @@ import neo
 import numpy as np
 import pytest
 import quantities as pq
-from pyNN import errors
+from pyNN import connectors, errors, space
 from pyNN.core import IndexBasedExpression
 from pyNN.parameters import LazyArray, Sequence
 
@@ -257,7 +257,11 @@ def test_generators_with_one_seed_connect_the_same_pairs_and_all_others_do_not()
         return np.isnan(projection.get("weight", format="array")).tolist()
 
     assert pairs(sim.NumpyRNG(3)) == pairs(sim.NumpyRNG(3)) != pairs(sim.NumpyRNG(5))
-    assert pairs(shared) != pairs(shared)
+    # PyNN's connector draws from a copy of its generator, so only the script's own draws move that on.
+    first = pairs(shared)
+    assert pairs(shared) == first
+    assert shared.next() == sim.NumpyRNG(4).next()
+    assert pairs(shared) != first
     assert pairs(None) != pairs(None)
     sim.run(1)
 
@@ -302,11 +306,44 @@ def test_listed_synapses_of_two_projections_fail_independently() -> None:
     assert set(np.diff(signal(cells)[:, 1]).round()) == {0, 1, 10, 11}
 
 
-def test_spike_times_of_single_precision_stay_on_their_steps() -> None:
-    source = sim.Population(1, sim.SpikeSourceArray(spike_times=np.array([10.1, 10.3], np.float32)))
+@pytest.mark.parametrize("spell", [np.asarray, list, lambda it: Sequence(list(it)), lambda it: it * pq.ms])
+def test_spike_times_of_single_precision_stay_on_their_steps(spell: Any) -> None:
+    source = sim.Population(1, sim.SpikeSourceArray(spike_times=spell(np.array([10.1, 10.3], np.float32))))
     source.record("spikes")
     sim.run(11)
     assert source.get_data().segments[0].spiketrains[0].magnitude.tolist() == [10.1, 10.3]
+
+
+def test_other_times_of_single_precision_stay_on_their_steps() -> None:
+    assert sim.Population(1, sim.IF_curr_exp(tau_refrac=np.float32(2.2))).get("tau_refrac") == 2.2
+
+
+@pytest.mark.parametrize("duration", [np.float32(10.1), float(np.float32(10.1))])
+def test_a_run_with_callbacks_ends_at_the_step_that_its_duration_stands_for(duration: float) -> None:
+    next_times = iter([5.0, 10.0, 15.0, 20.0])
+    assert sim.run(duration, callbacks=[lambda _: next(next_times)]) == 10.1
+
+
+def test_a_current_flows_into_cells_that_an_iterator_gives() -> None:
+    cells = meters(3)
+    sim.DCSource(amplitude=1.0).inject_into(it for it in cells if it != cells[1])
+    sim.run(5)
+    assert signal(cells)[-1].tolist() == pytest.approx([5, 0, 5])
+
+
+def test_editing_what_a_script_has_read_changes_no_parameter() -> None:
+    sources = sim.Population(2, sim.SpikeSourceArray(spike_times=[[1.0, 2.0], [3.0]]))
+    current = sim.StepCurrentSource(times=[1.0], amplitudes=[2.0])
+    sources.get("spike_times")[0].value += 5
+    sources[0].spike_times.value += 5
+    current.amplitudes[0] += 5
+    assert (sources[0].spike_times.value.tolist(), current.amplitudes.tolist()) == ([1, 2], [2])
+
+
+def test_sources_with_too_many_starts_of_their_own_are_refused() -> None:
+    sim.Population(10_000, sim.SpikeSourcePoisson(start=drawn("uniform", 0, 5000), duration=20.0))
+    with pytest.raises(NotImplementedError, match="20000 different times"):
+        sim.run(1)
 
 
 def test_what_would_quietly_become_something_else_is_refused() -> None:
@@ -416,6 +453,12 @@ def test_sampling_intervals_are_compared_in_one_unit() -> None:
         cells[2:].record("v", sampling_interval=2 * pq.s)
 
 
+def test_pynns_own_classes_keep_units() -> None:
+    assert connectors.FixedProbabilityConnector(10 * pq.percent).p_connect == 0.1
+    sources = sim.Population(1, sim.SpikeSourceArray(spike_times=sim.Sequence([0.01 * pq.s, 20 * pq.ms])))
+    assert sources.get("spike_times").value.tolist() == [10, 20]
+
+
 def cells_with_an_edited_type() -> object:
     celltype = sim.IF_curr_exp()
     celltype.parameter_space["i_offset"] = 500 * pq.pA
@@ -433,6 +476,8 @@ def cells_with_an_edited_type() -> object:
         lambda: sim.ExpPSR(tau_syn=0.005 * pq.s),
         lambda: sim.LIF(cm=sim.RandomDistribution("normal", mu=200 * pq.pF, sigma=1)),
         lambda: sim.FromListConnector([(0, 1, 5 * pq.pA, 1.0)]),
+        lambda: connectors.FromListConnector(conn_list=((0, 1, 5 * pq.pA, 1.0),)),
+        lambda: space.Grid2D(dx=1 * pq.mm, dy=500 * pq.um),
     ],
 )
 def test_other_values_with_units_are_refused(make: Callable[[], object]) -> None:

@@ -179,3 +179,29 @@ def test_depression_and_facilitation(nest: ModuleType, tau_facil: float) -> None
         return recorded(cells)
 
     assert_same(script, nest, 1e-5)
+
+
+@pytest.mark.parametrize(("injected_before", "expected"), [(0, 0.1), (1, 2.0), (None, 2.0)])
+def test_a_synapse_without_a_delay_gets_the_shortest_so_far(
+    nest: ModuleType, injected_before: int | None, expected: float
+) -> None:
+    for sim in (ranvier.pynn, nest):
+        sim.setup(timestep=0.1, min_delay="auto", threads=1)
+        source, cell = sim.Population(2, sim.SpikeSourcePoisson()), sim.Population(2, sim.IF_curr_exp())
+        for number, delay in enumerate([2.0, 3.0, None]):
+            if number == injected_before:
+                cell.inject(sim.DCSource())
+            last = sim.Projection(source, cell, sim.OneToOneConnector(), sim.StaticSynapse(delay=delay))
+        assert last.get("delay", "list", with_address=False) == [expected] * 2
+        assert sim.get_min_delay() == expected
+
+
+def test_a_connector_with_a_probability_leaves_its_generator_where_it_was(nest: ModuleType) -> None:
+    for sim in (ranvier.pynn, nest):
+        sim.setup(threads=1)
+        rng, cells = sim.NumpyRNG(3), sim.Population(20, sim.IF_cond_exp())
+        connector = sim.FixedProbabilityConnector(0.3, rng=rng)
+        both = (sim.Projection(cells, cells, connector, receptor_type=it) for it in cells.receptor_types[:2])
+        first, second = (sorted(row[:2] for row in it.get("weight", "list")) for it in both)
+        assert first == second
+        assert rng.next() == sim.NumpyRNG(3).next()

@@ -12,11 +12,13 @@ except ModuleNotFoundError as error:
     raise ModuleNotFoundError("this needs PyNN: pip install 'PyNN==0.13.*'", name="pyNN") from error
 from pyNN.connectors import *
 from pyNN.network import Network
+from pyNN.parameters import Sequence
 from pyNN.random import GSLRNG, NumpyRNG, RandomDistribution
 from pyNN.recording import get_io
 from pyNN.space import Space
 from pyNN.standardmodels import StandardCellType
 
+from ranvier.pynn import guards
 from ranvier.pynn.cells import *
 from ranvier.pynn.composed import *
 from ranvier.pynn.control import *
@@ -26,8 +28,9 @@ from ranvier.pynn.populations import Assembly, Population, PopulationView
 from ranvier.pynn.projections import Projection
 from ranvier.pynn.sources import *
 from ranvier.pynn.synapses import *
-from ranvier.pynn.units import FromListConnector
 from ranvier.pynn.unsupported import *
+
+guards.install()
 
 # PyNN's `get_simulator`, and many scripts, look for a backend below `pyNN`.
 sys.modules["pyNN.ranvier"] = sys.modules[__name__]

@@ -4,8 +4,10 @@ from __future__ import annotations
 
 import os
 import warnings
+from collections.abc import Callable, Sequence
 from typing import Any
 
+import numpy as np
 from pyNN import common
 from pyNN.connectors import FixedProbabilityConnector
 
@@ -40,6 +42,9 @@ __all__ = [
     "setup",
 ]
 
+# The first that is given counts. NEST's names are in the order in which its backend prefers them.
+_NAMES_OF_THE_SEED = "seed", "rng_seeds_seed", "rng_seed", "rng_seeds", "grng_seed", "native_rng_baseseed"
+
 
 def setup(
     timestep: float = common.control.DEFAULT_TIMESTEP,
@@ -47,20 +52,18 @@ def setup(
     *,
     max_delay: float | str = "auto",
     store: str | os.PathLike[str] | None = None,
-    rng_seed: int | None = None,
     **options: Any,
 ) -> int:
     """Forget any network, and begin a new one.
 
     Args:
         timestep: In ms.
-        min_delay: The delay of synapses that are given none. Ranvier needs no limits on delays.
+        min_delay: The delay of synapses that are given none. With "auto" that is the shortest so far.
         max_delay: What `get_max_delay` reports.
         store: A directory or an `s3://` URL, below which each segment is kept for good. The same script
             then resumes where it was cut short. The default is a temporary place.
-        rng_seed: NEST's name for `seed`.
-        **options: `ranks`, `threads`, `seed`, `overwrite`, `progress` and the others of `ranvier.run`. Those
-            of other backends are ignored, as PyNN asks.
+        **options: `ranks`, `threads`, `seed`, `overwrite`, `progress` and the others of `ranvier.run`. The
+            seed may have any of NEST's names, such as `rng_seed`. All else is ignored, as PyNN asks.
 
     Returns:
         The rank of the script, which is always 0.
@@ -72,8 +75,8 @@ def setup(
     ours = {name: it for name, it in options.items() if name in Options.__annotations__ or name == "progress"}
     if "start_from" in ours:
         raise ValueError("setup() takes no start_from, since a PyNN simulation begins at time 0")
-    if rng_seed is not None:
-        ours.setdefault("seed", rng_seed)
+    if seeds := [options[name] for name in _NAMES_OF_THE_SEED if options.get(name) is not None]:
+        ours["seed"] = np.ravel(seeds[0]).tolist()[0]
     # PyNN numbers populations without a label through the whole process. They would get other names each time
     # that a script is run in a notebook, and so the store would take it for another model.
     common.Population._nPop = 0
@@ -94,7 +97,22 @@ def get_runs() -> list[Run]:
     return simulator.state.segment.runs
 
 
-run, run_until = common.build_run(simulator)
+def run(simtime: float, callbacks: Sequence[Callable[[float], float]] | None = None) -> float:
+    """Simulate so many more ms, as `run_until` does."""
+    return run_until(simulator.state.t + in_unit("simtime", simtime, "ms"), callbacks)
+
+
+def run_until(time_point: float, callbacks: Sequence[Callable[[float], float]] | None = None) -> float:
+    """Simulate up to this time. A callback gets the time, and returns that of its next call."""
+    state = simulator.state
+    time_point = in_unit("time_point", time_point, "ms")
+    # PyNN's loop of callbacks would never reach an end that lies a little after its step.
+    if time_point > state.t:
+        time_point = state.time_of(state.step_at(time_point))
+    return float(_run_until(time_point, callbacks))
+
+
+_, _run_until = common.build_run(simulator)
 run_for = run
 reset = common.build_reset(simulator)
 get_current_time, get_time_step, get_min_delay, get_max_delay, num_processes, rank = (

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+from copy import deepcopy
 from dataclasses import dataclass
 from typing import Any, TypeAlias
 
@@ -27,6 +28,21 @@ _NORMAL_REACH = 7
 
 class NativeRNG(random.NumpyRNG):
     """Asks for the simulator's own random numbers. Ranvier uses those with any generator, wherever it can."""
+
+    def __deepcopy__(self, memo: Any) -> NativeRNG:
+        copy = NativeRNG(self.seed, self.parallel_safe)
+        copy.rng = deepcopy(self.rng)
+        return copy
+
+
+def state_of(generator: Any) -> float | None:
+    """Return a number that stands for all that a generator would draw next, and leave it as it is."""
+    is_left_to_us = isinstance(generator, NativeRNG) and generator.seed is None
+    if is_left_to_us or not isinstance(generator, random.NumpyRNG):
+        return generator.seed  # type: ignore[no-any-return]
+    upcoming: float = deepcopy(generator).next()
+    is_unused = generator.seed is not None and upcoming == random.NumpyRNG(generator.seed).next()
+    return generator.seed if is_unused else upcoming
 
 
 @dataclass(frozen=True)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Iterator
+from copy import deepcopy
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -43,7 +44,7 @@ class CurrentSource(Untranslated):
 
     def get_parameters(self) -> dict[str, Any]:
         """Return all parameters."""
-        return dict(vars(self).get("_values", {}))
+        return deepcopy(dict(vars(self).get("_values", {})))
 
     def set_parameters(self, copy: bool = True, **parameters: Any) -> None:
         """Change parameters from now on."""
@@ -58,7 +59,7 @@ class CurrentSource(Untranslated):
         if not all(population.injectable for population, _ in parts):
             raise TypeError("Can't inject current into a spike source.")
         self._injections += parts
-        simulator.state.is_edited = True
+        simulator.state.connect_current()
 
     def record(self) -> None:
         """Keep the current at each step, for `get_data`."""
@@ -121,7 +122,7 @@ class CurrentSource(Untranslated):
             raise errors.NothingToWriteError(
                 "this current source is not recorded; call its record() before run()"
             )
-        return Clock(simulator.state.dt).all_ms(np.arange(len(self._trace))), self._trace
+        return Clock(simulator.state.dt).all_ms(np.arange(len(self._trace))), self._trace.copy()
 
 
 class DCSource(CurrentSource, electrodes.DCSource):
@@ -198,8 +199,8 @@ class NoisyCurrentSource(CurrentSource, electrodes.NoisyCurrentSource):
             raise errors.InvalidParameterValueError(
                 f"the dt of a NoisyCurrentSource is {self.dt:g} ms; give a multiple of {state.dt:g} ms"
             )
-        # The number of the draw at each step, which is -1 while the source is off.
-        draws = np.where(self._is_on(steps), (steps - self._steps()[0]) // interval, -1)
+        # A draw is known by the step at which it begins, so a source that is started again draws anew.
+        draws = np.where(self._is_on(steps), steps - (steps - self._steps()[0]) % interval, -1)
         is_new = np.diff(draws, prepend=-2) != 0
         currents = np.zeros((is_new.sum(), max(sum(len(it) for _, it in self._injections), 1)))
         for row, draw in zip(currents, draws[is_new].tolist(), strict=True):

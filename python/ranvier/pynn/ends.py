@@ -29,13 +29,18 @@ class CellSet:
 
     @classmethod
     def of(cls, cells: Any, state: State) -> CellSet:
-        """Take the cells of a population, a view or an assembly, or a list of cells."""
+        """Take the cells of a population, a view or an assembly, or any iterable of cells."""
         ids = []
         for it in getattr(cells, "populations", [cells]):
-            is_view = hasattr(it, "whole")
-            for population in [it.whole] if is_view else {cell.parent.whole for cell in it}:
+            if hasattr(it, "whole"):
+                populations = {it.whole}
+                ids.append(it.indices + int(it.whole.first_id))
+            else:
+                listed = list(it)
+                populations = {cell.parent.whole for cell in listed}
+                ids.append(np.fromiter(listed, np.int64))
+            for population in populations:
                 state.check_is_own(population.name, population.state)
-            ids.append(it.indices + int(it.whole.first_id) if is_view else np.fromiter(it, np.int64))
         return cls(np.concatenate(ids), state.populations)
 
     def __len__(self) -> int:

@@ -33,8 +33,8 @@ class NativeProjection(NamedTuple):
 
     entry: Tree
     targets: CellSet
-    factor: float
-    """Turns PyNN's weights into its own."""
+    way: Input
+    """How they take its weights."""
     rows: NDArray[np.int64] | slice
     """Which rows of PyNN's table it has."""
     tau_minus: Shared | None
@@ -49,18 +49,28 @@ def inputs(projection: Projection) -> list[tuple[Input, CellSet]]:
     return [(way, projection.targets.subset(populations)) for way, populations in groups.items()]
 
 
-def of(projection: Projection) -> list[NativeProjection]:
-    """Return a rule, or else a list for each way of taking weights and each set of further parameters."""
+def of(projection: Projection, running: list[NativeProjection]) -> list[NativeProjection]:
+    """Return a rule, or else a list for each way of taking weights and each set of further parameters.
+
+    A run cannot move a synapse to another list, so they keep the rows of those that are `running`.
+    """
     if projection.rule:
         [(way, targets)] = inputs(projection)
         return [
             _native(projection, _rule(projection, way.factor), way, targets, slice(None), projection.shared)
         ]
     table, sources = projection.table, projection.sources
+    if running and not len(table):
+        return running
     lists: list[NativeProjection] = []
     target_ids = projection.targets.ids[table.targets]
     for way, targets in inputs(projection):
-        for rows, values in _parameter_sets(table.columns, np.flatnonzero(np.isin(target_ids, targets.ids))):
+        if running:
+            groups = [np.arange(len(table))[it.rows] for it in running if it.way == way]
+        else:
+            groups = _parameter_sets(table.columns, np.flatnonzero(np.isin(target_ids, targets.ids)))
+        for rows in groups:
+            values = _common_values(table.columns, rows)
             synapses = FromArrays(
                 sources.positions(sources.ids[table.sources[rows]]),
                 targets.positions(target_ids[rows]),
@@ -113,7 +123,7 @@ def learnt_weights(projection: Projection) -> NDArray[np.float64]:
             "Read them after the last run, or use a new store.",
         )
     ids, weights = _ids(model, state.populations), np.empty(len(table))
-    for number, native in enumerate(projection.native(), state.translation.first_numbers[projection]):
+    for number, native in state.translation.running[projection].items():
         found = run.weights(projection=number)
         sources, targets = (
             projection.sources.indices(ids[found.source]),
@@ -123,7 +133,7 @@ def learnt_weights(projection: Projection) -> NDArray[np.float64]:
         # Synapses of one pair with one delay are saved in the order of the sizes of their initial weights.
         keys = np.abs(table.columns["weight"]), table.columns["delay"], table.targets, table.sources
         rows = rows[np.lexsort([it[rows] for it in keys])]
-        weights[rows] = found.weight[np.lexsort((found.delay, targets, sources))] / native.factor
+        weights[rows] = found.weight[np.lexsort((found.delay, targets, sources))] / native.way.factor
     return weights
 
 
@@ -143,16 +153,16 @@ def _native(
     values: Mapping[str, Shared],
 ) -> NativeProjection:
     entry = given(**wiring, receptor=way.receptor, **projection.synapse_type.native_keys(values, way.factor))
-    return NativeProjection(entry, targets, way.factor, rows, values.get("tau_minus"))
+    return NativeProjection(entry, targets, way, rows, values.get("tau_minus"))
 
 
 def _parameter_sets(
     columns: Mapping[str, NDArray[np.float64]], rows: NDArray[np.int64]
-) -> Iterator[tuple[NDArray[np.int64], dict[str, Shared]]]:
+) -> list[NDArray[np.int64]]:
     """Group `rows` by their parameters other than the weight and the delay."""
     if not len(rows):
-        return
-    others = {name: it for name, it in columns.items() if name not in ("weight", "delay")}
+        return []
+    others = _further(columns)
     varying = [name for name, it in others.items() if np.ptp(it[rows])]
     groups = [rows]
     if varying:
@@ -163,8 +173,22 @@ def _parameter_sets(
             what = f"more than {_MOST_PARAMETER_SETS} values of {' and '.join(varying)} in one projection"
             refuse(what, "Round them to fewer. TsodyksMarkramSynapse also takes a RandomDistribution.")
         groups = np.split(rows[np.argsort(set_of, kind="stable")], np.cumsum(np.bincount(set_of))[:-1])
-    for group in groups:
-        yield group, {name: float(it[group[0]]) for name, it in others.items()}
+    return groups
+
+
+def _common_values(columns: Mapping[str, NDArray[np.float64]], rows: NDArray[np.int64]) -> dict[str, Shared]:
+    """Return the parameters of one list, other than the weight and the delay."""
+    for name, values in _further(columns).items():
+        if np.ptp(values[rows]):
+            refuse(
+                f"giving synapses that had the same parameters different values of {name} after run()",
+                "Let them differ from the first run on, or do that after reset().",
+            )
+    return {name: float(it[rows[0]]) for name, it in _further(columns).items()}
+
+
+def _further(columns: Mapping[str, NDArray[np.float64]]) -> dict[str, NDArray[np.float64]]:
+    return {name: it for name, it in columns.items() if name not in ("weight", "delay")}
 
 
 def _ids(model: Model, populations: list[Population]) -> NDArray[np.int64]:

@@ -120,7 +120,8 @@ class Cells:
 
     def _get_parameters(self, *names: str) -> ParameterSpace:
         known = self.whole.parameters
-        values = {name: simplify(known[name][self.indices]) for name in names if name in known}
+        # A script may edit what it gets, and an array of `Sequence`s only points at them.
+        values = {name: deepcopy(simplify(known[name][self.indices])) for name in names if name in known}
         return ParameterSpace(values, self.celltype.get_schema(), (self.size,))
 
     def _get_view(self, selector: object, label: str | None = None) -> PopulationView:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Iterator, Mapping
+from copy import deepcopy
 from typing import Any
 
 import numpy as np
@@ -15,13 +16,13 @@ from pyNN.standardmodels.base import check_weights
 
 from ranvier._clock import Clock
 from ranvier.pynn import native_projections, simulator
-from ranvier.pynn.distributions import Distribution, Shared
+from ranvier.pynn.distributions import Distribution, Shared, state_of
 from ranvier.pynn.ends import CellSet
 from ranvier.pynn.native_projections import NativeProjection
 from ranvier.pynn.rules import Rule
 from ranvier.pynn.synapses import StaticSynapse, Synapse
-from ranvier.pynn.table import Connection, Table
-from ranvier.pynn.units import FromListConnector, in_pynn_units, units_of
+from ranvier.pynn.table import Connection, Table, check_indices
+from ranvier.pynn.units import in_pynn_units, units_of
 from ranvier.pynn.unsupported import refuse
 
 # A rule's weights and delays are checked on a draw for each synapse, within these limits.
@@ -71,20 +72,24 @@ class Projection(common.Projection):
         self._table: Table | None = None
         # Whether a script has seen or run them. From then on they must stay the same synapses.
         self._is_fixed = False
+        self._has_run = False
         self._count: int | None = None
+        self._delay_extremes: list[float] | None = None
         self._native: list[NativeProjection] | None = None
         # With a generator that the script has seeded: all that decides which pairs PyNN would connect.
         self._origin: object = None
+        # The state of the generator from which each distribution came.
+        self._generators: dict[str, float | None] = {}
         self._learnt: tuple[tuple[int, int], NDArray[np.float64]] | None = None
 
         parameters = dict(connector._parameters_from_synapse_type(self).items())
         if self.rule:
-            self._seed_rule(self.rule, getattr(connector, "rng", None))
+            self._seed_rule(self.rule, connector)
         else:
             parameters = self._connect_by_list(connector, parameters)
         self._set_attributes(parameters | self._from_targets())
         if len(native_projections.inputs(self)) > 1:
-            self.set_column("weight", self.table.columns["weight"])
+            self._become_list()
         self.state.projections.append(self)
 
     def __len__(self) -> int:
@@ -96,8 +101,9 @@ class Projection(common.Projection):
             self._count, self._is_fixed = sum(len(it.source) for it in native_projections.drawn(self)), True
         return self._count
 
-    def __getitem__(self, index: int) -> Connection:
-        return Connection(self, range(len(self.table))[index])
+    def __getitem__(self, index: int | slice) -> Connection | list[Connection]:
+        rows = range(len(self.table))[index]
+        return [Connection(self, it) for it in rows] if isinstance(rows, range) else Connection(self, rows)
 
     @property
     def connections(self) -> Iterator[Connection]:
@@ -147,17 +153,25 @@ class Projection(common.Projection):
 
     def delay_extremes(self) -> list[float]:
         """Return about the shortest and the longest delay, unless there are no synapses."""
-        delays = self._typical(self.shared["delay"]) if self.rule else self.table.columns["delay"]
-        return [float(delays.min()), float(delays.max())] if delays.size else []
+        if self._delay_extremes is None:
+            delays = self._typical(self.shared["delay"]) if self.rule else self.table.columns["delay"]
+            extremes = np.array([delays.min(), delays.max()] if delays.size else [])
+            self._delay_extremes = self._checked("delay", np.maximum(extremes, self.state.dt)).tolist()
+        return self._delay_extremes
 
-    def native(self) -> list[NativeProjection]:
-        """Return the projections of a model that stand for it."""
+    def native(self, running: list[NativeProjection]) -> list[NativeProjection]:
+        """Return the projections of a model that stand for it, in the place of those that are `running`."""
         if self._native is None:
-            self._native, self._is_fixed = native_projections.of(self), True
+            self._native = native_projections.of(self, running)
+        self._is_fixed = self._has_run = True
         return self._native
 
-    def _seed_rule(self, rule: Rule, generator: Any) -> None:
+    def _seed_rule(self, rule: Rule, connector: Any) -> None:
         """Key the rule. Scripts give two generators one seed to connect the same pairs at two receptors."""
+        generator: Any = getattr(connector, "rng", None)
+        # PyNN draws this connector's pairs from a copy, and those of the others from the generator itself.
+        if type(generator) is NumpyRNG and isinstance(connector, connectors.FixedProbabilityConnector):
+            generator = deepcopy(generator)
         number = generator.next() if hasattr(generator, "rng") else getattr(generator, "seed", 0)
         self._mix_into_stream(number)
         if type(generator) is NumpyRNG and generator.seed != _DEFAULT_SEED:
@@ -175,26 +189,35 @@ class Projection(common.Projection):
 
     def _connect_by_list(self, connector: Any, parameters: dict[str, LazyArray]) -> dict[str, LazyArray]:
         """Make the table, and return those of the `parameters` that are still to be set."""
-        if type(connector) in (FromListConnector, connectors.FromListConnector) and connector.conn_list.size:
+        if type(connector) is connectors.FromListConnector and connector.conn_list.size:
             self._table = Table.from_list(connector, self.shape, list(parameters))
         else:
             self._pieces: list[tuple[NDArray[np.int64], int, dict[str, Any]]] = []
             connector.connect(self)
-            self._table = Table.from_pieces(self._pieces, list(parameters))
+            # PyNN has passed over the rows of a file that have no such target.
+            if isinstance(connector, connectors.FromListConnector) and connector.conn_list.size:
+                check_indices(connector.conn_list[:, 0], connector.conn_list[:, 1], self.shape)
+            self._table = Table.from_pieces(self._pieces, self.shape, list(parameters))
             self._pieces.clear()
             self._check_autapses(connector, self._table)
             # PyNN has drawn these too, but a list has no columns for them.
             for name in set(self.synapse_type.drawable).difference(getattr(connector, "column_names", ())):
                 if Distribution.of(parameters[name]):
-                    del self._table.columns[name]
+                    self._table.columns.pop(name, None)
         for name, values in self._table.columns.items():
             self.set_column(name, values)
         return {name: it for name, it in parameters.items() if name not in self._table.columns}
 
     def _check_autapses(self, connector: Any, table: Table) -> None:
         """Some of PyNN's connectors ignore the ban, or heed it only between a population and itself."""
-        is_banned = not getattr(connector, "allow_self_connections", True)
-        if is_banned and np.any(self.sources.ids[table.sources] == self.targets.ids[table.targets]):
+        allowed = getattr(connector, "allow_self_connections", True)
+        sources, targets = self.sources.ids[table.sources], self.targets.ids[table.targets]
+        if allowed == "NoMutual" and np.isin(sources << 32 | targets, targets << 32 | sources).any():
+            refuse(
+                f'allow_self_connections="NoMutual" with this {type(connector).__name__}',
+                "PyNN would ignore it. Use a FixedProbabilityConnector, or give a list.",
+            )
+        if not allowed and np.any(sources == targets):
             refuse(
                 f"allow_self_connections=False with this {type(connector).__name__}",
                 "PyNN would ignore it. Give a number n that is no more than the cells to choose from.",
@@ -204,6 +227,12 @@ class Projection(common.Projection):
         self, sources: Any, target: int, location_selector: None = None, **values: Any
     ) -> None:
         """Take the synapses onto one target from one of PyNN's connectors."""
+        # The connector of a connection set gives cells, where all others give indices.
+        if isinstance(target, common.IDMixin):
+            sources, [target] = (
+                self.sources.indices(np.array(sources)),
+                self.targets.indices(np.array([target])),
+            )
         self._pieces.append((np.asarray(sources, np.int64), int(target), values))
 
     def _from_targets(self) -> dict[str, LazyArray]:
@@ -223,20 +252,28 @@ class Projection(common.Projection):
         return super()._value_list_to_array(attributes) if has_list else attributes
 
     def _set_attributes(self, parameters: Mapping[str, LazyArray]) -> None:
-        columns = {}
+        columns, drawn = {}, {name: Distribution.of(lazy) for name, lazy in parameters.items()}
+        # The stream keys all draws, so a new one would also change those that the script has not set.
+        keeps_draws = self._has_run and any(name not in drawn for name in self._drawn_parameters())
         for name, lazy in parameters.items():
             self._begin_change(name)
-            value = float(lazy.evaluate(simplify=True)) if lazy.is_homogeneous else Distribution.of(lazy)
-            if value is None or not self._may_share(name, value):
+            value = float(lazy.evaluate(simplify=True)) if lazy.is_homogeneous else drawn[name]
+            generator = state_of(lazy.base_value.rng) if isinstance(value, Distribution) else None
+            is_redrawn = self._is_fixed and bool(drawn[name]) and self._generators.get(name, ()) != generator
+            if value is None or not self._may_share(name, value) or (is_redrawn and keeps_draws):
                 columns[name] = lazy
                 continue
             typical = self._checked(name, self._typical(value))
             if name == "weight" and isinstance(value, Distribution) and self._has_weights_of_one_sign:
                 # The sign chooses the receptor, so a draw too rare for the check would reach the wrong one.
                 value = value.with_sign(1 if typical.min() >= 0 else -1)
+            if is_redrawn:
+                self.state.change_structure(f"drawing {name} anew")
+                self._become_list()
+            if isinstance(value, Distribution) and (is_redrawn or not self._is_fixed):
+                self._mix_into_stream(generator)
+                self._generators[name] = generator
             self.shared[name] = value if isinstance(value, Distribution) else float(typical[0])
-            if isinstance(value, Distribution) and not self._is_fixed:
-                self._mix_into_stream(lazy.base_value.rng.seed)
             if self.rule:
                 self._table = None
             else:
@@ -244,6 +281,13 @@ class Projection(common.Projection):
         # Only now is it settled which synapses a rule draws.
         for name, lazy in columns.items():
             self.set_column(name, self.table.evaluate(lazy))
+
+    def _drawn_parameters(self) -> list[str]:
+        """Return those, besides the weight and the delay, that the ranks draw for each synapse."""
+        return [it for it in self.synapse_type.drawable if isinstance(self.shared.get(it), Distribution)]
+
+    def _become_list(self) -> None:
+        self.set_column("weight", self.table.columns["weight"])
 
     def _may_share(self, name: str, value: Shared) -> bool:
         """Whether a parameter can do without a column.
@@ -260,7 +304,7 @@ class Projection(common.Projection):
             self.state.change_structure("a change of delays")
         if name == "weight" and self.synapse_type.learns:
             self.state.change_structure("setting the weights of synapses that learn")
-        self._native, self.state.is_edited = None, True
+        self._native, self._delay_extremes, self.state.is_edited = None, None, True
 
     def _mix_into_stream(self, number: float | None) -> None:
         """Let a generator of the script decide the synapses, although it does not draw them."""

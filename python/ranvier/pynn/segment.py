@@ -10,9 +10,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ranvier.activity import Events, Samples
+from ranvier.errors import UsageError
 from ranvier.model import Model
 from ranvier.reading import Run
 from ranvier.simulation import Simulation
+
+# Each trial of a script owns so many of Ranvier's trials, one for each segment.
+_SEGMENTS_OF_A_TRIAL = 100_000
+_TRIALS = 2**32 // _SEGMENTS_OF_A_TRIAL
 
 
 class Segment:
@@ -26,7 +31,7 @@ class Segment:
 
     def __init__(self, store: str | os.PathLike[str] | None, number: int, options: dict[str, Any]) -> None:
         self._store = store and f"{os.fspath(store).rstrip('/')}/segment{number:03}"
-        self._options = {"progress": False, **options, "trial": options.get("trial", 0) + number}
+        self._options = {"progress": False, **options, "trial": _trial(options.get("trial"), number)}
         self._simulations: list[Simulation] = []
 
     @property
@@ -72,6 +77,15 @@ class Segment:
             if any(neuron in neurons for neuron in run.variables.get(variable, [])):
                 samples = run.samples(variable, population, start, stop)
                 yield _indices(samples, run, population), samples
+
+
+def _trial(of_script: int | None, segment: int) -> int:
+    if of_script is not None and not (0 <= of_script < _TRIALS and segment < _SEGMENTS_OF_A_TRIAL):
+        raise UsageError(
+            f"a trial must be below {_TRIALS}, and have at most {_SEGMENTS_OF_A_TRIAL} segments; "
+            "give repetitions another rng_seed instead"
+        )
+    return (of_script or 0) * _SEGMENTS_OF_A_TRIAL + segment
 
 
 def _indices(events: Events, run: Run, population: str) -> NDArray[np.int64]:

@@ -58,6 +58,7 @@ class State(common.control.BaseState):
         self.populations: list[Population] = []
         self.projections: list[Projection] = []
         self.current_sources: list[CurrentSource] = []
+        self._delays_of_currents: list[float] = []
         self.lists, self.files = Lists(), Files()
         self.segment_counter = -1
         self.reset()
@@ -73,22 +74,18 @@ class State(common.control.BaseState):
         return int(self.options.get("seed", 1))
 
     @property
-    def default_delay(self) -> float:
-        """The delay of a synapse that is given none."""
-        least = self._delay_limits[0]
-        return self.dt if isinstance(least, str) else least
-
-    @property
     def min_delay(self) -> float:
-        """The one that `setup()` was given, or else the shortest in the network."""
+        """The delay of a synapse that is given none: that of `setup()`, or the shortest in the network."""
         least = self._delay_limits[0]
-        return min(self._delay_extremes(), default=self.dt) if isinstance(least, str) else least
+        if not isinstance(least, str):
+            return least
+        return min(self._delay_extremes() + self._delays_of_currents, default=self.dt)
 
     @property
     def max_delay(self) -> float:
         """The one that `setup()` was given, or else the longest in the network."""
         most = self._delay_limits[1]
-        return max(self._delay_extremes(), default=self.default_delay) if isinstance(most, str) else most
+        return max(self._delay_extremes(), default=self.min_delay) if isinstance(most, str) else most
 
     def time_of(self, step: int) -> float:
         """Return the time at which a step ends."""
@@ -98,9 +95,13 @@ class State(common.control.BaseState):
         """Round a time to the grid."""
         return round(ms / self.dt)
 
+    def step_at(self, time: float) -> int:
+        """Return the step at which a run up to this time ends. That must take whole steps."""
+        return self.step + Clock(self.dt).whole_steps(time - self.t)
+
     def run_until(self, time: float) -> None:
         """Go on to this time, with the network as it is now."""
-        until = self.step + Clock(self.dt).whole_steps(time - self.t)
+        until = self.step_at(time)
         self.running = True
         if until <= self.step:
             return
@@ -127,6 +128,11 @@ class State(common.control.BaseState):
         """Note a change that a run cannot make on its way."""
         if self.step > 0:
             refuse(f"{what} after run()", "Do that before the first run, or after reset().")
+        self.is_edited = True
+
+    def connect_current(self) -> None:
+        """Note that a current is injected. NEST connects it with `min_delay`, which then cannot rise."""
+        self._delays_of_currents = self._delays_of_currents or [self.min_delay]
         self.is_edited = True
 
     def check_is_own(self, what: str, made_in: State) -> None:

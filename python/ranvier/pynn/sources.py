@@ -18,6 +18,9 @@ __all__ = [
     "SpikeSourcePoissonRefractory",
 ]
 
+# A schedule has the rate of every source at each of its times, and each takes about 200 bytes on its way.
+_MOST_SWITCHED_RATES = 25_000_000
+
 
 class Source(Untranslated):
     """A cell type without a membrane."""
@@ -31,6 +34,11 @@ def switched_rate(rate: NDArray[np.float64], start: NDArray[np.float64], stop: N
     if np.ptp(start) == np.ptp(stop) == 0:
         return {"rate": by_neuron(rate), "start": float(start[0]), "stop": float(max(start[0], stop[0]))}
     times = np.unique([start, stop])
+    if len(times) * len(rate) > _MOST_SWITCHED_RATES:
+        refuse(
+            f"{len(rate)} sources in one population that start or stop at {len(times)} different times",
+            "Split it into populations of 1000, or use a SpikeSourceArray.",
+        )
     values = [by_neuron(np.where((start <= time) & (time < stop), rate, 0)) for time in times]
     return {"rate": {"times": times.tolist(), "values": values}}
 

@@ -47,7 +47,7 @@ class Synapse(Untranslated):
         return {}
 
     def _get_minimum_delay(self) -> float:
-        return simulator.state.default_delay
+        return simulator.state.min_delay
 
 
 class StaticSynapse(Synapse, synapses.StaticSynapse):
@@ -94,6 +94,8 @@ class STDPMechanism(Synapse, synapses.STDPMechanism):
             refuse(
                 "STDP with a w_min other than 0", "For negative weights, make w_max negative, as with NEST."
             )
+        if min(values["A_plus"], values["A_minus"]) < 0:
+            refuse("STDP with a negative A_plus or A_minus", "Both are sizes, so give 0 or more.")
         # NEST's rate of depression is a multiple of that of potentiation, which therefore cannot quite be 0.
         rate = max(values["A_plus"], 1e-12 * values["A_minus"])
         params = {

@@ -16,6 +16,16 @@ if TYPE_CHECKING:
     from ranvier.pynn.projections import Projection
 
 
+def check_indices(sources: NDArray[Any], targets: NDArray[Any], shape: tuple[int, int]) -> None:
+    """Refuse the ends of synapses that name no cell. NumPy would take -1 for the last, and 0.5 for 0."""
+    for end, indices, size in zip(("source", "target"), (sources, targets), shape, strict=True):
+        is_valid = (indices >= 0) & (indices < size) & (indices % 1 == 0)
+        if not is_valid.all():
+            raise errors.ConnectionError(
+                f"{end} index out of range: {indices[~is_valid][0]:g} is no whole number below {size}"
+            )
+
+
 class Table:
     """A row for each synapse, by source and then by target.
 
@@ -39,18 +49,15 @@ class Table:
         sources, targets, *columns = connector.conn_list.T
         for name in set(connector.column_names).difference(names):
             raise ValueError(f"{name} is not a parameter of these synapses, which have {', '.join(names)}")
-        for end, indices, size in zip(("source", "target"), (sources, targets), shape, strict=True):
-            if indices.min() < 0 or indices.max() >= size:
-                raise errors.ConnectionError(f"{end} index out of range")
-        return cls(
-            sources,
-            targets,
-            dict(zip(connector.column_names, columns, strict=True)),
-        )
+        check_indices(sources, targets, shape)
+        return cls(sources, targets, dict(zip(connector.column_names, columns, strict=True)))
 
     @classmethod
     def from_pieces(
-        cls, pieces: list[tuple[NDArray[np.int64], int, dict[str, Any]]], names: list[str]
+        cls,
+        pieces: list[tuple[NDArray[np.int64], int, dict[str, Any]]],
+        shape: tuple[int, int],
+        names: list[str],
     ) -> Table:
         """Join what a connector gave: for each target its sources, its index, and the parameters."""
 
@@ -61,7 +68,9 @@ class Table:
             return np.concatenate([np.empty(0), *each])
 
         sources, targets = (joined([piece[at] for piece in pieces]) for at in (0, 1))
-        return cls(sources, targets, {name: joined([piece[2][name] for piece in pieces]) for name in names})
+        check_indices(sources, targets, shape)
+        given = [name for name in names if all(name in piece[2] for piece in pieces)]
+        return cls(sources, targets, {name: joined([piece[2][name] for piece in pieces]) for name in given})
 
     def __len__(self) -> int:
         return len(self.sources)

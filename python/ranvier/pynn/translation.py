@@ -14,6 +14,7 @@ from ranvier.pynn.unsupported import refuse
 from ranvier.pynn.values import by_neuron
 
 if TYPE_CHECKING:
+    from ranvier.pynn.native_projections import NativeProjection
     from ranvier.pynn.populations import Population
     from ranvier.pynn.projections import Projection
     from ranvier.pynn.simulator import State
@@ -26,12 +27,12 @@ class Translation:
     """Makes the models of one segment, which all have the same populations and projections.
 
     Attributes:
-        first_numbers: For each projection, the number of the first that stands for it in the last model.
+        running: For each projection, those that stand for it in the first model, by their numbers.
     """
 
     def __init__(self, state: State) -> None:
         self._state = state
-        self.first_numbers: dict[Projection, int] = {}
+        self.running: dict[Projection, dict[int, NativeProjection]] = {}
         uses = Counter(population for it in state.projections for population, _ in it.sources.parts())
         drives = (Drive(it) for it in state.projections if Drive.can_replace(it))
         self._drives = [it for it in drives if uses[it.source] == 1]
@@ -52,8 +53,9 @@ class Translation:
 
         projections: list[Tree] = []
         for projection in (it for it in state.projections if it not in replaced):
-            self.first_numbers[projection] = len(projections)
-            for native in projection.native():
+            natives = projection.native(list(self.running.get(projection, {}).values()))
+            self.running.setdefault(projection, dict(enumerate(natives, len(projections))))
+            for native in natives:
                 projections.append(native.entry)
                 for target, _ in native.targets.parts() if native.tau_minus else ():
                     if (

@@ -5,19 +5,17 @@ from __future__ import annotations
 from collections.abc import Iterator, Mapping
 from copy import copy
 from functools import partial
-from itertools import chain
 from numbers import Real
 from typing import Any
 
 import numpy as np
 from neo.core.spiketrainlist import SpikeTrainList
-from pyNN import connectors
 from pyNN.core import IndexBasedExpression
 from pyNN.errors import InvalidParameterValueError
 from pyNN.parameters import ArrayParameter, LazyArray
 from pyNN.random import RandomDistribution
 
-from ranvier._units import has_unit, plain
+from ranvier._units import as_written, has_unit, plain
 
 
 def in_pynn_units(values: Mapping[str, Any], units: Mapping[str, str]) -> dict[str, Any]:
@@ -54,7 +52,8 @@ def in_unit(name: str, value: Any, unit: str | None) -> Any:
         items = list(value)
         converted = [in_unit(name, it, unit) for it in items]
         return converted if any(new is not old for new, old in zip(converted, items, strict=True)) else value
-    return value
+    # Most times are rounded up to the grid. Delays go to the nearest step, by their bits as with NEST.
+    return as_written(value) if unit == "ms" and name != "delay" else value
 
 
 def _may_hold_units(value: Any) -> bool:
@@ -94,13 +93,3 @@ class TakesUnits:
     def __init__(self, *arguments: Any, **parameters: Any) -> None:
         in_unit(f"an argument of {type(self).__name__}", arguments, None)
         super().__init__(*arguments, **in_pynn_units(parameters, units_of(type(self))))
-
-
-class FromListConnector(connectors.FromListConnector):
-    """Connects by a list, with a row for each synapse."""
-
-    def __init__(self, conn_list: Any, *arguments: Any, **keywords: Any) -> None:
-        # One flat list is checked much faster than many short rows.
-        values = list(chain.from_iterable(conn_list)) if isinstance(conn_list, list) else conn_list
-        in_unit("a value in conn_list", values, None)
-        super().__init__(conn_list, *arguments, **keywords)

@@ -1,0 +1,11 @@
+# A current that PyNN injected into an iterator did not flow
+
+**How it showed.** `inject_into(cells.all())` gave no current and no error.
+
+**Cause.** `CellSet.of` went through the cells twice.
+
+**Fix.** It makes a list of them first.
+
+**Test.** `test_a_current_flows_into_cells_that_an_iterator_gives` in `tests/pynn/test_backend.py`.
+
+**Cost.** None.

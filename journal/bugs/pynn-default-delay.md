@@ -1,0 +1,12 @@
+# A PyNN synapse without a delay did not get `get_min_delay()`
+
+**How it showed.** With `min_delay="auto"` it got one step, where `get_min_delay()` and NEST gave the shortest delay so far.
+
+**Cause.** The default and the reported minimum were two properties.
+
+**Fix.** They are one. As with NEST, a current that is injected before any projection holds it at one step, since NEST connects it with the minimum of that
+moment.
+
+**Test.** `test_a_synapse_without_a_delay_gets_the_shortest_so_far` in `tests/pynn/test_beside_nest.py`, with both backends.
+
+**Cost.** For delays that a rule draws, the shortest is that of up to 10,000 typical draws.
