@@ -9,7 +9,7 @@ use pythonize::{depythonize, pythonize};
 use ranvier_model::{Network, NeuronId, Sample, Spike, Step};
 use ranvier_run::{Results, StatusReport};
 use ranvier_statistics::{NeuronGroup, Statistics};
-use ranvier_store::{Commit, History, LogSummary, Query, Reader, RecordedEvent, RunIdentity, Store};
+use ranvier_store::{Commit, History, LogSummary, Query, Reader, RecordedEvent, RunId, Store};
 use serde::Serialize;
 use tokio::sync::Mutex;
 
@@ -26,7 +26,7 @@ type Array<'py, T> = Bound<'py, PyArray1<T>>;
 #[pyclass(frozen, module = "ranvier._native")]
 pub struct Log {
     location: String,
-    identity: Option<RunIdentity>,
+    identity: RunId,
     summary: Mutex<LogSummary>,
     /// The commits that the last call of `windows` returned. Their spikes are often read next, one window at a time.
     windows: Mutex<Arc<[Commit]>>,
@@ -38,17 +38,20 @@ pub struct Log {
 impl Log {
     #[new]
     fn open(py: Python, location: String) -> Result<Self> {
-        let (summary, identity) = wait(py, async || {
-            let store = Store::open(&location)?;
-            Ok((store.existing_summary().await?, store.run_identity().await?))
-        })?;
+        let summary = wait(py, async || Ok(Store::open(&location)?.existing_summary().await?))?;
         Ok(Self {
             location,
-            identity,
+            identity: summary.header().id,
             summary: Mutex::new(summary),
             windows: Mutex::default(),
             history: Mutex::default(),
         })
+    }
+
+    /// Tells the run from every other that has been in the same place.
+    #[getter]
+    fn identity(&self) -> String {
+        self.identity.to_string()
     }
 
     /// Takes in new records. Gives the committed step, and whether that is the end.
@@ -205,7 +208,7 @@ impl Log {
     /// Opens the store. It fails if another run has replaced ours there, since its results would be mistaken for ours.
     async fn store(&self) -> Result<Store> {
         let store = Store::open(&self.location)?;
-        if store.run_identity().await? != self.identity {
+        if store.run_id().await? != Some(self.identity) {
             return Err(PythonError::run_is_gone(&self.location));
         }
         Ok(store)

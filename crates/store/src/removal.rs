@@ -3,7 +3,6 @@
 //! Only objects whose names a run could have made are deleted, and only where the first record of a log shows that a
 //! run has been there. Whatever else lies in that place stays.
 
-use bytes::Bytes;
 use ranvier_model::{Digest, ListId};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -14,9 +13,6 @@ use crate::layout::{
 };
 use crate::seal::unseal;
 use crate::{Author, Result, Store};
-
-/// A record begins with its checksum, its number and its writer's random id, all within this many bytes.
-const RECORD_HEAD_BYTES: u64 = 128;
 
 /// Whether a run could have given this name to an object in some folder.
 type IsOurs = fn(&str) -> bool;
@@ -29,10 +25,6 @@ pub struct RunObjects {
     folders: Vec<String>,
 }
 
-/// Tells a run from every other that has been in the same store, even from one with the same model and seed.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct RunIdentity(Bytes);
-
 /// The fields that a log record has in every version of the format.
 #[derive(Deserialize)]
 struct AnyRecord {
@@ -43,11 +35,6 @@ struct AnyRecord {
 }
 
 impl Store {
-    /// The identity of the run that is in the store now, if there is one. It takes one small read.
-    pub async fn run_identity(&self) -> Result<Option<RunIdentity>> {
-        Ok(self.backend.get_range(&record_key(0), 0..RECORD_HEAD_BYTES).await?.map(RunIdentity))
-    }
-
     /// Lists the objects of the run, except the connection lists that are `kept`. `None` if there is no run.
     pub async fn run_objects(&self, kept: &[ListId]) -> Result<Option<RunObjects>> {
         let first_record = self.backend.get(&record_key(0)).await?;

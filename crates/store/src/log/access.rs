@@ -8,7 +8,7 @@ use super::{FORMAT_VERSION, History, LogFold, Record, RunHeader};
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::layout::{LOG, parse_record_name, record_key, record_name};
 use crate::seal::{seal, unseal};
-use crate::{Creation, LogViolation, Result, Store, StoreError};
+use crate::{Creation, LogViolation, Result, RunId, Store, StoreError};
 
 /// The result of an attempt to append. In both cases the caller's [`LogFold`] now includes the record with that number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -112,6 +112,11 @@ impl Store {
         }
     }
 
+    /// The identity of the run that is in this place now, if there is one.
+    pub async fn run_id(&self) -> Result<Option<RunId>> {
+        Ok(self.header().await?.map(|header| header.id))
+    }
+
     /// A lower bound on the number of records, from the highest name in a listing. The first `known` are not listed
     /// again.
     pub(crate) async fn listed_records(&self, known: u64) -> Result<u64> {
@@ -181,7 +186,12 @@ pub(super) fn decode(number: u64, bytes: &[u8]) -> Result<Record> {
     if entry.number != number {
         return Err(damaged(number, format!("holds record {}", entry.number)));
     }
-    Ok(entry.record)
+    Ok(match entry.record {
+        Record::Header(header) if header.id.is_old() => {
+            Record::Header(RunHeader { id: RunId::of_old_run(&entry.writer), ..header })
+        }
+        record => record,
+    })
 }
 
 pub(super) fn apply_to(log: &mut impl LogFold, record: Record) -> Result<()> {

@@ -6,7 +6,7 @@ use ranvier_model::{Digest, ListId, Model, ModelError, Network, NeuronId, Seeds,
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
 
-use crate::Author;
+use crate::{Author, RunId};
 
 /// The version of `docs/store-format.md` that this code writes. It also reads the earlier ones.
 pub const FORMAT_VERSION: u32 = 2;
@@ -31,6 +31,9 @@ pub enum Record {
 /// What is simulated. The results are a function of this record and of any [`ModelChange`]s.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RunHeader {
+    /// Tells this run from all others. No result depends on it.
+    #[serde(default, skip_serializing_if = "RunId::is_old")]
+    pub id: RunId,
     /// The model file, with all overrides applied.
     pub model: Value,
     /// The seed from which all random numbers derive.
@@ -70,7 +73,18 @@ impl RunHeader {
         let version = env!("CARGO_PKG_VERSION").into();
         let populations = populations.collect();
         let lists = network.lists().map(|list| list.id).collect();
-        Self { model, seed, trial, numerics, version, dt_ms: network.dt_ms, populations, lists, parent: None }
+        Self {
+            id: RunId::default(),
+            model,
+            seed,
+            trial,
+            numerics,
+            version,
+            dt_ms: network.dt_ms,
+            populations,
+            lists,
+            parent: None,
+        }
     }
 
     /// Its seed and trial.

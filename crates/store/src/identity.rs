@@ -1,0 +1,61 @@
+//! The identity of a run.
+
+use std::{fmt, str::FromStr};
+
+use serde::{Deserialize, Serialize};
+
+/// Tells a run from every other that has been in the same place, even from one with the same model and seed. A copy of
+/// a store has the identity of its original. It displays as 16 hex digits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct RunId {
+    number: u64,
+    /// Whether the names of the run's objects begin with it. Before format 3 they did not.
+    is_in_names: bool,
+}
+
+impl RunId {
+    /// The identity of a new run. No other run may have had this `number`.
+    pub const fn new(number: u64) -> Self {
+        Self { number, is_in_names: true }
+    }
+
+    /// The header of format 1 or 2 has no identity, so the random id of its `writer` serves as one.
+    pub(crate) fn of_old_run(writer: &str) -> Self {
+        Self { number: u64::from_str_radix(writer, 16).unwrap_or_default(), is_in_names: false }
+    }
+
+    /// Whether the run has format 1 or 2.
+    pub(crate) fn is_old(&self) -> bool {
+        !self.is_in_names
+    }
+}
+
+impl fmt::Display for RunId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.number)
+    }
+}
+
+impl FromStr for RunId {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let id = u64::from_str_radix(text, 16).ok().map(Self::new);
+        id.filter(|id| id.to_string() == text).ok_or_else(|| format!("`{text}` is not the identity of a run"))
+    }
+}
+
+impl From<RunId> for String {
+    fn from(id: RunId) -> Self {
+        id.to_string()
+    }
+}
+
+impl TryFrom<String> for RunId {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
