@@ -5,8 +5,8 @@ Whatever a run makes in a directory gets the rights of that directory's writers.
 
 **Provenance.** In the first record it would be atomic and cost no read. But that record is "what decides the results", it cannot take a note afterwards, and it
 would not tell who extended the run. In each epoch's record it would be repeated at every recovery. Beside the log, it is written once the store has accepted the
-launch and holds nothing up. The price is that a launch which is killed in its first moments leaves no record. Git is asked with `--no-optional-locks`, or a sweep
-would keep the user's own index locked.
+launch and holds nothing up. The price is that a launch which is killed in its first moments leaves no record. The repository is
+[read without the `git` command](bugs/git-runs-a-colleagues-programs.md), and nothing in it is locked or written.
 
 **Sharing.** Two things kept a colleague out. The secret had mode 0600, also under `umask 002` and after `chmod -R g+w`. And each epoch makes new folders under its
 launcher's umask, so after a colleague's turn the owner could not collect old state. Options for the secret:

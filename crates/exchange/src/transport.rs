@@ -9,7 +9,8 @@ use ranvier_plan::Rank;
 /// No frame is longer. The exchange splits bursts to fit.
 pub const MAX_FRAME_BYTES: usize = 1 << 20;
 
-/// Carries frames between the ranks of one epoch: whole, once, and in order for each pair.
+/// Carries frames between the ranks of one epoch: whole, once, and in order for each pair. A frame that is damaged on
+/// its way is never handed over, and loses its link.
 pub trait Transport {
     /// Sends a frame, or queues it. Never blocks, so ranks that flood each other cannot deadlock.
     fn send(&mut self, to: Rank, frame: Bytes) -> Result<(), LinkError>;
@@ -41,6 +42,11 @@ pub struct LinkError {
     pub peer: Rank,
     /// What the operating system or the transport found.
     pub cause: io::Error,
+}
+
+/// The cause of a link's loss when a checksum fails.
+pub(crate) fn damaged() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, "a message was damaged on its way")
 }
 
 impl LinkError {

@@ -13,7 +13,7 @@ use ranvier_exchange::{MAX_FRAME_BYTES, Transport};
 
 const RANKS: u32 = 3;
 /// Around the end of a piece, and enough of the largest to overflow MPI's buffer if nothing held them back.
-const LENGTHS: [usize; 8] = [0, 1, 900, 3991, 3992, 3993, 7992, MAX_FRAME_BYTES];
+const LENGTHS: [usize; 8] = [0, 1, 900, 3982, 3983, 3984, 7966, MAX_FRAME_BYTES];
 const FRAMES: usize = 100 * LENGTHS.len();
 
 fn frame(epoch: u64, from: u32, number: usize) -> Bytes {

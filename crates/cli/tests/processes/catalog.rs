@@ -1,8 +1,9 @@
 //! What a store records of its origin, and listing, comparing and pruning many stores.
 
-use std::fs;
-use std::os::unix::fs::symlink;
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::process::Command;
+use std::time::UNIX_EPOCH;
 
 use serde_json::{Value, json};
 
@@ -59,6 +60,30 @@ fn a_store_records_each_launch_that_it_accepts_and_a_note() {
     let status = lab.status("store");
     assert_eq!((status["launches"].as_array().unwrap().len(), &status["note"]), (1, &Value::Null));
     assert!(lab.refusal("note elsewhere text").contains("no run") && !lab.path("elsewhere").exists());
+}
+
+#[test]
+fn reading_a_repository_starts_no_program_that_it_names() {
+    let lab = Lab::with_model(MODEL);
+    fs::write(lab.path(".gitattributes"), "model filter=theirs\n").unwrap();
+    ["init", "add model", "commit -m first"].iter().for_each(|line| drop(git(&lab, line)));
+    // An empty entry of PATH finds this in the folder of the model.
+    let program = lab.path("git");
+    fs::write(&program, format!("#!/bin/sh\n: >{}\ncat\n", lab.path("it-ran").display())).unwrap();
+    fs::set_permissions(&program, Permissions::from_mode(0o755)).unwrap();
+    for setting in ["core.fsmonitor", "filter.theirs.clean"] {
+        git(&lab, &format!("config {setting} {}", program.display()));
+    }
+    // After unpacking, a file's times are not those in the index, so its contents have to be compared.
+    File::open(lab.path("model")).unwrap().set_modified(UNIX_EPOCH).unwrap();
+    let expected = json!({"commit": git(&lab, "rev-parse HEAD"), "modified": false});
+
+    for (store, path) in [("plain", "/usr/bin:/bin"), ("beside", ":/usr/bin:/bin")] {
+        let mut launch = lab.command(&format!("run model --out {store} --duration 20 --threads 1"));
+        assert!(launch.env("PATH", path).output().unwrap().status.success());
+        assert!(!lab.path("it-ran").exists());
+        assert_eq!(lab.status(store)["launches"][0]["git"], expected);
+    }
 }
 
 #[test]

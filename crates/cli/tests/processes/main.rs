@@ -3,6 +3,7 @@
 mod catalog;
 mod changes;
 mod colleagues;
+mod damaged_frames;
 mod equations;
 mod faults;
 mod generated;

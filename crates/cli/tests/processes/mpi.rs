@@ -10,6 +10,7 @@ use nix::sys::stat::Mode;
 use nix::unistd::{Pid, mkfifo};
 use procfs::process::all_processes;
 
+use crate::damaged_frames::outlives_flips;
 use crate::hangs::{is_opening_a_pipe, stop_until_killed, thread_named};
 use crate::lab::{Job, Lab, eventually, results};
 use crate::lists::{first_file, lab_with_list};
@@ -141,6 +142,18 @@ fn a_library_that_allows_no_threads_is_refused() {
     assert!(compile.status().unwrap().success());
     let lab = mpirun(&lab, &format!("-n 2 -x LD_PRELOAD={}", lab.path("single.so").display()));
     assert!(refusal(&lab, "").contains("MPI_THREAD_FUNNELED"));
+}
+
+#[test]
+fn a_bit_that_flips_in_the_fabric_costs_only_time() {
+    // An epoch's first message, the epoch and the number of a later one, and spikes.
+    let flips = [(0, 0), (12, 0), (12, 8), (30, -6), (50, -7)];
+    for (hosts, options) in [("a:2", "--no-shared-memory"), ("a,b", "--placement interleaved --no-replan")] {
+        let with = |lab: &Lab, variables: &[String]| {
+            on_nodes(lab, &format!("{hosts} -n 2 -x {}", variables.join(" -x ")))
+        };
+        outlives_flips("mpicc -DUNDER_MPI", with, options, &flips);
+    }
 }
 
 #[test]

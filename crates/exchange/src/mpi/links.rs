@@ -1,7 +1,7 @@
 //! One rank's links for one epoch.
 //!
 //! Within a node most frames go through our own shared memory, at a fraction of what MPI takes to buffer and match a
-//! message. The first frame to each peer on the node is the offer of a ring, or is empty if there is none.
+//! message. The first frame to each peer is the offer of a ring, or is empty if there is none.
 
 use std::collections::{HashMap, VecDeque};
 use std::io;
@@ -11,8 +11,10 @@ use bytes::Bytes;
 use ranvier_plan::Rank;
 
 use super::backoff::Backoff;
+use super::piece::{Joiner, Piece};
 use super::{Endpoint, WorldRank};
 use crate::shared_memory::{LARGEST_RING_BYTES, Rings, SharedSegment};
+use crate::transport::damaged;
 use crate::{LinkError, Transport};
 
 /// While all frames come through shared memory, MPI is only called this often, to answer the peers' marks.
@@ -40,13 +42,14 @@ struct MpiLink {
     process: WorldRank,
     state: MpiLinkState,
     rings: Option<Rings>,
+    joiner: Joiner,
 }
 
 #[derive(PartialEq)]
 enum MpiLinkState {
     AwaitingOffer,
     Open,
-    /// It wrote garbage to its ring.
+    /// It wrote garbage to its ring, or one of its messages was damaged.
     Lost,
 }
 
@@ -64,15 +67,13 @@ impl<'a> Mpi<'a> {
         let segment = shares_memory.then(|| SharedSegment::if_possible(local, peers.len())).flatten();
         let (mut links, mut shared_links) = (Vec::new(), Vec::new());
         for (index, &(peer, process)) in peers.iter().enumerate() {
-            let mut link = MpiLink { peer, process, state: MpiLinkState::Open, rings: None };
-            if send_queue.is_on_this_node(process) {
-                link.state = MpiLinkState::AwaitingOffer;
-                link.rings = segment.as_ref().and_then(|segment| Rings::new(segment, shared_links.len()));
-                shared_links.extend(link.rings.is_some().then_some(index));
-                let offer = link.rings.as_ref().map(|rings| rings.offer.clone());
-                send_queue.send(world, process, epoch, offer.unwrap_or_default().into());
-            }
-            links.push(link);
+            let segment = segment.as_ref().filter(|_| send_queue.is_on_this_node(process));
+            let rings = segment.and_then(|segment| Rings::new(segment, shared_links.len()));
+            shared_links.extend(rings.is_some().then_some(index));
+            let offer = rings.as_ref().map(|rings| rings.offer.clone());
+            send_queue.send(world, process, epoch, offer.unwrap_or_default().into());
+            let state = MpiLinkState::AwaitingOffer;
+            links.push(MpiLink { peer, process, state, rings, joiner: Joiner::default() });
         }
         Self {
             endpoint,
@@ -111,24 +112,32 @@ impl<'a> Mpi<'a> {
         self.unreported.pop_front().map_or(Ok(has_frames), Err)
     }
 
-    /// Hands over this epoch's frames, keeps those of later ones and drops the rest. Says if there were any.
+    /// Hands over this epoch's frames, keeps those of later ones and drops the rest. Says if any piece came.
     fn poll_mpi(&mut self, each: &mut dyn FnMut(Rank, &[u8])) -> bool {
-        let (mut has_frames, mut later) = (false, Vec::new());
-        let mut sort = |epoch: u64, from, frame: &[u8]| {
-            if epoch == self.epoch {
-                has_frames = true;
-                let link = &mut self.links[self.link_of[&from]];
-                self.unreported.extend(link.receive(frame, &mut self.scratch, each).err());
-            } else if epoch > self.epoch {
-                later.push((epoch, from, frame.to_vec()));
+        let (mut has_pieces, mut later, mut opened) = (false, Vec::new(), Vec::new());
+        let mut sort = |from, piece: Option<Piece>| match piece {
+            Some(piece) if piece.epoch > self.epoch => later.push((from, piece.into_owned())),
+            Some(piece) if piece.epoch < self.epoch => {}
+            piece => {
+                // A damaged message may be of another epoch, and so from a process that is no peer in this one.
+                let Some(&index) = self.link_of.get(&from) else { return };
+                let link = &mut self.links[index];
+                let was_open = link.state == MpiLinkState::Open;
+                if let Err(cause) = link.receive(piece, &mut self.scratch, each) {
+                    self.unreported.push_back(link.lose(cause));
+                }
+                opened.extend((!was_open && link.state == MpiLinkState::Open).then_some(from));
+                has_pieces = true;
             }
         };
-        for (epoch, from, frame) in self.endpoint.early.extract_if(.., |(epoch, ..)| *epoch <= self.epoch) {
-            sort(epoch, from, &frame);
+        for (from, piece) in self.endpoint.early.extract_if(.., |(_, piece)| piece.epoch <= self.epoch) {
+            sort(from, Some(piece));
         }
         self.endpoint.poll(&mut sort);
-        self.endpoint.early.append(&mut later);
-        has_frames
+        let Endpoint { send_queue, world, early, .. } = self.endpoint;
+        early.append(&mut later);
+        opened.into_iter().for_each(|process| send_queue.echo(world, process, self.epoch));
+        has_pieces
     }
 }
 
@@ -149,24 +158,25 @@ impl MpiLink {
         outcome.map_err(|cause| self.lose(cause))
     }
 
-    /// Takes a frame that came through MPI.
+    /// Takes a piece that came through MPI, or `None` for a damaged one.
     fn receive(
         &mut self,
-        frame: &[u8],
+        piece: Option<Piece>,
         scratch: &mut [u8],
         each: &mut dyn FnMut(Rank, &[u8]),
-    ) -> Result<(), LinkError> {
+    ) -> io::Result<()> {
+        if self.state == MpiLinkState::Lost {
+            return Ok(());
+        }
+        let Some(frame) = self.joiner.add(piece.ok_or_else(damaged)?)? else { return Ok(()) };
         let each = &mut |frame: &[u8]| each(self.peer, frame);
         match (&self.state, &mut self.rings) {
             (MpiLinkState::AwaitingOffer, rings) => {
-                rings.iter_mut().for_each(|rings| rings.accept(frame));
+                rings.iter_mut().for_each(|rings| rings.accept(&frame));
                 self.state = MpiLinkState::Open;
             }
-            (MpiLinkState::Open, None) => each(frame),
-            (MpiLinkState::Open, Some(rings)) => {
-                rings.reader.merge_fallback(frame, scratch, each).map_err(|cause| self.lose(cause))?;
-            }
-            (MpiLinkState::Lost, _) => {}
+            (_, None) => each(&frame),
+            (_, Some(rings)) => rings.reader.merge_fallback(&frame, scratch, each)?,
         }
         Ok(())
     }

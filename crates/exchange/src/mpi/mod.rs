@@ -1,12 +1,12 @@
 //! Frames over MPI, which brings a cluster's own fabric.
 //!
-//! MPI reports no lost links: it ends the job. All calls are made by the thread that initialised it.
+//! MPI reports no lost links: it ends the job. Only damage loses one here. All calls are made by the thread that initialised it.
 
 mod backoff;
 mod links;
+mod piece;
 mod send_queue;
 
-use std::collections::HashMap;
 use std::time::Instant;
 
 use mpi::collective::SystemOperation;
@@ -18,19 +18,18 @@ use ranvier_plan::Rank;
 use self::backoff::Backoff;
 pub use self::backoff::Waker;
 pub use self::links::Mpi;
+use self::piece::{PIECE_BYTES, Piece};
+use self::send_queue::SendQueue;
 pub use self::send_queue::WorldRank;
-use self::send_queue::{LAST, MORE, PIECE_BYTES, SendQueue};
 
 /// A process's end of all its links. It outlives epochs.
 pub struct Endpoint {
     world: SimpleCommunicator,
     send_queue: SendQueue,
-    /// The pieces so far of frames that are still coming.
-    partial: HashMap<WorldRank, Vec<u8>>,
-    /// Frames from peers that are in a later epoch already.
-    early: Vec<(u64, WorldRank, Vec<u8>)>,
-    piece: Box<[u8]>,
-    frames_received: i64,
+    /// What has come from peers that are in a later epoch already.
+    early: Vec<(WorldRank, Piece<'static>)>,
+    message: Box<[u8]>,
+    pieces_received: i64,
     shares_memory: bool,
     waker: Waker,
     /// Last, because dropping it finalises MPI.
@@ -43,10 +42,9 @@ impl Endpoint {
         Self {
             world: universe.world(),
             send_queue: SendQueue::new(&mut universe),
-            partial: HashMap::new(),
             early: Vec::new(),
-            piece: vec![0; PIECE_BYTES].into(),
-            frames_received: 0,
+            message: vec![0; PIECE_BYTES].into(),
+            pieces_received: 0,
             shares_memory: true,
             waker: Waker::of_this_thread(),
             _universe: universe,
@@ -72,47 +70,39 @@ impl Endpoint {
     pub fn close(mut self) {
         let mut under_way = 1i64;
         while under_way != 0 {
-            let mine = self.send_queue.frames_sent() - self.frames_received;
+            let mine = self.send_queue.pieces_sent() - self.pieces_received;
             mpi::request::scope(|scope| {
                 let sum = SystemOperation::sum();
                 let mut sum = self.world.immediate_all_reduce_into(scope, &mine, &mut under_way, sum);
                 let (mut backoff, began) = (Backoff::new(false), Instant::now());
                 while let Err(unfinished) = sum.test() {
                     sum = unfinished;
-                    self.poll(&mut |_, _, _| ());
+                    self.poll(&mut |_, _| ());
                     backoff.pause(began, Instant::now());
                 }
             });
         }
         // A mark follows the frames that it stands for, so the last ones may still have to be received.
         while !self.send_queue.is_settled() {
-            self.poll(&mut |_, _, _| ());
+            self.poll(&mut |_, _| ());
         }
         let mut barrier = self.world.immediate_barrier();
         while let Err(unfinished) = barrier.test() {
             barrier = unfinished;
-            self.poll(&mut |_, _, _| ());
+            self.poll(&mut |_, _| ());
         }
     }
 
-    /// Sends what was held back, and gives `each` the frames that have arrived, with their epochs.
-    fn poll(&mut self, each: &mut impl FnMut(u64, WorldRank, &[u8])) {
+    /// Sends what was held back, and gives `each` the pieces that have arrived, or `None` for one that is damaged.
+    fn poll(&mut self, each: &mut impl FnMut(WorldRank, Option<Piece>)) {
         self.send_queue.flush(&self.world);
-        while let Some((message, status)) = self.world.any_process().immediate_matched_probe() {
-            let (from, length) = (status.source_rank(), status.count(u8::equivalent_datatype()));
-            let piece = &mut self.piece[..length as usize];
-            message.matched_receive_into(piece);
-            match status.tag() {
-                MORE => self.partial.entry(from).or_default().extend_from_slice(piece),
-                LAST => {
-                    let mut joined = self.partial.remove(&from);
-                    joined.iter_mut().for_each(|joined| joined.extend_from_slice(piece));
-                    let whole = joined.as_deref().unwrap_or(piece);
-                    let (epoch, frame) = whole.split_first_chunk().expect("the sender writes an epoch first");
-                    self.frames_received += 1;
-                    each(u64::from_le_bytes(*epoch), from, frame);
-                }
-                _ => {}
+        while let Some((matched, status)) = self.world.any_process().immediate_matched_probe() {
+            let message = &mut self.message[..status.count(u8::equivalent_datatype()) as usize];
+            matched.matched_receive_into(message);
+            // Only a mark is empty.
+            if !message.is_empty() {
+                self.pieces_received += 1;
+                each(status.source_rank(), Piece::decode(message));
             }
         }
     }

@@ -15,17 +15,15 @@ use mpi::request::{Request, StaticScope};
 use mpi::topology::SimpleCommunicator;
 use mpi::traits::{Communicator, CommunicatorCollectives, Destination};
 
+use super::piece::{BODY_BYTES, Piece, PieceKind};
+
 /// A process's number in `MPI_COMM_WORLD`. Unlike its rank, no plan changes it.
 pub type WorldRank = mpi::Rank;
 
-/// Frames go in pieces that MPI libraries send eagerly, so that taking one never waits for its sender.
-pub const PIECE_BYTES: usize = 4000;
-/// The tag of a piece that more of its frame follows.
-pub const MORE: mpi::Tag = 0;
-/// The tag of a frame's last piece.
-pub const LAST: mpi::Tag = 1;
+/// The tag of a [`Piece`].
+const PIECE: mpi::Tag = 0;
 /// The tag of an empty message whose sender only wants to know when it is received.
-const MARK: mpi::Tag = 2;
+const MARK: mpi::Tag = 1;
 
 /// A peer may always be sent this much that is not known to have arrived.
 const OWN_CREDIT_BYTES: usize = 16 << 10;
@@ -37,7 +35,6 @@ const MOST_CREDIT_BYTES: usize = SHARED_CREDIT_BYTES / 8;
 const BUFFER_OVER_CREDIT: usize = 8;
 /// More than any library's `MPI_BSEND_OVERHEAD`.
 const OVERHEAD_BYTES: usize = 256;
-const EPOCH_BYTES: usize = size_of::<u64>();
 
 /// Within a node, Open MPI passes messages through a ring of 4 KiB for each pair of processes, and even a buffered
 /// send waits while that is full. So we count its bytes too, and leave a quarter for marks and their answers.
@@ -57,15 +54,17 @@ pub struct SendQueue {
     /// Each with its peer, and what it stands for.
     marks: Vec<(Request<'static, [u8]>, WorldRank, BufferUse)>,
     scratch: Vec<u8>,
-    frames_sent: i64,
+    pieces_sent: i64,
 }
 
 #[derive(Default)]
 struct PeerQueue {
-    /// Frames that are not sent to their end, each with its epoch.
-    held: VecDeque<(u64, Bytes)>,
+    /// Frames that are not sent to their end, each with its epoch and the kind of its last piece.
+    held: VecDeque<(u64, PieceKind, Bytes)>,
     /// How much of the first of them is sent.
     offset: usize,
+    /// The epoch of the last piece that was sent, and how many that epoch has had.
+    numbering: (u64, u32),
     is_on_this_node: bool,
     in_flight: BufferUse,
     unmarked: BufferUse,
@@ -120,14 +119,22 @@ impl SendQueue {
             unmarked_bytes: 0,
             marks: Vec::new(),
             scratch: Vec::new(),
-            frames_sent: 0,
+            pieces_sent: 0,
         }
     }
 
     pub fn send(&mut self, world: &SimpleCommunicator, to: WorldRank, epoch: u64, frame: Bytes) {
-        self.frames_sent += 1;
+        self.hold(world, to, epoch, PieceKind::Last, frame);
+    }
+
+    pub fn echo(&mut self, world: &SimpleCommunicator, to: WorldRank, epoch: u64) {
+        self.hold(world, to, epoch, PieceKind::Echo, Bytes::new());
+    }
+
+    fn hold(&mut self, world: &SimpleCommunicator, to: WorldRank, epoch: u64, end: PieceKind, frame: Bytes) {
+        self.pieces_sent += frame.len().div_ceil(BODY_BYTES).max(1) as i64;
         let held = &mut self.peers.entry(to).or_default().held;
-        held.push_back((epoch, frame));
+        held.push_back((epoch, end, frame));
         if held.len() == 1 && !self.send_held(world, to) {
             self.backlog.push(to);
         }
@@ -162,8 +169,8 @@ impl SendQueue {
     }
 
     /// Counts those that are held back too.
-    pub fn frames_sent(&self) -> i64 {
-        self.frames_sent
+    pub fn pieces_sent(&self) -> i64 {
+        self.pieces_sent
     }
 
     pub fn is_settled(&self) -> bool {
@@ -173,20 +180,18 @@ impl SendQueue {
     /// Sends a peer as many pieces as it has credit for, and tells whether that was all.
     fn send_held(&mut self, world: &SimpleCommunicator, to: WorldRank) -> bool {
         let peer = self.peers.entry(to).or_default();
-        while let Some((epoch, frame)) = peer.held.front()
+        while let Some(&(epoch, last_kind, ref frame)) = peer.held.front()
             && peer.has_credit(self.in_flight_bytes < SHARED_CREDIT_BYTES)
         {
-            // The first piece of a frame begins with its epoch.
-            let header = &epoch.to_le_bytes()[..if peer.offset == 0 { EPOCH_BYTES } else { 0 }];
-            let end = frame.len().min(peer.offset + PIECE_BYTES - header.len());
-            self.scratch.clear();
-            self.scratch.extend_from_slice(header);
-            self.scratch.extend_from_slice(&frame[peer.offset..end]);
-            let tag = if end < frame.len() { MORE } else { LAST };
-            world.process_at_rank(to).buffered_send_with_tag(&self.scratch[..], tag);
+            let end = frame.len().min(peer.offset + BODY_BYTES);
+            let kind = if end < frame.len() { PieceKind::More } else { last_kind };
+            let number = if peer.numbering.0 == epoch { peer.numbering.1 } else { 0 };
+            Piece { epoch, number, kind, body: frame[peer.offset..end].into() }.encode(&mut self.scratch);
+            world.process_at_rank(to).buffered_send_with_tag(&self.scratch[..], PIECE);
 
+            peer.numbering = (epoch, number.wrapping_add(1));
             peer.offset = end;
-            if tag == LAST {
+            if kind != PieceKind::More {
                 peer.held.pop_front();
                 peer.offset = 0;
             }

@@ -1,10 +1,14 @@
-//! Messages on a byte stream: each follows its length and its kind.
+//! Messages on a byte stream: each follows its length, its kind and two checksums.
+//!
+//! TCP's own checksum has 16 bits, and misses some damage. A header has a checksum of its own, since a reader that
+//! believed a wrong length would wait for ever. It also covers the message's number in the stream, which is not sent.
 
 use std::io::{self, ErrorKind, Read, Write};
 
-use bytes::{Buf, BufMut, BytesMut};
+use bytes::{Buf, BytesMut};
 
 use crate::MAX_FRAME_BYTES;
+use crate::transport::damaged;
 
 /// An empty buffer larger than this was grown by a burst, and is given back.
 const KEPT_BYTES: usize = 1 << 18;
@@ -26,11 +30,50 @@ impl MessageKind {
     const ALL: [Self; 5] = [Self::Frame, Self::Ping, Self::Pong, Self::Offer, Self::WakeUp];
 }
 
+/// What comes before a message's body.
+struct Header {
+    kind: MessageKind,
+    length: usize,
+    body_checksum: u32,
+}
+
+/// The length and the kind, the checksum of the body, and that of the header.
+type HeaderBytes = [[u8; 4]; 3];
+
+impl Header {
+    fn encode(&self, number: u32) -> HeaderBytes {
+        let announced = (self.length as u32 | (self.kind as u32) << 24).to_le_bytes();
+        let body_checksum = self.body_checksum.to_le_bytes();
+        [announced, body_checksum, Self::checksum(number, announced, body_checksum)]
+    }
+
+    fn decode([announced, body_checksum, checksum]: HeaderBytes, number: u32) -> io::Result<Self> {
+        if checksum != Self::checksum(number, announced, body_checksum) {
+            return Err(damaged());
+        }
+        let [low, middle, high, kind] = announced;
+        let length = u32::from_le_bytes([low, middle, high, 0]) as usize;
+        match MessageKind::ALL.get(usize::from(kind)).filter(|_| length <= MAX_FRAME_BYTES) {
+            Some(&kind) => Ok(Self { kind, length, body_checksum: u32::from_le_bytes(body_checksum) }),
+            None => {
+                let message = format!("it announced a message of kind {kind} and {length} bytes");
+                Err(io::Error::new(ErrorKind::InvalidData, message))
+            }
+        }
+    }
+
+    fn checksum(number: u32, announced: [u8; 4], body_checksum: [u8; 4]) -> [u8; 4] {
+        crc32fast::hash([number.to_le_bytes(), announced, body_checksum].as_flattened()).to_le_bytes()
+    }
+}
+
 /// The messages that have not yet fitted into the socket's own buffer.
 #[derive(Default)]
 pub struct SendBuffer {
     bytes: BytesMut,
     grown: bool,
+    /// How many messages the stream has had. It wraps.
+    messages: u32,
     /// How many of the bytes must go before the last pong has gone.
     through_pong: usize,
 }
@@ -38,7 +81,9 @@ pub struct SendBuffer {
 impl SendBuffer {
     pub fn push(&mut self, kind: MessageKind, body: &[u8]) {
         assert!(body.len() <= MAX_FRAME_BYTES, "a frame of {} bytes is too long", body.len());
-        self.bytes.put_u32_le(body.len() as u32 | (kind as u32) << 24);
+        let header = Header { kind, length: body.len(), body_checksum: crc32fast::hash(body) };
+        self.bytes.extend_from_slice(header.encode(self.messages).as_flattened());
+        self.messages = self.messages.wrapping_add(1);
         self.bytes.extend_from_slice(body);
         self.grown |= self.bytes.len() > KEPT_BYTES;
     }
@@ -68,15 +113,20 @@ impl SendBuffer {
             }
         }
         if self.grown {
-            *self = Self::default();
+            (self.bytes, self.grown) = (BytesMut::new(), false);
         }
         Ok(())
     }
 }
 
-/// The start of a message whose end is still on its way.
+/// The reading end of a stream.
 #[derive(Default)]
-pub struct ReceiveBuffer(Vec<u8>);
+pub struct ReceiveBuffer {
+    /// The start of a message whose end is still on its way.
+    partial: Vec<u8>,
+    /// How many messages the stream has had. It wraps.
+    messages: u32,
+}
 
 impl ReceiveBuffer {
     /// Reads all that has arrived. Messages that arrive whole are handed over straight from `scratch`.
@@ -97,14 +147,15 @@ impl ReceiveBuffer {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
                 Err(error) => return Err(error),
             };
-            if self.0.is_empty() {
-                self.0.extend_from_slice(split_messages(&scratch[..count], each)?);
+            if self.partial.is_empty() {
+                self.partial.extend_from_slice(split_messages(&scratch[..count], &mut self.messages, each)?);
             } else {
-                self.0.extend_from_slice(&scratch[..count]);
-                let used = self.0.len() - split_messages(&self.0, each)?.len();
-                self.0.drain(..used);
-                if self.0.is_empty() {
-                    self.0.shrink_to(KEPT_BYTES);
+                self.partial.extend_from_slice(&scratch[..count]);
+                let used =
+                    self.partial.len() - split_messages(&self.partial, &mut self.messages, each)?.len();
+                self.partial.drain(..used);
+                if self.partial.is_empty() {
+                    self.partial.shrink_to(KEPT_BYTES);
                 }
             }
             if count < scratch.len() && !closing {
@@ -114,19 +165,19 @@ impl ReceiveBuffer {
     }
 }
 
-/// Hands over the whole messages at the start of `bytes`, and returns the rest.
+/// Hands over the whole messages at the start of `bytes`, counts them in `messages`, and returns the rest.
 fn split_messages<'a>(
     mut bytes: &'a [u8],
+    messages: &mut u32,
     each: &mut impl FnMut(MessageKind, &[u8]) -> io::Result<()>,
 ) -> io::Result<&'a [u8]> {
-    while let Some((&[low, middle, high, number], rest)) = bytes.split_first_chunk() {
-        let length = u32::from_le_bytes([low, middle, high, 0]) as usize;
-        let Some(&kind) = MessageKind::ALL.get(usize::from(number)).filter(|_| length <= MAX_FRAME_BYTES)
-        else {
-            let message = format!("it announced a message of kind {number} and {length} bytes");
-            return Err(io::Error::new(ErrorKind::InvalidData, message));
-        };
-        let Some((body, rest)) = rest.split_at_checked(length) else { break };
+    while let Some(&header) = bytes.as_chunks().0.first_chunk() {
+        let Header { kind, length, body_checksum } = Header::decode(header, *messages)?;
+        let Some((body, rest)) = bytes[size_of::<HeaderBytes>()..].split_at_checked(length) else { break };
+        if crc32fast::hash(body) != body_checksum {
+            return Err(damaged());
+        }
+        *messages = messages.wrapping_add(1);
         each(kind, body)?;
         bytes = rest;
     }
@@ -153,15 +204,49 @@ mod tests {
         (frames, end.unwrap_err().kind())
     }
 
+    fn stream_of(kind: MessageKind, bodies: &[impl AsRef<[u8]>]) -> Vec<u8> {
+        let (mut unsent, mut stream) = (SendBuffer::default(), Vec::new());
+        for body in bodies {
+            unsent.push(kind, body.as_ref());
+            unsent.flush(&mut stream).unwrap();
+        }
+        stream
+    }
+
+    #[test]
+    fn a_flipped_bit_is_found_without_waiting_for_more_bytes() {
+        let frames = [vec![1; 40], vec![], vec![2; 3]];
+        let sound = stream_of(MessageKind::Frame, &frames);
+        for bit in 0..8 * sound.len() {
+            let mut stream = sound.clone();
+            stream[bit / 8] ^= 1 << (bit % 8);
+            let before = [52, 64].into_iter().filter(|&end| end <= bit / 8).count();
+            assert_eq!(read(&stream, 7), (frames[..before].to_vec(), ErrorKind::InvalidData));
+        }
+    }
+
+    #[test]
+    fn a_message_that_is_left_out_or_repeated_is_found() {
+        let frames = [vec![1; KEPT_BYTES], vec![2; KEPT_BYTES], vec![3; KEPT_BYTES]];
+        let stream = stream_of(MessageKind::Frame, &frames);
+        assert!(read(&stream, 1000) == (frames.to_vec(), ErrorKind::UnexpectedEof));
+        let messages: Vec<_> = stream.chunks(stream.len() / 3).collect();
+        for wrong in [messages[0], messages[2]] {
+            assert!(
+                read(&[messages[0], wrong].concat(), 1000) == (frames[..1].to_vec(), ErrorKind::InvalidData)
+            );
+        }
+    }
+
     #[test]
     fn a_stream_with_nothing_more_to_read_is_not_broken() {
         let (mut near, mut far) = UnixStream::pair().unwrap();
         near.set_nonblocking(true).unwrap();
-        far.write_all(b"\x04\0\0\0full").unwrap();
+        far.write_all(&stream_of(MessageKind::Frame, &["full"])).unwrap();
         // The frame fills the scratch space exactly, so that it takes a second read to find the stream empty.
         let mut frames = 0;
         ReceiveBuffer::default()
-            .drain(&mut near, false, &mut [0; 8], &mut |_, _| {
+            .drain(&mut near, false, &mut [0; 16], &mut |_, _| {
                 frames += 1;
                 Ok(())
             })
@@ -188,7 +273,7 @@ mod tests {
             (0..1000).for_each(|_| unsent.push_pong());
             unsent.flush(&mut stream).unwrap();
         }
-        assert_eq!(stream, [0, 0, 0, 2, 0, 0, 0, 2]);
+        assert_eq!(stream, stream_of(MessageKind::Pong, &[[], []]));
     }
 
     proptest! {
@@ -202,7 +287,8 @@ mod tests {
             frames.iter().for_each(|frame| unsent.push(MessageKind::Frame, frame));
             unsent.flush(&mut stream).unwrap();
             prop_assert_eq!(read(&stream, chunk), (frames.clone(), ErrorKind::UnexpectedEof));
-            stream.extend(oversized.to_le_bytes());
+            let (announced, number) = (oversized.to_le_bytes(), frames.len() as u32);
+            stream.extend([announced, [0; 4], Header::checksum(number, announced, [0; 4])].as_flattened());
             prop_assert_eq!(read(&stream, chunk), (frames, ErrorKind::InvalidData));
         }
 

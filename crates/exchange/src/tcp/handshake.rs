@@ -21,7 +21,7 @@ pub struct Credentials {
 impl Credentials {
     /// Each epoch and wire version has its own key, so a rank of another one is refused like any foreign process.
     pub fn new(me: Rank, epoch: u64, secret: &[u8; 32]) -> Self {
-        let mut hasher = blake3::Hasher::new_derive_key("ranvier tcp handshake, wire version 1");
+        let mut hasher = blake3::Hasher::new_derive_key("ranvier tcp handshake, wire version 2");
         Self { me, key: hasher.update(secret).update(&epoch.to_le_bytes()).finalize().into() }
     }
 

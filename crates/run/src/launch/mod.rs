@@ -1,6 +1,7 @@
 //! One machine's part in a run: check all that can be checked, start the ranks, and follow the protocol.
 
 mod cluster;
+mod git;
 mod hint_socket;
 mod launcher;
 mod mpi_node;

@@ -1,17 +1,17 @@
 //! Records in the store who launched the run. This happens in the background, and neither delays the run nor makes it
 //! fail.
 
-use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use ranvier_epoch::{Ending, Event};
-use ranvier_store::{GitState, LaunchRecord, Store, StoreError};
+use ranvier_store::{LaunchRecord, Store, StoreError};
 use tokio::task::JoinHandle;
 
+use super::git::git_state;
 use crate::host;
 
-/// A short run waits this long at its end for git and the store.
+/// A short run waits this long at its end for the repository and the store.
 const TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What the user did to launch a run.
@@ -29,7 +29,7 @@ pub struct Invocation {
 pub struct ProvenanceWriter {
     store: Store,
     invocation: Invocation,
-    /// Git is asked at once, since the repository may change while the launch waits for other machines.
+    /// The repository is read at once, since it may change while the launch waits for other machines.
     record: Option<JoinHandle<LaunchRecord>>,
     writing: Option<JoinHandle<Result<(), StoreError>>>,
 }
@@ -72,7 +72,7 @@ impl ProvenanceWriter {
         let why = match tokio::time::timeout(TIMEOUT, written).await {
             Ok(Ok(())) => return Ok(()),
             Ok(Err(error)) => error.to_string(),
-            Err(_) => "git or the store did not answer".to_owned(),
+            Err(_) => "the git repository or the store did not answer".to_owned(),
         };
         Err(format!("the store may lack the note and the record of who launched the run: {why}"))
     }
@@ -99,15 +99,4 @@ impl Invocation {
             version: env!("CARGO_PKG_VERSION").into(),
         }
     }
-}
-
-/// `None` outside a repository, before its first commit, or without git.
-fn git_state(folder: &Path) -> Option<GitState> {
-    // Without the first option, many runs at once would keep the user's own git commands from locking the index.
-    let status = ["--no-optional-locks", "status", "--porcelain=v2", "--branch", "--untracked-files=no"];
-    let output = Command::new("git").args(status).current_dir(folder).stdin(Stdio::null()).output().ok()?;
-    let text = String::from_utf8_lossy(&output.stdout);
-    let commit =
-        text.lines().find_map(|line| line.strip_prefix("# branch.oid ")).filter(|it| *it != "(initial)")?;
-    Some(GitState { commit: commit.to_owned(), modified: text.lines().any(|line| !line.starts_with('#')) })
 }
