@@ -11,6 +11,7 @@ use crate::lab::{FOR_EVER_MS, Job, Lab};
 
 const OWNER: u32 = 61_001;
 const COLLEAGUE: u32 = 61_002;
+const READER: u32 = 61_003;
 const THEIR_GROUP: u32 = 61_000;
 
 /// With an empty directory `store`, which is the owner's and has this mode.
@@ -29,15 +30,23 @@ fn lab_with_store(mode: u32) -> Option<Lab> {
 }
 
 /// Each user has a group of their own, as on most systems, and is also in the shared one.
-fn run_as(lab: &Lab, user: u32, umask: &str, duration_ms: f64) -> Command {
-    let line =
-        format!("./ranvier run model --out store --duration {duration_ms} --ranks 2 --threads 1 --window 10");
+fn as_user(lab: &Lab, user: u32, umask: &str, line: &str) -> Command {
     let become_user = format!("setpriv --reuid {user} --regid {user} --groups {THEIR_GROUP}");
     let mut command = Command::new("sh");
+    command.args(["-c", &format!("umask {umask} && exec {become_user} {line}")]).current_dir(lab.path(""));
     command
-        .args(["-c", &format!("umask {umask} && exec {become_user} {line} --progress none")])
-        .current_dir(lab.path(""));
-    command
+}
+
+fn run_as(lab: &Lab, user: u32, umask: &str, duration_ms: f64) -> Command {
+    let options = "--ranks 2 --threads 1 --window 10 --progress none";
+    as_user(lab, user, umask, &format!("./ranvier run model --out store --duration {duration_ms} {options}"))
+}
+
+fn may_read_the_secret(lab: &Lab, user: u32) -> bool {
+    let Output { status, stderr, .. } =
+        as_user(lab, user, "022", "env LC_ALL=C cat store/*secret").output().unwrap();
+    assert!(status.success() || String::from_utf8_lossy(&stderr).contains("secret: Permission denied"));
+    status.success()
 }
 
 fn assert_extends(lab: &Lab, user: u32, umask: &str) {
@@ -75,6 +84,26 @@ fn a_store_can_be_opened_to_a_colleague_afterwards() {
     let_the_group_write(&lab);
     [COLLEAGUE, OWNER].into_iter().for_each(|user| assert_extends(&lab, user, "022"));
     lab.finish_and_compare("store", "");
+}
+
+#[test]
+fn an_access_list_lets_its_writers_and_the_owner_take_turns_and_keeps_the_secret_from_its_readers() {
+    let Some(lab) = lab_with_store(0o750) else { return };
+    let set_list =
+        |options: &str| Command::new("setfacl").args(options.split(' ')).arg(lab.path("store")).status();
+    assert!(
+        set_list(&format!("-m u:{COLLEAGUE}:rwx,u:{READER}:rx")).expect("this test needs setfacl").success()
+    );
+    assert!(set_list(&format!("-d -m u:{READER}:rx")).unwrap().success());
+    for has_default_list in [true, false] {
+        [OWNER, COLLEAGUE, OWNER].into_iter().for_each(|user| assert_extends(&lab, user, "077"));
+        assert!(!may_read_the_secret(&lab, READER));
+        assert_extends(&lab, COLLEAGUE, "077");
+        assert!(as_user(&lab, OWNER, "022", "./ranvier remove store").output().unwrap().status.success());
+        if has_default_list {
+            assert!(set_list("-k").unwrap().success());
+        }
+    }
 }
 
 #[test]

@@ -2,7 +2,6 @@
 
 mod directory;
 mod s3;
-mod sharing;
 
 use std::path::{Path, PathBuf};
 use std::{fmt, fs, ops::Range};

@@ -307,7 +307,7 @@ fn parts_by_share<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Vec<
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Part {
     /// The file's name. Format 1 has none, and the name then follows from the window and the share.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "bare_name")]
     pub name: Option<String>,
     /// The earliest step of any spike or sample in it.
     #[serde(default)]
@@ -320,6 +320,16 @@ pub struct Part {
     pub index_bytes: u32,
     /// The checksum of the index, which holds those of the sections.
     pub crc32: u32,
+}
+
+/// A part lies in its author's folder. A name that leads elsewhere would let a log have any object read or deleted.
+fn bare_name<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<String>, D::Error> {
+    match Option::<String>::deserialize(deserializer)? {
+        Some(name) if name.contains('/') => {
+            Err(serde::de::Error::custom(format!("`{name}` is no name of a part")))
+        }
+        name => Ok(name),
+    }
 }
 
 /// One machine's contribution to a window: the parts that it has made durable, and what its neurons did.

@@ -5,6 +5,7 @@ mod checkpoints;
 mod collection;
 mod damage;
 mod fixture;
+mod links;
 mod lists;
 mod log;
 mod reading;

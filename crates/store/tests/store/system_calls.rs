@@ -36,6 +36,7 @@ async fn traced_process() {
             "overwrite" => directory.overwrite(key, "notice".into()).await.map(done),
             "make_durable" => directory.make_durable(key).await.map(done),
             "get" => directory.get(key).await.map(|found| format!("found: {}", found.is_some())),
+            "list" => directory.list(key).await.map(|names| format!("{names:?}")),
             "run" => {
                 let history = Script::small().run(&store, 2).await;
                 Ok(format!("collected {}", store.collect(&history).await.unwrap()))
@@ -99,7 +100,7 @@ impl Tracer {
     }
 }
 
-/// Shortens `71 renameat(AT_FDCWD</top>, "/top/a~03f9", AT_FDCWD</top>, "/top/a") = 0` to `rename a~ a`, and
+/// Shortens `71 renameat(3</top>, "a~03f9", 3</top>, "a") = 0` to `rename a~ a`, and
 /// a write of an answer to `=> ANSWER`. Calls that name nothing in `top` are left out.
 fn summarize(line: &str, top: &Path) -> Option<String> {
     let (head, arguments) = line.split_once('(')?;
@@ -109,6 +110,12 @@ fn summarize(line: &str, top: &Path) -> Option<String> {
         name => name.trim_end_matches("at2").trim_end_matches("at"),
     };
     let arguments = arguments.rsplit_once(" = ")?.0.replace(&format!("AT_FDCWD<{}>", top.display()), "");
+    // These calls take a folder and a name in it.
+    let arguments = if head.ends_with("at") || head.ends_with("at2") {
+        arguments.replace(">, \"", "/")
+    } else {
+        arguments
+    };
     let paths = arguments.split(['"', '<', '>']).filter_map(|text| Path::new(text).strip_prefix(top).ok());
     let paths = paths.map(|path| match path.to_str().unwrap() {
         "" => ".",
@@ -196,13 +203,13 @@ fn a_notice_is_replaced_whole_and_waits_for_no_sync() {
 
 /// That is what makes an NFS client forget that a name was absent.
 #[test]
-fn a_read_first_opens_the_nearest_folder_that_exists() {
+fn a_read_first_opens_the_folders_that_exist() {
     let tracer = Tracer::new("run");
     let opened = || tracer.trace(&["get log/0"], &["--trace=/^open", "--status=successful"]);
     fs::create_dir(tracer.path("run")).unwrap();
     assert_eq!(opened(), ["open run"]);
     tracer.writes(&["create log/0"]);
-    assert_eq!(opened(), ["open run/log", "open run/log/0"]);
+    assert_eq!(opened(), ["open run", "open run/log", "open run/log/0"]);
 }
 
 #[test]
@@ -296,6 +303,36 @@ fn the_folder_above_the_store_may_be_closed_to_us() {
 fn a_file_that_cannot_be_read_is_not_an_absent_one() {
     let tracer = Tracer::new("run");
     tracer.writes(&["create log/0"]);
-    let answer = tracer.answer_with_fault("get log/0", "openat:error=EIO", Some("run/log/0"));
+    // The calls that name a folder are those that open it, and those that open something in it.
+    for folder in ["run", "run/log"] {
+        let answer = tracer.answer_with_fault("get log/0", "openat:error=EIO", Some(folder));
+        assert!(answer.starts_with("Transient"), "{answer}");
+    }
+}
+
+#[test]
+fn a_folder_that_cannot_be_listed_is_not_an_empty_one() {
+    let tracer = Tracer::new("run");
+    tracer.writes(&["create log/0"]);
+    let answer = tracer.answer_with_fault("list log", "getdents64:error=EIO", Some("run/log"));
     assert!(answer.starts_with("Transient"), "{answer}");
+}
+
+/// That is how a file system answers once it has given up after an error.
+#[test]
+fn a_writer_does_not_take_a_folder_for_synced_that_has_turned_read_only() {
+    for call in ["put log/1", "create log/1", "upload log/0", "overwrite m0\nmake_durable log/0"] {
+        let tracer = Tracer::new("run");
+        fs::write(tracer.path("source"), "list").unwrap();
+        tracer.writes(&["create log/0"]);
+        let answer = tracer.answer_with_fault(call, "fsync:error=EROFS", Some("run/log"));
+        assert!(answer.trim_start_matches("done").starts_with("Permanent"), "{call}: {answer}");
+    }
+}
+
+#[test]
+fn a_store_may_be_a_mount_in_a_read_only_folder() {
+    let tracer = Tracer::new("run");
+    fs::create_dir(tracer.path("run")).unwrap();
+    assert_eq!(tracer.answer_with_fault("create log/0", "fsync:error=EROFS", Some(".")), "Created");
 }

@@ -1,0 +1,141 @@
+//! An open folder, in which names are looked up without following links.
+//!
+//! Any writer of a shared store can put a link or a pipe in the place of a file or a folder, at any moment. So every
+//! call takes a single name in a folder that is already open. That needs no recent kernel, as `openat2` would.
+
+use std::ffi::OsStr;
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use nix::dir::{Dir, Type};
+use nix::errno::Errno;
+use nix::fcntl::{AtFlags, OFlag, openat, renameat};
+use nix::sys::stat::{Mode, SFlag, fstatat, mkdirat};
+use nix::unistd::{UnlinkatFlags, linkat, unlinkat};
+
+pub struct Folder(File);
+
+impl Folder {
+    /// Follows the links in `path`, which is the user's own choice.
+    ///
+    /// An NFS client remembers for up to a minute that a name was absent. Opening its folder makes the client ask the
+    /// server whether that has changed.
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let open = || File::options().read(true).custom_flags(OFlag::O_DIRECTORY.bits()).open(path).map(Self);
+        match (open(), path.parent()) {
+            (Err(error), Some(parent)) if error.kind() == ErrorKind::NotFound => match Self::open(parent) {
+                Err(error) if error.kind() == ErrorKind::NotFound => Err(error),
+                _ => open(),
+            },
+            (outcome, _) => outcome,
+        }
+    }
+
+    pub fn try_clone(&self) -> io::Result<Self> {
+        self.0.try_clone().map(Self)
+    }
+
+    pub fn as_file(&self) -> &File {
+        &self.0
+    }
+
+    pub fn open_folder(&self, name: &str) -> io::Result<Self> {
+        self.open_entry(name, OFlag::O_DIRECTORY, 0).map(Self)
+    }
+
+    /// Takes only a plain file. Opening a pipe would wait for a writer, were it not for `O_NONBLOCK`.
+    pub fn open_file(&self, name: &str) -> io::Result<File> {
+        let file = self.open_entry(name, OFlag::O_NONBLOCK | OFlag::O_NOCTTY, 0)?;
+        match file.metadata()?.is_file() {
+            true => Ok(file),
+            false => Err(refusal(name, "is no plain file")),
+        }
+    }
+
+    /// Fails if the name is taken.
+    pub fn make_file(&self, name: &str, mode: u32) -> io::Result<File> {
+        self.open_entry(name, OFlag::O_WRONLY | OFlag::O_CREAT | OFlag::O_EXCL, mode)
+    }
+
+    pub fn make_folder(&self, name: &str) -> io::Result<()> {
+        Ok(mkdirat(&self.0, name, Mode::from_bits_truncate(0o777))?)
+    }
+
+    pub fn rename(&self, old: &str, new: &str) -> io::Result<()> {
+        Ok(renameat(&self.0, old, &self.0, new)?)
+    }
+
+    /// Gives a file a second name, unless that is taken.
+    pub fn link(&self, old: &str, new: &str) -> io::Result<()> {
+        Ok(linkat(&self.0, old, &self.0, new, AtFlags::empty())?)
+    }
+
+    pub fn remove_file(&self, name: &str) -> io::Result<()> {
+        Ok(unlinkat(&self.0, name, UnlinkatFlags::NoRemoveDir)?)
+    }
+
+    /// Fails unless it is empty.
+    pub fn remove_folder(&self, name: &str) -> io::Result<()> {
+        Ok(unlinkat(&self.0, name, UnlinkatFlags::RemoveDir)?)
+    }
+
+    /// The names in it, or `only_folders`.
+    pub fn names(self, only_folders: bool) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in Dir::from_fd(self.0.try_clone()?.into())? {
+            let entry = entry?;
+            let name = OsStr::from_bytes(entry.file_name().to_bytes());
+            // Some file systems do not tell an entry's type in the listing.
+            let is_folder = || {
+                entry.file_type().map_or_else(|| self.holds(name, SFlag::S_IFDIR), |it| it == Type::Directory)
+            };
+            if name != "." && name != ".." && (!only_folders || is_folder()) {
+                names.push(name.to_string_lossy().into_owned());
+            }
+        }
+        Ok(names)
+    }
+
+    /// Makes its names durable. That takes no right to write.
+    pub fn sync(&self) -> io::Result<()> {
+        match self.0.sync_all() {
+            // The folders of this file system need no sync.
+            Err(error) if error.kind() == ErrorKind::InvalidInput => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    fn open_entry(&self, name: &str, flags: OFlag, mode: u32) -> io::Result<File> {
+        match openat(
+            &self.0,
+            name,
+            flags | OFlag::O_NOFOLLOW | OFlag::O_CLOEXEC,
+            Mode::from_bits_truncate(mode),
+        ) {
+            Ok(descriptor) => Ok(descriptor.into()),
+            Err(Errno::ELOOP) => Err(refusal(name, IS_A_LINK)),
+            Err(Errno::ENOTDIR) if self.holds(name.as_ref(), SFlag::S_IFLNK) => Err(refusal(name, IS_A_LINK)),
+            // A socket, or a device.
+            Err(Errno::ENXIO) => Err(refusal(name, "is no plain file")),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn holds(&self, name: &OsStr, kind: SFlag) -> bool {
+        fstatat(&self.0, name, AtFlags::AT_SYMLINK_NOFOLLOW)
+            .is_ok_and(|status| SFlag::from_bits_truncate(status.st_mode) & SFlag::S_IFMT == kind)
+    }
+}
+
+const IS_A_LINK: &str = "is a symbolic link, and none is followed inside a store";
+
+/// Something that no run makes has taken the place of a file or a folder.
+fn refusal(name: &str, what: &str) -> io::Error {
+    io::Error::new(
+        ErrorKind::InvalidData,
+        format!("`{name}` {what}; delete it, or put the real one in its place"),
+    )
+}

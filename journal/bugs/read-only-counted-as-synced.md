@@ -1,0 +1,12 @@
+# A folder that could not be synced counted as durable
+
+**How it showed.** With every `fsync` answering EROFS, as on a file system that has given up after an error, a run reported its windows as committed.
+
+**Cause.** One function synced folders for readers and for writers. It excused EROFS, since a reader may have the store on a read-only mount.
+
+**Fix.** A write fails if its folder cannot be synced. So does making another's record durable, in a process that has written to the store itself, for which the mount cannot
+have been read-only. Only a mere reader excuses EROFS, and so does the folder above a root that was there already, which may be another mount.
+
+**Test.** `a_writer_does_not_take_a_folder_for_synced_that_has_turned_read_only`, and `a_store_may_be_a_mount_in_a_read_only_folder` for the border.
+
+**Cost.** None. A mere reader still cannot tell a file system that has given up from a read-only mount, and believes what it shows.
