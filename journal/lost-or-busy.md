@@ -37,8 +37,7 @@ closed window. It needs packets to pass both ways, so a one-way cut stops it fro
 kernel holds it in the backlog. Any byte from the peer ends it. A run that is moving makes probes only on links
 that carry nothing back, and no rank holds more than 64.
 
-Also considered, and not built: reading `TCP_INFO` to see why the kernel is waiting (it needs `unsafe`, and does
-nothing for the rank with no socket); credits that keep the window from closing (they cap a burst at one small
+Also considered, and not built: credits that keep the window from closing (they cap a burst at one small
 buffer a round trip); a permanent idle connection beside each stream (twice the descriptors, under a limit of
 1,024).
 
@@ -46,9 +45,9 @@ buffer a round trip); a permanent idle connection beside each stream (twice the 
 probes turned off it hung like the others. Presumably the last acknowledgement was still being delayed, so the
 link was not idle at all. With a pause before the cut it passes on keepalive alone, as it should.
 
-**What this misses.** If something drops one connection's packets but lets new connections through, while both
-ends have bytes in flight, only the kernel's own long limit finds it. The same goes for a path that drops large
-packets only. A flood that fills a building rank's whole backlog would make it look unreachable.
+**What probes miss.** Something may drop one connection's packets, or only large ones, and let new connections through. `TCP_INFO` shows that, and
+[is read for it](bugs/a-connection-that-loses-its-packets.md). And a flood that filled a building rank's backlog would make it look unreachable, so
+[a thread keeps room there](bugs/a-full-backlog.md).
 
 ## The handshake is shaped by the same fear
 

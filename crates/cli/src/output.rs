@@ -1,4 +1,6 @@
 //! Printing that returns an error, where `println!` would panic, if the output is closed.
+//!
+//! Notes, names and messages may come from a colleague's store, so no text is printed with its control characters.
 
 use std::fmt::Display;
 use std::io::{self, BufWriter, StdoutLock, Write};
@@ -8,16 +10,31 @@ use serde::Serialize;
 
 /// A line on stderr, written whole so that those of several machines do not mix.
 pub fn note(line: impl Display) {
-    io::stderr().write_all(format!("{line}\n").as_bytes()).ok();
+    io::stderr().write_all(format!("{}\n", printable(line)).as_bytes()).ok();
+}
+
+/// Spells out the characters that a terminal would obey, but for line breaks. JSON stays JSON, and keeps its meaning.
+pub fn printable(text: impl Display) -> String {
+    let mut shown = String::new();
+    for character in text.to_string().chars() {
+        match character.is_control() && character != '\n' {
+            true => shown += &format!("\\u{:04x}", u32::from(character)),
+            false => shown.push(character),
+        }
+    }
+    shown
 }
 
 pub fn print_json(object: &impl Serialize) -> io::Result<()> {
-    writeln!(io::stdout(), "{}", serde_json::to_string(object)?)
+    writeln!(io::stdout(), "{}", printable(serde_json::to_string(object)?))
 }
 
 /// Labelled lines for people.
 pub fn print_table(rows: impl IntoIterator<Item = (&'static str, String)>) -> io::Result<()> {
-    rows.into_iter().try_for_each(|(label, value)| writeln!(io::stdout(), "{label:<10} {value}"))
+    rows.into_iter().try_for_each(|(label, value)| {
+        // A further line of a value must not pass for a row.
+        writeln!(io::stdout(), "{label:<10} {}", printable(value).replace('\n', &format!("\n{:11}", "")))
+    })
 }
 
 /// Rows under a header, with each column as wide as its longest cell.
@@ -26,7 +43,8 @@ pub fn print_columns(
     rows: impl IntoIterator<Item = Vec<String>>,
 ) -> io::Result<()> {
     let header: Vec<_> = header.iter().map(|name| name.as_ref().to_owned()).collect();
-    let rows: Vec<_> = [header].into_iter().chain(rows).collect();
+    let on_one_line = |row: Vec<String>| row.iter().map(|cell| printable(cell).replace('\n', " ")).collect();
+    let rows: Vec<Vec<_>> = [header].into_iter().chain(rows).map(on_one_line).collect();
     let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0);
     let widths: Vec<_> = (0..rows[0].len()).map(width).collect();
     rows.iter().try_for_each(|row| {

@@ -8,7 +8,7 @@ use serde_json::Value;
 
 use crate::args::DiffArgs;
 use crate::exit::Exit;
-use crate::output::{print_columns, print_json, print_table};
+use crate::output::{print_columns, print_json, print_table, printable};
 
 /// Wider values, such as command lines, are printed one below the other and not side by side.
 const WIDEST_CELL: usize = 48;
@@ -52,6 +52,8 @@ pub async fn diff(DiffArgs { first, second, json }: DiffArgs) -> Result<Exit> {
         writeln!(io::stdout())?;
         print_columns(&["", &first, &second], narrow)?;
     }
-    wide.iter().try_for_each(|row| writeln!(io::stdout(), "\n{}\n< {}\n> {}", row[0], row[1], row[2]))?;
+    wide.iter().try_for_each(|row| {
+        writeln!(io::stdout(), "{}", printable(format_args!("\n{}\n< {}\n> {}", row[0], row[1], row[2])))
+    })?;
     Ok(Exit::Done)
 }

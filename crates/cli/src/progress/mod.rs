@@ -16,7 +16,7 @@ use serde::Serialize;
 pub use self::sweep::SweepProgress;
 use self::tracker::{ProgressReport, ProgressTracker};
 use crate::args::ProgressStyle;
-use crate::output::{note, too_few};
+use crate::output::{note, printable, too_few};
 
 const LINE_EVERY: Duration = Duration::from_secs(10);
 const BAR_LENGTH: u64 = 1000;
@@ -165,10 +165,10 @@ impl Display {
             (_, ProgressEvent::Failed { .. }) => {}
             (Self::Bar(bar), ProgressEvent::Progress(report)) => {
                 bar.set_position((report.simulated_ms / report.until_ms * BAR_LENGTH as f64) as u64);
-                bar.set_message(report.to_string());
+                bar.set_message(printable(report));
             }
             (Self::Bar(_), ProgressEvent::Waiting { .. } | ProgressEvent::Resumed) => {}
-            (Self::Bar(bar), _) => bar.println(event.sentence()),
+            (Self::Bar(bar), _) => bar.println(printable(event.sentence())),
             (Self::Lines { last }, ProgressEvent::Progress(_)) if last.elapsed() < LINE_EVERY => {}
             (Self::Lines { last }, _) => {
                 *last = Instant::now();

@@ -8,7 +8,7 @@ use ranvier_sweep::{RunCounts, SweepEvent};
 
 use super::{BAR_LENGTH, Display, JsonLine, LINE_EVERY};
 use crate::args::ProgressStyle;
-use crate::output::note;
+use crate::output::{note, printable};
 
 /// Each run reports its progress many times a second, so the sweep's JSON events are limited to this interval.
 const JSON_EVERY: Duration = Duration::from_millis(200);
@@ -38,7 +38,7 @@ impl SweepProgress {
         };
         match &self.display {
             Display::Json => note(JsonLine { event: &event, text }),
-            Display::Bar(bar) => bar.println(text),
+            Display::Bar(bar) => bar.println(printable(text)),
             Display::Lines { .. } | Display::Quiet => note(text),
         }
     }

@@ -87,6 +87,27 @@ fn reading_a_repository_starts_no_program_that_it_names() {
 }
 
 #[test]
+fn text_from_a_store_cannot_command_the_terminal() {
+    const NOTE: &str = "\x1b[2K\r\u{9b}1A\x07\nforged row";
+    let lab = Lab::with_model(MODEL);
+    lab.run("runs/ours", 20.0, "");
+    let mut launch = lab.command("run model --out runs/theirs --duration 20 --threads 1");
+    assert!(launch.args(["--note", NOTE, "--set", "name=a\u{9b}2K"]).output().unwrap().status.success());
+    for line in [
+        "list runs",
+        "status runs/theirs",
+        "status runs/theirs --json",
+        "diff runs/ours runs/theirs",
+        "prune runs --note *",
+    ] {
+        let shown = lab.stdout(line);
+        assert!(!shown.contains(|it: char| it.is_control() && it != '\n'), "{line}: {shown:?}");
+        assert!(shown.contains("\\u009b") && !shown.contains("\nforged"), "{line}: {shown}");
+    }
+    assert_eq!(lab.status("runs/theirs")["note"], NOTE);
+}
+
+#[test]
 fn runs_are_found_at_any_depth_and_chosen_by_what_they_record() {
     let lab = Lab::with_model(MODEL);
     lab.run("runs/a", 20.0, "--note figure-2");

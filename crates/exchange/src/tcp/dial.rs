@@ -40,6 +40,11 @@ impl Dial {
         Ok(self.challenge.read(&mut self.stream)?.is_some())
     }
 
+    /// Whether the handshake has got past its first message.
+    pub fn has_challenge(&self) -> bool {
+        self.welcome.is_some()
+    }
+
     /// Takes the handshake as far as it will go, and says whether it is done.
     pub fn shake_hands(&mut self, peer: Rank, credentials: &Credentials) -> io::Result<bool> {
         let Some(challenge) = self.challenge.read(&mut self.stream)? else { return Ok(false) };
@@ -47,8 +52,9 @@ impl Dial {
             Some(awaited) => awaited,
             unsent => {
                 let (hello, expected) = credentials.hello(peer, &challenge, &handshake::nonce()?);
+                let awaited = unsent.insert((expected, PartialMessage::new()));
                 self.stream.write_all(&hello)?;
-                unsent.insert((expected, PartialMessage::new()))
+                awaited
             }
         };
         match welcome.read(&mut self.stream)? {

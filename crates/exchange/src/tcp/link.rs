@@ -2,7 +2,8 @@
 //!
 //! The higher rank calls the lower. The stream that results has no limit on unacknowledged bytes, because Linux
 //! would also hold it against a peer that is too busy to read. Instead, either end *probes* a peer that has
-//! gone quiet, with a call that says nothing and only shows whether the peer's port can be reached.
+//! gone quiet, with a call that says nothing and only shows whether the peer's port can be reached. And the kernel
+//! is asked whether it keeps sending the same packet in vain, since a probe passes where a stream may not.
 
 use std::io::{self, ErrorKind, Write};
 use std::net::SocketAddr;
@@ -16,7 +17,7 @@ use super::dial::{Dial, tune};
 use super::framing::{MessageKind, ReceiveBuffer, SendBuffer};
 use super::handshake::{Credentials, Proof};
 use super::round_trips::RoundTripTimer;
-use super::{Pollable, retransmission};
+use super::{Pollable, retransmission, socket_state};
 use crate::shared_memory::{Flushed, LARGEST_RING_BYTES, Rings, Sleep};
 
 /// A peer in another epoch hangs up. It is called again after this long, doubled each time up to the longest.
@@ -121,7 +122,7 @@ impl TcpLink {
         match Dial::start(self.address, context.timeout, context.registry, Pollable::Dial(self.index).into())
         {
             Ok(call) => self.call = Some(call),
-            Err(error) => self.call_failed(error, context)?,
+            Err(error) => self.call_failed(error, false, context)?,
         }
         Ok(())
     }
@@ -133,7 +134,7 @@ impl TcpLink {
             Ok(false) => self.call = Some(call),
             Ok(true) if probes => self.shows_life(context),
             Ok(true) => self.open(call.stream, context)?,
-            Err(error) => self.call_failed(error, context)?,
+            Err(error) => self.call_failed(error, call.has_challenge(), context)?,
         }
         Ok(())
     }
@@ -216,6 +217,21 @@ impl TcpLink {
         self.flush()
     }
 
+    /// Fails if a stream to another machine has got no packet through for `timeout`.
+    pub fn inspect(&self, timeout: Duration) -> io::Result<()> {
+        match &self.state {
+            LinkState::Open(stream, _)
+                if self.round_trips.is_some() && socket_state::is_stuck(stream, timeout) =>
+            {
+                Err(io::Error::new(
+                    ErrorKind::TimedOut,
+                    "its connection loses all packets, or all large ones",
+                ))
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub fn take_round_trip(&mut self, now: Instant) -> Option<Duration> {
         self.round_trips.as_mut()?.take_median(now)
     }
@@ -292,19 +308,27 @@ impl TcpLink {
         self.next_call = next_probe(context);
     }
 
-    fn call_failed(&mut self, error: io::Error, context: &LinkContext) -> io::Result<()> {
+    fn call_failed(
+        &mut self,
+        error: io::Error,
+        has_challenge: bool,
+        context: &LinkContext,
+    ) -> io::Result<()> {
         use ErrorKind::*;
         match error.kind() {
             // A rank listens before its address is known, and for as long as it lives.
             ConnectionRefused | InvalidData | TimedOut => return Err(error),
             // It hung up: it is in another epoch, or it had too many pending handshakes, or it awaits nobody.
-            UnexpectedEof | ConnectionReset | ConnectionAborted | BrokenPipe => {
+            kind @ (UnexpectedEof | ConnectionReset | ConnectionAborted | BrokenPipe)
+                if has_challenge || kind == UnexpectedEof =>
+            {
                 self.shows_life(context);
                 if self.probes() {
                     return Ok(());
                 }
             }
-            // No route, say, which is known at once but may pass.
+            // No route, say, which is known at once but may pass. Or a reset before the challenge, which shows that the
+            // peer's kernel could not get that through.
             _ if self.calling_since.is_some_and(|since| context.now - since >= context.timeout) => {
                 return Err(error);
             }

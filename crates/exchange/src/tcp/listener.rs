@@ -11,6 +11,7 @@ use mio::{Interest, Poll};
 use socket2::{Domain, Socket, Type};
 
 use super::Pollable;
+use super::doorkeeper::Doorkeeper;
 use crate::shared_memory::{Flushed, Sleep, SleepFlag};
 
 /// Callers wait in the backlog for as long as this rank builds. The kernel cuts this to its own limit.
@@ -23,6 +24,7 @@ pub struct Listener {
     pub(super) waker: Waker,
     pub(super) shares_memory: bool,
     port: u16,
+    _doorkeeper: Doorkeeper,
 }
 
 /// Interrupts a wait for frames from another thread.
@@ -40,15 +42,17 @@ impl Listener {
         let ports = ports.unwrap_or(0..=0);
         let mut attempts = ports.clone().map(|port| listen(SocketAddr::new(ip, port)));
         let free = attempts.find(|result| !result.as_ref().is_err_and(|e| e.kind() == ErrorKind::AddrInUse));
-        let mut socket = free.ok_or_else(|| {
+        let socket = free.ok_or_else(|| {
             let message = format!("no port from {} to {} is free on {ip}", ports.start(), ports.end());
             io::Error::new(ErrorKind::AddrInUse, message)
         })??;
+        let _doorkeeper = Doorkeeper::start(TcpListener::from_std(socket.try_clone()?.into()))?;
+        let mut socket = TcpListener::from_std(socket.into());
         let poll = Poll::new()?;
         poll.registry().register(&mut socket, Pollable::Listener.into(), Interest::READABLE)?;
         let poller = Arc::new(mio::Waker::new(poll.registry(), Pollable::Waker.into())?);
         let waker = Waker { is_woken: Arc::default(), sleep_flag: Arc::default(), poller };
-        Ok(Self { port: socket.local_addr()?.port(), socket, poll, waker, shares_memory: true })
+        Ok(Self { port: socket.local_addr()?.port(), socket, poll, waker, shares_memory: true, _doorkeeper })
     }
 
     /// Whether frames to and from the ranks of this machine go through shared memory where they can. By default they do.
@@ -93,12 +97,12 @@ impl Waker {
     }
 }
 
-fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+fn listen(address: SocketAddr) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
     // A killed predecessor's connections linger on the port.
     socket.set_reuse_address(true)?;
     socket.set_nonblocking(true)?;
     socket.bind(&address.into())?;
     socket.listen(BACKLOG)?;
-    Ok(TcpListener::from_std(socket.into()))
+    Ok(socket)
 }

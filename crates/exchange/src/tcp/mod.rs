@@ -5,6 +5,7 @@
 //! Between the ranks of one machine, most frames bypass the connection through shared memory.
 
 mod dial;
+mod doorkeeper;
 mod framing;
 mod handshake;
 mod link;
@@ -13,6 +14,7 @@ mod pending;
 mod pollable;
 mod retransmission;
 mod round_trips;
+mod socket_state;
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -23,6 +25,7 @@ use bytes::Bytes;
 use mio::Events;
 use ranvier_plan::Rank;
 
+use self::dial::tune;
 use self::handshake::Credentials;
 pub use self::link::Peer;
 use self::link::{LinkContext, ReadBuffers, TcpLink};
@@ -61,6 +64,8 @@ pub struct Tcp<'a> {
     /// Whether connections may be waiting to be accepted.
     backlog: bool,
     next_tick: Instant,
+    /// When to look next for streams whose packets do not get through.
+    next_inspection: Instant,
     next_poll: Instant,
     events: Events,
     scratch: ReadBuffers,
@@ -71,7 +76,8 @@ impl<'a> Tcp<'a> {
     /// Begins to link rank `me` with `peers`, each of which must list it in turn. Frames can be sent at once:
     /// they wait for the handshake, which goes on inside [`receive`](Transport::receive).
     ///
-    /// A peer is lost when its port refuses, its connection ends, or its host is out of reach for `timeout`.
+    /// A peer is lost when its port refuses, its connection ends, or for `timeout` its host is out of reach or its
+    /// packets do not get through.
     /// A wait looks for frames for `spin` before it sleeps, which pays if no other process wants this core.
     pub fn connect(
         listener: &'a mut Listener,
@@ -112,6 +118,7 @@ impl<'a> Tcp<'a> {
             pending: PendingHandshakes::default(),
             backlog: true,
             next_tick: now,
+            next_inspection: now,
             next_poll: now,
             events: Events::with_capacity(256),
             scratch: ReadBuffers::default(),
@@ -119,12 +126,18 @@ impl<'a> Tcp<'a> {
         }
     }
 
-    /// Dials the peers that are due, to connect to them or to probe them.
+    /// Dials the peers that are due, to connect to them or to probe them, and gives up streams that are stuck.
     fn tick(&mut self, now: Instant) {
         let registry = self.listener.poll.registry();
         let context = LinkContext { credentials: &self.credentials, registry, timeout: self.timeout, now };
         let mut probes = self.links.iter().filter(|link| link.is_probing()).count();
         self.next_tick = now + TICK;
+        if now >= self.next_inspection {
+            self.next_inspection = now + self.timeout / 8;
+            for link in &mut self.links {
+                self.unreported.extend(close_on_error(link, link.inspect(self.timeout)).err());
+            }
+        }
         for link in &mut self.links {
             if link.next_call().is_some_and(|due| due <= now) && (!link.probes() || probes < PROBES_AT_ONCE) {
                 probes += usize::from(link.probes());
@@ -142,7 +155,9 @@ impl<'a> Tcp<'a> {
                 Ok(_) if awaited == 0 => {}
                 // If this fails the connection is closed too, and a real peer dials again.
                 Ok((stream, from)) => {
-                    _ = self.pending.admit(stream, from.ip(), awaited, self.listener.poll.registry());
+                    _ = tune(&stream, self.timeout, Some(self.timeout)).and_then(|()| {
+                        self.pending.admit(stream, from.ip(), awaited, self.listener.poll.registry())
+                    });
                 }
                 Err(error) => {
                     if error.kind() != ErrorKind::WouldBlock {

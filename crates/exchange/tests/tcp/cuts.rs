@@ -99,6 +99,44 @@ fn a_one_way_cut_is_found_while_sending() {
     in_namespace(|| each_end_notices_alone(When::Sending));
 }
 
+/// As behind a firewall that has forgotten a connection, or a switch that takes no jumbo frames. Probes get through.
+#[test]
+fn a_stream_that_loses_its_packets_is_found_though_the_host_answers() {
+    in_namespace(|| {
+        for only_large_ones in [true, false] {
+            let ([mut a, mut b], addresses) = listeners();
+            let (mut zero, mut one) = (End::new(&mut a, 0, &addresses), End::new(&mut b, 1, &addresses));
+            assert_linked(&mut zero, &mut one);
+            let port = port_that_called(addresses[0]);
+            nft("add chain ip cut input { type filter hook input priority 0; }");
+            for end in ["sport", "dport"] {
+                let lost =
+                    if only_large_ones { "meta length > 1000".into() } else { format!("tcp {end} {port}") };
+                nft(&format!("add rule ip cut input {lost} drop"));
+            }
+            let began = Instant::now();
+            zero.send(1, &[0; 2000]);
+            one.send(0, &[1; 2000]);
+            run_until(&mut [&mut zero, &mut one], |ends| ends.iter().any(|end| !end.lost.is_empty()));
+            assert!(zero.lost.iter().chain(&one.lost).any(|error| error.cause.kind() == ErrorKind::TimedOut));
+            assert!(began.elapsed() >= TIMEOUT / 2);
+            nft("flush table ip cut");
+        }
+    });
+}
+
+#[test]
+fn a_handshake_that_loses_its_packets_is_found_though_the_host_answers() {
+    in_namespace(|| {
+        nft("add chain ip cut input { type filter hook input priority 0; }");
+        nft("add rule ip cut input tcp flags & psh == psh drop");
+        let ([mut a, mut b], addresses) = listeners();
+        let (mut zero, mut one) = (End::new(&mut a, 0, &addresses), End::new(&mut b, 1, &addresses));
+        run_until(&mut [&mut zero, &mut one], |ends| !ends[1].lost.is_empty());
+        assert_eq!(one.accused(), [0]);
+    });
+}
+
 #[test]
 fn a_cut_shorter_than_the_timeout_is_ridden_out() {
     in_namespace(|| {
@@ -123,6 +161,14 @@ fn a_cut_shorter_than_the_timeout_is_ridden_out() {
             assert_linked(&mut zero, &mut one);
         }
     });
+}
+
+/// The other end of the connection to `address` that has carried data. A probe has carried none.
+fn port_that_called(address: SocketAddr) -> u16 {
+    let filter = ["--tcp", "--info", "--oneline", "state", "established", "dst", &address.to_string()];
+    let sockets = String::from_utf8(Command::new("ss").args(filter).output().unwrap().stdout).unwrap();
+    let stream = sockets.lines().find(|socket| socket.contains("bytes_sent")).unwrap();
+    stream.split_whitespace().find_map(|word| word.parse::<SocketAddr>().ok()).unwrap().port()
 }
 
 /// The retransmission timeouts of the open connections, as the kernel has them now.
@@ -152,6 +198,20 @@ fn lost_packets_lose_no_frame_and_are_not_waited_for_long() {
             let are_short = matches!(retransmission_timeouts_ms()[..], [a, b] if a.max(b) < 200.0);
             are_short || kernel_version() < vec![6, 15]
         });
+    });
+}
+
+/// The limit on a backlog can only be lowered in a namespace.
+#[test]
+fn strangers_do_not_fill_the_backlog_of_a_rank_that_builds() {
+    in_namespace(|| {
+        std::fs::write("/proc/sys/net/core/somaxconn", "16").unwrap();
+        let ([mut a, mut b], addresses) = listeners();
+        let call = |_| std::net::TcpStream::connect_timeout(&addresses[0], TIME_LIMIT).unwrap();
+        let _idle: Vec<_> = (0..40).map(call).collect();
+        let mut one = End::new(&mut b, 1, &addresses);
+        repeat_for(2 * TIMEOUT, || one.turn());
+        assert_linked(&mut End::new(&mut a, 0, &addresses), &mut one);
     });
 }
 

@@ -48,6 +48,11 @@ impl S3 {
         let settings =
             for_failover(AmazonS3Builder::from_env()).with_bucket_name(bucket).with_allow_http(true);
         let has_key = settings.get_config_value(&Key::AccessKeyId).is_some();
+        // Messages name a gateway by its URL, and heartbeats carry them to all readers.
+        if endpoints.contains('@') {
+            let remedy = "give the keys as AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY";
+            return Err(format!("the URL of an endpoint must hold no user or password; {remedy}"));
+        }
         let mut clients = Vec::new();
         for endpoint in endpoints.split(',').map(str::trim).filter(|endpoint| !endpoint.is_empty()) {
             if !["http://", "https://"].iter().any(|scheme| endpoint.starts_with(scheme)) {

@@ -129,6 +129,14 @@ async fn an_error_ends_the_run_only_if_waiting_cannot_help_and_fails_over_only_i
     }
 }
 
+#[test]
+fn a_password_in_an_endpoint_is_refused_and_not_repeated() {
+    for endpoints in ["http://ada:DUMMY@a", "http://a, ada:DUMMY@b", "http://ada:x,DUMMY@a"] {
+        let refusal = S3::at("bucket/run", endpoints).unwrap_err();
+        assert!(refusal.contains("AWS_SECRET_ACCESS_KEY") && !refusal.contains("DUMMY"), "{refusal}");
+    }
+}
+
 /// Or a store that is only busy would be reported as damaged.
 #[tokio::test(start_paused = true)]
 async fn a_read_that_fails_is_neither_a_missing_nor_a_short_object() {

@@ -1,0 +1,12 @@
+# Idle connections got a building machine evicted
+
+**How it showed.** A stranger made 4,097 connections to the port of a rank that was building. Its machine was then left out, since "links to it broke".
+
+**Cause.** A rank accepts nothing while it builds or waits for its epoch. With its backlog full, the kernel dropped the calls and probes of its peers, as if the host were gone.
+
+**Fix.** A thread of the listener wakes at each new connection, and hangs up on the oldest while more than half of the backlog is taken. A peer on which it hangs up takes that for a sign of
+life, and calls again. Accepting and closing all callers would be simpler, but peers that are ready early would then begin each epoch up to half a second late.
+
+**Test.** `strangers_do_not_fill_the_backlog_of_a_rank_that_builds`.
+
+**Cost.** One sleeping thread and three descriptors for each rank. A flood that is faster than one thread can accept still gets through.
