@@ -37,7 +37,7 @@ neurons together, and so make bits depend on blocks. So each neuron solves a cop
 against 5.0 to 5.3 s. We first gave `iaf_psc_exp_multisynapse` the same cure, and its new test passed without it: NEST holds that model's voltage, and differs only in firing while refractory.
 
 **Left, and now in the docs.** That last difference. `exact` is not exact with noise: the variance is 8% too small if `tau` is one step. `requires` tries only the extremes of a
-distribution. And after a change of the NMDA parameters a jump can come out negative, which is passed on as 0.
+distribution. And after a change of the NMDA parameters a jump can come out negative, which is passed on as 0. All but the one of `exact` have since been fixed: see `bugs/`.
 
 The tests on random models used to leave out a new connection rule or learning rule without a word. They now fail (83d7748).
 

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass, fields
-from typing import Literal, TypeAlias
+from typing import Any, Literal, TypeAlias
 
 from ranvier._tree import Tree, checked, given
 from ranvier.stimulus import Sampled
@@ -29,6 +29,7 @@ class NeuronModel:
         threshold: The condition under which a neuron fires.
         reset: The statements that are run when it does.
         refractory: How long it is refractory, or the condition under which it stays so.
+        fires_while_refractory: Whether the threshold is tested even then.
         receptors: For each name, what a spike does, as in `{"ampa": "g += weight"}`.
         nmda_receptor: The name of a receptor that saturates for each source, like NMDA in `iaf_bw_2001`.
         initial: The statements that set the state at time 0. Other variables begin at 0.
@@ -48,6 +49,7 @@ class NeuronModel:
     threshold: str | None = None
     reset: str | None = None
     refractory: str | float | None = None
+    fires_while_refractory: bool | None = None
     receptors: Mapping[str, str] | None = None
     nmda_receptor: str | None = None
     initial: str | None = None
@@ -65,9 +67,20 @@ class NeuronModel:
     def to_tree(self) -> Tree:
         """Return its entry in a model file's `neuron_models`."""
         entry = given(**{it.name: getattr(self, it.name) for it in fields(self) if it.name != "name"})
-        entry["equations"] = (
-            str(self.equations) if hasattr(self.equations, "diff_eq_names") else self.equations
-        )
+        if hasattr(self.equations, "diff_eq_names"):
+            entry["equations"] = _text_of_brian(self.equations)
         other = {"name": "any", "size": 1, "model": "iaf_psc_exp"}
         tree: Tree = checked({"neuron_models": {self.name: entry}, "populations": [other]})["neuron_models"]
         return dict(tree[self.name])
+
+
+def _text_of_brian(equations: Any) -> str:
+    """Return the text of Brian's `Equations`. Brian itself writes the unit 1 for a boolean or an integer."""
+
+    def line(equation: Any) -> str:
+        if equation.var_type == "float":
+            return str(equation)
+        definition, _, unit_and_flags = str(equation).rpartition(":")
+        return f"{definition}:{unit_and_flags.replace('1', equation.var_type, 1)}"
+
+    return "\n".join(map(line, equations.ordered))

@@ -267,7 +267,17 @@ print(json.dumps(meter.events["V_m"].tolist()))
 
 @pytest.mark.parametrize("model", [name for name in LIBRARY if name.startswith(("aeif", "iaf_c", "iaf_p"))])
 def test_what_is_set_while_a_neuron_is_refractory_acts_as_in_nest(model: str) -> None:
-    params, changes = {"I_e": 3000.0, "t_ref": 12.0}, [{"V_m": -66.0}, {"V_reset": -75.0}, {}]
+    changes: list[Json] = [{"V_m": -66.0}, {"V_reset": -75.0}, {}]
+    assert_changes_act_as_in_nest(model, changes)
+
+
+@pytest.mark.parametrize("change", [{"V_m": -40.0}, {"V_th": -75.0, "V_reset": -80.0}])
+def test_a_refractory_neuron_that_is_put_above_its_threshold_fires_as_in_nest(change: Json) -> None:
+    assert_changes_act_as_in_nest("iaf_psc_exp_multisynapse", [change, {}, {}])
+
+
+def assert_changes_act_as_in_nest(model: str, changes: list[Json]) -> None:
+    params = {"I_e": 3000.0, "t_ref": 12.0}
     command = [sys.executable, "-c", SET_IN_NEST, json.dumps([model, params, changes])]
     theirs = json.loads(subprocess.check_output(command, text=True).splitlines()[-1])
     simulation = rv.Simulation(rv.Model(), threads=1, progress=False)

@@ -251,3 +251,37 @@ def test_a_spike_is_not_added_at_a_time_that_is_over() -> None:
     # The first spike was fired, by an earlier model.
     model.populations["source"].set(times=[[1, 3.1, 6]])
     assert simulation.run(2).spikes("source").times.tolist() == [1, 3.1, 6]
+
+
+def test_a_refractory_source_is_not_changed_where_it_would_miss_its_rate() -> None:
+    model = rv.Model()
+    source = model.add_poisson_source("source", 10, rv.Schedule([0, 15], [90, 0]), dead_time=10)
+    simulation = rv.Simulation(model, progress=False)
+    simulation.run(20)
+    source.set(rate=90)
+    with pytest.raises(rv.RanvierError, match="would be off by"):
+        simulation.run(10)
+
+
+def test_the_nmda_conductance_follows_its_source_down_after_a_change() -> None:
+    model = rv.Model()
+    source = model.add_population("source", 1, "iaf_bw_2001", {"tau_rise_NMDA": 20})
+    target = model.add_population("target", 1, "iaf_bw_2001", record=["s_NMDA"])
+    drive = model.add_spike_source("drive", [list(range(10, 200, 10))])
+    model.connect(drive, source, rv.AllToAll(), weight=100, delay=1, receptor="AMPA")
+    model.connect(source, target, rv.AllToAll(), weight=10, delay=1, receptor="NMDA")
+    simulation = rv.Simulation(model, ranks=2, progress=False)
+    simulation.run(99)
+    source.set(tau_rise_NMDA=2)
+    assert simulation.run(14).samples("s_NMDA").values[-1] == pytest.approx(10.6232, abs=1e-3)  # NEST 3.10's
+
+
+def test_held_input_keeps_the_tau_m_of_its_arrival_as_in_nest() -> None:
+    model = rv.Model()
+    params = {"refractory_input": True, "t_ref": 10}
+    cell = model.add_population("cell", 1, "iaf_psc_delta", params, V_m=0, record=["V_m"])
+    model.connect(model.add_spike_source("source", [[1.0]]), cell, rv.AllToAll(), weight=5, delay=1)
+    simulation = rv.Simulation(model, progress=False)
+    simulation.run(5)
+    cell.set(tau_m=2)
+    assert voltages_at(simulation.run(6), 10.2) == [-67.797842]

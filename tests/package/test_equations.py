@@ -1,6 +1,8 @@
 """Neuron models of one's own, and the recording of any variable."""
 
 from pathlib import Path
+from types import SimpleNamespace
+from typing import Any
 
 import numpy as np
 import pandas as pd
@@ -8,6 +10,8 @@ import pynwb
 import pytest
 
 import ranvier as rv
+
+from .support import ROOT
 
 LEAKY = rv.NeuronModel(
     "leaky",
@@ -138,3 +142,50 @@ def test_what_is_shared_is_not_set_for_a_part(size: int) -> None:
     with pytest.raises(rv.ModelError, match="level is shared"):
         cells[0].set(level=2)
     cells.set(gain=2, level=2)
+
+
+@pytest.mark.parametrize("reset", [[-60, -60, -40], rv.Uniform(-60, -40)])
+def test_a_requirement_is_checked_through_named_expressions_and_between_the_extremes(reset: Any) -> None:
+    equations = "v : mV\ngap = V_th - V_reset : mV"
+    requires = "gap > 0" if isinstance(reset, list) else "abs(gap) > 1"
+    neuron = rv.NeuronModel("n", equations, params={"V_th": -50, "V_reset": -60}, requires=requires)
+    with pytest.raises(rv.ModelError, match=r"requires .* V_reset is"):
+        rv.Model().add_population("E", 3, neuron, {"V_reset": reset})
+
+
+def spike_times(equations: Any, threshold: str = "v > 15*mV", **parts: Any) -> list[float]:
+    model = rv.Model()
+    model.add_population("E", 1, rv.NeuronModel("n", equations, threshold=threshold, method="euler", **parts))
+    times: list[float] = rv.run(model, duration=15, progress=False).spikes().times.tolist()
+    return times
+
+
+CHARGING = "dv/dt = (30*mV - v)/(2*ms) : volt (unless refractory)"
+
+
+def test_the_recipes_for_brian_give_its_spikes() -> None:
+    """The times are those of Brian 2.9, and one step."""
+    page = (ROOT / "docs/from-brian.md").read_text()
+    period, initial = "timestep(3*ms, dt)*dt - dt", "lastspike = -1e4*second"
+    assert period in page
+    assert initial in page
+    refractory = period.replace("3*ms", "2.25*ms")
+    assert spike_times(CHARGING, reset="v = 0*mV", refractory=refractory) == [1.4, 4.9, 8.4, 11.9]
+    threshold, reset = "v > 15*mV + 20*mV*exp(-(t - lastspike)/(10*ms))", "v = 0*mV; lastspike = t"
+    assert spike_times(f"{CHARGING}\nlastspike : second", threshold, reset=reset, initial=initial)[0] == 1.4
+
+
+class EquationOfBrian(str):
+    __slots__ = ("var_type",)
+    var_type: str
+
+
+def test_the_equations_of_brian_keep_their_booleans_and_integers() -> None:
+    lines = {CHARGING: "float", "busy : 1": "boolean", "left : 1": "integer"}
+    ordered = [EquationOfBrian(line) for line in lines]
+    for equation in ordered:
+        equation.var_type = lines[equation]
+    equations = SimpleNamespace(diff_eq_names={"v"}, ordered=ordered)
+    assert spike_times(equations, reset="v = 0*mV; busy = True", refractory="busy") == [1.4]
+    halving: dict[str, Any] = {"reset": "v = 0*mV; left = left/2", "initial": "left = 2"}
+    assert spike_times(equations, "v > 15*mV and left > 0", **halving) == [1.4, 2.8]

@@ -1,5 +1,6 @@
 """Reading what plastic synapses have learnt."""
 
+import contextlib
 from pathlib import Path
 from typing import Any
 
@@ -81,3 +82,47 @@ def test_what_would_be_misread_or_rounded_away_is_refused(keys: dict[str, Any], 
 
     with pytest.raises(rv.ModelError, match=message):
         attempt()
+
+
+def test_the_weights_of_a_union_come_by_target_and_then_by_source() -> None:
+    model = rv.Model()
+    both = model.add_poisson_source("A", 2, rate=200), model.add_population("B", 2, params={"I_e": 900})
+    wiring: dict[str, Any] = {"synapse_model": "stdp_synapse", "record": {"weights": {"interval": 100}}}
+    model.connect(both[0] + both[1], both[1], rv.AllToAll(), weight=rv.Uniform(1, 50), delay=1, **wiring)
+    run = rv.run(model, 100, progress=False)
+    last, traces = run.weights(), run.weight_traces()
+    for synapses in last, traces:
+        assert synapses.target.tolist() == [2] * 4 + [3] * 4
+        assert synapses.source.tolist() == [0, 1, 2, 3] * 2
+    assert traces.weights[-1].tolist() == last.weight.tolist()
+
+
+def test_a_histogram_of_a_union_has_the_same_bins_for_all_its_populations() -> None:
+    layers = [
+        {"name": name, "size": 1, "model": "iaf_psc_exp", "positions": {"points": [[0, 0, z]]}}
+        for name, z in zip("SAB", [0, 1, 3], strict=True)
+    ]
+    wiring = {
+        "source": "S",
+        "target": ["A", "B"],
+        "rule": "all_to_all",
+        "weight": "90 / distance",
+        "delay": 1,
+    }
+    learning = {"synapse_model": "stdp_pl_synapse_hom", "record": {"histogram": {"interval": 1, "bins": 9}}}
+    run = rv.run(
+        rv.Model.from_dict({"populations": layers, "projections": [wiring | learning]}), 1, progress=False
+    )
+    histograms = run.weight_histograms()
+    assert histograms.counts[-1].tolist() == np.histogram(run.weights().weight, histograms.edges)[0].tolist()
+
+
+@pytest.mark.parametrize(("target", "is_refused"), [(1, True), (0, False)])
+def test_a_list_is_refused_if_a_neuron_would_lose_all_its_weights(target: int, is_refused: bool) -> None:
+    model = rv.Model()
+    cells = model.add_population("cells", 2)
+    model.connect(cells, cells, rv.FromArrays([0, 1], [0, target]), weight=np.array([1e9, 1e-7]), delay=1)
+    with (
+        pytest.raises(rv.RanvierError, match="would be distorted") if is_refused else contextlib.nullcontext()
+    ):
+        rv.run(model, 1, progress=False)

@@ -84,6 +84,16 @@ pub enum BuildError {
          together, with \"min\" and \"max\" if they are drawn, and with a lower Wmax if they learn"
     )]
     TinyWeight { projection: usize, target: String, weight: Value, quantum: f64 },
+    #[error(
+        "projections[{projection}].weight: the formula can reach {heaviest:.1e}, and beside that its weights up to \
+         {resolution:.1e} would become 0: bound it by what the nearest neurons get, as with max(distance, 0.1)"
+    )]
+    SteepFormula { projection: usize, heaviest: f64, resolution: f64 },
+    #[error(
+        "projections[{projection}].weight: the mean of {weight} would be about {percent:.0}% too low, since drawn weights end \
+         at 4.8 deviations: give a smaller std, or cut the tail off with \"max\" (\"min\" if they are negative)"
+    )]
+    LongTail { projection: usize, weight: Value, percent: f64 },
     #[error(transparent)]
     State(#[from] StateError),
     #[error("cannot start a thread ({0}): use fewer --threads or --ranks")]

@@ -51,6 +51,10 @@ pub enum FaultKind {
     #[error("it fired twice in one step; give it a refractory period or less input, or shorten dt")]
     FiredTwice,
     #[error(
+        "the model requires {requirement}, which its drawn parameters break; give bounds within which that always holds"
+    )]
+    BrokenRequirement { requirement: String },
+    #[error(
         "the weight of its synapse from neuron {presynaptic} (projections[{projection}]) has run away to {weight:.4e}, \
          past the Wmax of {limit}; lower lambda or the rates, or raise alpha. If such weights are meant, give a larger Wmax"
     )]

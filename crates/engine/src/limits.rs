@@ -1,9 +1,20 @@
 //! The few valid models that exceed the engine's number formats.
 
-use ranvier_model::Network;
-use ranvier_wiring::{self as wiring, MOST_SYNAPSES};
+use std::collections::HashMap;
+
+use ranvier_model::{Distribution, Family, Network, Projection, Value};
+use ranvier_wiring::{self as wiring, ComputedWeights, MOST_SYNAPSES};
 
 use crate::BuildError;
+
+/// Drawn weights may lose this share of their mean with the ends of their tails.
+const MOST_LOST_IN_TAILS: f64 = 0.02;
+/// In mV, pA or nS. Sums that count in finer steps lose nothing of a list that a neuron could feel.
+const HARMLESS_QUANTUM: f64 = 1e-9;
+/// A neuron's heaviest listed weight must be this many quanta, and so is right to 1%.
+const FEWEST_QUANTA: f64 = 50.0;
+/// About so many rows of a list are in memory at a time.
+const ROWS_AT_ONCE: f64 = 1e7;
 
 /// Refuses a network that the engine could not simulate faithfully.
 pub fn check(network: &Network) -> Result<(), BuildError> {
@@ -18,7 +29,9 @@ pub fn check(network: &Network) -> Result<(), BuildError> {
             if indegree > MOST_SYNAPSES {
                 return Err(BuildError::Indegree { projection: index, indegree, limit: MOST_SYNAPSES });
             }
-            if quantum > wiring::coarsest_quantum(projection) {
+            check_formula(projection)?;
+            if quantum > wiring::coarsest_quantum(projection) || distorts_list(network, projection, quantum)?
+            {
                 return Err(BuildError::TinyWeight {
                     projection: index,
                     target: target.name.clone(),
@@ -26,7 +39,63 @@ pub fn check(network: &Network) -> Result<(), BuildError> {
                     quantum,
                 });
             }
+            check_tails(projection)?;
         }
     }
     Ok(())
+}
+
+fn check_formula(projection: &Projection) -> Result<(), BuildError> {
+    let lightest = projection.rule.spatial().and_then(|rule| rule.lightest_weight);
+    match ComputedWeights::of(projection).map(ComputedWeights::resolution).zip(lightest) {
+        Some((resolution, lightest)) if lightest <= resolution => {
+            let (least, greatest) = projection.weight.extremes();
+            Err(BuildError::SteepFormula {
+                projection: projection.number,
+                heaviest: greatest.max(-least),
+                resolution,
+            })
+        }
+        _ => Ok(()),
+    }
+}
+
+/// No other family has so much of its mean so far out. A list draws its weights with all bits of a word.
+fn check_tails(Projection { number, weight, rule, .. }: &Projection) -> Result<(), BuildError> {
+    if matches!(weight, Value::Drawn(Distribution { family: Family::Lognormal { .. }, .. }))
+        && rule.list().is_none()
+    {
+        let share = wiring::share_lost_in_tails(weight);
+        if share > MOST_LOST_IN_TAILS {
+            return Err(BuildError::LongTail {
+                projection: *number,
+                weight: *weight,
+                percent: 100.0 * share,
+            });
+        }
+    }
+    Ok(())
+}
+
+/// Whether some neuron gets only weights from a list that are too light for the `quantum`. Beside a neuron's heavier
+/// ones, light weights do not matter. This reads the list, but hardly any model has so coarse a quantum.
+fn distorts_list(network: &Network, projection: &Projection, quantum: f64) -> Result<bool, BuildError> {
+    let Some(list) = projection.rule.list().filter(|list| list.has_weights && quantum > HARMLESS_QUANTUM)
+    else {
+        return Ok(false);
+    };
+    let neurons = network.populations[projection.target].neurons.clone();
+    let at_once =
+        (ROWS_AT_ONCE * neurons.len() as f64 / network.expected_synapses(projection)).max(1.0) as u32;
+    for first in neurons.step_by(at_once as usize) {
+        let mut heaviest = HashMap::new();
+        for synapse in list.read(network, projection, first..first.saturating_add(at_once))? {
+            let known = heaviest.entry(synapse.target).or_insert(0.0);
+            *known = synapse.weight.abs().max(*known);
+        }
+        if heaviest.values().any(|weight| (HARMLESS_QUANTUM..FEWEST_QUANTA * quantum).contains(weight)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

@@ -64,6 +64,16 @@ pub struct Requirement {
     pub routine: Routine,
 }
 
+impl Requirement {
+    /// The items that it reads, among those of the parameters that differ between neurons.
+    pub fn parameters(&self) -> impl Iterator<Item = usize> {
+        self.routine
+            .slots
+            .iter()
+            .filter_map(|slot| if let Slot::Parameter(item) = *slot { Some(item) } else { None })
+    }
+}
+
 impl Definition {
     /// Compiles the model for one population, or reports the first thing that is wrong with it.
     pub fn compile(&self, usage: Usage) -> Result<Compiled> {

@@ -29,6 +29,8 @@ pub struct Definition {
     pub reset_within_step: bool,
     /// How long it is refractory, or the condition under which it stays so.
     pub refractory: String,
+    /// Whether the threshold is tested even while it is refractory.
+    pub fires_while_refractory: bool,
     /// Statements that set the state at time 0.
     pub initial: String,
     /// Conditions that the parameters must meet, one on each line.

@@ -177,7 +177,7 @@ impl FrameReader<'_> {
                 let bytes;
                 (bytes, self.0) = self.0.split_first_chunk().ok_or(Violation::Malformed)?;
                 let factor = f64::from_le_bytes(*bytes);
-                if !(0.0..=SpikeFactor::GREATEST).contains(&factor) {
+                if !(-SpikeFactor::GREATEST..=SpikeFactor::GREATEST).contains(&factor) {
                     return Err(Violation::Malformed);
                 }
                 out.push(Payload { spike, slot, factor });

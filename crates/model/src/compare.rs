@@ -280,6 +280,7 @@ impl FactList {
             reset,
             reset_within_step,
             refractory,
+            fires_while_refractory,
             initial,
             requires: _,
         } = &model.definition;
@@ -301,6 +302,7 @@ impl FactList {
         }
         self.circuit("model.method", format_args!("{method:?}"));
         self.circuit("model.reset_within_step", reset_within_step);
+        self.circuit("model.fires_while_refractory", fires_while_refractory);
         self.add(Aspect::Initial, "model.initial", without_layout(initial));
         let functions = model.functions.iter().map(|function| format!("{}(t)", function.name));
         self.circuit(

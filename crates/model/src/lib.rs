@@ -9,6 +9,7 @@ pub mod arbitrary;
 mod check;
 mod compare;
 mod continuation;
+mod dead_time;
 mod digest;
 mod edit;
 mod effect;

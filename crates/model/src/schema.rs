@@ -23,6 +23,7 @@ pub(crate) const NEURON_MODEL: Keys = &[
     "reset",
     "reset_within_step",
     "refractory",
+    "fires_while_refractory",
     "initial",
     "requires",
 ];

@@ -50,7 +50,7 @@ pub enum SpikeFactor {
 }
 
 impl SpikeFactor {
-    /// No factor is larger, and only that of NMDA can pass 1.
+    /// No factor has a greater magnitude, and only that of NMDA can lie outside 0 to 1.
     pub const GREATEST: f64 = 2.0;
     /// The most that one population can have.
     pub const MOST_SLOTS: usize = 1000;

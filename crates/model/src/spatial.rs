@@ -18,6 +18,8 @@ pub struct SpatialRule {
     pub weight: Option<ByDistance>,
     /// Likewise.
     pub delay_ms: Option<ByDistance>,
+    /// For a `weight` that is set, an estimate of the lightest that matters. All lighter ones together are negligible.
+    pub lightest_weight: Option<f64>,
     /// An estimate of the sum of the probabilities of all targets, for a source in their midst.
     pub partners: f64,
     /// An estimate of the synapses between these two populations. It is above 0.

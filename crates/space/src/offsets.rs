@@ -52,6 +52,11 @@ impl Offsets {
         formula.evaluate(level, &[distances, dx, dy, dz, draws], results, registers);
     }
 
+    /// That of each pair.
+    pub(crate) fn distances(&self) -> &[f64] {
+        &self.distances[..self.len]
+    }
+
     /// Sets to 0 the `results` that are below a `floor`, and those of the pairs outside a mask.
     pub(crate) fn cut_off(&self, level: Level, mask: Option<&Mask>, floor: f64, results: &mut Vec<f64>) {
         let ([dx, dy, dz], mask) = (&self.axes, mask.copied());

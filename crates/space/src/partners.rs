@@ -24,6 +24,7 @@ pub struct PartnerSample {
     offsets: Offsets,
     /// How many connections each offset stands for.
     connections: Vec<f64>,
+    centers: usize,
     /// The sum of the probabilities of all partners, for the mean center.
     pub mean: f64,
     /// The same for the center that has most.
@@ -67,7 +68,7 @@ impl PartnerSample {
         }
         let (mean, most) =
             (sums.iter().sum::<f64>() / sums.len() as f64, sums.into_iter().fold(0.0, f64::max));
-        Self { offsets, connections, mean, most }
+        Self { offsets, connections, centers: centers.len(), mean, most }
     }
 
     /// The mean of a formula over the connections, if the sample found any. `draw` gives its random number.
@@ -79,6 +80,25 @@ impl PartnerSample {
         let (sum, all) =
             connected.fold((0.0, 0.0), |(sum, all), (value, count)| (sum + value * count, all + count));
         (all > 0.0).then(|| sum / all)
+    }
+
+    /// The magnitudes of a formula in ascending order, each with how many connections of one center it stands for.
+    /// Those at the distance 0 are left out. `draw` gives its random number.
+    pub fn magnitudes_of(&mut self, formula: &Formula, draw: &Value) -> Vec<(f64, f64)> {
+        let (mut values, mut magnitudes) = (Vec::new(), Vec::new());
+        for quartile in [0.25, 0.75] {
+            self.offsets.draws = vec![draw.quantile(quartile); self.connections.len()];
+            self.offsets.evaluate(Level::new(), formula, &mut values);
+            for ((value, &count), &distance) in
+                values.iter().zip(&self.connections).zip(self.offsets.distances())
+            {
+                if count > 0.0 && distance > 0.0 && value.is_finite() {
+                    magnitudes.push((value.abs(), count / (2 * self.centers) as f64));
+                }
+            }
+        }
+        magnitudes.sort_by(|a, b| a.0.total_cmp(&b.0));
+        magnitudes
     }
 }
 

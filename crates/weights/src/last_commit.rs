@@ -30,17 +30,26 @@ impl WeightReader<'_> {
         let state_bytes = self.log.state().map_or(0, |parts| parts.bytes());
         let is_copied = !self.log.is_finished() || state_bytes < ALWAYS_COPIED_BYTES;
         let snapshot = if is_copied { Some(self.snapshot().await?) } else { None };
-        for &index in &self.projections {
-            for batches in self.batches(index).chunks(BATCHES_AT_ONCE) {
+        for pairs in self.pairs_by_target() {
+            for batches in self.batches(pairs).chunks(BATCHES_AT_ONCE) {
                 let states = match &snapshot {
                     Some(snapshot) => snapshot.load(batches).map_err(WeightsError::from)?,
                     None => {
                         self.store.load_state(self.log, batches).await.map_err(WeightsError::from)?.states
                     }
                 };
-                for mut synapses in self.synapses(index, batches, &states)? {
+                let mut merged = self.synapses(pairs[0], batches, &states)?;
+                for &index in &pairs[1..] {
+                    merged
+                        .iter_mut()
+                        .zip(self.synapses(index, batches, &states)?)
+                        .for_each(|(all, more)| all.extend(more));
+                }
+                for mut synapses in merged {
                     synapses.retain(|synapse| self.is_chosen(synapse));
-                    emit(self.network.projections[index].number, synapses)?;
+                    // The sort is stable, and the source populations ascend.
+                    synapses.sort_by_key(|synapse| synapse.target);
+                    emit(self.network.projections[pairs[0]].number, synapses)?;
                 }
             }
         }
@@ -48,16 +57,25 @@ impl WeightReader<'_> {
     }
 
     async fn snapshot(&self) -> Result<Snapshot, WeightsError> {
-        let targets = Vec::from_iter(self.projections.iter().flat_map(|&index| self.batches(index)));
+        let targets = Vec::from_iter(self.pairs_by_target().flat_map(|pairs| self.batches(pairs)));
         let columns = Vec::from_iter(self.projections.iter().map(|&index| weights_column(index)));
         Snapshot::take(self.store, self.log.clone(), &targets, &columns).await
     }
 
-    /// Cuts the chosen targets of the projection with this `index` into ranges with a batch of synapses each.
-    pub(crate) fn batches(&self, index: usize) -> Vec<Range<NeuronId>> {
-        let projection = &self.network.projections[index];
-        let mut rest = self.network.populations[projection.target].neurons.clone();
-        let indegree = self.network.expected_synapses(projection) / rest.len() as f64;
+    /// For each projection of the model file and each of its target populations, the indices of its pairs of populations.
+    fn pairs_by_target(&self) -> impl Iterator<Item = &[usize]> {
+        let key =
+            |index: usize| (self.network.projections[index].number, self.network.projections[index].target);
+        self.projections.chunk_by(move |&a, &b| key(a) == key(b))
+    }
+
+    /// Cuts the chosen neurons of the population at which these `pairs` end into ranges with a batch of synapses each.
+    pub(crate) fn batches(&self, pairs: &[usize]) -> Vec<Range<NeuronId>> {
+        let projections = &self.network.projections;
+        let mut rest = self.network.populations[projections[pairs[0]].target].neurons.clone();
+        let synapses: f64 =
+            pairs.iter().map(|&index| self.network.expected_synapses(&projections[index])).sum();
+        let indegree = synapses / rest.len() as f64;
         let most = ((SYNAPSES_A_BATCH / indegree) as u32).clamp(1, MOST_NEURONS);
         let next = || {
             let first = self.targets.first_in(&rest)?;

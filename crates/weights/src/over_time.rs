@@ -62,7 +62,13 @@ impl WeightReader<'_> {
             self.read(variable, &steps, keep).await?;
             synapses.extend(recorded.into_iter().filter(|synapse| self.is_chosen(synapse)));
         }
-        Ok((synapses, weights))
+        // A union's records come one source population after the other.
+        let mut order = Vec::from_iter(0..synapses.len());
+        order.sort_by_key(|&at| synapses[at].target);
+        for weights in weights.values_mut() {
+            *weights = order.iter().filter_map(|&at| weights.get(at).copied()).collect();
+        }
+        Ok((order.iter().map(|&at| synapses[at]).collect(), weights))
     }
 
     /// The sampled weights of all recorded synapses onto the chosen targets. Unlike [`Self::traces`] it does not say
@@ -87,7 +93,7 @@ impl WeightReader<'_> {
                 && self.targets.contains(synapse.target)
         };
         let mut recorded = Vec::new();
-        for batch in self.batches(index) {
+        for batch in self.batches(&[index]) {
             if !record.targets.positions(&(batch.start - first..batch.end - first)).is_empty() {
                 recorded
                     .extend(self.synapses(index, &[batch], &[])?.into_iter().flatten().filter(is_recorded));

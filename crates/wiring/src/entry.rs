@@ -15,10 +15,28 @@ use crate::scale::FixedPointScale;
 /// The bits of an entry that are its target.
 pub const TARGET_MASK: u32 = MOST_NEURONS - 1;
 
+/// The least probability that the random bits of an entry can tell apart.
+const WEIGHT_SHARE: f64 = MOST_NEURONS as f64 / (1u64 << 32) as f64;
+
+/// The share of the mean magnitude of drawn weights that is lost because their tails end with an entry's random bits.
+pub fn share_lost_in_tails(weight: &Value) -> f64 {
+    // Each tail is cut into ever narrower parts, and the last is stood for by its middle, as in an entry.
+    let mean = |narrowest: f64| {
+        let both = |p: f64| weight.quantile(p).abs() + weight.quantile(1.0 - p).abs();
+        let edges =
+            std::iter::successors(Some(narrowest), |edge| Some(2.0 * edge)).take_while(|&edge| edge < 0.5);
+        let part = |edge: f64| {
+            (0..4).map(|nth| both(edge * (1.125 + f64::from(nth) / 4.0))).sum::<f64>() * edge / 4.0
+        };
+        narrowest * both(narrowest / 2.0) + edges.map(part).sum::<f64>()
+    };
+    1.0 - mean(WEIGHT_SHARE) / mean(2.0 * Value::RAREST)
+}
+
 /// The weights of a formula, as floats of a sign, 5 bits of exponent and 13 of fraction.
 ///
 /// So they wait in buffers and lie in memory as drawn weights do. Each is right to one part in 16,000, down to
-/// 10⁻⁹ of the heaviest that the formula can give. Lighter ones are 0.
+/// 10⁻⁹ of the heaviest that the formula can give. Lighter ones are 0, and the engine refuses a formula in which they matter.
 #[derive(Clone, Copy, Debug)]
 pub struct ComputedWeights {
     /// No weight is heavier than 2 to this power.
@@ -37,6 +55,11 @@ impl ComputedWeights {
         projection.rule.spatial()?.weight.as_ref()?;
         let Value::Drawn(bounded) = projection.weight else { return None };
         Some(Self { exponent: libm::frexp(bounded.bounds[0].abs().max(bounded.bounds[1].abs())).1 })
+    }
+
+    /// Weights up to this become 0.
+    pub fn resolution(self) -> f64 {
+        libm::scalbn(1.0, self.exponent - 31)
     }
 
     /// What turns a weight into the argument of [`Self::entry`].

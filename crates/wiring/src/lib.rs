@@ -26,7 +26,7 @@ pub use bands::{Bands, DelaySampler};
 pub use batch::{BATCH, RowBatch, SynapseBatch, TileSynapse};
 pub use constants::{MOST_NEURONS, MOST_SYNAPSES};
 pub use drawn::{Executor, Request, RowLengths, TargetRule, Task, Tile, TileScratch, Tiling, in_turn, tiles};
-pub use entry::{ComputedWeights, TARGET_MASK};
+pub use entry::{ComputedWeights, TARGET_MASK, share_lost_in_tails};
 pub use listed::listed_synapses;
 pub use listing::{Listing, Method, synapse_digest, synapses, synapses_by, synapses_from};
 use ranvier_model::{ConnectionList, Degree, Network, Projection, Rule, SpatialRule};

@@ -14,7 +14,7 @@ impl FixedPointScale {
     ///
     /// The events that one neuron gets in a step are at most its in-degree times the spikes of a source in a step.
     /// A sum is at most the events times the weights, and the quantum makes that less than 2⁶². The spare bit
-    /// covers the rounding. A single weight stays under 2⁵⁰, so that floats convert to counts quickly.
+    /// covers the rounding. A single weight comes to at most 2⁵⁰, so that floats convert to counts quickly.
     pub fn new(inputs: impl Iterator<Item = (f64, f64)>) -> Self {
         let bound: f64 = inputs.map(|(events, weight)| events.max(4096.0) * weight).sum();
         Self(libm::scalbn(1.0, libm::frexp(bound.max(1e-100)).1 - 62))
@@ -66,10 +66,10 @@ pub fn coarsest_quantum(projection: &Projection) -> f64 {
         _ if heaviest(projection) == 0.0 => {
             projection.stdp().map_or(f64::INFINITY, |stdp| stdp.w_max().abs().min(1.0) / 5e6)
         }
-        _ if projection.rule.list().is_some_and(|list| list.has_weights)
-            || has_weight_formula(projection) =>
-        {
-            for_constant
+        _ if projection.rule.list().is_some_and(|list| list.has_weights) => for_constant,
+        _ if has_weight_formula(projection) => {
+            let lightest = projection.rule.spatial().and_then(|rule| rule.lightest_weight);
+            lightest.map_or(for_constant, |lightest| for_constant.min(lightest / 10.0))
         }
         // Its lightest weights lie far below its spread. All but 2% of them are kept to within 1%.
         Value::Drawn(Distribution { family: Family::Lognormal { .. }, offset: 0.0, .. }) => {

@@ -18,7 +18,11 @@ pub async fn synapses(args: SynapsesArgs) -> Result<Exit> {
         );
     }
     let (network, _downloads) = source.network().await?;
-    network.check_partners()?;
+    match source.seeds {
+        // A run had these synapses, even if its model would now be refused.
+        Some(_) => network.check_partners()?,
+        None => ranvier_engine::check(&network).map_err(Error::from)?,
+    }
     let wiring = Connectivity::new(&network, args.model.seed(&source), args.ranks);
     if args.digest {
         writeln!(io::stdout(), "{}", wiring.digest()?)?;

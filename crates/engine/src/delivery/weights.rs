@@ -77,7 +77,9 @@ impl Weights {
 
     /// One line for [`Self::Listed`].
     pub fn line(target: u32, count: i64) -> i64 {
-        count * i64::from(MOST_NEURONS) + i64::from(target)
+        // A weight just below a power of two can be rounded up to one count more than a line has bits for.
+        const MOST: i64 = i64::MAX / MOST_NEURONS as i64;
+        count.clamp(-MOST, MOST) * i64::from(MOST_NEURONS) + i64::from(target)
     }
 
     /// The target and the count of a line.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use fearless_simd::prelude::*;
 use fearless_simd::{Level, f64x8, i64x8};
-use ranvier_equations::{LANES, Register, Routine, Slot, StepOutcome};
+use ranvier_equations::{LANES, Register, Requirement, Routine, Slot, StepOutcome};
 use ranvier_model::{EquationModel, NeuronValue, Step, Value};
 use ranvier_random::{Key, Purpose, Words};
 use ranvier_simd::{dispatch, set_bits};
@@ -29,6 +29,8 @@ pub struct EquationNeurons {
     /// Where a step leaves each part of the state, and its outcome.
     state_registers: Vec<usize>,
     outcome_register: usize,
+    /// The first neuron whose drawn parameters break a requirement, with the text of that.
+    misfit: Option<(usize, String)>,
 }
 
 impl EquationNeurons {
@@ -50,6 +52,7 @@ impl EquationNeurons {
             state_registers: registers_of(&compiled.step.0, Slot::State, compiled.state_len),
             outcome_register: compiled.step.0.register_of(Slot::Result).expect("a step has an outcome"),
             model: Arc::clone(&model),
+            misfit: None,
         };
         let (mut workspace, registers) =
             (Workspace::default(), registers_of(&compiled.derive, Slot::Derived, compiled.derived_len));
@@ -58,7 +61,24 @@ impl EquationNeurons {
             this.set_up(&compiled.derive, &batch, &mut workspace);
             this.derived.extend(registers.iter().map(|&register| workspace.registers[register]));
         }
+        this.misfit = this.first_misfit(neurons.len(), &mut workspace);
         this
+    }
+
+    /// The model's check knows no seed, and so could only try some of the numbers that may be drawn.
+    fn first_misfit(&self, neurons: usize, workspace: &mut Workspace) -> Option<(usize, String)> {
+        let is_drawn =
+            |item: usize| matches!(self.model.params[item].1, NeuronValue::Common(Value::Drawn(_)));
+        let requirements = self.model.compiled.requirements.iter().filter(|it| it.parameters().any(is_drawn));
+        let misfits = requirements.filter_map(|Requirement { routine, text, .. }| {
+            let result = routine.register_of(Slot::Result)?;
+            let neuron = batches(0..neurons).find_map(|batch| {
+                self.set_up(routine, &batch, workspace);
+                batch.zip(workspace.registers[result].0).find(|&(_, holds)| holds != 1.0)
+            });
+            Some((neuron?.0, text.clone()))
+        });
+        misfits.min()
     }
 
     /// Runs a routine on what is drawn once for each neuron of a `batch`.
@@ -234,6 +254,12 @@ impl NeuronModel for EquationNeurons {
             self.note_outcomes(neurons.len(), unfinished, |lane| neurons[lane], output);
         }
         output.fired.sort_unstable();
+        if let Some((neuron, requirement)) = &self.misfit
+            && output.fault.as_ref().is_none_or(|(first, _)| *neuron as u32 <= *first)
+        {
+            output.fault =
+                Some((*neuron as u32, FaultKind::BrokenRequirement { requirement: requirement.clone() }));
+        }
     }
 
     fn observe(&self, recordable: usize, neuron: usize, step: Step, variable: &dyn Fn(usize) -> f64) -> f64 {

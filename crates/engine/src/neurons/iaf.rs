@@ -261,10 +261,20 @@ impl<S: Simd> Kernel<'_, '_, '_, S> {
             (PscShape::Delta { .. }, [held]) => {
                 let (sums, drive) = (&mut sums.of(0)[first..][..len], drive.of(0));
                 for_each_vector!(|at, own, mv, is_refractory| {
-                    let jump_mv =
-                        take(simd, sums, at) * quantum + load(simd, drive, at) + load(simd, held, at);
-                    store(is_refractory.select(jump_mv * own.leak, f64x8::splat(simd, 0.0)), held, at);
-                    jump_mv + mv
+                    let (jump_mv, held_mv) =
+                        (take(simd, sums, at) * quantum + load(simd, drive, at), load(simd, held, at));
+                    store(is_refractory.select(held_mv, f64x8::splat(simd, 0.0)), held, at);
+                    if is_refractory.any_true() {
+                        let through = &refractory_through[at..at + WIDTH];
+                        hold(
+                            jump_mv.to_array(),
+                            own.leak.to_array(),
+                            through,
+                            step,
+                            &mut held[at..at + WIDTH],
+                        );
+                    }
+                    jump_mv + held_mv + mv
                 });
             }
             _ => unreachable!("a strip has the variables that its model asked for"),
@@ -289,6 +299,22 @@ fn move_voltages<S: Simd>(
     let after = is_refractory.select(before + 0.0, own.floor_mv.max(moved));
     store(after, voltages, at);
     after.simd_ge(own.threshold_mv)
+}
+
+/// Adds to `held_mv` what will be left of each refractory neuron's jump when its period ends. NEST too works that out at
+/// once, so a later change of `tau_m` does not alter it.
+#[inline(never)]
+fn hold(
+    jumps_mv: [f64; WIDTH],
+    leaks: [f64; WIDTH],
+    refractory_through: &[Step],
+    step: Step,
+    held_mv: &mut [f64],
+) {
+    for lane in (0..WIDTH).filter(|&lane| refractory_through[lane] >= step && jumps_mv[lane] != 0.0) {
+        let steps_left = f64::from(refractory_through[lane] - step) + 1.0;
+        held_mv[lane] += jumps_mv[lane] * libm::pow(leaks[lane], steps_left);
+    }
 }
 
 /// Steps a vector of exponential currents, and adds what they bring to the voltages to `mv`.

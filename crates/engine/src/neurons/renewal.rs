@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::ops::Range;
 
 use fearless_simd::Level;
-use ranvier_model::{Distribution, Family, IntervalDistribution, Network, Step, Value};
+use ranvier_model::{Distribution, Family, IntervalDistribution, Network, SpikeTrains, Step, Value};
 use ranvier_random::{Key, Purpose, Words};
 use ranvier_simd::dispatch;
 
@@ -123,9 +123,15 @@ impl NeuronModel for GammaSource {
             }
             for (at, place) in neurons.clone().enumerate() {
                 // What is left of the step counts towards the next interval, so the rate is not lowered by the grid.
-                if ages[at] >= intervals[at] && rates_hz.at(place) > 0.0 {
+                // Spikes that fall into one step are all fired in it: owed to later ones, they would outlive their rate.
+                for nth in 0..SpikeTrains::ROOM_IN_A_STEP {
+                    if ages[at] < intervals[at] || rates_hz.at(place) <= 0.0 {
+                        break;
+                    }
                     ages[at] -= intervals[at];
-                    intervals[at] = self.intervals(place, 0.0).quantile(source.uniform(place, input.step, 0));
+                    // The use 1 is taken by a new trial.
+                    let uniform = source.uniform(place, input.step, 2 * nth);
+                    intervals[at] = self.intervals(place, 0.0).quantile(uniform);
                     fired.push(place as u32);
                 }
             }

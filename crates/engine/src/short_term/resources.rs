@@ -44,13 +44,15 @@ impl ResourceColumns {
         let mut own = SynapticResources { x: *x, y: *y, u: *u, last_spike: *last_spike };
         let interval_ms = (f64::from(step) - own.last_spike) * dt_ms;
         let value = match factor {
-            SpikeFactor::Tsodyks(params) if params.has_active_pool => own.tsodyks(params, interval_ms),
-            SpikeFactor::Tsodyks(params) => own.tsodyks2(params, interval_ms),
+            // Rounding can leave a share a hair below 0.
+            SpikeFactor::Tsodyks(params) if params.has_active_pool => {
+                own.tsodyks(params, interval_ms).max(0.0)
+            }
+            SpikeFactor::Tsodyks(params) => own.tsodyks2(params, interval_ms).max(0.0),
             SpikeFactor::Nmda(gating) => own.nmda(gating, interval_ms),
         };
         (*x, *y, *u, *last_spike) = (own.x, own.y, own.u, step.into());
-        // Rounding can leave it a hair below 0.
-        value.clamp(0.0, SpikeFactor::GREATEST)
+        value.min(SpikeFactor::GREATEST)
     }
 }
 
@@ -88,7 +90,8 @@ impl SynapticResources {
 
     fn nmda(&mut self, gating: &NmdaGating, interval_ms: f64) -> f64 {
         self.x *= libm::exp(-interval_ms / gating.tau_decay_ms);
-        let jump = gating.first_jump + gating.jump_slope * self.x;
+        // It is negative if other parameters have left the variable higher than these would take it.
+        let jump = (gating.first_jump + gating.jump_slope * self.x).max(-SpikeFactor::GREATEST);
         self.x += jump;
         jump
     }

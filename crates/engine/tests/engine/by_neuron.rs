@@ -259,3 +259,17 @@ fn a_refractory_source_has_the_new_rate_from_the_start_of_a_fork() {
         assert_rate(&format!("from {before} Hz to {after}"), &spikes, 301..701, |_| after);
     }
 }
+
+#[test]
+fn an_irregular_gamma_source_has_its_rate_in_its_first_step_and_just_after_a_change() {
+    for order in [0.1, 0.5] {
+        let rate = json!({"times": [0, 0.5], "values": [1000, 100]});
+        let spikes =
+            run_alone(&network(source(400_000, "gamma_source", json!({"rate": rate, "order": order}))), 1, 6)
+                .spikes;
+        for (step, expected) in [(1, 40_000.0), (6, 4000.0)] {
+            let count = spikes.iter().filter(|spike| spike.step == step).count();
+            assert!((count as f64 / expected - 1.0).abs() < 0.15, "order {order}: {count} in step {step}");
+        }
+    }
+}

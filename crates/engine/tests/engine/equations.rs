@@ -267,3 +267,30 @@ fn two_spikes_in_one_step_are_a_fault() {
         "{fault}"
     );
 }
+
+#[test]
+fn noise_has_the_meaning_of_stratonovich_under_exponential_euler() {
+    // By Itô's, the mean of x would stay.
+    for (equations, initial, mean) in [
+        ("dx/dt = sqrt(x/ms)*xi : 1", 100, 100.5),
+        ("dx/dt = y*xi/sqrt(ms) : 1\ndy/dt = 0.5*xi/sqrt(ms) : 1", 0, 0.5),
+        ("dx/dt = 0.5*x*xi/sqrt(ms) : 1", 2, 2.0 * 0.25f64.exp()),
+    ] {
+        let record = json!({"x": {"neurons": 100_000, "interval": 2}});
+        let keys = json!({"size": 100_000, "initial": {"x": initial}, "record": record});
+        let network = own(json!({"equations": equations, "method": "exponential_euler"}), keys);
+        let found = values(&run_alone(&network, 1, 20)).iter().sum::<f64>() / 100_000.0;
+        assert!((found - mean).abs() < 0.2, "{equations}: {found}");
+    }
+}
+
+#[test]
+fn drawn_parameters_that_break_a_requirement_are_a_fault_however_rare() {
+    let definition =
+        json!({"equations": "dv/dt = -v : 1", "params": {"a": 1}, "requires": "abs(a - 0.5) > 0.001"});
+    let network =
+        own(definition, json!({"size": 20_000, "params": {"a": {"uniform": {"min": 0, "max": 1}}}}));
+    let found = fault(&network, 1);
+    assert!(found.step == 1 && found.to_string().contains("requires abs(a - 0.5) > 0.001"), "{found}");
+    assert_eq!(fault(&network, 3), found);
+}

@@ -149,3 +149,12 @@ fn a_spike_heard_too_late_is_never_ignored() {
     engine.advance(12, &mut Vec::new()).unwrap();
     engine.receive(&[Spike { step: 1, neuron: 0 }]);
 }
+
+#[test]
+fn a_weight_just_below_a_power_of_two_keeps_its_sign_where_synapses_can_fail() {
+    for weight in [1f64.next_down(), -1f64.next_down(), 64f64.next_down()] {
+        let wire = json!({"rule": "all_to_all", "weight": weight, "delay": 0.1, "synapse_model": "bernoulli_synapse"});
+        let seen = run_alone(&network(volleys(1, 1, &[wire])), 1, 2).samples[1].value;
+        assert!((seen - weight).abs() < 1e-12, "{seen}, not {weight}");
+    }
+}

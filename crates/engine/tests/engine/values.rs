@@ -120,7 +120,11 @@ fn a_list_draws_what_it_has_no_column_for_whatever_the_order_of_its_rows() {
 #[test]
 fn wide_weights_keep_their_distribution() {
     for (std, negative) in [(2, false), (3, true), (4, false)] {
-        let weight = json!({"lognormal": {"mean": 0, "std": std, "negative": negative}});
+        let mut weight = json!({"lognormal": {"mean": 0, "std": std, "negative": negative}});
+        if std == 4 {
+            // Without a bound it is refused. This one cuts off one weight in a million.
+            weight["lognormal"]["max"] = 19f64.exp().into();
+        }
         let keys = json!({"rule": {"fixed_total_number": 1_000_000}, "weight": weight});
         let network = projection(1000, Some(1000), keys);
         check(&network).unwrap();
@@ -131,6 +135,39 @@ fn wide_weights_keep_their_distribution() {
         assert_follows(&weight.to_string(), logarithms.map(|x| x.max(-9.0)), |x| {
             if x < -9.0 { 0.0 } else { normal.cdf(x) }
         });
+    }
+}
+
+#[test]
+fn weights_whose_mean_lies_beyond_the_ends_of_their_tails_are_refused() {
+    for (std, negative) in [(3.5, true), (4.0, false)] {
+        let weight = json!({"lognormal": {"mean": 0, "std": std, "negative": negative}});
+        let outcome = check(&projection(1000, Some(1000), json!({"rule": "all_to_all", "weight": weight})));
+        assert!(
+            matches!(outcome, Err(BuildError::LongTail { percent, .. }) if (3.0..16.0).contains(&percent)),
+            "{outcome:?}"
+        );
+    }
+}
+
+#[test]
+fn a_formula_is_refused_if_weights_that_matter_would_become_0() {
+    let is_refused = |formula: &str, side: u32, allow_autapses: bool| {
+        let positions = json!({"grid": [side, side], "extent": [side, side]});
+        let sheet = json!({"name": "E", "size": side * side, "model": "iaf_psc_exp", "positions": positions});
+        let wire = json!({"source": "E", "target": "E", "rule": "all_to_all", "weight": formula, "delay": 1,
+            "allow_autapses": allow_autapses});
+        check(&network(json!({"populations": [sheet], "projections": [wire]}))).is_err()
+    };
+    for (side, allow_autapses) in [(10, false), (10, true), (300, false)] {
+        for steep in ["1 / (distance + 1e-9)", "-1 / (distance + 0.001)**3", "1 / max(distance, 1e-6)**2"] {
+            assert!(is_refused(steep, side, allow_autapses), "{steep} on a side of {side}");
+        }
+        for tame in
+            ["1 / (distance + 1e-6)", "5000 * gaussian(distance, 0, 1)", "90 * gaussian(distance, 0, 0.1)"]
+        {
+            assert!(!is_refused(tame, side, allow_autapses), "{tame} on a side of {side}");
+        }
     }
 }
 

@@ -55,6 +55,11 @@ impl Experiment {
                 return Ok(Some(reason));
             }
         }
+        if let Some(reason) =
+            self.network.missed_rate(&earlier.check().map_err(cannot_compare)?, log.committed())
+        {
+            return Ok(Some(reason));
+        }
         for number in numbers {
             let downloads = tempfile::tempdir().map_err(cannot_compare)?;
             let mut theirs = only_projection(earlier.check().map_err(cannot_compare)?, number);

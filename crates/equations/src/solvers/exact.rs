@@ -1,8 +1,10 @@
 //! The two methods for equations that are linear: together, or each in its own variable.
 
+use std::collections::BTreeSet;
+
 use super::{Ode, Odes};
 use crate::error::Result;
-use crate::graph::{Graph, Id, Varies};
+use crate::graph::{Graph, Id, Substitution, Varies};
 use crate::machine::{Arithmetic, LaneArithmetic, Slot};
 
 const MOST_EQUATIONS: usize = 64;
@@ -36,27 +38,73 @@ pub fn exact(graph: &mut Graph, odes: &Odes) -> Result<Vec<Id>> {
 }
 
 /// Solves each equation as if the other variables, and any functions of its own, did not change during the step.
+///
+/// Holding the factor of noise at the beginning of the step would give it Itô's meaning. So an equation in which that
+/// matters is solved again, with all that held in the middle of the step.
 pub fn exponential_euler(graph: &mut Graph, odes: &Odes) -> Result<Vec<Id>> {
-    let new_value = |ode: &Ode| {
-        let Some(rate) = graph.slope_with_fixed_functions(ode.slope, ode.value) else {
-            let fix = "choose the method rkf45, euler or rk4";
-            return ode
-                .origin
-                .refuse("exponential_euler needs each equation to be linear in its own variable", fix);
-        };
+    let rate_of = |ode: &Ode| match graph.slope_with_fixed_functions(ode.slope, ode.value) {
+        Some(rate) => Ok(rate),
+        None => ode.origin.refuse(
+            "exponential_euler needs each equation to be linear in its own variable",
+            "choose the method rkf45, euler or rk4",
+        ),
+    };
+    let rates = odes.equations.iter().map(rate_of).collect::<Result<Vec<_>>>()?;
+    let solve = |graph: &mut Graph, ode: &Ode, rate: Id, slope: Id| {
         let exponent = graph.multiply(rate, odes.dt_ms);
         let share = graph.exprel(exponent);
-        let (span, slope) = (graph.multiply(share, odes.dt_ms), odes.unless_held(graph, ode, ode.slope));
-        Ok(graph.multiply_add(slope, span, ode.value))
+        let (span, slope) = (graph.multiply(share, odes.dt_ms), odes.unless_held(graph, ode, slope));
+        graph.multiply_add(slope, span, ode.value)
     };
-    odes.equations.iter().map(new_value).collect()
+    let equations = || odes.equations.iter().zip(rates.iter().copied());
+    let mut values = Vec::from_iter(equations().map(|(ode, rate)| solve(graph, ode, rate, ode.slope)));
+
+    let noisy = Vec::from_iter(odes.equations.iter().filter(|ode| graph.reads(ode.slope, is_noise)));
+    let needs_middle = Vec::from_iter(odes.equations.iter().map(|ode| has_noisy_factor(graph, ode, &noisy)));
+    if needs_middle.contains(&true) {
+        let middle = |(start, &end): (Id, &Id)| (start, graph.dot([(start, 0.5), (end, 0.5)]));
+        let middles: Substitution = odes.values().into_iter().zip(&values).map(middle).collect();
+        for (at, (ode, rate)) in equations().enumerate().filter(|&(at, _)| needs_middle[at]) {
+            let [rate, slope] = [rate, ode.slope].map(|id| graph.substitute(id, &middles));
+            let back = graph.subtract(ode.value, middles[&ode.value]);
+            let slope_at_start = graph.multiply_add(rate, back, slope);
+            values[at] = solve(graph, ode, rate, slope_at_start);
+        }
+    }
+    Ok(values)
+}
+
+fn is_noise(slot: Slot) -> bool {
+    matches!(slot, Slot::Uniform(_) | Slot::SharedUniform(_))
+}
+
+/// Whether the noise of an equation is multiplied by a function of the `noisy` equations' variables. One that is linear
+/// in its own variable does not count, since that is not held.
+fn has_noisy_factor(graph: &mut Graph, ode: &Ode, noisy: &[&Ode]) -> bool {
+    // The largest parts of the slope that have noise and no variable in them.
+    let (mut noises, mut open, mut seen) = (Vec::new(), vec![ode.slope], BTreeSet::new());
+    while let Some(id) = open.pop() {
+        if seen.insert(id) && graph.reads(id, is_noise) {
+            match graph.reads(id, |slot| matches!(slot, Slot::State(_))) {
+                true => open.extend(graph.operands(id)),
+                false => noises.push(id),
+            }
+        }
+    }
+    noises.into_iter().any(|noise| {
+        let factor = graph.linear(ode.slope, noise).map_or(ode.slope, |(factor, _)| factor);
+        noisy.iter().any(|other| match other.variable == ode.variable {
+            true => graph.linear(factor, ode.value).is_none(),
+            false => graph.reads(factor, |slot| slot == Slot::State(other.variable)),
+        })
+    })
 }
 
 /// `A`, row by row.
 fn coefficients(graph: &mut Graph, odes: &Odes) -> Result<Vec<Id>> {
     let changes_within_step = |slot| match slot {
         Slot::State(variable) => odes.equations.iter().any(|ode| ode.variable == variable),
-        _ => matches!(slot, Slot::Uniform(_) | Slot::SharedUniform(_)),
+        _ => is_noise(slot),
     };
     let mut matrix = Vec::new();
     for (nth, ode) in odes.equations.iter().enumerate() {

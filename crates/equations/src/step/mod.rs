@@ -12,7 +12,7 @@ use crate::error::{Result, TextLocation};
 use crate::graph::{Graph, Id};
 use crate::machine::{Program, Routine, Slot};
 use crate::solvers::{self, Odes};
-use crate::system::System;
+use crate::system::{Refractory, System};
 
 /// A neuron that needs more tries than this in one step is given up.
 pub const MOST_SUBSTEPS: u32 = 10_000;
@@ -99,7 +99,10 @@ pub fn programs(
         return TextLocation::field("reset_within_step", "").refuse("there are no substeps to reset in", fix);
     }
     let takes_sums = system.receptors.iter().all(|receptor| !receptor.is_per_spike);
-    let mut hidden = Vec::from_iter(system.refractory.map(|_| ("refractory.steps_left", 0.0)));
+    let mut hidden = Vec::from_iter(system.refractory.map(|refractory| match refractory {
+        Refractory::ForChanging(_) => ("refractory.step", 0.0),
+        _ => ("refractory.steps_left", 0.0),
+    }));
     let [mut begin, mut substep, mut arrival] = [const { Vec::new() }; 3];
     let locals = SubstepLocals::after(system);
 
@@ -225,7 +228,7 @@ fn adaptive_substep(
     let mut new_spikes = spikes;
     if resets {
         neuron.time = neuron.graph.add(neuron.time, new_elapsed);
-        let may_fire = neuron.not_refractory();
+        let may_fire = neuron.may_fire();
         let may_fire = neuron.graph.multiply(moves, may_fire);
         let fires = neuron.fire(may_fire, true);
         new_spikes = neuron.graph.add(spikes, fires);

@@ -15,7 +15,8 @@ pub struct SymbolicNeuron<'a> {
     pub values: Vec<Id>,
     /// Those at the beginning of the step.
     pub previous: Vec<Id>,
-    /// How many more steps it is refractory for.
+    /// How many more steps it is refractory for. Under [`Refractory::ForChanging`] it is the number of the coming step,
+    /// counted from the last spike, and negative if it is not refractory in that.
     refractory_steps: Id,
     pub time: Id,
 }
@@ -32,7 +33,10 @@ impl<'a> SymbolicNeuron<'a> {
     }
 
     pub fn not_refractory(&mut self) -> Id {
-        self.graph.equal(self.refractory_steps, 0.0)
+        match self.system.refractory {
+            Some(Refractory::ForChanging(_)) => self.graph.less_or_equal(self.refractory_steps, 0.0),
+            _ => self.graph.equal(self.refractory_steps, 0.0),
+        }
     }
 
     /// What some expressions of the system come to at this point.
@@ -66,7 +70,18 @@ impl<'a> SymbolicNeuron<'a> {
 
     /// Takes all of a step's input, where each receptor can take the sum of its weights.
     pub fn take_sums(&mut self) {
-        self.system.receptors.iter().for_each(|receptor| self.run(&receptor.statements));
+        for (nth, receptor) in self.system.receptors.iter().enumerate() {
+            let (before, sum) = (self.values.clone(), self.graph.slot(Slot::Weight(nth)));
+            self.run(&receptor.statements);
+            // A sum of 0 does nothing, unless its factor is infinite or NaN.
+            let is_harmless = |&(_, value): &(usize, Id)| {
+                let factor = self.graph.linear(value, sum).and_then(|(factor, _)| self.graph.value(factor));
+                factor.is_some_and(f64::is_finite)
+            };
+            if !receptor.statements.iter().all(is_harmless) {
+                self.undo_unless(sum, before);
+            }
+        }
     }
 
     /// Takes one spike at a receptor that needs them one by one, and the whole sum at another. A receptor waits until
@@ -109,17 +124,38 @@ impl<'a> SymbolicNeuron<'a> {
     pub fn finish_step(&mut self, counted: Option<Id>) -> Id {
         self.run(&self.system.update);
 
-        let may_fire = self.not_refractory();
+        let may_fire = self.may_fire();
         if let Some(Refractory::For(_)) = self.system.refractory {
             let fewer = self.graph.subtract(self.refractory_steps, 1.0);
             self.refractory_steps = self.graph.max(fewer, 0.0);
         }
-        let spikes = counted.unwrap_or_else(|| self.fire(may_fire, false));
-        if let Some(Refractory::While(condition)) = self.system.refractory {
-            let stays = self.evaluate(&[condition])[0];
-            self.refractory_steps = self.graph.select(self.refractory_steps, stays, 0.0);
+        // The input comes after the substeps, and may pass the threshold by itself.
+        let counted = counted.unwrap_or_else(|| self.graph.constant(0.0));
+        let may_fire = self.graph.select(counted, 0.0, may_fire);
+        let fires = self.fire(may_fire, false);
+        match self.system.refractory {
+            Some(Refractory::While(condition)) => {
+                let stays = self.evaluate(&[condition])[0];
+                self.refractory_steps = self.graph.select(self.refractory_steps, stays, 0.0);
+            }
+            Some(Refractory::ForChanging(ms)) => self.count_step(ms),
+            _ => {}
         }
-        spikes
+        self.graph.add(counted, fires)
+    }
+
+    /// Compares the steps since the last spike, if there was one, with the period as it is now.
+    fn count_step(&mut self, period_ms: Id) {
+        let done = self.graph.abs(self.refractory_steps);
+        let done = self.graph.floor(done);
+        let (coming, period) = (self.graph.add(done, 1.0), self.steps_of(period_ms, false));
+        let (stays, over) = (self.graph.less_or_equal(coming, period), self.graph.negate(coming));
+        let count = self.graph.if_else(stays, coming, over);
+        self.refractory_steps = self.graph.select(self.refractory_steps, count, 0.0);
+    }
+
+    pub fn may_fire(&mut self) -> Id {
+        if self.system.fires_while_refractory { self.graph.constant(1.0) } else { self.not_refractory() }
     }
 
     /// Tests the threshold if the neuron `may_fire`, and resets it if it does. Gives whether it does, or NaN if the
@@ -134,6 +170,11 @@ impl<'a> SymbolicNeuron<'a> {
         }
         let steps = match self.system.refractory {
             Some(Refractory::For(ms)) => self.steps_of(ms, is_within_step),
+            // Less than a step is done, but 0 would mean that it has never fired.
+            Some(Refractory::ForChanging(ms)) => {
+                let has_period = self.steps_of(ms, false);
+                self.graph.select(has_period, 0.5, -0.5)
+            }
             Some(Refractory::While(_)) => self.graph.constant(1.0),
             None => self.refractory_steps,
         };

@@ -31,6 +31,7 @@ pub struct System<'a> {
     pub threshold: Id,
     pub reset: Statements,
     pub refractory: Option<Refractory>,
+    pub fires_while_refractory: bool,
     pub initial: Statements,
     /// Each with its text, and the parameters that it mentions.
     pub requirements: Vec<(String, Vec<String>, Id)>,
@@ -61,8 +62,10 @@ pub struct Tolerance {
 
 #[derive(Clone, Copy)]
 pub enum Refractory {
-    /// For so many ms.
+    /// For so many ms, which are worked out at the spike.
     For(Id),
+    /// As long as fewer ms have passed since the spike than this gives, which may be another number in each step.
+    ForChanging(Id),
     /// As long as this condition holds.
     While(Id),
 }
@@ -86,8 +89,9 @@ impl<'a> System<'a> {
         };
         let (update, reset) =
             (statements("update", &definition.update)?, statements("reset", &definition.reset)?);
-        Ok(Self {
+        let mut system = Self {
             dt_ms: usage.dt_ms,
+            fires_while_refractory: definition.fires_while_refractory,
             update,
             reset,
             not_refractory: scope.not_refractory,
@@ -99,7 +103,24 @@ impl<'a> System<'a> {
             requirements: requirements(&mut scope, &definition.requires)?,
             variables,
             named,
-        })
+        };
+        if let Some(Refractory::For(ms)) = system.refractory
+            && graph.reads(ms, |slot| system.changes_between_spikes(slot))
+        {
+            system.refractory = Some(Refractory::ForChanging(ms));
+        }
+        Ok(system)
+    }
+
+    /// Random numbers do not count, since a period that only draws is meant to be drawn once for each spike.
+    fn changes_between_spikes(&self, slot: Slot) -> bool {
+        let mut statements = self.receptors.iter().flat_map(|it| &it.statements).chain(&self.update);
+        match slot {
+            Slot::State(nth) => {
+                self.variables[nth].derivative.is_some() || statements.any(|&(written, _)| written == nth)
+            }
+            _ => matches!(slot, Slot::Time | Slot::StepStart | Slot::Current | Slot::Local(1..)),
+        }
     }
 }
 

@@ -226,3 +226,41 @@ fn only_what_follows_from_the_state_can_be_recorded() {
     let model = compile(&equations(text), &[]).unwrap();
     assert_eq!(model.recordables.iter().map(|it| &it.name).collect::<Vec<_>>(), ["v", "phase"]);
 }
+
+#[test]
+fn a_refractory_period_that_changes_is_read_in_each_step() {
+    // The spikes are those of Brian 2.9 with the period itself, whose times are those of the step before.
+    for reset_within_step in [false, true] {
+        let definition = Definition {
+            threshold: "True".into(),
+            reset: "period += 3".into(),
+            refractory: "timestep(period, dt)*dt - dt".into(),
+            initial: "period = 2".into(),
+            reset_within_step,
+            ..equations("dperiod/dt = (2 - period)/5 : ms")
+        };
+        assert_eq!(Neuron::new(&definition, &[]).run(200), [1, 36, 76, 118, 160], "{reset_within_step}");
+    }
+}
+
+#[test]
+fn input_that_passes_the_threshold_fires_the_neuron_in_its_step() {
+    for reset_within_step in [false, true] {
+        let definition = Definition {
+            threshold: "v > 15".into(),
+            reset: "v = 0".into(),
+            receptors: vec![("input".into(), "v += weight".into())],
+            reset_within_step,
+            ..equations("dv/dt = -v/10 : mV")
+        };
+        let mut neuron = Neuron::new(&definition, &[]);
+        assert_eq!([neuron.step(&[15.1]), neuron.step(&[])], [StepOutcome::Fired, StepOutcome::Silent]);
+    }
+}
+
+#[test]
+fn a_receptor_does_nothing_without_a_spike() {
+    let receptors = vec![("input".into(), "v += weight/inputs".into())];
+    let mut neuron = Neuron::new(&Definition { receptors, ..equations("v : mV; inputs : 1") }, &[]);
+    assert_eq!((neuron.step(&[]), neuron.get("v")), (StepOutcome::Silent, 0.0));
+}

@@ -86,6 +86,7 @@ impl<'a> DefinitionNode<'a> {
             update: text("update")?,
             threshold: text("threshold")?,
             reset: text("reset")?,
+            fires_while_refractory: node.optional("fires_while_refractory", Node::flag)?.unwrap_or(false),
             reset_within_step: node.optional("reset_within_step", Node::flag)?.unwrap_or(false),
             refractory: text("refractory")?,
             initial: text("initial")?,

@@ -10,6 +10,8 @@ use crate::{EquationModel, NeuronValue, Value, nest, schema};
 
 /// With more drawn parameters than this, a requirement is tried for only some mixes of their extremes.
 const MOST_CORNER_BITS: usize = 12;
+/// It is also tried at so many points between those. The engine tries what each neuron then draws.
+const INNER_POINTS: u32 = 128;
 
 /// The population's model, so far without its input. `None` if it is not made of equations.
 pub(super) fn equation_model(population: Node, size: u32, dt_ms: f64) -> Result<Option<EquationModel>> {
@@ -133,13 +135,21 @@ fn check_requirement(
     size: u32,
 ) -> Result<()> {
     let items: Vec<_> = parameters.iter().flat_map(|parameter| &parameter.items).collect();
-    let mentioned = || {
-        parameters.iter().filter(|parameter| requirement.names.iter().any(|name| name == parameter.name()))
-    };
+    // Older versions tried less, and their runs must stay readable.
+    if population.was_run {
+        return Ok(());
+    }
+    // A named expression brings in parameters that the text does not have.
+    let owners = Vec::from_iter(parameters.iter().flat_map(|it| it.items.iter().map(|_| it.name())));
+    let read = requirement.parameters().map(|item| owners[item]);
+    let names = Vec::from_iter(requirement.names.iter().map(String::as_str).chain(read));
+    let mentioned = || parameters.iter().filter(|parameter| names.contains(&parameter.name()));
     let mentioned_items = || mentioned().flat_map(|parameter| &parameter.items);
     let is_by_neuron = mentioned_items().any(|item| matches!(item, NeuronValue::Each(_)));
     let mut neurons = 0..if is_by_neuron { size } else { 1 };
-    let Some(neuron) = neurons.find(|&neuron| !always_holds(requirement, |item| items[item].of(neuron)))
+    let points = INNER_POINTS / neurons.end;
+    let Some(neuron) =
+        neurons.find(|&neuron| !always_holds(requirement, points, |item| items[item].of(neuron)))
     else {
         return Ok(());
     };
@@ -158,17 +168,23 @@ fn check_requirement(
     place.refuse(format!("the model requires {}, but{whose} {found}", requirement.text), fix)
 }
 
-/// Whether a requirement holds for every mix of the least and the greatest numbers that can be drawn for its items.
-fn always_holds(requirement: &Requirement, value_of: impl Fn(usize) -> Value) -> bool {
-    let is_drawn =
-        |slot: &&Slot| matches!(**slot, Slot::Parameter(item) if matches!(value_of(item), Value::Drawn(_)));
-    let drawn: Vec<_> = requirement.routine.slots.iter().filter(is_drawn).collect();
-    (0..1u32 << drawn.len().min(MOST_CORNER_BITS)).all(|corner| {
-        let extreme = |slot: Slot| {
+/// Whether a requirement holds for every mix of the least and the greatest numbers that can be drawn for its items, and
+/// at so many `points` between them.
+fn always_holds(requirement: &Requirement, points: u32, value_of: impl Fn(usize) -> Value) -> bool {
+    let drawn =
+        Vec::from_iter(requirement.parameters().filter(|&item| matches!(value_of(item), Value::Drawn(_))));
+    let holds_at = |rank_of: &dyn Fn(usize) -> f64| {
+        let value = |slot: Slot| {
             let Slot::Parameter(item) = slot else { unreachable!("a requirement reads only parameters") };
-            let bit = drawn.iter().position(|it| **it == slot).unwrap_or(0) % MOST_CORNER_BITS;
-            value_of(item).quantile(f64::from(corner >> bit & 1))
+            value_of(item).quantile(rank_of(drawn.iter().position(|&it| it == item).unwrap_or(0)))
         };
-        requirement.routine.evaluate(extreme) == 1.0
-    })
+        requirement.routine.evaluate(value) == 1.0
+    };
+    let mut corners = 0..1u32 << drawn.len().min(MOST_CORNER_BITS);
+    // Each parameter goes through its ranks with a stride of its own, so that they are mixed.
+    let rank = |point: u32, nth: usize| {
+        (f64::from(point * (1 + 46 * nth as u32) % points) + 0.5) / f64::from(points)
+    };
+    corners.all(|corner| holds_at(&|nth| f64::from(corner >> (nth % MOST_CORNER_BITS) & 1)))
+        && (drawn.is_empty() || (0..points).all(|point| holds_at(&|nth| rank(point, nth))))
 }

@@ -39,6 +39,7 @@ pub(super) fn projections(
 
     let stream =
         node.optional("stream", |stream| stream.whole(0..=u32::MAX.into()))?.unwrap_or(number as u64) as u32;
+    let heaviest = drawings.iter().map(|(_, weight, _)| weight.extremes().1).fold(0.0, f64::max);
     let are_whole = sources.is_whole(network) && targets.is_whole(network);
     let pairs =
         targets.members.iter().flat_map(|target| sources.members.iter().map(move |source| (source, target)));
@@ -47,7 +48,7 @@ pub(super) fn projections(
             let ends =
                 || Ends { sources: sources.clone(), targets: targets.clone(), overlap: overlap.clone() };
             let (rule, weight, delay_ms) = drawing.clone();
-            let synapse = synapse_model(node, network, [source, target], &weight)?;
+            let synapse = synapse_model(node, network, [source, target], &weight, heaviest)?;
             let projection = Projection {
                 number,
                 stream,

@@ -12,6 +12,8 @@ use crate::{ByDistance, Degree, End, MAX_DELAY_STEPS, Network, Rule, SpatialRule
 const SAMPLED_SOURCES: u32 = 24;
 /// A sample that finds no synapse may have missed some.
 const FEWEST_SYNAPSES: f64 = 1e-9;
+/// Weights may be lost if together they are less than this share of a neuron's.
+const NEGLIGIBLE_SHARE: f64 = 1e-3;
 
 /// What a projection has for one pair of populations: its rule, its weight and its delay.
 pub(super) type Drawing = (Rule, Value, Value);
@@ -146,6 +148,7 @@ fn pair(
         }
         weights = Value::uniform(all.low, all.high);
     }
+    let lightest_weight = weight.as_ref().and_then(|weight| lightest_that_matters(weight, &mut sample));
     let mut shortest_delays = Vec::new();
     if let Some(delay) = &mut delay_ms {
         let (shortest_ms, longest_ms) = (network.dt_ms / 2.0, network.time_ms(MAX_DELAY_STEPS));
@@ -162,9 +165,29 @@ fn pair(
 
     let share = f64::from(ends[1].1.view.size()) / network.populations[*ends[1].0].neurons.len() as f64;
     let synapses = (sample.mean * share * f64::from(view.size())).max(FEWEST_SYNAPSES);
-    let rule =
-        SpatialRule { degree, profile, weight, delay_ms, partners: sample.most, synapses, shortest_delays };
+    let rule = SpatialRule {
+        degree,
+        profile,
+        weight,
+        delay_ms,
+        lightest_weight,
+        partners: sample.most,
+        synapses,
+        shortest_delays,
+    };
     Ok((Rule::Spatial(Box::new(rule)), weights, delays))
+}
+
+/// The sample may have missed a neuron's few heavy weights, and leaves out its autapse. So its weights are taken to add up to
+/// at least 1 (mV, pA or nS).
+fn lightest_that_matters(weight: &ByDistance, sample: &mut PartnerSample) -> Option<f64> {
+    let magnitudes = sample.magnitudes_of(&weight.formula, &weight.draw);
+    let total: f64 = magnitudes.iter().map(|(magnitude, count)| magnitude * count).sum();
+    let mut negligible = NEGLIGIBLE_SHARE * total.max(1.0);
+    magnitudes.into_iter().find_map(|(magnitude, count)| {
+        negligible -= magnitude * count;
+        (negligible < 0.0).then_some(magnitude)
+    })
 }
 
 /// The mask of a projection between neurons that lie as these do.

@@ -20,11 +20,13 @@ const DEFAULT_BINS: u64 = 50;
 const MOST_BINS: u64 = 1000;
 
 /// That of a `projection` between two populations, which are given by their indices, with this initial `weight`.
+/// `heaviest` is the greatest initial weight among all its pairs of populations.
 pub(super) fn synapse_model(
     projection: Node,
     network: &Network,
     populations: [usize; 2],
     weight: &Value,
+    heaviest: f64,
 ) -> Result<SynapseModel> {
     let name = projection.optional("synapse_model", |name| {
         name.one_of("synapse model", name.text()?, &schema::synapse_models())
@@ -32,7 +34,14 @@ pub(super) fn synapse_model(
     let name = name.unwrap_or(schema::STATIC_SYNAPSE);
     check_parameter_names(projection, name)?;
     if let Some(rule) = RULES.iter().position(|rule| rule.name == name) {
-        return Ok(SynapseModel::Stdp(Box::new(stdp(projection, rule, network, populations, weight)?)));
+        return Ok(SynapseModel::Stdp(Box::new(stdp(
+            projection,
+            rule,
+            network,
+            populations,
+            weight,
+            heaviest,
+        )?)));
     }
     if let Some(node) = projection.get("learning").or(projection.get("record")) {
         let fix = "remove this, or give a synapse_model that learns, such as stdp_synapse";
@@ -68,7 +77,14 @@ fn check_parameter_names(projection: Node, model: &str) -> Result<()> {
     }
 }
 
-fn stdp(node: Node, rule: usize, network: &Network, ends: [usize; 2], weight: &Value) -> Result<Stdp> {
+fn stdp(
+    node: Node,
+    rule: usize,
+    network: &Network,
+    ends: [usize; 2],
+    weight: &Value,
+    heaviest: f64,
+) -> Result<Stdp> {
     let (least, greatest) = weight.extremes();
     let read = |&RuleParameter { name, default, allowed }: &RuleParameter| {
         let value = match node.get("params").and_then(|params| params.get(name)) {
@@ -126,7 +142,7 @@ fn stdp(node: Node, rule: usize, network: &Network, ends: [usize; 2], weight: &V
     for (kind, table) in node.entries_of("record")? {
         // The bound of a rule that has none lies far above the weights, which would all fall in the first bin.
         let range =
-            if RULES[rule].is_bounded || greatest == 0.0 { (min, max) } else { (0.0, 2.0 * greatest) };
+            if RULES[rule].is_bounded || heaviest == 0.0 { (min, max) } else { (0.0, 2.0 * heaviest) };
         stdp.records.push(weight_record(table, (kind == "histogram").then_some(range), network, ends)?);
     }
     stdp.records.sort_by_key(|record| record.histogram.is_some());

@@ -67,6 +67,15 @@ impl Model {
             {
                 return rule.refuse("a list of synapses cannot be scaled", "make a list for the new sizes");
             }
+            for kind in ["weights", "histogram"] {
+                for (key, population) in [("sources", projection.source), ("targets", projection.target)] {
+                    let pointer = format!("/projections/{}/record/{kind}/{key}", projection.number);
+                    // Listed neurons stay, as those of traces do.
+                    if self.tree.pointer(&pointer).is_some_and(Json::is_object) {
+                        scaled.resize_view(&pointer, [old_sizes[population], sizes[population]])?;
+                    }
+                }
+            }
             let mut resize_end = |key| {
                 scaled.resize_views(&pointer(key), |part| {
                     let index = indices[part["population"].as_str().unwrap_or_default()];
@@ -114,29 +123,33 @@ impl Model {
             _ => vec![pointer.to_owned()],
         };
         for pointer in tables {
-            let table = Node::root(&self.tree).find(&pointer);
-            let Some((table, view)) = table.and_then(|table| Some((table, table.get("neurons")?))) else {
-                continue;
-            };
-            if check::is_region(view) {
-                continue;
+            if let Some(table) = self.tree.pointer(&pointer).filter(|table| table.get("neurons").is_some()) {
+                self.resize_view(&format!("{pointer}/neurons"), sizes(table))?;
             }
-            let [old, new] = sizes(table.json);
-            if view.json.is_array() {
-                return view.refuse(
-                    "a list of indices cannot be scaled",
-                    "give a slice, or a list for the new size",
-                );
-            }
-            let given =
-                |key, default| view.json.get(key).and_then(Json::as_f64).map_or(default, |x| x as u64);
-            let scaled = |count: u64| (count as f64 * new as f64 / old as f64).round() as u64;
-            // A slice with a step keeps its place within the step, so slices that interleave still do.
-            let (start, step) = (given("start", 0), given("step", 1));
-            let start = (scaled(start / step) * step + start % step).min(new - 1);
-            let stop = scaled(given("stop", old)).max(start + 1);
-            if let Some(table) = self.tree.pointer_mut(&pointer) {
-                (table["neurons"]["start"], table["neurons"]["stop"]) = (start.into(), stop.into());
+        }
+        Ok(())
+    }
+
+    /// Scales the choice of neurons at `pointer`, if there is one, from the `old` size of its population to the `new`.
+    fn resize_view(&mut self, pointer: &str, [old, new]: [u64; 2]) -> Result<()> {
+        let Some(view) = Node::root(&self.tree).find(pointer).filter(|view| !check::is_region(*view)) else {
+            return Ok(());
+        };
+        if view.json.is_array() {
+            return view
+                .refuse("a list of indices cannot be scaled", "give a slice, or a list for the new size");
+        }
+        let given = |key| view.json.get(key).and_then(Json::as_f64).map(|x| x as u64);
+        let scaled = |count: u64| (count as f64 * new as f64 / old as f64).round() as u64;
+        // A slice with a step keeps its place within the step, so slices that interleave still do.
+        let (start, step) = (given("start").unwrap_or(0), given("step").unwrap_or(1));
+        let start = (scaled(start / step) * step + start % step).min(new - 1);
+        let stop = given("stop").map(|stop| scaled(stop).max(start + 1));
+        if let Some(view) = self.tree.pointer_mut(pointer) {
+            view["start"] = start.into();
+            // A record of a union is for populations of several sizes, so an open end stays open.
+            if let Some(stop) = stop {
+                view["stop"] = stop.into();
             }
         }
         Ok(())

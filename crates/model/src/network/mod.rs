@@ -11,8 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::rule::CandidatePairs;
 use crate::{
-    Current, Drive, End, Ends, EquationModel, NeuronId, NeuronValue, Overlap, Positions, Receptor,
-    RenewalProcess, Rule, Span, SpikeFactor, SpikeTrains, StateAssignment, Step, SynapseModel, Value, View,
+    Current, Drive, End, Ends, EquationModel, IntervalDistribution, NeuronId, NeuronValue, Overlap,
+    Positions, Receptor, RenewalProcess, Rule, Span, SpikeFactor, SpikeTrains, StateAssignment, Step,
+    SynapseModel, Value, View,
 };
 
 /// Populations and the projections between them.
@@ -377,6 +378,11 @@ impl Population {
     pub fn most_spikes_a_step(&self) -> u32 {
         match &self.dynamics {
             Dynamics::SpikeSource(trains) => trains.most_in_a_step.max(SpikeTrains::ROOM_IN_A_STEP),
+            Dynamics::RenewalSource(process)
+                if matches!(process.intervals, IntervalDistribution::Gamma { .. }) =>
+            {
+                SpikeTrains::ROOM_IN_A_STEP
+            }
             _ => 1,
         }
     }

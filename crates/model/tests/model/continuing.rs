@@ -207,3 +207,34 @@ fn an_input_that_has_drawn_numbers_keeps_its_place_in_its_list() {
         );
     }
 }
+
+#[test]
+fn a_refractory_source_goes_on_only_where_it_keeps_its_rate() {
+    let source = |params: &str| {
+        let population =
+            format!(r#"{{"name":"R","size":9,"model":"refractory_source","params":{{{params}}}}}"#);
+        edited(&format!("projections=[]; populations=[{population}]")).unwrap().check().unwrap()
+    };
+    let paused = r#""dead_time": 10, "rate": {"times": [0, 15], "values": [90, 0]}"#;
+    let steady = r#""dead_time": 10, "rate": 90"#;
+    for (before, after, is_missed) in [
+        (paused, steady, true),
+        (steady, paused, false),
+        (steady, r#""dead_time": 2, "rate": 90"#, true),
+        (paused, r#""dead_time": 10, "rate": {"times": [0, 15, 20], "values": [90, 0, 90]}"#, false),
+        (steady, r#""dead_time": 10, "rate": {"uniform": {"min": 0, "max": 50}}"#, false),
+        (steady, r#""dead_time": 10, "rate": 50, "start": 20"#, false),
+        (r#""dead_time": 2, "rate": 10"#, r#""dead_time": 3, "rate": 20"#, false),
+        (
+            r#""dead_time": 2, "rate": {"sine": {"offset": 50, "amplitude": 50, "frequency": 10}}"#,
+            r#""dead_time": 2, "rate": 5"#,
+            false,
+        ),
+    ] {
+        assert_eq!(
+            source(after).missed_rate(&source(before), 200).is_some(),
+            is_missed,
+            "{before} to {after}"
+        );
+    }
+}

@@ -122,3 +122,20 @@ fn a_mask_chooses_neurons_if_it_has_an_entry_for_each() {
     assert_eq!(traced(&mask).unwrap().populations[0].traces[0].neurons, [3, 17]);
     assert!(traced(&mask[..20]).unwrap_err().problem.contains("20 entries for 80 neurons"));
 }
+
+#[test]
+fn scaling_keeps_the_share_of_the_neurons_whose_weights_are_recorded() {
+    let record =
+        serde_json::json!({"weights": {"targets": {"stop": 20}}, "histogram": {"sources": {"start": 32}}});
+    let wire = serde_json::json!({"source": "E", "target": "E", "rule": "all_to_all", "weight": 1, "delay": 1,
+        "synapse_model": "stdp_synapse", "record": record});
+    let cells = serde_json::json!({"name": "E", "size": 40, "model": "iaf_psc_exp"});
+    let model =
+        ranvier_model::Model::from_tree(serde_json::json!({"populations": [cells], "projections": [wire]}))
+            .unwrap();
+    for (factor, sizes) in [(0.25, [5, 2]), (2.0, [40, 16])] {
+        let network = model.scaled(factor).unwrap().check().unwrap();
+        let records = &network.projections[0].stdp().unwrap().records;
+        assert_eq!([records[0].targets.size(), records[1].sources.size()], sizes);
+    }
+}
