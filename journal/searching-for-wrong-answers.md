@@ -109,7 +109,7 @@ So here too the hard parts were right. The errors lay where a value is translate
 | `E[:]`, after a change of size | It was a copy, which kept the old size | it is `E` |
 | A SONATA pulse that begins at 0 | We give it and PointNet skips it | a warning (9480b22) |
 
-**Units that PyNN drops before we see them** remain: in `FixedProbabilityConnector(10 * pq.percent)`, which connects all pairs, and in the rows of a `FromListConnector` that is imported from PyNN itself.
+**Units that PyNN drops before we see them,** as in `FixedProbabilityConnector(10 * pq.percent)`, were [dealt with later](bugs/pynn-own-classes-dropped-units.md).
 The changed equations of the three cells give the same voltages as before, to the bit, where no script sets one, with refractory periods from 0 to 2 ms.
 
 **The mask** could have taken a neuron that either way round puts inside. That needs a second offset in the kernels and in the bounds, for a case that a slightly shorter mask avoids.

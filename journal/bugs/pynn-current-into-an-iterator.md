@@ -4,7 +4,7 @@
 
 **Cause.** `CellSet.of` went through the cells twice.
 
-**Fix.** It makes a list of them first.
+**Fix.** It makes a list of them first. A cell that is named twice got the current once, and is now refused.
 
 **Test.** `test_a_current_flows_into_cells_that_an_iterator_gives` in `tests/pynn/test_backend.py`.
 

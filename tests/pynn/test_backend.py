@@ -329,6 +329,8 @@ def test_a_current_flows_into_cells_that_an_iterator_gives() -> None:
     sim.DCSource(amplitude=1.0).inject_into(it for it in cells if it != cells[1])
     sim.run(5)
     assert signal(cells)[-1].tolist() == pytest.approx([5, 0, 5])
+    with pytest.raises(NotImplementedError, match="a cell twice"):
+        sim.DCSource(amplitude=1.0).inject_into([cells[0], cells[0]])
 
 
 def test_editing_what_a_script_has_read_changes_no_parameter() -> None:
@@ -455,6 +457,8 @@ def test_sampling_intervals_are_compared_in_one_unit() -> None:
 
 def test_pynns_own_classes_keep_units() -> None:
     assert connectors.FixedProbabilityConnector(10 * pq.percent).p_connect == 0.1
+    connector = sim.DisplacementDependentProbabilityConnector(lambda d: np.full_like(d[0], 10) * pq.percent)
+    assert 100 < len(sim.Projection(meters(40), meters(40), connector)) < 220
     sources = sim.Population(1, sim.SpikeSourceArray(spike_times=sim.Sequence([0.01 * pq.s, 20 * pq.ms])))
     assert sources.get("spike_times").value.tolist() == [10, 20]
 
@@ -477,6 +481,8 @@ def cells_with_an_edited_type() -> object:
         lambda: sim.LIF(cm=sim.RandomDistribution("normal", mu=200 * pq.pF, sigma=1)),
         lambda: sim.FromListConnector([(0, 1, 5 * pq.pA, 1.0)]),
         lambda: connectors.FromListConnector(conn_list=((0, 1, 5 * pq.pA, 1.0),)),
+        lambda: setattr(meters(1), "positions", np.ones((3, 1)) * pq.mm),
+        lambda: setattr(meters(1)[0], "position", np.ones(3) * pq.mm),
         lambda: space.Grid2D(dx=1 * pq.mm, dy=500 * pq.um),
     ],
 )

@@ -87,7 +87,7 @@ def test_each_of_nests_names_for_the_seed_counts() -> None:
     assert [found] == trains(1, rng_seed=7) != trains(1)
 
 
-@pytest.mark.parametrize("is_recorded", [True])
+@pytest.mark.parametrize("is_recorded", [False, True])
 def test_a_noisy_current_that_is_started_again_gives_new_noise(is_recorded: bool) -> None:
     cell, noise = meters(1), sim.NoisyCurrentSource(mean=0.0, stdev=1.0, dt=1.0)
     noise.inject_into(cell)

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 from numpy.typing import NDArray
 
+from ranvier.pynn.unsupported import refuse
 from ranvier.pynn.values import part
 
 if TYPE_CHECKING:
@@ -41,7 +42,10 @@ class CellSet:
                 ids.append(np.fromiter(listed, np.int64))
             for population in populations:
                 state.check_is_own(population.name, population.state)
-        return cls(np.concatenate(ids), state.populations)
+        found = cls(np.concatenate(ids), state.populations)
+        if not found.is_ascending and len(np.unique(found.ids)) < len(found):
+            refuse("a list or an assembly that has a cell twice", "Name each once.")
+        return found
 
     def __len__(self) -> int:
         return len(self.ids)

@@ -21,7 +21,8 @@ from ranvier.pynn.units import in_unit
 def install() -> None:
     """From now on they keep a unit, convert it or refuse it."""
     _wrap(parameters.ArrayParameter, value=_as_one_array)
-    _wrap(connectors.FixedProbabilityConnector, p_connect=lambda it: in_unit("p_connect", it, "1"))
+    _wrap(connectors.FixedProbabilityConnector, p_connect=_probability)
+    _wrap(connectors.IndexBasedProbabilityConnector, index_expression=_probability)
     _wrap(connectors.FromListConnector, conn_list=_plain_rows)
     for shape in space.Line, space.Grid2D, space.Grid3D, space.Cuboid, space.Sphere, space.RandomStructure:
         names = list(inspect.signature(shape).parameters)
@@ -52,6 +53,10 @@ def _as_one_array(value: Any) -> Any:
         numbers, unit = held(value)
         return pq.Quantity(numbers, "" if unit == "1" else unit)
     return as_written(value) if is_list else value
+
+
+def _probability(value: Any) -> Any:
+    return in_unit("a probability", value, "1")
 
 
 def _plain_rows(rows: Any) -> Any:

@@ -116,12 +116,7 @@ def drawn(projection: Projection) -> Iterator[Synapses]:
 def learnt_weights(projection: Projection) -> NDArray[np.float64]:
     """Return the weight that each row of the table has come to."""
     state, table = projection.state, projection.table
-    run, model = state.segment.runs[-1], state.segment.model
-    if run.committed > state.t:
-        refuse(
-            "reading weights from before the store's last commit",
-            "Read them after the last run, or use a new store.",
-        )
+    run, model = state.segment.present_state(), state.segment.model
     ids, weights = _ids(model, state.populations), np.empty(len(table))
     for number, native in state.translation.running[projection].items():
         found = run.weights(projection=number)

@@ -118,6 +118,9 @@ class Cells:
     def _set_cell_initial_value(self, cell: ID, variable: str, value: float) -> None:
         cell.as_view().initialize(**{variable: value})
 
+    def _set_cell_position(self, cell: ID, position: Any) -> None:
+        super()._set_cell_position(cell, in_unit("a position", position, None))  # type: ignore[misc]
+
     def _get_parameters(self, *names: str) -> ParameterSpace:
         known = self.whole.parameters
         # A script may edit what it gets, and an array of `Sequence`s only points at them.
@@ -163,6 +166,11 @@ class Population(Cells, common.Population):
         is_taken = any(it.name == self.label for it in state.populations)
         self.name = f"{self.label} ({len(state.populations)})" if is_taken else str(self.label)
         state.populations.append(self)
+
+    def _set_positions(self, positions: Any) -> None:
+        super()._set_positions(in_unit("a position", positions, None))
+
+    positions = common.Population.positions.setter(_set_positions)
 
     def set_variable(self, variable: str, indices: NDArray[np.int64], values: NDArray[np.float64]) -> None:
         """Give a variable new values at these indices."""

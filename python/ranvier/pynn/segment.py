@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from ranvier.activity import Events, Samples
 from ranvier.errors import UsageError
 from ranvier.model import Model
+from ranvier.pynn import stores
 from ranvier.reading import Run
 from ranvier.simulation import Simulation
 
@@ -24,15 +25,25 @@ class Segment:
     """Mostly one store. What a store records is fixed, so a change of that continues in a further one.
 
     Args:
-        store: Below which the stores lie. Without it they are temporary.
-        number: Counts from 0. Each segment is another trial, and so has other noise.
+        store: The first, after which the others are named. Without it they are temporary.
         options: Those of `ranvier.run`.
     """
 
-    def __init__(self, store: str | os.PathLike[str] | None, number: int, options: dict[str, Any]) -> None:
-        self._store = store and f"{os.fspath(store).rstrip('/')}/segment{number:03}"
-        self._options = {"progress": False, **options, "trial": _trial(options.get("trial"), number)}
+    def __init__(self, store: str | None, options: dict[str, Any]) -> None:
+        self._store, self._options = store, options
         self._simulations: list[Simulation] = []
+        self._again: Segment | None = None
+
+    @classmethod
+    def numbered(cls, number: int, folder: str | os.PathLike[str] | None, options: dict[str, Any]) -> Segment:
+        """Begin a script's segment, counting from 0. Each is another trial, and so has other noise."""
+        trial = _trial(options.get("trial"), number)
+        return cls(stores.place_of(folder, number), {"progress": False, **options, "trial": trial})
+
+    @property
+    def time(self) -> float:
+        """How far it has run, in ms."""
+        return self._simulations[-1].time if self._simulations else 0.0
 
     @property
     def runs(self) -> list[Run]:
@@ -50,11 +61,34 @@ class Segment:
             self._simulations = [Simulation(model, self._store, **self._options)]
         elif model and _recording(model) != _recording(self.model):
             parent = self.runs[-1]
-            store = self._store and f"{self._store}-from-{parent.committed:.15g}ms"
+            store = self._store and f"{self._store}-from-{self.time:.15g}ms"
             self._simulations.append(Simulation(model, store, **{**self._options, "start_from": parent}))
         elif model:
             self._simulations[-1].model = model
         self._simulations[-1].run_until(time)
+
+    def make_room_for(self, model: Model) -> None:
+        """Prepare a script's first run. With `overwrite` it also replaces the segments beyond its own."""
+        if self._store and self._options.get("overwrite"):
+            stores.remove_all_but(self._store, model, self._options)
+
+    def present_state(self) -> Run:
+        """Return a run whose last commit is at the present time, since only that has the learnt weights.
+
+        A script that resumes finds its store further on. Then the time so far is simulated again elsewhere.
+        """
+        if self.runs[-1].committed <= self.time:
+            self._again = None
+            return self.runs[-1]
+        if self._again is None:
+            # The machines of a launcher cannot see a temporary store.
+            store = f"{self._store}-again" if self._options.get("launcher") else None
+            self._again = Segment(store, self._options | {"overwrite": True})
+        models = {since: model for run in self.runs for since, model in run.models().items()}
+        for model, until in zip(models.values(), [*list(models)[1:], self.time], strict=True):
+            if until > self._again.time:
+                self._again.run_until(until, model)
+        return self._again.runs[-1]
 
     def spikes(
         self, population: str, start: float, stop: float

@@ -60,7 +60,7 @@ class State(common.control.BaseState):
         self.current_sources: list[CurrentSource] = []
         self._delays_of_currents: list[float] = []
         self.lists, self.files = Lists(), Files()
-        self.segment_counter = -1
+        self.segment_counter, self._has_run = -1, False
         self.reset()
 
     @property
@@ -111,14 +111,17 @@ class State(common.control.BaseState):
             source.prepare(until)
         if self.populations:
             model = self.translation.model() if self.is_edited else None
+            if model and not self._has_run:
+                self.segment.make_room_for(model)
             self.segment.run_until(self.time_of(until), model)
+            self._has_run = True
         self.step, self.is_edited = until, False
 
     def reset(self) -> None:
         """Go back to time 0, and begin a new segment."""
         self.step, self.running, self.is_edited = 0, False, True
         self.segment_counter += 1
-        self.segment = Segment(self.store, self.segment_counter, self.options)
+        self.segment = Segment.numbered(self.segment_counter, self.store, self.options)
         for population in self.populations:
             population.rewind()
         for source in self.current_sources:

@@ -1,0 +1,77 @@
+"""Running a script again on the store that it was given."""
+
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+
+import ranvier as rv
+import ranvier.pynn
+
+sim: Any = ranvier.pynn
+
+
+@pytest.fixture(autouse=True)
+def _elsewhere(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(tmp_path)
+
+
+def staged(*stages: tuple[float, float], **options: object) -> Any:
+    """Run one cell through stages, each a current in nA and a duration."""
+    sim.setup(store="store", threads=1, **options)
+    cell = sim.Population(1, sim.IF_curr_exp())
+    cell.record("spikes")
+    for current, duration in stages:
+        cell.set(i_offset=current)
+        sim.run(duration)
+    return cell
+
+
+def stores() -> list[str]:
+    return sorted(Path(it["store"]).name for it in rv.list_runs("store"))
+
+
+def test_overwrite_removes_all_old_segments_once_the_new_script_runs() -> None:
+    staged((1, 10)).record("v")
+    sim.run(10)
+    sim.reset()
+    sim.run(10)
+    rv.run(sim.get_runs()[0].model, "store/other/segment007", 1, threads=1, progress=False)
+    old = ["segment000", "segment000-from-10ms", "segment001", "segment007"]
+    assert stores() == old
+
+    with pytest.raises(rv.RanvierError):
+        staged((2, 30), overwrite=True, memory="1KiB")
+    assert stores() == old
+    staged((2, 30), overwrite=True)
+    assert stores() == ["segment000", "segment007"]
+    sim.reset()
+    sim.run(10)
+    assert stores() == ["segment000", "segment001", "segment007"]
+
+
+@pytest.mark.parametrize("options", [{}, {"launcher": ["env"]}])
+def test_a_script_that_reads_learnt_weights_between_runs_resumes(options: dict[str, object]) -> None:
+    def script(store: str, stages: int) -> list[Any]:
+        sim.setup(store=store, threads=1, rng_seed=3, trial=2, **options)
+        sources = sim.Population(2, sim.SpikeSourcePoisson(rate=100.0))
+        cell = sim.Population(1, sim.IF_curr_exp(i_offset=1.5))
+        synapse = sim.STDPMechanism(
+            sim.SpikePairRule(), sim.AdditiveWeightDependence(), weight=0.5, delay=1.0
+        )
+        projection = sim.Projection(sources, cell, sim.AllToAllConnector(), synapse)
+        projection.set(A_plus=np.array([[0.01], [0.02]]))
+        weights = []
+        for stage in range(stages):
+            if stage in (1, 4):
+                cell.initialize(v=-55.0)
+                cell.set(i_offset=2.0 + stage)
+            if stage == 3:
+                cell.record("spikes")
+            sim.run(40)
+            weights.append(projection.get("weight", "list"))
+        return weights
+
+    script("store", stages=5)
+    assert script("store", stages=6) == script("fresh", stages=6)
