@@ -1,4 +1,4 @@
-# Needs Rust and Python 3.11 or later, and strace for the tests. Everything else goes into .venv and target.
+# Needs Rust and Python 3.11 or later, and strace and faketime for the tests. Everything else goes into .venv and target.
 
 PYTHON ?= python3
 BIN := $(CURDIR)/.venv/bin
@@ -34,7 +34,7 @@ $(PYNN): | package
 	$(BIN)/pip download --quiet --no-deps --no-binary PyNN --dest target PyNN==$(PYNN_VERSION)
 	tar --extract --file $(PYNN).tar.gz --directory target
 
-# Apart from `make test`, since it takes Ceph from Debian's packages, and faketime.
+# Apart from `make test`, since it takes Ceph from Debian's packages.
 # With --workspace, the build of `make test` serves again. For one package alone, its dependencies would get other features.
 test-s3: build package
 	tools/ceph/with-ceph.sh cargo test --locked --workspace --test store s3 -- --ignored

@@ -39,6 +39,6 @@ that for silent machines, and nothing does for live ones. The price is that one 
 but a slow machine would still delete the new first record, which has the old one's name. Python removes the run once, before it calls the launcher.
 
 **What is left.** A launch has no heartbeat in its first moments. The heartbeats are read again after the removal, so that the overwriting launch gives way, but the other may then fail
-on its damaged log. And a suspended machine whose heartbeat the leader has already collected is not seen.
+on its damaged log.
 
 **Tests:** `crates/cli/tests/processes/overwriting.rs`, `tests/package/test_rerunning.py`, and one on Ceph in `test_s3.py`.

@@ -8,6 +8,7 @@ import sys
 import warnings
 from collections.abc import Mapping
 from pathlib import Path
+from subprocess import DEVNULL, PIPE
 
 from ranvier._units import plain
 from ranvier.errors import RanvierError, UsageError
@@ -16,6 +17,8 @@ from ranvier.errors import RanvierError, UsageError
 COMMAND = [sys.executable, "-P", "-m", "ranvier"]
 
 BAD_USAGE = 2
+UNFINISHED = 75
+INTERRUPTED = 130
 _IN_MS = ("duration", "window", "from", "to", "statistics_from", "change_at")
 _TIME = re.compile(r"[-+.\deE]+ *[* ] *[a-z]+")
 
@@ -62,12 +65,28 @@ def tethered(command: list[str]) -> list[str]:
 
 def call(arguments: list[str], failure: type[RanvierError], *, warn: bool = False) -> str:
     """Return what a short command prints. With `warn`, its warnings become those of our caller's caller."""
-    done = subprocess.run([*COMMAND, *arguments], stdin=subprocess.DEVNULL, capture_output=True, text=True)
-    if done.returncode != 0:
-        raise complaint(done.returncode, done.stderr, failure)
-    for line in done.stderr.splitlines() if warn else ():
+    with subprocess.Popen(
+        [*COMMAND, *arguments], stdin=DEVNULL, stdout=PIPE, stderr=PIPE, text=True
+    ) as process:
+        try:
+            printed, said = process.communicate()
+        except BaseException:
+            _interrupt(process)
+            raise
+    if process.returncode != 0:
+        raise complaint(process.returncode, said, failure)
+    for line in said.splitlines() if warn else ():
         warnings.warn(line.removeprefix("warning: "), stacklevel=3)
-    return done.stdout
+    return printed
+
+
+def _interrupt(process: subprocess.Popen[str]) -> None:
+    """Give a command the time to remove its draft. A second Ctrl-C kills it."""
+    try:
+        process.terminate()
+        process.communicate()
+    finally:
+        process.kill()
 
 
 def complaint(code: int, output: str, failure: type[RanvierError]) -> RanvierError:

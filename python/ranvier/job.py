@@ -182,4 +182,6 @@ class Job:
         if self._summary:
             committed = self._summary["committed_ms"]
             raise StoppedError(f"stopped with {committed:g} ms committed; the same call resumes")
+        if self._process.returncode in (_command.UNFINISHED, _command.INTERRUPTED):
+            raise StoppedError("stopped before the store could be read; the same call resumes")
         raise _command.complaint(self._process.returncode, "".join(self._other_lines), RunError)

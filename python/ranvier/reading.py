@@ -19,8 +19,9 @@ from ranvier import _command, _native
 from ranvier._clock import Clock
 from ranvier._indices import Indices
 from ranvier._lists import point_to_store
+from ranvier._saving import save_copy
 from ranvier._table import Table
-from ranvier._temporary import TemporaryStore, copy_store
+from ranvier._temporary import TemporaryStore
 from ranvier._tree import parse
 from ranvier._units import plain
 from ranvier.activity import Rates, Samples, Spikes, Voltages
@@ -343,7 +344,7 @@ class Run:
         while True:
             with contextlib.suppress(StoreUnavailableError):
                 # Asking first means that no window can slip in between the last look and the end.
-                over = until() if until else self._stage_end is not None or self.finished
+                over = until() if until else self._stage_end is not None or self._log.is_over()
                 for window in self._log.windows(after, self._last_step()):
                     yield self._spikes(chosen, after, window["end"])
                     after = window["end"]
@@ -422,13 +423,16 @@ class Run:
             return Report(file.read_text(encoding="utf-8"))
 
     def save(self, path: str | os.PathLike[str]) -> Run:
-        """Copy the store to a new directory, and return the run there. That keeps a temporary run."""
+        """Copy the run to a new directory, and return it there. That keeps a temporary run.
+
+        Files of your own that lie in its store are not copied.
+        """
         if "://" in self.store or "://" in os.fspath(path):
             raise UsageError("`save` copies between directories; for S3, use a tool such as `aws s3 sync`")
         if self.status()["state"] in ("running", "waiting"):
             raise UsageError("the run is live, so its copy would not be whole; wait for it, or stop it first")
         self._check_state_is_kept()
-        copy_store(self.store, Path(_command.location(path)))
+        save_copy(self._log, Path(_command.location(path)))
         saved = Run(path)
         saved.summary = self.summary
         return saved

@@ -1,5 +1,6 @@
 //! Choosing among runs.
 
+use ranvier_store::{Store, StoreError};
 use wildmatch::WildMatch;
 
 use crate::CatalogEntry;
@@ -34,9 +35,25 @@ impl Filter {
             (&self.note, entry.note.as_deref().unwrap_or_default()),
             (&self.state, entry.state),
         ];
-        let written = entry.written_unix_ms;
         texts.iter().all(|(pattern, text)| pattern.as_ref().is_none_or(|it| WildMatch::new(it).matches(text)))
-            && self.written_before_unix_ms.is_none_or(|limit| written.is_some_and(|it| it < limit))
+            && self.chooses_time(entry.written_unix_ms)
+    }
+
+    /// Whether a run also has the chosen age by its store's own clock. [`Self::chooses`] compares the clock of the run's
+    /// leader with ours, which is not enough to delete it.
+    pub async fn confirms_age(&self, entry: &CatalogEntry) -> Result<bool, StoreError> {
+        if self.written_before_unix_ms.or(self.written_after_unix_ms).is_none() {
+            return Ok(true);
+        }
+        let store = Store::open(&entry.store)?;
+        let log = store.existing_summary().await?;
+        let now = ranvier_run::unix_ms();
+        let age = store.time_since_last_record(&log).await?;
+        Ok(self.chooses_time(Some(now.saturating_sub(age.as_millis() as u64))))
+    }
+
+    fn chooses_time(&self, written: Option<u64>) -> bool {
+        self.written_before_unix_ms.is_none_or(|limit| written.is_some_and(|it| it < limit))
             && self.written_after_unix_ms.is_none_or(|limit| written.is_some_and(|it| it >= limit))
     }
 }

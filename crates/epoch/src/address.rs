@@ -37,7 +37,15 @@ mod tests {
 
     fn process(host: &str, stack: &str, addresses_hash: u64) -> Process {
         let network = NetworkStack { id: stack.into(), addresses_hash, ..NetworkStack::default() };
-        Process { id: 0, host: host.into(), pid_space: String::new(), pid: 0, network, hint_address: None }
+        Process {
+            id: 0,
+            host: host.into(),
+            pid_space: String::new(),
+            pid: 0,
+            start_ticks: None,
+            network,
+            hint_address: None,
+        }
     }
 
     #[test]

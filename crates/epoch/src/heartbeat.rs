@@ -1,9 +1,10 @@
 //! What a machine says of itself.
 
+use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use ranvier_model::Step;
 use ranvier_plan::{Machine, Rank};
-use ranvier_store::{Author, Share, Store, StoreError};
+use ranvier_store::{Author, SILENT_MARK, Share, Store, StoreError};
 use serde::{Deserialize, Serialize};
 
 use crate::{Host, Listeners, Position, Process, Schedule, Settings, Timing};
@@ -15,7 +16,7 @@ pub(crate) struct Heartbeat {
     /// Grows with each write.
     #[serde(rename = "beat")]
     pub number: u64,
-    /// When it was written, by the store's clock or else its author's. Only `status` looks at it.
+    /// When it was written, by the store's clock or else its author's. It is only shown to people.
     pub unix_ms: u64,
     pub role: MachineRole,
     pub capacity: Machine,
@@ -159,8 +160,35 @@ pub(crate) async fn list_machines(store: &Store) -> Result<Vec<u64>, StoreError>
 
 /// All their heartbeats.
 pub(crate) async fn read_heartbeats(store: &Store) -> Result<Vec<Heartbeat>, StoreError> {
-    let read = |id| async move { store.heartbeat(&name_of(id)).await };
-    let found: Vec<_> =
-        stream::iter(list_machines(store).await?).map(read).buffered(64).try_collect().await?;
+    read_all(store, list_machines(store).await?.into_iter().map(name_of).collect()).await
+}
+
+/// Moves the heartbeat of a machine that has long been silent to a name that the run does not poll. The machine may only
+/// be suspended, so whoever would remove the run must still find it.
+pub(crate) async fn set_aside(store: &Store, id: u64, last: Option<Heartbeat>) -> Result<(), StoreError> {
+    if let Some(last) = last {
+        store.write_heartbeat(&name_aside(id), &last).await?;
+    }
+    store.remove_heartbeat(&name_of(id)).await
+}
+
+pub(crate) async fn read_heartbeats_set_aside(store: &Store) -> Result<Vec<Heartbeat>, StoreError> {
+    let mut names = store.heartbeat_names().await?;
+    names.retain(|name| name.ends_with(SILENT_MARK));
+    read_all(store, names).await
+}
+
+/// Takes down this machine's heartbeat, and any that was set aside while it was away.
+pub(crate) async fn sign_off(store: &Store, id: u64) -> Result<(), StoreError> {
+    try_join(store.remove_heartbeat(&name_of(id)), store.remove_heartbeat(&name_aside(id))).await.map(drop)
+}
+
+fn name_aside(id: u64) -> String {
+    name_of(id) + SILENT_MARK
+}
+
+async fn read_all(store: &Store, names: Vec<String>) -> Result<Vec<Heartbeat>, StoreError> {
+    let read = |name: String| async move { store.heartbeat(&name).await };
+    let found: Vec<_> = stream::iter(names).map(read).buffered(64).try_collect().await?;
     Ok(found.into_iter().flatten().collect())
 }

@@ -6,7 +6,6 @@ use std::net::{IpAddr, SocketAddr};
 use serde::{Deserialize, Serialize};
 
 /// This machine, and all that the protocol needs from its operating system.
-#[derive(Debug)]
 pub struct Host<S> {
     /// Identifies this launch.
     pub process: Process,
@@ -14,8 +13,9 @@ pub struct Host<S> {
     pub capacity: ranvier_plan::Machine,
     /// When the command was launched, on tokio's clock.
     pub launched: tokio::time::Instant,
-    /// The same moment on the wall clock. Used for the record, never for decisions about silence.
-    pub launched_unix_ms: u64,
+    /// Reads the wall clock, in ms since 1970. It is for the record, never for decisions about silence. It cannot be
+    /// worked out from `launched`, since that clock stands still while the host sleeps.
+    pub wall_clock: Box<dyn Fn() -> u64>,
     /// Random bytes, which become the run's secret if it has none yet.
     pub secret: [u8; 32],
     /// Its [`HintSocket`](crate::HintSocket).
@@ -24,7 +24,7 @@ pub struct Host<S> {
 
 impl<S> Host<S> {
     pub(crate) fn unix_ms(&self) -> u64 {
-        self.launched_unix_ms + self.launched.elapsed().as_millis() as u64
+        (self.wall_clock)()
     }
 }
 
@@ -39,6 +39,9 @@ pub struct Process {
     pub pid_space: String,
     /// Its process id.
     pub pid: u32,
+    /// When it began, in ticks since the boot. This tells it from a later process with the same id.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub start_ticks: Option<u64>,
     /// The network stack that its addresses belong to.
     #[serde(default)]
     pub network: NetworkStack,
@@ -51,6 +54,17 @@ impl fmt::Display for Process {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{} (pid {})", self.host, self.pid)
     }
+}
+
+/// What an observer's own operating system knows of a [`Process`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ProcessState {
+    /// It is on the observer's host, and is not suspended.
+    Running,
+    /// It was on the observer's host, and has ended.
+    Ended,
+    /// It is elsewhere, or suspended.
+    Unknown,
 }
 
 /// Tells several launches on one machine, which may share an address, from launches on different ones.

@@ -173,6 +173,9 @@ pub enum Error {
         /// The window's end.
         end_ms: f64,
     },
+    /// It was asked to leave while the store was slow to answer, and so cannot say what is committed.
+    #[error("stopped before the store could be read")]
+    Interrupted(Ending),
     /// The ranks failed in a way that trying again does not cure.
     #[error("{0}")]
     LocalRanks(String),

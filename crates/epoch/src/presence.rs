@@ -1,39 +1,82 @@
-//! Who may be writing to a store, going by the heartbeats alone.
+//! Who may be writing to a store, going by the heartbeats alone. This works where the log is damaged, too.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use ranvier_store::{Store, StoreError};
+use tokio::time::{Instant, sleep};
 
-use crate::heartbeat::read_heartbeats;
+use crate::heartbeat::{Heartbeat, read_heartbeats, read_heartbeats_set_aside};
 use crate::intervals::Intervals;
-use crate::{Process, Timeouts};
+use crate::{Process, ProcessState, Timeouts};
 
-/// A machine that has posted a heartbeat, and has not taken it down.
+/// A machine that has posted a heartbeat, and has not signed off.
 #[derive(Clone, Debug)]
 pub struct Presence {
     /// Identifies its launch.
     pub process: Process,
     /// The age of its heartbeat.
     pub silence: Duration,
-    /// Whether a run with the default timeouts would have gone on without it by now.
+    /// Whether a run with the default timeouts would have gone on without it by now. That rests on clocks, so it is
+    /// only good for a message. Ask [`live_machine`] before anything is done to the store.
     pub is_overdue: bool,
 }
 
-/// Those that are not known to have ended. The arguments are those of [`status`](crate::status()). Unlike that, this
-/// does not read the log, and so works where the log is damaged.
+/// Those that are not known to have ended. The arguments are those of [`status`](crate::status()).
 pub async fn machines_present(
     store: &Store,
     now_unix_ms: u64,
-    has_ended: impl Fn(&Process) -> bool,
+    look_up: impl Fn(&Process) -> ProcessState,
 ) -> Result<Vec<Presence>, StoreError> {
-    let heartbeats = read_heartbeats(store).await?;
+    let heartbeats = not_signed_off(store, &look_up).await?;
     let now_unix_ms = store.unix_ms().unwrap_or(now_unix_ms);
-    let timeout = Intervals::new(Timeouts::default(), heartbeats.len()).timeouts.store;
-    let present = heartbeats.into_iter().filter(|heartbeat| !has_ended(&heartbeat.process));
-    Ok(present
-        .map(|heartbeat| {
-            let silence = Duration::from_millis(now_unix_ms.saturating_sub(heartbeat.unix_ms));
-            Presence { process: heartbeat.process, silence, is_overdue: silence >= timeout }
-        })
-        .collect())
+    let timeout = default_intervals(&heartbeats).timeouts.store;
+    let presence = |Heartbeat { process, unix_ms, .. }| {
+        let silence = Duration::from_millis(now_unix_ms.saturating_sub(unix_ms));
+        let is_overdue = silence >= timeout && look_up(&process) != ProcessState::Running;
+        Presence { process, silence, is_overdue }
+    };
+    Ok(heartbeats.into_iter().map(presence).collect())
+}
+
+/// A machine that is alive, if there is one. No two clocks are compared: a machine lives if its heartbeat changes while
+/// we watch. So this takes a whole timeout where a machine has fallen silent.
+pub async fn live_machine(
+    store: &Store,
+    look_up: impl Fn(&Process) -> ProcessState,
+) -> Result<Option<Process>, StoreError> {
+    let mut heartbeats = not_signed_off(store, &look_up).await?;
+    let at_first: HashSet<_> = heartbeats.iter().map(|it| (it.id(), it.number)).collect();
+    let is_alive = |it: &&Heartbeat| {
+        !at_first.contains(&(it.id(), it.number)) || look_up(&it.process) == ProcessState::Running
+    };
+    let intervals = default_intervals(&heartbeats);
+    let (began, mut watched) = (Instant::now(), Duration::ZERO);
+    loop {
+        if let Some(heartbeat) = heartbeats.iter().find(is_alive) {
+            return Ok(Some(heartbeat.process.clone()));
+        }
+        if heartbeats.is_empty() || watched >= intervals.timeouts.store {
+            return Ok(None);
+        }
+        sleep(intervals.heartbeat / 2).await;
+        // A slow read may give what was true when it began.
+        watched = began.elapsed();
+        heartbeats = not_signed_off(store, &look_up).await?;
+    }
+}
+
+async fn not_signed_off(
+    store: &Store,
+    look_up: impl Fn(&Process) -> ProcessState,
+) -> Result<Vec<Heartbeat>, StoreError> {
+    // In this order, a heartbeat that is set aside meanwhile is not missed.
+    let mut heartbeats = read_heartbeats(store).await?;
+    heartbeats.extend(read_heartbeats_set_aside(store).await?);
+    heartbeats.retain(|heartbeat| look_up(&heartbeat.process) != ProcessState::Ended);
+    Ok(heartbeats)
+}
+
+fn default_intervals(heartbeats: &[Heartbeat]) -> Intervals {
+    Intervals::new(Timeouts::default(), heartbeats.len())
 }

@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use ranvier_model::Step;
 use ranvier_plan::Rank;
 use ranvier_store::{LogSummary, Store, StoreError};
 
 use crate::epoch::names;
-use crate::heartbeat::{Heartbeat, read_heartbeats};
+use crate::heartbeat::{Heartbeat, name_of, read_heartbeats};
 use crate::intervals::Intervals;
-use crate::{Epoch, EpochMetadata, Process};
+use crate::{Epoch, EpochMetadata, Process, ProcessState};
 
 /// What `ranvier status` shows.
 #[derive(Clone, Debug)]
@@ -55,16 +56,19 @@ pub struct MachineState {
 }
 
 /// Reads the end of the log and all heartbeats. With one look there is only a clock to tell a heartbeat's age by.
-/// Unless the store has one, `now_unix_ms` should be within a second or two of the machines' clocks.
-/// `has_ended` is as [`LocalRanks::has_outlived`](crate::LocalRanks::has_outlived).
+/// Unless the store tells its time, `now_unix_ms` should be within a second or two of the machines' clocks or of the
+/// file system's. So nothing may be deleted on its word. `look_up` asks this host about a process.
 pub async fn status(
     store: &Store,
     now_unix_ms: u64,
-    has_ended: impl Fn(&Process) -> bool,
+    look_up: impl Fn(&Process) -> ProcessState,
 ) -> Result<Status, StoreError> {
     // In this order, a run that ends meanwhile is seen as finished and not as stopped.
     let mut heartbeats = read_heartbeats(store).await?;
-    heartbeats.retain(|heartbeat| !has_ended(&heartbeat.process));
+    heartbeats.retain(|heartbeat| look_up(&heartbeat.process) != ProcessState::Ended);
+    if store.unix_ms().is_none() {
+        try_join_all(heartbeats.iter_mut().map(|heartbeat| date_by_file(store, heartbeat))).await?;
+    }
     let now_unix_ms = store.unix_ms().unwrap_or(now_unix_ms);
     let log = store.existing_summary().await?;
     let metadata = log.epoch().map(Epoch::of).transpose()?.map(|latest| latest.metadata);
@@ -107,7 +111,18 @@ pub async fn status(
     // An older heartbeat may be from before it led, and then says only what that machine waited for.
     let is_current = |heartbeat: &&&Heartbeat| log.epoch().is_some_and(|it| heartbeat.epoch >= it.number);
     let state = if !alive.iter().any(|heartbeat| heartbeat.until > log.committed()) {
-        if log.is_finished() { State::Finished } else { State::Stopped }
+        // A store that is full or frozen takes no heartbeats.
+        let is_shut_out =
+            |it: &&Heartbeat| it.until > log.committed() && look_up(&it.process) == ProcessState::Running;
+        match heartbeats.iter().find(is_shut_out) {
+            Some(heartbeat) => State::Waiting(format!(
+                "for the store, which may be full or frozen: {} is alive, but has written nothing to it for {} s",
+                heartbeat.process,
+                age(heartbeat).as_secs()
+            )),
+            None if log.is_finished() => State::Finished,
+            None => State::Stopped,
+        }
     } else if let Some(why) = leading.filter(is_current).and_then(|heartbeat| heartbeat.waiting.clone()) {
         State::Waiting(why)
     } else if !silent.is_empty() && is_any_member_heard {
@@ -123,6 +138,13 @@ pub async fn status(
             Some((rank, epoch.member_with(rank)?.process.clone()))
         });
     Ok(Status { state, waited_for, machines, epoch: epoch.cloned(), log })
+}
+
+/// A machine whose clock is behind writes heartbeats that seem old, but its file server dates them anew.
+async fn date_by_file(store: &Store, heartbeat: &mut Heartbeat) -> Result<(), StoreError> {
+    let written = store.heartbeat_unix_ms(&name_of(heartbeat.id())).await?;
+    heartbeat.unix_ms = heartbeat.unix_ms.max(written.unwrap_or(0));
+    Ok(())
 }
 
 /// The machine that is furthest behind is at the end of any chain of waiting, so it knows best. If it waits for

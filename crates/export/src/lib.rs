@@ -54,7 +54,7 @@ pub async fn export(selection: &Selection, format: FileFormat, path: &Path) -> R
         FileFormat::Nwb => nwb::write(selection, &output).await?,
         FileFormat::Parquet => table::write_spikes(selection, &output).await?,
     };
-    output.publish()?;
+    output.publish().await?;
     Ok(spikes)
 }
 
@@ -62,6 +62,6 @@ pub async fn export(selection: &Selection, format: FileFormat, path: &Path) -> R
 pub async fn export_samples(selection: &Selection, variable: usize, path: &Path) -> Result<u64> {
     let output = AtomicFile::of(path)?;
     let samples = table::write_samples(selection, &output, variable).await?;
-    output.publish()?;
+    output.publish().await?;
     Ok(samples)
 }

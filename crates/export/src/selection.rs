@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use ranvier_model::{Model, ModelError, Network, NeuronId, Spike, Step, TimeGrid};
 use ranvier_store::{
-    Commit, EpochRecord, History, LogSummary, ModelChange, PopulationInfo, Query, Reader, RecordedEvent,
-    Store, StoreError,
+    Batch, Commit, EpochRecord, History, LogSummary, ModelChange, PopulationInfo, Query, Reader,
+    RecordedEvent, Store, StoreError,
 };
 use serde_json::{Value, json};
 
@@ -134,7 +134,7 @@ impl Selection {
                 continue;
             }
             let mut reader = self.read::<Spike>(common);
-            while let Some(batch) = reader.next_batch().await? {
+            while let Some(batch) = next_batch(&mut reader).await? {
                 batch.events.iter().for_each(|spike| counts[self.population_of(spike.neuron)] += 1);
             }
         }
@@ -169,4 +169,12 @@ impl Selection {
             "populations": populations.collect::<Vec<_>>(),
         })
     }
+}
+
+/// A reader's next events. It decodes millions without a wait, so this yields first, and a signal can end the export.
+pub(crate) async fn next_batch<E: RecordedEvent>(
+    reader: &mut Reader<E>,
+) -> Result<Option<Batch<E>>, StoreError> {
+    tokio::task::yield_now().await;
+    reader.next_batch().await
 }

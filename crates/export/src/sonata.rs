@@ -9,6 +9,7 @@ use rust_hdf5::{DatatypeMessage, H5Dataset, H5Group};
 
 use crate::array_writer::ArrayWriter;
 use crate::coordinates::Coordinates;
+use crate::selection::next_batch;
 use crate::{AtomicFile, Result, Selection, hdf5};
 
 const SORTINGS: [&str; 3] = ["none", "by_id", "by_time"];
@@ -38,7 +39,7 @@ pub async fn write(selection: &Selection, output: &AtomicFile) -> Result<u64> {
     };
     let mut writer = ArrayWriter::new(counts.iter().copied());
     let mut reader = selection.read::<Spike>(selection.span());
-    while let Some(batch) = reader.next_batch().await? {
+    while let Some(batch) = next_batch(&mut reader).await? {
         batch.events.into_iter().for_each(|spike| writer.push(selection.population_of(spike.neuron), spike));
         writer.flush_if_full(write)?;
     }

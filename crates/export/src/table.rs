@@ -13,6 +13,7 @@ use ranvier_model::{Sample, Spike};
 use ranvier_store::{Reader, RecordedEvent};
 
 use crate::coordinates::Coordinates;
+use crate::selection::next_batch;
 use crate::{AtomicFile, Result, Selection};
 
 const COLUMNS: &str = "
@@ -57,7 +58,7 @@ async fn write<E: RecordedEvent>(
     ))?);
     let mut file = SerializedFileWriter::new(output.file(), schema, Arc::new(properties(selection)))?;
     let mut events = Vec::new();
-    while let Some(batch) = reader.next_batch().await? {
+    while let Some(batch) = next_batch(&mut reader).await? {
         events.extend(batch.events);
         if events.len() >= GROUP_ROWS {
             write_group(file.next_row_group()?, selection, &coordinates, &events, value)?;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
+use std::iter;
 use std::ops::Range;
 
 use ranvier_equations::{Definition, SampledFunction};
@@ -50,6 +51,8 @@ pub(crate) enum Aspect {
 /// Something that a model says. The text is exact: equal texts mean equal results.
 struct Fact {
     aspect: Aspect,
+    /// Its name within its projection or population.
+    key: String,
     place: String,
     text: String,
 }
@@ -57,31 +60,41 @@ struct Fact {
 pub(crate) fn differences(ours: &Model, theirs: &Model) -> Result<Vec<(Aspect, String)>> {
     let mut changes = Vec::new();
     for (ours, theirs) in facts(ours)?.iter().zip(&facts(theirs)?) {
-        // Facts line up until a count, a name or a kind differs, which has then been reported.
-        for (our, their) in ours.iter().zip(theirs).take_while(|(our, their)| our.place == their.place) {
-            if our.text != their.text {
-                changes.push((our.aspect, format!("{} is {}, not {}", our.place, our.text, their.text)));
-            }
+        for (index, our) in ours.iter().enumerate() {
+            // A section that only one model has goes by the count, which is a fact too.
+            let Some(at_same_place) = theirs.get(index) else { break };
+            // The first fact is the name. Where all have moved up by a place, the others still find their equals.
+            let namesake = iter::once(at_same_place).chain(theirs).find(|their| their[0].text == our[0].text);
+            changes.extend(difference(&our[0], &at_same_place[..1]));
+            changes.extend(
+                our[1..].iter().filter_map(|fact| difference(fact, namesake.unwrap_or(at_same_place))),
+            );
         }
     }
     Ok(changes)
 }
 
-/// In sections that are compared apart: the whole, the projections, then each population.
-fn facts(model: &Model) -> Result<Vec<Vec<Fact>>> {
+/// A fact that only one model has follows from a kind that differs, such as the synapse model, which is a fact too.
+fn difference(our: &Fact, theirs: &[Fact]) -> Option<(Aspect, String)> {
+    let their = theirs.iter().find(|their| their.key == our.key).filter(|their| their.text != our.text)?;
+    Some((our.aspect, format!("{} is {}, not {}", our.place, our.text, their.text)))
+}
+
+/// In sections that are compared apart: one for the whole, one for each projection, and one for each population.
+fn facts(model: &Model) -> Result<[Vec<Vec<Fact>>; 3]> {
     let network = model.check()?;
     let mut whole = FactList::default();
     whole.circuit("dt", network.dt_ms);
     whole.circuit("the number of populations", network.populations.len());
     whole.circuit("the number of projections", network.projections.last().map_or(0, |it| it.number + 1));
 
-    let mut wiring = FactList::default();
+    let mut projections = Vec::new();
     for (index, pairs) in network.projections.chunk_by(|a, b| a.number == b.number).enumerate() {
         // A pair of populations that lie too far apart has lost its spatial rule.
         let projection = pairs.iter().find(|it| it.rule.spatial().is_some()).unwrap_or(&pairs[0]);
         let source = end_text(pairs, &network, |it| (it.source, network.ends(it).sources));
         let target = end_text(pairs, &network, |it| (it.target, network.ends(it).targets));
-        wiring.prefix = format!("projections.{index}");
+        let mut wiring = FactList { prefix: format!("projections.{index}"), facts: Vec::new() };
         wiring.circuit("", format_args!("{source}->{target}"));
         wiring.prefix = format!("projections.{source}->{target}.");
         let list_digest = &model.tree["projections"][index]["rule"]["list"]["digest"];
@@ -114,6 +127,7 @@ fn facts(model: &Model) -> Result<Vec<Vec<Fact>>> {
             .filter_map(|it| receptor_name(&network.populations[it.target].dynamics, it.receptor));
         wiring.circuit("receptor", joined(receptors.map(str::to_owned), ", "));
         wiring.synapses(pairs, &network);
+        projections.push(wiring.facts);
     }
 
     let populations = network.populations.iter().enumerate().map(|(index, population)| {
@@ -122,7 +136,7 @@ fn facts(model: &Model) -> Result<Vec<Vec<Fact>>> {
         section.population(population, &network);
         section.facts
     });
-    Ok([whole.facts, wiring.facts].into_iter().chain(populations).collect())
+    Ok([vec![whole.facts], projections, populations.collect()])
 }
 
 #[derive(Default)]
@@ -133,7 +147,10 @@ struct FactList {
 
 impl FactList {
     fn add(&mut self, aspect: Aspect, key: &str, text: impl Display) {
-        self.facts.push(Fact { aspect, place: format!("{}{key}", self.prefix), text: text.to_string() });
+        let place = format!("{}{key}", self.prefix);
+        // Facts are compared by their keys.
+        debug_assert!(self.facts.iter().all(|fact| fact.key != key), "{place} is said twice");
+        self.facts.push(Fact { aspect, key: key.to_owned(), place, text: text.to_string() });
     }
 
     fn circuit(&mut self, key: &str, text: impl Display) {

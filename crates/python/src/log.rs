@@ -1,5 +1,6 @@
 //! A run's log, and readers of what it makes visible.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use numpy::{IntoPyArray, PyArray1};
@@ -61,6 +62,20 @@ impl Log {
             self.store().await?.refresh(&mut *log).await?;
             Ok((log.committed(), log.is_finished()))
         })
+    }
+
+    /// Takes in new records, and says whether no more are to come: the run is finished, and no longer launch is alive.
+    fn is_over(&self, py: Python) -> Result<bool> {
+        wait(py, async || {
+            let (mut log, store) = (self.summary.lock().await, self.store().await?);
+            store.refresh(&mut *log).await?;
+            Ok(ranvier_run::is_over(&store, &log).await?)
+        })
+    }
+
+    /// Copies the run into an empty folder. Says whether the copy is whole, which it is not if the run went on meanwhile.
+    fn copy_to(&self, py: Python, folder: PathBuf) -> Result<bool> {
+        wait(py, async || Ok(self.store().await?.copy_run(&folder).await?))
     }
 
     fn origin<'py>(&self, py: Python<'py>) -> Result<Bound<'py, PyAny>> {

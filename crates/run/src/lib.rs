@@ -29,7 +29,7 @@ mod results;
 pub use control::WORKER_COMMAND;
 pub use error::Error;
 pub use forecast::*;
-pub use host::{cores, memory_bytes, unix_ms, user};
+pub use host::{cores, ignores_signal, memory_bytes, unix_ms, user};
 pub use launch::{ClusterOptions, Invocation, Launch, Launcher, ProvenanceWriter};
 pub use local_ranks::{MpiNode, work};
 pub use mpi::MpiJob;

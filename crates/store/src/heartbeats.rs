@@ -32,6 +32,11 @@ impl Store {
         self.backend.unix_ms()
     }
 
+    /// When a machine's heartbeat was written, if the medium notes that by a clock of its own.
+    pub async fn heartbeat_unix_ms(&self, machine: &str) -> Result<Option<u64>> {
+        Ok(self.backend.modified_unix_ms(&heartbeat_key(machine)).await?)
+    }
+
     /// Deletes a machine's heartbeat.
     pub async fn remove_heartbeat(&self, machine: &str) -> Result<()> {
         Ok(self.backend.delete(&heartbeat_key(machine)).await?)

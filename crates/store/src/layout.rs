@@ -22,6 +22,9 @@ pub const SECRET: &str = "secret";
 /// Says that a run was removed from among other files, so that the next may begin there.
 pub const REMOVED: &str = "probes/run-removed";
 
+/// Ends the name of a heartbeat that was set aside, because its machine had long been silent.
+pub const SILENT_MARK: &str = ".silent";
+
 /// An unfinished write has a temporary name: the object's name, this mark, and a random suffix.
 pub const TEMP_MARK: char = '~';
 

@@ -8,8 +8,10 @@
 //! Above the [`Backend`] nothing spawns a task or reads the wall clock, so all of it can be simulated.
 //! Nothing retries either: after a [transient](StoreError::is_transient) error, make the same call again.
 
+mod age;
 pub mod backend;
 mod collect;
+mod copy;
 mod error;
 mod finding;
 mod heartbeats;
@@ -34,7 +36,7 @@ pub use collect::EndedEpochs;
 pub use error::{LogViolation, Result, StoreError};
 pub use finding::FoundStores;
 pub use identity::RunId;
-pub use layout::Author;
+pub use layout::{Author, SILENT_MARK};
 pub use log::*;
 pub use part::{EncodedPart, RecordedEvent};
 pub use piece::{Piece, RankOutput};

@@ -3,7 +3,9 @@
 //! A copy is named by its contents, so any number of machines may write it, and a reader can check it.
 
 use std::env;
-use std::io::{self, Write};
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use ranvier_model::{ConnectionList, ListId, Network};
@@ -22,7 +24,8 @@ impl Store {
             let key = list_key(&list.id);
             if self.backend.get_range(&key, 0..1).await?.is_none() {
                 self.upload_list(list).await?;
-            } else if self.list_path(&list.id).is_some_and(|copy| copy != list.path && !list.id.is_in(&copy))
+            } else if let Some(copy) = self.list_path(&list.id).filter(|copy| *copy != list.path)
+                && !holds(&copy, &list.id)?
             {
                 // Ranks read a directory's copy, and check only the part that they read.
                 self.replace_list(list).await?;
@@ -65,14 +68,15 @@ impl Store {
 
     pub(crate) async fn has_sound_list(&self, id: &ListId) -> Result<bool> {
         match self.list_path(id) {
-            Some(copy) => Ok(id.is_in(&copy)),
+            Some(copy) => holds(&copy, id),
             None => Ok(self.download_list(id, &env::temp_dir()).await?.is_some()),
         }
     }
 
     async fn replace_list(&self, list: &ConnectionList) -> Result<()> {
-        // The copy may only be unreadable for the moment, so delete it only if a sound original can replace it.
-        if self.list_path(&list.id).as_ref() == Some(&list.path) || !list.id.is_in(&list.path) {
+        // The copy is deleted only if another file can replace it. The original may be a link to the copy.
+        let is_only_file = self.list_path(&list.id).is_some_and(|copy| is_same_file(&copy, &list.path));
+        if is_only_file || !list.id.is_in(&list.path) {
             return Err(self.lost(list));
         }
         self.backend.delete(&list_key(&list.id)).await?;
@@ -83,7 +87,7 @@ impl Store {
         let key = list_key(&list.id);
         self.backend.upload(&key, &list.path).await?;
         // Someone may have written to the file since the model was read.
-        if !list.id.is_in(self.list_path(&list.id).as_ref().unwrap_or(&list.path)) {
+        if !holds(self.list_path(&list.id).as_ref().unwrap_or(&list.path), &list.id)? {
             self.backend.delete(&key).await?;
             return Err(self.lost(list));
         }
@@ -112,6 +116,24 @@ impl Store {
             key: list_key(&list.id),
         }
     }
+}
+
+/// Whether the file at `path` holds a list. A copy that does not is deleted, so a read that fails is an error, not a no.
+fn holds(path: &Path, id: &ListId) -> Result<bool> {
+    if id.is_in(path) {
+        return Ok(true);
+    }
+    // The reader of lists does not tell a failed read from bad bytes. So see that the bytes can be read, and ask again.
+    match File::open(path).and_then(|mut file| io::copy(&mut file, &mut io::sink())) {
+        Ok(_) => Ok(id.is_in(path)),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+        Err(error) => Err(BackendError::unreadable(path, &error).into()),
+    }
+}
+
+fn is_same_file(a: &Path, b: &Path) -> bool {
+    let [a, b] = [a, b].map(|path| fs::metadata(path).ok().map(|file| (file.dev(), file.ino())));
+    a.is_some() && a == b
 }
 
 fn cannot_download(folder: &Path, error: &io::Error) -> StoreError {

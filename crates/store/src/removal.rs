@@ -8,8 +8,8 @@ use serde::Deserialize;
 use serde::de::IgnoredAny;
 
 use crate::layout::{
-    HEARTBEATS, LISTS, LOG, LOG_CHECKPOINTS, NOTE, PROBES, PROVENANCE, REMOVED, SECRET, SPIKES, STATE,
-    TEMP_MARK, list_key, parse_part_name, parse_record_name, record_key, record_name,
+    HEARTBEATS, LISTS, LOG, LOG_CHECKPOINTS, NOTE, PROBES, PROVENANCE, REMOVED, SECRET, SILENT_MARK, SPIKES,
+    STATE, TEMP_MARK, list_key, parse_part_name, parse_record_name, record_key, record_name,
 };
 use crate::seal::unseal;
 use crate::{Author, Result, Store};
@@ -20,7 +20,7 @@ type IsOurs = fn(&str) -> bool;
 /// The objects and folders that belong to a run.
 #[derive(Debug)]
 pub struct RunObjects {
-    keys: Vec<String>,
+    pub(crate) keys: Vec<String>,
     /// Each comes before the folder that it is in.
     folders: Vec<String>,
 }
@@ -54,7 +54,7 @@ impl Store {
             (LOG.into(), is_record as _),
             (PROVENANCE.into(), is_provenance as _),
             (LISTS.into(), is_list as _),
-            (HEARTBEATS.into(), is_random_id as _),
+            (HEARTBEATS.into(), is_heartbeat as _),
             (PROBES.into(), is_random_id as _),
         ]);
 
@@ -113,6 +113,10 @@ fn is_list(name: &str) -> bool {
     let digests = name.strip_suffix(".parquet").and_then(|stem| stem.split_once('-'));
     let is_digest = |text: &str| text.parse::<Digest>().is_ok_and(|digest| digest.to_string() == text);
     digests.is_some_and(|(rows, layout)| is_digest(rows) && is_digest(layout))
+}
+
+fn is_heartbeat(name: &str) -> bool {
+    is_random_id(name.strip_suffix(SILENT_MARK).unwrap_or(name))
 }
 
 fn is_random_id(name: &str) -> bool {

@@ -55,9 +55,11 @@ pub enum PartContent {
 }
 
 impl Store {
-    /// Checks every record and part, and recomputes counts and digests. A damaged log is an error.
+    /// Checks every record and part, and recomputes counts and digests. A log that is damaged or has lost
+    /// whole epochs is an error.
     pub async fn verify(&self) -> Result<Verification> {
         let (history, wrong_checkpoints, unusable_checkpoints) = self.verify_log().await?;
+        self.check_no_epoch_is_lost(&history).await?;
         let header = history.header();
         // The last state goes first, since a live run soon collects it.
         let mut damage = match history.commits().last() {

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use ranvier_catalog::{Catalog, CatalogEntry, Filter};
 use ranvier_run::{SilentMachines, remove_run};
 use ranvier_store::Store;
@@ -36,7 +36,7 @@ pub async fn prune(PruneArgs { folder, delete, conditions }: PruneArgs) -> Resul
     let (place, chosen) = find(&folder, &filter).await?;
     let mut to_delete = Vec::new();
     for entry in chosen {
-        match reason_to_keep(&entry, &filter) {
+        match reason_to_keep(&entry, &filter).await {
             Some(why) => note(format_args!("keeping {}: {why}", entry.store)),
             None => to_delete.push(entry),
         }
@@ -45,11 +45,14 @@ pub async fn prune(PruneArgs { folder, delete, conditions }: PruneArgs) -> Resul
         note(format_args!("found no run to delete in {place}"));
         return Ok(Exit::Done);
     }
-    print_entries(&place, &to_delete)?;
+    let printed = print_entries(&place, &to_delete);
     if !delete {
+        printed?;
         note(format_args!("nothing was deleted; to delete the {} above, add --delete", to_delete.len()));
         return Ok(Exit::Done);
     }
+
+    printed.map_err(|error| anyhow!("nothing was deleted, since the runs could not be shown: {error}"))?;
 
     let mut deleted = 0;
     // A store inside another goes first, so that the outer one's directory is empty in its turn.
@@ -78,7 +81,7 @@ pub async fn set_note(NoteArgs { store, text }: NoteArgs) -> Result<Exit> {
 
 /// Protects the runs that a slip could too easily delete. The filter has to ask for another user's run, or one with a
 /// note, explicitly.
-fn reason_to_keep(entry: &CatalogEntry, filter: &Filter) -> Option<String> {
+async fn reason_to_keep(entry: &CatalogEntry, filter: &Filter) -> Option<String> {
     if entry.is_live() {
         Some("it is live".to_owned())
     } else if filter.user.is_none() && entry.user != ranvier_run::user() {
@@ -86,14 +89,23 @@ fn reason_to_keep(entry: &CatalogEntry, filter: &Filter) -> Option<String> {
     } else if filter.note.is_none() && entry.note.is_some() {
         Some("it has a note; to include it, give --note with a pattern".to_owned())
     } else {
-        None
+        match filter.confirms_age(entry).await {
+            Ok(true) => None,
+            Ok(false) => {
+                Some("it has another age by its store's clock; a clock was wrong, or it is a copy".to_owned())
+            }
+            Err(error) => Some(format!("its age cannot be checked: {error}")),
+        }
     }
 }
 
 /// Deleting many runs takes a while, in which someone may have extended or replaced this one, or given it a note.
 async fn delete_if_still_chosen(location: &str, filter: &Filter) -> Result<()> {
     let entry = CatalogEntry::at(location).await?;
-    ensure!(filter.chooses(&entry) && reason_to_keep(&entry, filter).is_none(), "it has changed meanwhile");
+    ensure!(
+        filter.chooses(&entry) && reason_to_keep(&entry, filter).await.is_none(),
+        "it has changed meanwhile"
+    );
     ensure!(
         remove_run(&Store::open(location)?, SilentMachines::MayReturn).await?,
         "it holds no run any more"

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use ranvier_model::{Sample, Spike, voltage_among};
+use ranvier_run::is_over;
 use ranvier_store::{LogSummary, Query, Reader, RecordedEvent, RunHeader, Store, StoreError};
 
 use super::query::holds_any;
@@ -13,12 +14,14 @@ use crate::exit::Exit;
 use crate::output::{Csv, note};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// The time between two looks at a run whose epoch has ended, while a longer launch takes over.
+const AWAIT_LONGER_LAUNCH: Duration = Duration::from_millis(200);
 
 pub async fn spikes(args: ReadArgs) -> Result<Exit> {
     let row = |csv: &mut Csv, spike: Spike| csv.row([spike.step, spike.neuron], &[]);
     let (store, log) = open(&args).await?;
     let query = Query { follow: args.follow, ..args.selection.query(log.header(), true)? };
-    print(&args, store.read(log, &query), "step,neuron", row).await
+    print(&store, &query, store.read(log, &query), "step,neuron", row).await
 }
 
 pub async fn voltages(args: ReadArgs) -> Result<Exit> {
@@ -39,7 +42,8 @@ async fn print_samples(args: ReadArgs, variable: Option<&str>) -> Result<Exit> {
         None => (voltage(log.header(), &query)?, "v_m"),
     };
     let number = args.selection.recorded_variable(log.header(), &variable)?;
-    print(&args, store.read(log, &query).of_variable(number), &format!("step,neuron,{column}"), row).await
+    print(&store, &query, store.read(log, &query).of_variable(number), &format!("step,neuron,{column}"), row)
+        .await
 }
 
 /// The name under which the membrane potential of the neurons of a `query` was recorded.
@@ -64,18 +68,27 @@ async fn open(args: &ReadArgs) -> Result<(Store, LogSummary)> {
 }
 
 async fn print<E: RecordedEvent>(
-    args: &ReadArgs,
+    store: &Store,
+    query: &Query,
     mut reader: Reader<E>,
     header: &str,
     row: impl Fn(&mut Csv, E) -> io::Result<()>,
 ) -> Result<Exit> {
     let mut csv = Csv::new(header)?;
     csv.flush()?;
-    while let Some(batch) = with_retries(args.follow, async || reader.next_batch().await).await? {
-        batch.events.into_iter().try_for_each(|event| row(&mut csv, event))?;
-        csv.flush()?;
+    loop {
+        while let Some(batch) = with_retries(query.follow, async || reader.next_batch().await).await? {
+            batch.events.into_iter().try_for_each(|event| row(&mut csv, event))?;
+            csv.flush()?;
+        }
+        let log = reader.log();
+        let wants_more =
+            query.follow && log.committed().max(query.steps.start().saturating_sub(1)) < *query.steps.end();
+        if !wants_more || with_retries(true, async || is_over(store, log).await).await? {
+            return Ok(Exit::Done);
+        }
+        tokio::time::sleep(AWAIT_LONGER_LAUNCH).await;
     }
-    Ok(Exit::Done)
 }
 
 /// With `--follow`, retries a call until the store is available again, as the run itself does.

@@ -4,6 +4,7 @@ use std::io::Write as _;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
+use futures::future::select_all;
 use ranvier_export::{AtomicFile, FileFormat, Selection};
 use ranvier_store::Store;
 use tokio::signal::unix::{SignalKind, signal};
@@ -57,7 +58,7 @@ pub async fn report(WriteArgs { selection: args, file }: WriteArgs) -> Result<Ex
     unless_interrupted(async {
         let output = AtomicFile::of(&file)?;
         output.file().write_all(ranvier_report::page(&selection, &history).await?.as_bytes())?;
-        output.publish()?;
+        output.publish().await?;
         note(format_args!("wrote {}", file.display()));
         Ok(())
     })
@@ -74,10 +75,16 @@ async fn selection(args: &SelectionArgs, needs_recording: bool) -> Result<Select
 /// Runs `work` until a signal arrives. The work is then dropped, which removes its temporary file. Dying of the signal
 /// would leave that behind.
 pub(super) async fn unless_interrupted(work: impl Future<Output = Result<()>>) -> Result<Exit> {
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    // A hangup stays ignored under `nohup`, and so does a quit in a script's background.
+    let others =
+        [SignalKind::hangup(), SignalKind::quit(), SignalKind::user_defined1(), SignalKind::user_defined2()];
+    let others = others.into_iter().filter(|kind| !ranvier_run::ignores_signal(kind.as_raw_value()));
+    let kinds = [SignalKind::interrupt(), SignalKind::terminate()].into_iter().chain(others);
+    let mut signals = kinds.map(signal).collect::<Result<Vec<_>, _>>()?;
     tokio::select! {
+        // A signal that has arrived comes before the work's next step, which may be to replace the older file.
+        biased;
+        _ = select_all(signals.iter_mut().map(|signal| Box::pin(signal.recv()))) => Ok(Exit::Interrupted),
         outcome = work => outcome.map(|()| Exit::Done),
-        _ = interrupt.recv() => Ok(Exit::Interrupted),
-        _ = terminate.recv() => Ok(Exit::Interrupted),
     }
 }

@@ -158,15 +158,18 @@ async fn machine(
     {
         progress.show(Event::Warning(warning));
     }
+    if let Err(ranvier_run::Error::Run(error @ ranvier_epoch::Error::Interrupted(ending))) = &outcome {
+        drop(progress);
+        if is_reporter {
+            note(format_args!("{error}; {how_to_resume}"));
+        }
+        return Ok(exit_after(*ending));
+    }
     let outcome = outcome.inspect_err(|error| progress.fail(error))?;
     drop(progress);
 
     let summary = RunSummary::of(&outcome);
-    let exit = match outcome.ending {
-        Ending::Finished => Exit::Done,
-        Ending::Stopped => Exit::Unfinished,
-        Ending::Aborted => Exit::Interrupted,
-    };
+    let exit = exit_after(outcome.ending);
     if !is_reporter {
         return Ok(exit);
     }
@@ -184,6 +187,14 @@ async fn machine(
     };
     // For an unfinished run, the exit code that says so matters more than an error in printing.
     if summary.finished { Ok(printed.map(|()| exit)?) } else { Ok(exit) }
+}
+
+fn exit_after(ending: Ending) -> Exit {
+    match ending {
+        Ending::Finished => Exit::Done,
+        Ending::Stopped => Exit::Unfinished,
+        Ending::Aborted => Exit::Interrupted,
+    }
 }
 
 pub(super) fn interrupts() -> io::Result<impl Stream<Item = Interrupt>> {

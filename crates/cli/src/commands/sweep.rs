@@ -76,9 +76,10 @@ pub async fn sweep(args: args::SweepArgs, command: Vec<OsString>, typed: &[OsStr
         table.save(&csv)?;
         note(format_args!("the whole table is in {}", csv.display()));
     }
-    printed?;
     let tally = sweep.tally();
     ensure!(tally.failed == 0, "{} of {} runs failed; the table says why", tally.failed, tally.runs);
+    // Only now, since a closed pipe counts as success.
+    printed?;
     Ok(Exit::Done)
 }
 

@@ -40,17 +40,17 @@ pub async fn verify(args: VerifyArgs) -> Result<Exit> {
 
     let Verification { history, damage, .. } = &verification;
     let (results, windows) = (Results::of(history), history.commits().len());
-    if args.json {
+    let printed = if args.json {
         let grid = history.header().time_grid();
         let window_ends_ms = history.commits().iter().map(|commit| grid.ms(commit.end())).collect();
-        print_json(&Findings { results, windows, window_ends_ms, damaged: damage, repaired: &repaired })?;
+        print_json(&Findings { results, windows, window_ends_ms, damaged: damage, repaired: &repaired })
     } else {
         let mut rows = results_table(&results);
         rows.extend(repaired.iter().map(|part| ("repaired", part.key.clone())));
         rows.extend(damage.iter().map(|part| ("damaged", part.to_string())));
         rows.extend(damage.is_empty().then(|| ("verified", format!("all {windows} windows are sound"))));
-        print_table(rows)?;
-    }
+        print_table(rows)
+    };
     let keys: Vec<_> = damage.iter().map(|part| part.key.as_str()).collect();
     ensure!(
         keys.is_empty(),
@@ -58,6 +58,8 @@ pub async fn verify(args: VerifyArgs) -> Result<Exit> {
         keys.join(", "),
         args.store
     );
+    // Only now, since a closed pipe counts as success.
+    printed?;
     Ok(Exit::Done)
 }
 

@@ -92,7 +92,7 @@ async fn export(weights: &WeightReader<'_>, grid: TimeGrid, file: &Path) -> Resu
     let step =
         weights.for_each(|projection, synapses| anyhow::Ok(writer.write(projection, &synapses)?)).await?;
     let rows = writer.finish()?;
-    output.publish()?;
+    output.publish().await?;
     note(format_args!("wrote {} synapses to {}", count(rows), file.display()));
     Ok(step)
 }

@@ -53,6 +53,15 @@ impl Lab {
         command
     }
 
+    /// Any command, started by the words of `wrapper`, such as `strace` with its options.
+    pub fn wrapped(&self, wrapper: &str, line: &str) -> Command {
+        let mut words = wrapper.split_whitespace();
+        let mut command = Command::new(words.next().unwrap());
+        command.args(words).arg(env!("CARGO_BIN_EXE_ranvier")).args(line.split_whitespace());
+        command.current_dir(self.folder.path());
+        command
+    }
+
     /// The stdout of a command that must succeed.
     pub fn stdout(&self, line: &str) -> String {
         let Output { status, stdout, stderr } = self.command(line).output().unwrap();

@@ -54,6 +54,23 @@ fn a_moved_store_is_repaired_extended_and_forked_without_the_list() {
 }
 
 #[test]
+fn failed_reads_do_not_cost_the_only_copy_of_a_list() {
+    let lab = lab_with_list();
+    lab.run("store", 20.0, "");
+    let copy = first_file(&lab, "store/connection-lists");
+    fs::remove_file(lab.path(LIST)).unwrap();
+    std::os::unix::fs::symlink(&copy, lab.path(LIST)).unwrap();
+    for (failing, duration_ms) in ["1", "1+2", "1+"].into_iter().zip(30..) {
+        let tracer =
+            format!("strace -o /dev/null -P {} -e inject=openat:error=EIO:when={failing}", copy.display());
+        let extend = format!("run model --out store --duration {duration_ms} --threads 1");
+        lab.wrapped(&tracer, &extend).output().unwrap();
+        assert!(copy.exists(), "after failures at {failing}");
+    }
+    lab.finish_and_compare("store", "");
+}
+
+#[test]
 fn the_copy_stands_in_only_for_the_list_that_it_was_made_from() {
     let lab = lab_with_list();
     lab.run("store", 20.0, "");

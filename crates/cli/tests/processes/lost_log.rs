@@ -51,8 +51,10 @@ fn a_log_that_has_lost_its_last_epochs_is_not_written_on() {
     let lab = Lab::new();
     lab.run("store", 40.0, "--window 20");
     lose_records(&lab, 1);
-    let message = refusal_without_a_write(&lab, "run model --out store --duration 20");
-    assert!(message.contains("has lost the end of its log") && message.contains("epoch-1"), "{message}");
+    for line in ["run model --out store --duration 20", "verify store", "verify store --repair"] {
+        let message = refusal_without_a_write(&lab, line);
+        assert!(message.contains("has lost the end of its log") && message.contains("epoch-1"), "{message}");
+    }
 
     for folder in ["store/spikes/epoch-1", "store/state/epoch-1"] {
         fs::remove_dir_all(lab.path(folder)).unwrap();

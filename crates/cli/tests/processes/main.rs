@@ -2,9 +2,11 @@
 
 mod catalog;
 mod changes;
+mod clocks;
 mod colleagues;
 mod damaged_frames;
 mod equations;
+mod exports;
 mod faults;
 mod generated;
 mod hangs;

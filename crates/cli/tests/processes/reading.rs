@@ -1,11 +1,14 @@
 //! What the commands print.
 
-use std::io::{BufRead, BufReader};
+use std::io::{self, BufRead, BufReader};
 use std::process::Stdio;
+use std::time::Duration;
+use std::{fs, thread};
 
+use nix::sys::signal::Signal;
 use serde_json::Value;
 
-use crate::lab::Lab;
+use crate::lab::{Lab, eventually};
 
 fn spikes(lab: &Lab, options: &str) -> Vec<(u32, u32)> {
     let csv = lab.stdout(&format!("spikes store {options}"));
@@ -89,6 +92,59 @@ fn a_closed_pipe_ends_a_reader_quietly() {
         let output = reader.wait_with_output().unwrap();
         assert_eq!((output.status.code(), &output.stderr[..]), (Some(0), &[][..]));
     }
+}
+
+#[test]
+fn a_closed_pipe_hides_no_failure() {
+    let lab = Lab::new();
+    lab.run("runs/store", 10.0, "");
+    fs::remove_dir_all(lab.path("runs/store/spikes")).unwrap();
+    for line in [
+        "verify runs/store",
+        "verify runs/store --json",
+        "prune runs --name * --delete",
+        "sweep model --out scan --duration 10 --vary populations.A/I.size=100,-1",
+    ] {
+        // Another test's child may hold the other end for a moment, but then these fail just the same, or succeed in
+        // earnest.
+        let (_, closed) = io::pipe().unwrap();
+        let code = lab.command(line).stdout(closed).output().unwrap().status.code();
+        let has_pruned = line.starts_with("prune") && !lab.path("runs/store").exists();
+        assert!(code == Some(1) || has_pruned, "`{line}` gave {code:?}");
+    }
+}
+
+#[test]
+fn a_follower_lasts_until_the_longest_launch_has_finished() {
+    let lab = Lab::new();
+    let launch = |options: &str| {
+        lab.start(
+            &format!("run model --out store --threads 1 --timeout 1000 --progress none {options}"),
+            "summary",
+        )
+    };
+    let await_machines = |count| {
+        eventually("a launch", || {
+            lab.status("store")["machines"].as_array().is_some_and(|it| it.len() == count)
+        })
+    };
+    // The long launch can only run alone, so it waits for the short one, which still lacks its second machine.
+    let short = "--duration 40 --machines 2 --min-machines 2 --address 127.0.0.1";
+    let mut first = launch(short);
+    eventually("a leader", || lab.status("store")["epochs"].as_u64() > Some(0));
+    await_machines(1);
+    let mut long = launch("--duration 80");
+    await_machines(2);
+    long.signal(Signal::SIGSTOP);
+    assert_eq!((launch(short).exit_code(), first.exit_code()), (Some(0), Some(0)));
+
+    let mut follower = lab.start("spikes store --follow", "followed");
+    let has_all = || fs::read_to_string(lab.path("followed")).unwrap() == lab.stdout("spikes store");
+    eventually("the short launch's spikes", has_all);
+    thread::sleep(Duration::from_millis(200));
+    long.signal(Signal::SIGCONT);
+    assert_eq!((long.exit_code(), follower.exit_code()), (Some(0), Some(0)));
+    assert!(lab.committed_ms("store") == 80.0 && has_all());
 }
 
 #[test]

@@ -188,7 +188,11 @@ impl<'a, T> PendingStoreCalls<'a, T> {
             Ok((kind, Err(error))) if may_pass(&error) => {
                 self.by_kind.entry(kind).and_modify(|call| call.failed(&error, intervals));
             }
-            Ok((_, Err(error))) => return Err(error),
+            Ok((kind, Err(error))) => {
+                // It has ended, so `finish` must not wait for it.
+                self.by_kind.remove(&kind);
+                return Err(error);
+            }
             Err(_) => {
                 for (&kind, call) in &mut self.by_kind {
                     if let Some(deadline) = call.deadline(kind, intervals).filter(|&at| at <= Instant::now())
@@ -250,4 +254,20 @@ pub(super) fn may_pass(error: &StoreError) -> bool {
 
 pub(super) fn too_slow() -> StoreError {
     BackendError::Transient("it is slow to answer, or does not".into()).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Timeouts;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_call_that_has_failed_for_good_is_not_awaited_again() {
+        let refusal = StoreError::from(BackendError::Permanent("access is denied".into()));
+        let mut calls = PendingStoreCalls::<()>::new();
+        calls.start(CallKind::WriteHeartbeat, async { Err(refusal.clone()) });
+        let outcome = calls.next(Intervals::new(Timeouts::default(), 1), Instant::now()).await;
+        assert_eq!(outcome, Err(refusal.clone()));
+        calls.finish(CallKind::WriteHeartbeat).await;
+    }
 }

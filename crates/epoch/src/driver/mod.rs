@@ -46,9 +46,9 @@ pub async fn take_part(
         Some(interrupt) = interrupts.next() => {
             let ending = if interrupt == Interrupt::Stop { Ending::Stopped } else { Ending::Aborted };
             let known = timeout(Duration::from_millis(200), store.summary()).await;
-            let log = known.ok().and_then(Result::ok).flatten();
-            let log = log.unwrap_or_else(|| LogSummary::new(experiment.header()));
             opening.withdraw(&heartbeat).await;
+            let Ok(Ok(log)) = known else { return Err(Error::Interrupted(ending)) };
+            let log = log.unwrap_or_else(|| LogSummary::new(experiment.header()));
             return Ok(Outcome { ending, log, cost: Cost::default() });
         }
         opened = opening.open(&mut heartbeat, &mut on_event) => opened,

@@ -9,7 +9,7 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use super::calls::{may_pass, test_store, too_slow};
-use crate::heartbeat::{Heartbeat, name_of};
+use crate::heartbeat::{Heartbeat, name_of, sign_off};
 use crate::intervals::Intervals;
 use crate::rate_limit::RateLimit;
 use crate::{Error, Event, Experiment, Host, Settings};
@@ -66,7 +66,7 @@ impl<S> Opening<'_, S> {
     /// Takes down the heartbeat that [`open`](Self::open) may have posted. Nothing depends on this getting done.
     pub async fn withdraw(&self, heartbeat: &Heartbeat) {
         if heartbeat.number > 0 {
-            _ = timeout(Duration::from_secs(1), self.store.remove_heartbeat(&name_of(heartbeat.id()))).await;
+            _ = timeout(Duration::from_secs(1), sign_off(self.store, heartbeat.id())).await;
         }
     }
 

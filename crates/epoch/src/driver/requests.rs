@@ -8,7 +8,7 @@ use tokio::sync::Mutex;
 use tokio::time::Instant;
 
 use super::calls::{CallKind, PendingStoreCalls, test_store};
-use crate::heartbeat::{Heartbeat, list_machines, name_of};
+use crate::heartbeat::{Heartbeat, list_machines, name_of, set_aside, sign_off};
 use crate::protocol::{Knowledge, Maintenance, PARTS_IN_FLIGHT, Protocol};
 use crate::{Error, LocalRanks};
 
@@ -169,15 +169,16 @@ impl<'a> Requests<'a> {
             && self.calls.is_due(CallKind::Collect, 5 * intervals.poll)
         {
             let (log, ended) = (known.log.summary.clone(), maintenance.begin_collection());
-            let long_gone: Vec<_> =
-                known.detector.silent_in_store(4 * intervals.timeouts.store).map(name_of).collect();
+            let long_silent = known.detector.silent_in_store(4 * intervals.timeouts.store);
+            let long_silent: Vec<_> =
+                long_silent.map(|id| (id, known.detector.heartbeat(id).cloned())).collect();
             let collect = async move {
                 if ended.is_empty() {
                     store.collect_state(&log).await?
                 } else {
                     store.collect_recent(&log, &ended).await?
                 };
-                try_join_all(long_gone.iter().map(|name| store.remove_heartbeat(name))).await
+                try_join_all(long_silent.into_iter().map(|(id, last)| set_aside(store, id, last))).await
             };
             self.calls.start(CallKind::Collect, async move {
                 let lasting = collect.await.err().filter(|error| !error.is_transient());
@@ -206,7 +207,7 @@ impl<'a> Requests<'a> {
     pub async fn withdraw_heartbeat(self, id: u64) -> &'a Store {
         // A heartbeat still on its way would undo the withdrawal.
         self.calls.finish(CallKind::WriteHeartbeat).await;
-        _ = self.store.remove_heartbeat(&name_of(id)).await;
+        _ = sign_off(self.store, id).await;
         self.store
     }
 }

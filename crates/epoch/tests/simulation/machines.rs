@@ -42,6 +42,8 @@ pub struct Machine {
     /// How many times as long as usual its ranks' ticks take.
     pub slowness: Cell<u32>,
     pub fate: Cell<Option<Fate>>,
+    /// How far its wall clock is ahead of the simulated time, which stands still while a host sleeps.
+    pub slept: Cell<Duration>,
     pub result: RefCell<Option<Result<Outcome, Error>>>,
     pub events: RefCell<Vec<Event>>,
     pub is_interrupted: Cell<bool>,
@@ -82,11 +84,13 @@ impl Machine {
                 pid_space: host.clone(),
                 host,
                 pid: index as u32,
+                start_ticks: None,
                 network: Default::default(),
                 hint_address: (settings.machines > 1 || settings.spare).then(|| address_of(index)),
             },
             experiment,
             settings,
+            slept: Cell::default(),
             ranks,
             neuron_step_s: Cell::new(1e-3),
             slowness: Cell::new(1),
@@ -186,6 +190,7 @@ impl Machine {
 
 async fn live(mut local_ranks: Ranks, interrupts: UnboundedReceiver<Interrupt>) {
     let (world, machine) = (local_ranks.world.clone(), local_ranks.machine.clone());
+    let (clock, sleeper) = (world.clone(), machine.clone());
     let host = Host {
         process: machine.process.clone(),
         capacity: ranvier_plan::Machine {
@@ -197,7 +202,7 @@ async fn live(mut local_ranks: Ranks, interrupts: UnboundedReceiver<Interrupt>) 
             extra_latency_s: 0.0,
         },
         launched: Instant::now(),
-        launched_unix_ms: world.now().as_millis() as u64,
+        wall_clock: Box::new(move || (clock.now() + sleeper.slept.get()).as_millis() as u64),
         secret: [machine.index as u8; 32],
         hint_socket: machine
             .process

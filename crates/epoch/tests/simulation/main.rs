@@ -11,6 +11,7 @@ mod local_ranks;
 mod machines;
 mod medium;
 mod neurons;
+mod presence;
 mod recovery;
 mod schedule;
 mod seeded;

@@ -357,14 +357,17 @@ fn a_slow_machine_gets_less_work_once() {
 }
 
 #[test]
-fn only_what_the_log_names_is_left_after_a_recovery() {
+fn only_what_the_log_names_and_a_trace_of_the_lost_machine_is_left_after_a_recovery() {
     scenario(CLUSTER, async |world| {
-        running(world, &settings(3)).await[0].end(Fate::Vanished);
+        let lost = running(world, &settings(3)).await.remove(0);
+        lost.end(Fate::Vanished);
         world.settle().await;
         let history = world.history().await;
         let count = |folder| world.medium.disk().visible.keys().filter(|key| key.starts_with(folder)).count();
         let named = history.commits().iter().flat_map(|commit| commit.spikes.shares.iter().flatten()).count();
-        assert_eq!([count("spikes/"), count("state/"), count("notices/")], [named, 2, 0]);
+        assert_eq!([count("spikes/"), count("state/")], [named, 2]);
+        let heartbeats = world.medium.store(0).heartbeat_names().await.unwrap();
+        assert_eq!((heartbeats, count("notices/")), (vec![format!("{:016x}.silent", lost.process.id)], 1));
     });
 }
 

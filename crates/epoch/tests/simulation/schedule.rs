@@ -337,6 +337,7 @@ impl Story {
                         machine.is_interrupted.get()
                     }
                 }
+                Some(Err(Error::Interrupted(_))) => machine.is_interrupted.get(),
                 Some(Err(Error::LocalRanks(_))) => may_give_up(machine),
                 Some(Err(Error::TooLarge(_))) => {
                     machine.settings.machines < world.physics.machines_for_memory

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use futures::FutureExt;
-use ranvier_epoch::{Epoch, Experiment, Settings, Status};
+use ranvier_epoch::{Epoch, Experiment, ProcessState, Settings, Status};
 use ranvier_model::Step;
 use ranvier_store::History;
 use tokio::task::{JoinHandle, LocalSet};
@@ -200,6 +200,8 @@ impl World {
     }
 
     pub async fn status(&self) -> Status {
-        ranvier_epoch::status(&self.medium.store(0), self.now().as_millis() as u64, |_| false).await.unwrap()
+        ranvier_epoch::status(&self.medium.store(0), self.now().as_millis() as u64, |_| ProcessState::Unknown)
+            .await
+            .unwrap()
     }
 }

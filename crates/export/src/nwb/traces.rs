@@ -8,6 +8,7 @@ use serde_json::json;
 
 use super::declare;
 use crate::array_writer::ArrayWriter;
+use crate::selection::next_batch;
 use crate::{Result, Selection, hdf5};
 
 /// NWB wants SI units, and the factor that turns the numbers into them.
@@ -56,7 +57,7 @@ async fn write_variable(
     };
     let mut writer = ArrayWriter::new(lengths);
     let mut reader = selection.read::<Sample>(selection.span()).of_variable(number);
-    while let Some(batch) = reader.next_batch().await? {
+    while let Some(batch) = next_batch(&mut reader).await? {
         batch
             .events
             .iter()

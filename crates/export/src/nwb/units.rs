@@ -8,6 +8,7 @@ use rust_hdf5::{DatatypeMessage, H5Dataset, H5Group};
 use super::transpose::Transpose;
 use super::{declare, identity};
 use crate::coordinates::Coordinates;
+use crate::selection::next_batch;
 use crate::{Result, Selection, hdf5};
 
 /// So many spikes are put in order at a time.
@@ -30,13 +31,13 @@ pub async fn write(selection: &Selection, table: &H5Group, scratch: File) -> Res
     let rows = UnitRows::of(selection);
     let mut counts = vec![0; rows.count as usize];
     let mut reader = selection.read::<Spike>(selection.span());
-    while let Some(batch) = reader.next_batch().await? {
+    while let Some(batch) = next_batch(&mut reader).await? {
         batch.events.iter().for_each(|spike| counts[rows.of_spike(spike)] += 1);
     }
 
     let mut transpose = Transpose::new(counts, SLAB_SPIKES, scratch);
     let mut reader = selection.read::<Spike>(selection.span());
-    while let Some(batch) = reader.next_batch().await? {
+    while let Some(batch) = next_batch(&mut reader).await? {
         transpose.extend(batch.events.iter().map(|spike| (rows.of_spike(spike), spike.step)))?;
     }
 

@@ -33,6 +33,7 @@ projections.V1/E->V1/I.weight is 0.25, not 0.1
 
 projections.1.source=[{"population": "V1/I", "neurons": [2, 4, 6]}, "V1/E"]
 projections.1 is V1/E+V1/I[2:7:2]->V1/E, not V1/I->V1/E
+projections.V1/E+V1/I[2:7:2]->V1/E.allow_autapses is false, not true
 
 projections.*.weight.normal.mean=90
 projections.V1/E->V1/E.weight is normal(mean 90, std 8, min 0), not normal(mean 80, std 8, min 0)
@@ -56,6 +57,16 @@ fn overrides_change_what_they_name_and_no_more() {
         assert_eq!(edited(overrides).unwrap().differences(&original).join("\n"), expected, "{overrides}");
     }
     assert_eq!(edited("dt=0.05").unwrap().differences(&original)[0], "dt is 0.05, not 0.1");
+}
+
+#[test]
+fn a_difference_hides_no_other() {
+    let original = edited("").unwrap();
+    for first in ["projections.0.synapse_model=tsodyks2_synapse", "projections.0.target=V1/I"] {
+        let found = edited(&format!("{first}; projections.0.delay=7.5; projections.1.delay=8.5")).unwrap();
+        let found = found.differences(&original).join("\n");
+        assert!(found.contains("delay is 7.5") && found.contains("delay is 8.5"), "{found}");
+    }
 }
 
 fn indegrees(network: &Network) -> Vec<f64> {

@@ -1,4 +1,4 @@
-//! Who this launch is, and whether another that ran here has ended.
+//! Who this launch is, and what has become of another that ran here.
 
 use std::fs;
 
@@ -6,6 +6,7 @@ use nix::errno::Errno;
 use nix::sys::signal::kill;
 use nix::unistd::{Pid, User, getuid};
 use procfs::process::Process;
+use ranvier_epoch::ProcessState;
 
 use super::address;
 use super::system::name;
@@ -17,6 +18,7 @@ pub fn this_process(id: u64) -> ranvier_epoch::Process {
         host: name(),
         pid_space: pid_space().unwrap_or_default(),
         pid: std::process::id(),
+        start_ticks: Process::myself().and_then(|it| it.stat()).ok().map(|stat| stat.starttime),
         network: address::network_stack(),
         hint_address: None,
     }
@@ -27,14 +29,28 @@ pub fn user() -> String {
     User::from_uid(getuid()).ok().flatten().map_or_else(|| getuid().to_string(), |user| user.name)
 }
 
-/// Whether `other` certainly ran on this machine and has ended. A zombie process counts as ended.
-pub fn has_ended(other: &ranvier_epoch::Process) -> bool {
-    let pid = other.pid.cast_signed();
-    let is_zombie =
-        || Process::new(pid).and_then(|process| process.stat()).is_ok_and(|stat| stat.state == 'Z');
+/// What is certain of `other`, which is nothing unless it ran on this machine. A zombie process counts as ended.
+pub fn state_of(other: &ranvier_epoch::Process) -> ProcessState {
     // Machines that were cloned from one snapshot share a boot id, so the name must match too.
-    let is_local = other.host == name() && pid_space().is_some_and(|ours| ours == other.pid_space);
-    is_local && (kill(Pid::from_raw(pid), None) == Err(Errno::ESRCH) || is_zombie())
+    if other.host != name() || pid_space().is_none_or(|ours| ours != other.pid_space) {
+        return ProcessState::Unknown;
+    }
+    let pid = other.pid.cast_signed();
+    if kill(Pid::from_raw(pid), None) == Err(Errno::ESRCH) {
+        return ProcessState::Ended;
+    }
+    match Process::new(pid).and_then(|process| process.stat()) {
+        Ok(stat) if stat.state == 'Z' => ProcessState::Ended,
+        Ok(stat) if other.start_ticks == Some(stat.starttime) && !matches!(stat.state, 'T' | 't') => {
+            ProcessState::Running
+        }
+        _ => ProcessState::Unknown,
+    }
+}
+
+/// Whether `other` certainly ran on this machine and has ended.
+pub fn has_ended(other: &ranvier_epoch::Process) -> bool {
+    state_of(other) == ProcessState::Ended
 }
 
 fn pid_space() -> Option<String> {

@@ -102,6 +102,13 @@ pub fn name() -> String {
     gethostname().unwrap_or_default().to_string_lossy().into_owned()
 }
 
+/// Whether this process ignores the signal with this number, as one that `nohup` has started ignores hangups.
+pub fn ignores_signal(number: i32) -> bool {
+    Process::myself()
+        .and_then(|process| process.status())
+        .is_ok_and(|status| status.sigign >> (number - 1) & 1 == 1)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

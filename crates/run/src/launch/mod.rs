@@ -260,7 +260,7 @@ impl Launch {
             process,
             capacity: resources.machine,
             launched: self.launched.into(),
-            launched_unix_ms: host::unix_ms().saturating_sub(self.launched.elapsed().as_millis() as u64),
+            wall_clock: Box::new(host::unix_ms),
             secret,
         })
     }

@@ -1,6 +1,6 @@
 //! Lets a colleague extend a run, even if the store was shared with them only after its secret was written.
 
-use ranvier_epoch::machines_present;
+use ranvier_epoch::live_machine;
 use ranvier_store::Store;
 
 use crate::{Error, host};
@@ -10,12 +10,11 @@ pub async fn renew_if_unreadable(store: &Store) -> Result<(), Error> {
     if store.unreadable_secret().is_none() {
         return Ok(());
     }
-    let present = machines_present(store, host::unix_ms(), host::has_ended).await?;
+    let live = live_machine(store, host::state_of).await?;
     // Check again, and only after reading the heartbeats: a machine that was launched together with this one renews the
     // secret before it writes its first heartbeat.
     let Some(old) = store.unreadable_secret() else { return Ok(()) };
-    if let Some(live) = present.iter().find(|machine| !machine.is_overdue) {
-        let process = &live.process;
+    if let Some(process) = live {
         return Err(Error::Refused(format!(
             "another user's launch is live in {store}, on {process}; wait for its end"
         )));

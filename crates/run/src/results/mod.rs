@@ -10,7 +10,7 @@ mod wiring;
 pub use removal::{SilentMachines, clear_for, remove_run};
 pub use repair::repair;
 pub use source::{Downloads, ModelSource, other_numerics, other_wiring};
-pub use status::{MachineStatus, StatusReport};
+pub use status::{MachineStatus, StatusReport, is_over};
 pub(crate) use summary::mib;
 pub use summary::{Results, RunSummary};
 pub use wiring::Connectivity;

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use ranvier_epoch::{Presence, machines_present};
+use ranvier_epoch::{Presence, live_machine, machines_present};
 use ranvier_model::{ListId, Network};
 use ranvier_store::Store;
 
@@ -50,19 +50,24 @@ async fn remove_run_except(store: &Store, lists: &[ListId], silent: SilentMachin
 }
 
 async fn refuse_if_in_use(store: &Store, silent: SilentMachines) -> Result<(), Error> {
-    let present = machines_present(store, host::unix_ms(), host::has_ended).await?;
-    let problem = match present.into_iter().min_by_key(|machine| machine.silence) {
-        Some(Presence { process, is_overdue: false, .. }) => {
-            format!("the run in {store} is live on {process}; stop it first, or use another store")
+    let is_live =
+        |process| format!("the run in {store} is live on {process}; stop it first, or use another store");
+    let problem = match silent {
+        SilentMachines::HaveEnded => live_machine(store, host::state_of).await?.map(is_live),
+        SilentMachines::MayReturn => {
+            let present = machines_present(store, host::unix_ms(), host::state_of).await?;
+            let likeliest = present.into_iter().min_by_key(|machine| (machine.is_overdue, machine.silence));
+            likeliest.map(|machine| match machine {
+                Presence { process, is_overdue: false, .. } => is_live(process),
+                Presence { process, silence, .. } => format!(
+                    "the run in {store} was last heard from {process} {} s ago, and may only be paused; if that \
+                     process has ended, give the command `ranvier remove {store} --force`",
+                    silence.as_secs()
+                ),
+            })
         }
-        Some(Presence { process, silence, .. }) if silent == SilentMachines::MayReturn => format!(
-            "the run in {store} was last heard from {process} {} s ago, and may only be paused; if that process \
-             has ended, give the command `ranvier remove {store} --force`",
-            silence.as_secs()
-        ),
-        _ => return Ok(()),
     };
-    Err(Error::Refused(problem))
+    problem.map_or(Ok(()), |problem| Err(Error::Refused(problem)))
 }
 
 fn is_same_place(a: &Store, b: &Store) -> bool {

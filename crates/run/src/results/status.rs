@@ -2,7 +2,7 @@
 
 use ranvier_epoch::{MachineState, State};
 use ranvier_plan::Rank;
-use ranvier_store::{Provenance, Store};
+use ranvier_store::{LogSummary, Provenance, Store, StoreError};
 use serde::Serialize;
 
 use super::summary::Results;
@@ -63,7 +63,7 @@ pub struct MachineStatus {
 impl StatusReport {
     /// Reads the status of the run in `store`.
     pub async fn of(store: &Store) -> Result<Self, Error> {
-        let seen = ranvier_epoch::status(store, host::unix_ms(), host::has_ended).await?;
+        let seen = ranvier_epoch::status(store, host::unix_ms(), host::state_of).await?;
         let ms = |step| seen.log.header().time_grid().ms(step);
         let (state, waiting) = match seen.state {
             State::Running => ("running", None),
@@ -99,4 +99,14 @@ impl StatusReport {
             provenance: store.provenance().await?,
         })
     }
+}
+
+/// Whether a follower that has read all of `log` has seen the run's end. An epoch ends where its shortest launch does,
+/// so a longer launch may be about to go on from there.
+pub async fn is_over(store: &Store, log: &LogSummary) -> Result<bool, StoreError> {
+    if !log.is_finished() {
+        return Ok(false);
+    }
+    let seen = ranvier_epoch::status(store, host::unix_ms(), host::state_of).await?;
+    Ok(seen.state == State::Finished && seen.log.committed() <= log.committed())
 }

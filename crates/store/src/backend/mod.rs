@@ -43,6 +43,11 @@ pub trait Backend: fmt::Display + Send + Sync {
         None
     }
 
+    /// When an object was written, by the medium's own clock. `None` if it does not tell.
+    async fn modified_unix_ms(&self, _key: &str) -> Result<Option<u64>, BackendError> {
+        Ok(None)
+    }
+
     /// Replaces an object cheaply. A power cut may undo or garble the write.
     async fn overwrite(&self, key: &str, bytes: Bytes) -> Result<(), BackendError>;
 
@@ -106,7 +111,7 @@ pub enum BackendError {
 
 impl BackendError {
     /// The fault lies with a file that was to be uploaded, so waiting for the medium does not help.
-    fn unreadable(file: &Path, error: &std::io::Error) -> Self {
+    pub(crate) fn unreadable(file: &Path, error: &std::io::Error) -> Self {
         Self::Permanent(format!("cannot read {}: {error}", file.display()))
     }
 }

@@ -44,25 +44,34 @@ impl Store {
     /// Checks, before anything is added to a run, that its parts show no sign of records that the log has lost.
     /// The run may be live.
     pub async fn check_log_is_complete(&self, log: &LogSummary) -> Result<()> {
-        let (orphan, missing) =
-            try_join(self.folder_of_epoch_after(log.epoch_count()), self.missing_state(log)).await?;
-        if orphan.is_none() && missing.is_none() {
-            return Ok(());
+        let ((), missing) = try_join(self.check_no_epoch_is_lost(log), self.missing_state(log)).await?;
+        match missing {
+            Some(key) if !self.has_grown_since(log).await? => {
+                let why = "is missing (if the log has lost its last records, restore those instead)";
+                Err(StoreError::DamagedPart { key, why: why.into() })
+            }
+            _ => Ok(()),
         }
-        // A live run also has new epochs and deletes old state, but then its log has grown since we read it.
-        if self.listed_records(log.records()).await? > log.records() {
-            return Ok(());
+    }
+
+    /// Checks that no parts belong to an epoch that `log` lacks. No repair can mend that. The run may be live.
+    pub(crate) async fn check_no_epoch_is_lost(&self, log: &LogSummary) -> Result<()> {
+        match self.folder_of_epoch_after(log.epoch_count()).await? {
+            Some(folder) if !self.has_grown_since(log).await? => {
+                let why = format!(
+                    "has lost the end of its log, for `{folder}` belongs to no epoch in it; restore `log` from a \
+                     backup, or delete the folders of that epoch and later ones from `{SPIKES}` and `{STATE}` to \
+                     compute their windows again"
+                );
+                Err(StoreError::LostLog { location: self.to_string(), why })
+            }
+            _ => Ok(()),
         }
-        if let Some(folder) = orphan {
-            let why = format!(
-                "has lost the end of its log, for `{folder}` belongs to no epoch in it; restore `log` from a \
-                 backup, or delete the folders of that epoch and later ones from `{SPIKES}` and `{STATE}` to \
-                 compute their windows again"
-            );
-            return Err(StoreError::LostLog { location: self.to_string(), why });
-        }
-        let why = "is missing (if the log has lost its last records, restore those instead)";
-        missing.map_or(Ok(()), |key| Err(StoreError::DamagedPart { key, why: why.into() }))
+    }
+
+    /// A live run also has new epochs and deletes old state, but then its log has grown since we read it.
+    async fn has_grown_since(&self, log: &LogSummary) -> Result<bool> {
+        Ok(self.listed_records(log.records()).await? > log.records())
     }
 
     /// A lower bound on the number of records. It is 0 only if no run has been created here, and an error if the log is

@@ -14,6 +14,7 @@ use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::UNIX_EPOCH;
 use std::{fmt, path};
 
 use async_trait::async_trait;
@@ -175,6 +176,16 @@ impl Backend for Directory {
 
     fn local_path(&self, key: &str) -> Option<PathBuf> {
         Some(self.root.join(key))
+    }
+
+    async fn modified_unix_ms(&self, key: &str) -> Result<Option<u64>, BackendError> {
+        let modified = |this: &Self, names: &[&str]| {
+            if_found(
+                this.locate(names).and_then(|(folder, name)| folder.open_file(name)?.metadata()?.modified()),
+            )
+        };
+        let time = self.at("read", key, modified).await?;
+        Ok(time.map(|time| time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64))
     }
 
     async fn overwrite(&self, key: &str, bytes: Bytes) -> Result<(), BackendError> {

@@ -185,6 +185,12 @@ impl Backend for S3 {
         Some(self.clock.unix_ms())
     }
 
+    async fn modified_unix_ms(&self, key: &str) -> Result<Option<u64>, BackendError> {
+        let path = &self.path(key);
+        let found = self.call(0, |s3| async move { if_found(s3.head(path).await) }).await?;
+        Ok(found.map(|object| object.last_modified.timestamp_millis().max(0).cast_unsigned()))
+    }
+
     /// S3 shows an object only once it is durable.
     async fn make_durable(&self, _: &str) -> Result<(), BackendError> {
         Ok(())

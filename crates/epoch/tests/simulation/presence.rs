@@ -1,0 +1,95 @@
+//! What an outsider, such as `status` or `remove`, learns of the machines. All times are simulated.
+
+use std::time::Duration;
+
+use ranvier_epoch::{
+    Ending, Error, Interrupt, Process, ProcessState, Settings, State, Timing, live_machine, machines_present,
+    status,
+};
+use tokio::time::sleep;
+
+use crate::machines::Fate;
+use crate::recovery::{CLUSTER, SECOND, running, settings};
+use crate::world::{Physics, World, scenario};
+
+const DAY: Duration = Duration::from_secs(24 * 3600);
+
+fn elsewhere(_: &Process) -> ProcessState {
+    ProcessState::Unknown
+}
+
+async fn present(world: &World) -> Vec<Process> {
+    let found = machines_present(&world.medium.store(0), 0, elsewhere).await.unwrap();
+    found.into_iter().map(|machine| machine.process).collect()
+}
+
+#[test]
+fn a_machine_is_live_for_as_long_as_its_heartbeat_changes_whatever_its_clock_says() {
+    scenario(CLUSTER, async |world| {
+        let (machine, store) = (running(world, &settings(1)).await.remove(0), world.medium.store(0));
+        assert_eq!(live_machine(&store, elsewhere).await.unwrap(), Some(machine.process.clone()));
+        machine.slept.set(DAY);
+        sleep(2 * SECOND).await;
+        machine.end(Fate::Vanished);
+        sleep(SECOND).await;
+        let before = world.now();
+        assert_eq!(live_machine(&store, elsewhere).await.unwrap(), None);
+        assert!((8 * SECOND..10 * SECOND).contains(&(world.now() - before)));
+    });
+}
+
+#[test]
+fn heartbeats_and_commits_have_the_right_date_after_a_host_has_slept() {
+    scenario(CLUSTER, async |world| {
+        running(world, &settings(1)).await[0].slept.set(DAY);
+        sleep(5 * SECOND).await;
+        let now_ms = (world.now() + DAY).as_millis() as u64;
+        let seen = status(&world.medium.store(0), now_ms, elsewhere).await.unwrap();
+        assert_eq!(seen.state, State::Running);
+        assert!(Timing::of(seen.log.last_commit().unwrap()).unix_ms > now_ms - 5000);
+    });
+}
+
+#[test]
+fn a_machine_that_is_silent_for_long_stays_present_until_it_signs_off() {
+    scenario(Physics { until: 20_000, ..CLUSTER }, async |world| {
+        let machines = running(world, &Settings { until: 20_000, ..settings(2) }).await;
+        machines[1].set_paused(true);
+        sleep(60 * SECOND).await;
+        machines[0].interrupt(Interrupt::Stop);
+        sleep(10 * SECOND).await;
+        assert_eq!(world.status().await.state, State::Stopped);
+        assert_eq!(present(world).await, [machines[1].process.clone()]);
+
+        machines[1].set_paused(false);
+        machines[1].interrupt(Interrupt::Abort);
+        world.settle().await;
+        assert_eq!(present(world).await, []);
+    });
+}
+
+#[test]
+fn a_run_that_waits_for_a_full_store_is_live_to_an_observer_on_its_host() {
+    scenario(CLUSTER, async |world| {
+        let (machine, store) = (running(world, &settings(1)).await.remove(0), world.medium.store(0));
+        world.medium.disk().weather.is_full = true;
+        sleep(60 * SECOND).await;
+        let here = |_: &Process| ProcessState::Running;
+        let state = status(&store, world.now().as_millis() as u64, here).await.unwrap().state;
+        assert!(matches!(&state, State::Waiting(why) if why.starts_with("for the store")), "{state:?}");
+        assert_eq!(live_machine(&store, here).await.unwrap(), Some(machine.process.clone()));
+    });
+}
+
+#[test]
+fn a_launch_that_is_stopped_before_it_could_read_the_log_tells_no_totals() {
+    scenario(CLUSTER, async |world| {
+        running(world, &settings(1)).await[0].end(Fate::Vanished);
+        world.medium.disk().weather.is_away = true;
+        let machine = world.launch(&settings(1));
+        sleep(SECOND).await;
+        machine.interrupt(Interrupt::Stop);
+        world.settle().await;
+        assert!(matches!(*machine.result.borrow(), Some(Err(Error::Interrupted(Ending::Stopped)))));
+    });
+}

@@ -1,0 +1,11 @@
+# A follower ended with the shortest launch
+
+**How it showed.** With launches of different durations, `spikes --follow` ended with 0 after 104,702 of 353,915 rows, while `status` said that the run was not finished.
+
+**Cause.** An epoch ends where its shortest launch does. A follower took that for the end of the run, if the longer launch had not yet begun its own epoch.
+
+**Fix.** At the end of an epoch, the command and `Run.follow` ask `is_over`, which is true only if `status` says `finished`. So they wait for as long as a longer launch is alive.
+
+**Test.** `reading::a_follower_lasts_until_the_longest_launch_has_finished`.
+
+**Cost.** A follower reads the heartbeats at its end. If a longer launch has just died on another host, it waits for one timeout.

@@ -1,0 +1,12 @@
+# A run that waited for a full store seemed stopped
+
+**How it showed.** While a disk was full, `status` said `stopped` of a live run on the same host, and `remove --force` deleted it.
+
+**Cause.** A full store takes no heartbeats. The host was asked whether a process had ended, but not whether it was running.
+
+**Fix.** A machine records when its process began, so that it cannot be confused with a later one of the same pid. If that process is on the observer's host and is not suspended, the run is `waiting`, and is
+not removed. From another host, a run that can write nothing still cannot be told from one that has died.
+
+**Test.** `presence::a_run_that_waits_for_a_full_store_is_live_to_an_observer_on_its_host`.
+
+**Cost.** About 20 bytes for each machine in a heartbeat and in an epoch. A copy that `cp` made of a live store also counts as live on that host, until the original's process ends.

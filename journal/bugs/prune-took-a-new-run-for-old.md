@@ -1,0 +1,13 @@
+# `prune` took a new run for old
+
+**How it showed.** A run that was made a moment before, by a leader whose clock was 100 days behind, was deleted by `prune --older-than 90d --delete`.
+
+**Cause.** A run's age was the difference between its leader's clock and that of whoever pruned.
+
+**Fix.** The dates in the log still choose the runs, as for `list`. But a run is deleted only if `Store::time_since_last_record` agrees, which takes both times from the store: on S3 the last record's
+`Last-Modified` and the service's `Date`, and in a directory the dates of that record and of an empty file that is made for the purpose. That also covers `--newer-than`, and a clock that is ahead.
+A file system that lets each client date its own files has no clock of its own to ask. There a leader's wrong clock is in the file's date too, and is not noticed.
+
+**Test.** `clocks::a_run_is_pruned_only_if_its_store_also_finds_it_old`.
+
+**Cost.** A few more calls for each chosen run. A copy that did not keep its files' dates counts as new, and a store that does not even take an empty file is kept. `ranvier remove` takes either.

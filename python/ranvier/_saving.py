@@ -1,0 +1,45 @@
+"""Copying a run to a directory of its own."""
+
+import errno
+import os
+import tempfile
+from pathlib import Path
+
+from ranvier._native import Log
+from ranvier.errors import StoreError, UsageError
+
+
+def save_copy(log: Log, target: Path) -> None:
+    """Copy a run to a new or empty directory. It appears whole or not at all, and is durable on return."""
+    try:
+        named_anew = [target, *(folder for folder in target.parents if not folder.exists())]
+        target.parent.mkdir(parents=True, exist_ok=True)
+        if target.exists() and any(target.iterdir()):
+            raise StoreError(f"{target} is not empty; choose a new place")
+        with tempfile.TemporaryDirectory(prefix=".ranvier-", dir=target.parent) as drafts:
+            # A temporary directory is closed to other users, but a saved run need not be.
+            draft = Path(drafts, "store")
+            draft.mkdir()
+            if not log.copy_to(str(draft)):
+                raise UsageError("the run changed while it was copied; wait for it, or stop it first")
+            draft.rename(target)
+        for folder in named_anew:
+            _sync(folder.parent)
+    except OSError as error:
+        raise StoreError(f"cannot save the run in {target}: {error}") from None
+
+
+def _sync(folder: Path) -> None:
+    try:
+        descriptor = os.open(folder, os.O_RDONLY)
+    except PermissionError:
+        # A folder that may be written but not read cannot be synced by itself.
+        return os.sync()
+    try:
+        os.fsync(descriptor)
+    except OSError as error:
+        # Some file systems have folders that need no sync.
+        if error.errno != errno.EINVAL:
+            raise
+    finally:
+        os.close(descriptor)

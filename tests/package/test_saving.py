@@ -1,0 +1,86 @@
+"""`Run.save`, and files that the command writes for a script."""
+
+import re
+import signal
+import subprocess
+import sys
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+import ranvier as rv
+from ranvier import _command
+
+QUIET: dict[str, Any] = {"threads": 1, "progress": False}
+
+
+def files(folder: str) -> list[Path]:
+    return [path for path in Path(folder).rglob("*") if path.is_file()]
+
+
+def test_a_copy_holds_the_run_but_not_its_secret_or_other_files(model: rv.Model) -> None:
+    run = rv.run(model, "store", 20, note="for the paper", **QUIET)
+    (secret,) = Path("store").glob("*secret")
+    Path("private").write_bytes(b"private")
+    Path("store/provenance/link").symlink_to(Path("private").absolute())
+    saved = run.save("copy")
+    saved.verify()
+    assert (saved.digest, saved.status()["note"]) == (run.digest, "for the paper")
+    assert not {secret.read_bytes(), b"private"} & {path.read_bytes() for path in files("copy")}
+    assert rv.run(model, "copy", 40, **QUIET).digest == rv.run(model, 40, **QUIET).digest
+
+
+def test_a_run_that_is_saved_below_its_own_store_is_copied_once(model: rv.Model) -> None:
+    run = rv.run(model, "store", 20, **QUIET)
+    before = len(files("store"))
+    run.save("store/backup").verify()
+    assert len(files("store/backup")) <= before
+
+
+def test_a_run_that_goes_on_is_not_saved_even_if_it_seems_stopped(
+    model: rv.Model, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    job = rv.start(model, "store", 1e8, window=1, threads=1)
+    try:
+        next(job.follow())
+        monkeypatch.setattr(rv.Run, "status", lambda _: {"state": "stopped"})
+        # A copy that falls between two commits is whole. Each try has more to copy, so soon one does not.
+        with pytest.raises(rv.UsageError, match="changed while it was copied"):  # noqa: PT012
+            for number in range(10_000):
+                rv.open("store").save(f"copies/{number}").verify()
+    finally:
+        job.abort()
+    assert not list(Path("copies").glob(".*"))
+
+
+def test_a_copy_is_durable_when_save_returns(model: rv.Model) -> None:
+    rv.run(model, "store", 20, **QUIET)
+    tracer = ["strace", "-f", "-y", "-o", "calls", "-e", "trace=/sync|rename"]
+    subprocess.run(
+        [*tracer, sys.executable, "-c", "import ranvier; ranvier.open('store').save('new/kept')"], check=True
+    )
+    in_draft, after_naming = Path("calls").read_text().rsplit('kept"', 1)
+    synced = {
+        Path(name.lstrip("/"))
+        for name in re.findall(r"sync\(\d+<[^>]*\.ranvier-[^/]*/store([^>]*)>", in_draft)
+    }
+    assert synced >= {Path(), *(path.relative_to("new/kept") for path in Path("new/kept").rglob("*"))}
+    assert f"<{Path.cwd()}/new>" in after_naming
+    assert f"<{Path.cwd()}>" in after_naming
+
+
+def test_ctrl_c_gives_a_command_the_time_to_remove_its_draft(monkeypatch: pytest.MonkeyPatch) -> None:
+    slow_to_leave = (
+        "trap 'sleep 0.5; rm draft; exit' TERM; touch draft; "
+        # More than a pipe holds, so the script is waiting for this command by now.
+        "head -c 1000000 /dev/zero; kill -INT $PPID; while :; do sleep 0.1; done"
+    )
+    monkeypatch.setattr(_command, "COMMAND", ["sh", "-c", slow_to_leave])
+    earlier = signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        with pytest.raises(KeyboardInterrupt):
+            _command.call([], rv.StoreError)
+    finally:
+        signal.signal(signal.SIGINT, earlier)
+    assert not Path("draft").exists()
