@@ -346,7 +346,11 @@ class Model:
         for member in members:
             share = share_of(stimulus, slice(before, before := before + member.size), size)
             share = replace(share, neurons=member.indices if member._whole else None)
-            added += self._checked_alone([{**self._stand_in(member.name), key: [share]}])["populations"]
+            stand_in, entry = self._stand_in(member.name), self._entries[member.name]
+            if key == "currents" and entry["model"] in self._tree.get("neuron_models", {}):
+                # A current may have no effect on the first neuron, and still have one on others.
+                stand_in["params"] = entry.get("params", {})
+            added += self._checked_alone([{**stand_in, key: [share]}])["populations"]
         entries = {entry["name"]: entry for entry in self._tree["populations"]}
         for population in added:
             entries[population["name"]].setdefault(key, []).extend(population[key])

@@ -189,3 +189,11 @@ def test_the_equations_of_brian_keep_their_booleans_and_integers() -> None:
     assert spike_times(equations, reset="v = 0*mV; busy = True", refractory="busy") == [1.4]
     halving: dict[str, Any] = {"reset": "v = 0*mV; left = left/2", "initial": "left = 2"}
     assert spike_times(equations, "v > 15*mV and left > 0", **halving) == [1.4, 2.8]
+
+
+def test_a_current_is_taken_although_it_has_no_effect_on_the_first_neuron() -> None:
+    neuron = rv.NeuronModel("n", "dv/dt = gain*I_stim/pF : mV", params={"gain": 1})
+    model = rv.Model()
+    cells = model.add_population("E", 100, neuron, {"gain": np.linspace(0, 1, 100)}, record=["v"])
+    model.stimulate(cells, rv.Current(5))
+    assert rv.run(model, duration=1, progress=False).samples("v").values[-1] == pytest.approx(5)

@@ -106,7 +106,7 @@ fn facts(model: &Model) -> Result<[Vec<Vec<Fact>>; 3]> {
         } else {
             Aspect::Circuit
         };
-        wiring.add(aspect, "rule", rule_text(&projection.rule, list_digest));
+        wiring.add(aspect, "rule", rule_text(projection, list_digest));
         wiring.add(aspect, "allow_autapses", projection.allow_autapses);
         wiring.add(aspect, "allow_multapses", projection.allow_multapses);
         wiring.add(aspect, "stream", projection.stream);
@@ -415,10 +415,17 @@ fn positions_text(positions: &Positions) -> String {
     format!("{layout} in {:?} around {center:?}, wrapped {wraps:?}", &sides[..*dimensions])
 }
 
-fn rule_text(rule: &Rule, list_digest: impl Display) -> String {
-    match rule.list() {
-        Some(_) => format!("{rule} (digest {list_digest})"),
-        None => rule.to_string(),
+fn rule_text(Projection { rule, delay_ms, .. }: &Projection, list_digest: impl Display) -> String {
+    match rule {
+        Rule::List(_) => format!("{rule} (digest {list_digest})"),
+        // A formula of distance makes a rule spatial. That changes only what it draws at random.
+        Rule::Spatial(rule)
+            if rule.joins_all_pairs()
+                && (rule.delay_ms.is_some() || matches!(delay_ms, Value::Constant(_))) =>
+        {
+            Rule::AllToAll.to_string()
+        }
+        _ => rule.to_string(),
     }
 }
 

@@ -51,6 +51,15 @@ pub struct ByDistance {
     pub(crate) mean: f64,
 }
 
+impl SpatialRule {
+    /// Whether it is `all_to_all`, and only its weights or delays depend on distance.
+    pub(crate) fn joins_all_pairs(&self) -> bool {
+        self.degree == Degree::Free
+            && self.profile.mask().is_none()
+            && self.profile.probability().text() == "1.0"
+    }
+}
+
 /// Exact, but for the weight and the delay.
 impl fmt::Display for SpatialRule {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -250,6 +250,15 @@ fn a_degree_may_take_all_that_a_mask_holds_and_no_more() {
 }
 
 #[test]
+fn a_degree_is_refused_if_nearly_all_of_its_draws_would_be_rejected() {
+    let grid = json!({"grid": [4, 4], "extent": [4, 4], "wrap": true});
+    for (degree, std, is_refused) in [(1000, 0.2, true), (1000, 0.3, false), (1, 0.2, false)] {
+        let keys = json!({"rule": {"fixed_indegree": degree}, "p": format!("gaussian(distance, 0, {std})"), "allow_autapses": false});
+        assert_eq!(model(&[(16, &grid)], keys).check().unwrap().check_partners().is_err(), is_refused);
+    }
+}
+
+#[test]
 fn a_degree_is_shared_among_the_members_of_a_union() {
     let sheet = &sheets(true)[0];
     let part = json!({"population": "1", "neurons": {"step": 2}});

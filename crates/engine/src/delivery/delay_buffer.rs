@@ -12,6 +12,8 @@ use ranvier_wiring::BATCH;
 use super::weights::Entries;
 
 const NO_CHUNK: u32 = u32::MAX;
+/// Room is reserved for the events of at most so many steps, and grows if need be. The longest delay may be very rare.
+const MOST_RESERVED_STEPS: Step = 512;
 
 pub struct DelayBuffer {
     /// For each bucket, where its next entry goes in `lines`. At the edge of a chunk it needs a new one,
@@ -55,8 +57,10 @@ impl DelayBuffer {
         Self {
             ends: vec![0; buckets],
             chunk_counts: vec![0; buckets],
-            // Reserved room takes no memory until it is written.
-            lines: hints::with_huge_pages((events as usize).min(most_entries) * reach as usize / LANES),
+            // Reserved room takes no memory until it is written, but counts towards a limit on addresses.
+            lines: hints::with_huge_pages(
+                (events as usize).min(most_entries) * reach.min(MOST_RESERVED_STEPS) as usize / LANES,
+            ),
             chunk_bits: chunk_len.ilog2(),
             links: Vec::new(),
             first_free: NO_CHUNK,
@@ -179,4 +183,15 @@ fn push_while_room(
         store[at] = entry;
     }
     entries.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_rare_long_delay_reserves_no_more_than_a_common_one() {
+        let reserved = |reach| DelayBuffer::new(1000, reach, 1000.0).lines.capacity();
+        assert!(reserved(65_000) <= reserved(1000));
+    }
 }

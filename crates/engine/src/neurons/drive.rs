@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use fearless_simd::prelude::*;
-use ranvier_model::{Receptor, Step};
+use ranvier_model::{Drive, Receptor, Step};
 use ranvier_random::{HalfWordCounts, Key, Pmf, Purpose};
 use ranvier_simd::{Aligned, LANES};
 
@@ -41,6 +41,19 @@ struct ActiveDrive {
 impl DriveSampler {
     pub fn new(stimulus: Arc<Stimulus>, keys: PopulationKeys, dt_ms: f64, neurons: Range<u32>) -> Self {
         Self { stimulus, keys, dt_ms, neurons, steps: 0..0, current_pa: 0.0, active: Vec::new() }
+    }
+
+    /// The memory for the weights of so many `neurons`, in the step in which most of the `drives` have their own.
+    pub fn bytes(drives: &[Drive], neurons: usize) -> usize {
+        let by_neuron =
+            drives.iter().filter(|drive| drive.is_uniform() && drive.weight.as_constant().is_none());
+        let spans = by_neuron.flat_map(|drive| &drive.rate_hz);
+        let mut changes =
+            Vec::from_iter(spans.flat_map(|span| [(span.steps.start, 1), (span.steps.end, -1)]));
+        changes.sort_unstable();
+        let (_, most) =
+            changes.iter().fold((0, 0), |(on, most), (_, change)| (on + change, most.max(on + change)));
+        most as usize * neurons * size_of::<f64>()
     }
 
     /// Makes the tables for `step`, and gives its current in pA. Drives that were on before keep what has

@@ -100,8 +100,9 @@ impl Neurons {
         let local =
             |ids: &Range<NeuronId>| ids.start - population.neurons.start..ids.end - population.neurons.start;
         let schema = Arc::new(StateSchema::of(&population.dynamics));
+        let assignments = Arc::from(&population.assignments[..]);
         let make = |ids, model, drive| {
-            let assignments = StateAssignments::new(population, keys.fixed, &local(ids));
+            let assignments = StateAssignments::new(Arc::clone(&assignments), keys.fixed, local(ids));
             Self::new(level, population, &schema, assignments, ids, model, drive)
         };
         let firing_keys = keys.child(Purpose::Firing, 0);
@@ -208,6 +209,7 @@ impl Neurons {
             other => {
                 let (drives, currents) = other.stimulus();
                 VaryingInput::bytes(dt_ms, drives, currents, &block)
+                    + DriveSampler::bytes(drives, block.len())
             }
         }
     }

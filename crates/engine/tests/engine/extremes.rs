@@ -158,3 +158,14 @@ fn a_weight_just_below_a_power_of_two_keeps_its_sign_where_synapses_can_fail() {
         assert!((seen - weight).abs() < 1e-12, "{seen}, not {weight}");
     }
 }
+
+#[test]
+fn the_footprint_counts_the_drawn_weights_of_the_drives_that_are_on_together() {
+    let bytes = |stagger_ms: u32| {
+        let drive = |nth| json!({"rate": 1, "weight": {"uniform": {"min": 0, "max": 1}}, "start": nth * stagger_ms, "stop": nth * stagger_ms + 1});
+        let cells = json!({"name": "E", "size": 100_000, "model": "iaf_psc_exp", "poisson": Json::from_iter((0..101).map(drive))});
+        let (network, config) = (network(json!({"populations": [cells]})), Config::default());
+        footprint(&network, &Member::sole(&network, config.clone()).owned, &config).drawn_bytes
+    };
+    assert!(bytes(0) >= bytes(1) + 100 * 100_000 * 8);
+}

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use crate::error::Result;
 use crate::node::Node;
-use crate::{ByDistance, Degree, Network, Projection, Rule, SynapseModel, Value};
+use crate::{ByDistance, Network, Projection, Rule, SynapseModel, Value};
 
 /// Refuses a projection that gets by its place the `stream` that another has been given. Whether the two are meant to
 /// be alike cannot be known, so both have to say it.
@@ -34,8 +34,7 @@ fn is_random(projection: &Projection) -> bool {
         Rule::Spatial(rule) => {
             let draws =
                 |formula: &Option<ByDistance>, or| formula.as_ref().map_or(or, |it| is_drawn(&it.draw));
-            let is_certain = rule.degree == Degree::Free && rule.profile.probability().text() == "1.0";
-            !is_certain || draws(&rule.weight, weight) || draws(&rule.delay_ms, delay)
+            !rule.joins_all_pairs() || draws(&rule.weight, weight) || draws(&rule.delay_ms, delay)
         }
         _ => true,
     };

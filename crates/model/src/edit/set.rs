@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use ranvier_plasticity::RULES;
 use serde_json::{Map, Value as Json};
 use wildmatch::WildMatch;
 
@@ -47,6 +48,16 @@ fn parse_value(text: &str) -> Result<Json> {
         (Err(error), _) if text.starts_with(['{', '[', '"']) => Err(error),
         (_, Ok(number)) if number.is_finite() => Ok(number.into()),
         _ => Ok(text.into()),
+    }
+}
+
+/// Whether the synapse model of a `projection` has a place for this `path`, if that depends on it.
+fn synapses_have(projection: &Json, path: &[&str]) -> bool {
+    let model = projection["synapse_model"].as_str().unwrap_or(schema::STATIC_SYNAPSE);
+    match path {
+        ["learning" | "record", ..] => RULES.iter().any(|rule| rule.name == model),
+        ["params", name, ..] => schema::synapse_params(model).contains(name),
+        _ => true,
     }
 }
 
@@ -150,6 +161,10 @@ impl<'a> Walk<'a> {
         let mut chosen: Vec<_> = (0..items.len()).filter(|&i| pattern.matches(&names[i])).collect();
         if chosen.is_empty() {
             chosen.extend(selector.parse::<usize>().ok().filter(|&index| index < items.len()));
+        }
+        // If none has the key, a later override may still change their synapse model.
+        if self.keys == ["projections"] && chosen.iter().any(|&i| synapses_have(&items[i], rest)) {
+            chosen.retain(|&i| synapses_have(&items[i], rest));
         }
 
         let outcomes = chosen.into_iter().map(|i| {

@@ -11,6 +11,10 @@ use crate::{Degree, SpatialRule, Step, Value, View};
 /// Where a pair may be drawn twice, a neuron needs a partner with at least this share of the highest probability.
 /// Otherwise nearly all draws would be rejected.
 const LEAST_RELATIVE_PROBABILITY: f64 = 1e-6;
+/// Each of its synapses takes that many draws, so the share rises with the degree above this...
+const FEW_SYNAPSES: f64 = 10.0;
+/// ...and up to this.
+const MANY_SYNAPSES: f64 = 1e4;
 
 impl Projection {
     /// A weight with about the right mean: for estimates, never for results.
@@ -102,13 +106,15 @@ impl Network {
         let counter = |view: View| move |indices: &Range<u32>| view.positions(indices).len() as u32;
         let counters: Vec<_> =
             self.sharing_degree(projection).map(|(it, _)| counter(ends(it)[1].1.clone())).collect();
+        let least_share =
+            LEAST_RELATIVE_PROBABILITY * f64::from(degree).clamp(FEW_SYNAPSES, MANY_SYNAPSES) / FEW_SYNAPSES;
         let partners = self.sharing_degree(projection).zip(&counters).map(|((it, rule), count)| Partners {
             profile: &rule.profile,
             positions: self.positions(ends(it)[1].0),
             count,
             bars_itself: it.source == it.target && !it.allow_autapses,
             floor: match it.allow_multapses {
-                true => NEGLIGIBLE.max(LEAST_RELATIVE_PROBABILITY * f64::from(rule.profile.envelope()[0])),
+                true => NEGLIGIBLE.max(least_share * f64::from(rule.profile.envelope()[0])),
                 false => NEGLIGIBLE,
             },
         });

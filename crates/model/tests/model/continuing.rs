@@ -238,3 +238,21 @@ fn a_refractory_source_goes_on_only_where_it_keeps_its_rate() {
         );
     }
 }
+
+#[test]
+fn a_weight_of_all_pairs_may_be_a_formula_in_one_run_and_a_number_in_the_next() {
+    let sheet = |weight: &str, delay: &str| {
+        let population = r#"{"name":"E","size":9,"model":"iaf_psc_exp","positions":{"extent":[1,1]}}"#;
+        let projection =
+            format!(r#"{{"source":"E","target":"E","rule":"all_to_all","weight":{weight},"delay":{delay}}}"#);
+        edited(&format!("projections=[{projection}]; populations=[{population}]")).unwrap()
+    };
+    // Drawn delays would be others.
+    for (delay, is_allowed) in
+        [("1", true), (r#""1 + distance""#, true), (r#"{"uniform":{"min":1,"max":2}}"#, false)]
+    {
+        let (formula, number) = (sheet(r#""5 * exp(-distance)""#, delay), sheet("5", delay));
+        assert_eq!(number.may_continue(&formula, Change).is_ok(), is_allowed, "{delay}");
+        assert_eq!(formula.may_continue(&number, Change).is_ok(), is_allowed, "{delay}");
+    }
+}

@@ -150,3 +150,13 @@ fn scaling_keeps_the_share_of_the_neurons_whose_weights_are_recorded() {
         assert_eq!([records[0].targets.size(), records[1].sources.size()], sizes);
     }
 }
+
+#[test]
+fn a_pattern_passes_over_the_projections_whose_synapses_lack_the_key() {
+    let learning = "projections.0.synapse_model=stdp_synapse; projections.0.weight=1";
+    for assignment in ["learning=false", "params.lambda=0.02", "record.histogram.bins=3"] {
+        let [all, first] =
+            ["*", "0"].map(|which| edited(&format!("{learning}; projections.{which}.{assignment}")));
+        assert_eq!(all.unwrap(), first.unwrap(), "{assignment}");
+    }
+}
