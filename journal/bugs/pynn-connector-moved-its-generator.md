@@ -12,5 +12,5 @@ now say so.
 `test_generators_with_one_seed_connect_the_same_pairs_and_all_others_do_not` pinned the bug. It now asserts that a shared generator gives the same pairs,
 and others once the script has drawn from it.
 
-**Cost.** Projections of one shape that share such a connector now have the same pairs, as with NEST, so all but the first become lists of about 100 bytes
-for each synapse.
+**Cost.** Projections of one shape that share such a connector now have the same pairs, as with NEST. Between whole populations they take the first one's stream and
+stay rules, unless that would tie together what PyNN draws independently. Otherwise all but the first become lists of about 100 bytes for each synapse.

@@ -97,3 +97,28 @@ def test_a_noisy_current_that_is_started_again_gives_new_noise(is_recorded: bool
         noise.set_parameters(start=start, stop=start + 8)
         sim.run(10)
     assert len(np.unique(np.diff(voltages(cell)[::10, 0]).round(6))) == 2 * 8 + 1
+
+
+@pytest.mark.parametrize(
+    ("changed", "is_rule"),
+    [
+        ({}, True),
+        ({"weight": 0.5}, True),
+        ({"weight": uniform(sim.NumpyRNG(2))}, False),
+        ({"delay": 3.0}, False),
+        ({"weight": "1 + d"}, False),
+    ],
+)
+def test_projections_that_share_a_connector_have_the_same_pairs_and_stay_rules_if_they_can(
+    changed: dict[str, object], is_rule: bool
+) -> None:
+    connector = sim.FixedProbabilityConnector(0.3, rng=sim.NumpyRNG(3))
+    values = {"weight": uniform(sim.NumpyRNG(1)), "delay": uniform(sim.NumpyRNG(1))}
+    first, second = (
+        sim.Projection(meters(20), meters(30), connector, sim.StaticSynapse(**it))
+        for it in (values, values | changed)
+    )
+    assert bool(second.rule) == is_rule
+    first.set(weight=uniform(sim.NumpyRNG(9)))
+    sim.run(1)
+    np.testing.assert_equal(np.isnan(first.get("weight", "array")), np.isnan(second.get("weight", "array")))

@@ -20,7 +20,7 @@ from ranvier.pynn.distributions import Distribution, Shared, state_of
 from ranvier.pynn.ends import CellSet
 from ranvier.pynn.native_projections import NativeProjection
 from ranvier.pynn.rules import Rule
-from ranvier.pynn.synapses import StaticSynapse, Synapse
+from ranvier.pynn.synapses import SimpleStochasticSynapse, StaticSynapse, Synapse
 from ranvier.pynn.table import Connection, Table, check_indices
 from ranvier.pynn.units import in_pynn_units, units_of
 from ranvier.pynn.unsupported import refuse
@@ -83,11 +83,17 @@ class Projection(common.Projection):
         self._learnt: tuple[tuple[int, int], NDArray[np.float64]] | None = None
 
         parameters = dict(connector._parameters_from_synapse_type(self).items())
-        if self.rule:
-            self._seed_rule(self.rule, connector)
-        else:
+        twin = self._seed_rule(self.rule, connector) if self.rule else None
+        if not self.rule:
             parameters = self._connect_by_list(connector, parameters)
-        self._set_attributes(parameters | self._from_targets())
+        parameters |= self._from_targets()
+        if twin is not None and not self._may_draw_as(twin, parameters):
+            self.rule, self._table = None, Table(twin.table.sources, twin.table.targets, {})
+        if self.rule:
+            self.shared = {"weight": 0.0, "delay": self.state.dt}
+        self._set_attributes(parameters)
+        if twin is not None and self.rule:
+            self.stream, self._is_fixed, twin._is_fixed = twin.stream, True, True
         if len(native_projections.inputs(self)) > 1:
             self._become_list()
         self.state.projections.append(self)
@@ -166,8 +172,8 @@ class Projection(common.Projection):
         self._is_fixed = self._has_run = True
         return self._native
 
-    def _seed_rule(self, rule: Rule, connector: Any) -> None:
-        """Key the rule. Scripts give two generators one seed to connect the same pairs at two receptors."""
+    def _seed_rule(self, rule: Rule, connector: Any) -> Projection | None:
+        """Key the rule, and return its twin: an earlier projection that PyNN would give the same pairs."""
         generator: Any = getattr(connector, "rng", None)
         # PyNN draws this connector's pairs from a copy, and those of the others from the generator itself.
         if type(generator) is NumpyRNG and isinstance(connector, connectors.FixedProbabilityConnector):
@@ -179,13 +185,27 @@ class Projection(common.Projection):
             _, *autapses = np.intersect1d(self.sources.ids, self.targets.ids, return_indices=True)
             banned = None if keys["allow_autapses"] else np.array(autapses).tobytes()
             self._origin = number, self.shape, keys, banned
-        twin = next(
+        return next(
             (it for it in self.state.projections if self._origin and it._origin == self._origin), None
         )
-        if twin is None:
-            self.shared = {"weight": 0.0, "delay": self.state.dt}
-        else:
-            self.rule, self._table = None, Table(twin.table.sources, twin.table.targets, {})
+
+    def _may_draw_as(self, twin: Projection, parameters: Mapping[str, LazyArray]) -> bool:
+        """Whether the twin's stream gives the same pairs, and ties together nothing that PyNN would not."""
+        ends = self.pre, self.post, twin.pre, twin.post
+        if not twin.rule or not all(isinstance(it, common.Population) for it in ends):
+            return False
+        drawn = {name: Distribution.of(it) for name, it in parameters.items() if not it.is_homogeneous}
+        twins_delay = twin.shared["delay"] if isinstance(twin.shared["delay"], Distribution) else None
+        return (
+            not isinstance(self.synapse_type, SimpleStochasticSynapse)
+            and drawn.get("delay") == twins_delay
+            and all(
+                name in ("weight", "delay")
+                and distribution is not None
+                and twin._generators.get(name, ()) == state_of(parameters[name].base_value.rng)
+                for name, distribution in drawn.items()
+            )
+        )
 
     def _connect_by_list(self, connector: Any, parameters: dict[str, LazyArray]) -> dict[str, LazyArray]:
         """Make the table, and return those of the `parameters` that are still to be set."""
