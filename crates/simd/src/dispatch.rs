@@ -7,19 +7,35 @@
 #[macro_export]
 macro_rules! dispatch {
     ($level:expr, $simd:pat => $kernel:expr) => {{
-        let level: ::fearless_simd::Level = $level;
+        let level: $crate::Level = $level;
         #[cfg(target_arch = "x86_64")]
         let result = if let Some(token) = level.as_avx512() {
-            $crate::with_features!(avx512, token, $simd => $kernel, "adx,aes,avx512bitalg,avx512bw,avx512cd,\
-                avx512dq,avx512f,avx512ifma,avx512vbmi,avx512vbmi2,avx512vl,avx512vnni,avx512vpopcntdq,bmi1,bmi2,\
-                cmpxchg16b,fma,fxsr,gfni,lzcnt,movbe,pclmulqdq,popcnt,rdrand,rdseed,sha,vaes,vpclmulqdq,xsave,\
-                xsavec,xsaveopt,xsaves")
+            $crate::with_features!(avx512, "adx,aes,avx512bitalg,avx512bw,avx512cd,avx512dq,avx512f,avx512ifma,\
+                avx512vbmi,avx512vbmi2,avx512vl,avx512vnni,avx512vpopcntdq,bmi1,bmi2,cmpxchg16b,fma,fxsr,gfni,\
+                lzcnt,movbe,pclmulqdq,popcnt,rdrand,rdseed,sha,vaes,vpclmulqdq,xsave,xsavec,xsaveopt,xsaves");
+            let $simd = token;
+            let kernel = $crate::once(#[inline(always)] || $kernel);
+            #[expect(unsafe_code, reason = "the safe twin, `Simd::vectorize`, gives all kernels one name")]
+            // SAFETY: the token proves that the CPU has these features.
+            let result = unsafe { avx512(kernel) };
+            result
         } else if let Some(token) = level.as_avx2() {
-            $crate::with_features!(avx2, token, $simd => $kernel,
-                "avx2,bmi1,bmi2,cmpxchg16b,f16c,fma,fxsr,lzcnt,movbe,popcnt,xsave")
+            $crate::with_features!(avx2, "avx2,bmi1,bmi2,cmpxchg16b,f16c,fma,fxsr,lzcnt,movbe,popcnt,xsave");
+            let $simd = token;
+            let kernel = $crate::once(#[inline(always)] || $kernel);
+            #[expect(unsafe_code, reason = "the safe twin, `Simd::vectorize`, gives all kernels one name")]
+            // SAFETY: the token proves that the CPU has these features.
+            let result = unsafe { avx2(kernel) };
+            result
         } else {
             let token = level.as_sse2().expect("every x86-64 CPU has SSE2");
-            $crate::with_features!(sse2, token, $simd => $kernel, "fxsr,sse2")
+            $crate::with_features!(sse2, "fxsr,sse2");
+            let $simd = token;
+            let kernel = $crate::once(#[inline(always)] || $kernel);
+            #[expect(unsafe_code, reason = "the safe twin, `Simd::vectorize`, gives all kernels one name")]
+            // SAFETY: the token proves that the CPU has these features.
+            let result = unsafe { sse2(kernel) };
+            result
         };
         #[cfg(not(target_arch = "x86_64"))]
         let result = ::fearless_simd::dispatch!(level, $simd => $kernel);
@@ -27,26 +43,25 @@ macro_rules! dispatch {
     }};
 }
 
-/// One arm of [`dispatch!`]. The `features` are those that the library asks for before it makes such a `token`.
+/// Declares the function of one arm of [`dispatch!`], with the `features` that the library asks for before it makes that
+/// arm's token.
+///
+/// Anyone can use this macro, with any features. So it must not make the call, which takes `unsafe`:
+///
+/// ```compile_fail,E0133
+/// ranvier_simd::with_features!(avx512, "avx512f");
+/// avx512(|| ());
+/// ```
 #[doc(hidden)]
 #[macro_export]
 macro_rules! with_features {
-    ($name:ident, $token:ident, $simd:pat => $kernel:expr, $features:literal) => {{
+    ($name:ident, $features:literal) => {
         #[inline(never)]
         #[target_feature(enable = $features)]
         fn $name<R>(kernel: impl FnOnce() -> R) -> R {
             kernel()
         }
-        let $simd = $token;
-        let kernel = $crate::once(
-            #[inline(always)]
-            || $kernel,
-        );
-        #[expect(unsafe_code, reason = "the safe twin, `Simd::vectorize`, gives all kernels one name")]
-        // SAFETY: the token proves that the CPU has these features.
-        let result = unsafe { $name(kernel) };
-        result
-    }};
+    };
 }
 
 /// Gives a closure back. Only an argument can carry an attribute, and it has to be made outside the unsafe block.

@@ -6,8 +6,10 @@ pub mod hints;
 use std::ops::{Deref, DerefMut};
 use std::str::FromStr;
 
+#[doc(hidden)]
+pub use fearless_simd::Level;
 use fearless_simd::prelude::*;
-use fearless_simd::{Level, f32x16, i16x32, mask32x16, u32x16};
+use fearless_simd::{f32x16, i16x32, mask32x16, u32x16};
 use serde::{Deserialize, Serialize};
 
 #[doc(hidden)]
