@@ -9,6 +9,7 @@ import warnings
 from collections.abc import Mapping
 from pathlib import Path
 from subprocess import DEVNULL, PIPE
+from typing import Any
 
 from ranvier._units import plain
 from ranvier.errors import RanvierError, UsageError
@@ -42,9 +43,12 @@ def flags(options: Mapping[str, object]) -> list[str]:
 
 
 def _plain(option: str, value: object) -> object:
+    return in_ms(value) if option in _IN_MS else value
+
+
+def in_ms(value: Any) -> Any:
     """Convert a time to ms. Some options of that kind also take a word, or the place of a store."""
-    is_time = option in _IN_MS and (not isinstance(value, str) or _TIME.fullmatch(value))
-    return plain(value, "ms") if is_time else value
+    return value if isinstance(value, str) and not _TIME.fullmatch(value) else plain(value, "ms")
 
 
 def caller() -> dict[str, str]:

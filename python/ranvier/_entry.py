@@ -19,6 +19,7 @@ Recording: TypeAlias = str | Iterable[str] | Mapping[str, int | Indices]
 """The names of variables, to record them of all neurons. Or for each name, of which neurons."""
 
 SOURCES = ("poisson_source", "gamma_source", "refractory_source", "spike_source")
+_NO_FLOOR_MV = -1e9
 
 
 class NeuronValues:
@@ -59,6 +60,10 @@ class NeuronValues:
             )
         return np.array(np.broadcast_to(numbers, int(self._entry["size"])), np.float64)
 
+    def takes_initial(self, variable: str) -> bool:
+        """Return whether a model file's `initial` can give it a value."""
+        return variable in self._tables["initial"]
+
     def changed(self, values: Mapping[str, object], indices: Sequence[int] | None) -> Tree:
         """Return the entry with new values for the neurons at these `indices`, or else for all."""
         entry = dict(self._entry)
@@ -80,7 +85,7 @@ class NeuronValues:
         return {**assignment, "neurons": sorted(indices)}
 
     def _table_of(self, name: str) -> str:
-        return "initial" if name in self._tables["initial"] else "params"
+        return "initial" if self.takes_initial(name) else "params"
 
     def _merged(self, name: str, value: object, indices: Sequence[int]) -> object:
         value = _of_source(name, value) if self._is_source else value
@@ -91,6 +96,8 @@ class NeuronValues:
                 f"{name} does not fit these {len(indices)} neurons; give one plain number, or one for each"
             )
         merged[np.asarray(indices)] = numbers
+        # A model file has no infinity, which is how a neuron without a floor has its V_min.
+        merged[np.isneginf(merged) & np.isneginf(self.of_each_neuron(name))] = _NO_FLOOR_MV
         return merged if unit == "1" else _units.written(merged, unit)
 
 

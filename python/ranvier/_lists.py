@@ -72,9 +72,7 @@ class Lists:
         """Copy our lists to `folder`, and return the model as a file in the folder `home` should hold it."""
 
         def name(summary: Tree) -> str:
-            path = (
-                self._keep(summary, folder) if _identity(summary) in self._sources else Path(summary["file"])
-            )
+            path = self._keep(summary, folder) if _identity(summary) in self._sources else _own_file(summary)
             return str(path.relative_to(home) if path.is_relative_to(home) else path)
 
         return _with_lists(tree, name)
@@ -96,7 +94,13 @@ class Lists:
                 return path
             case str(store):
                 return _native.fetch_list(store, to_json(summary), folder)
-        return Path(summary["file"])
+        return _own_file(summary)
+
+
+def _own_file(summary: Tree) -> Path:
+    """Return the user's file of a list, unless another list has been written to it since."""
+    _native.check_list(to_json(summary))
+    return Path(summary["file"])
 
 
 def point_to_store(tree: Tree, store: str) -> Tree:

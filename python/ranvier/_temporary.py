@@ -6,6 +6,8 @@ import os
 import shutil
 import tempfile
 import weakref
+from pathlib import Path
+from typing import ClassVar
 
 from ranvier.errors import StoreError
 
@@ -13,12 +15,23 @@ from ranvier.errors import StoreError
 class TemporaryStore:
     """A directory that is removed once nothing refers to this object, or when Python ends."""
 
+    _all: ClassVar[weakref.WeakValueDictionary[Path, TemporaryStore]] = weakref.WeakValueDictionary()
+
     def __init__(self) -> None:
         try:
             self.path = tempfile.mkdtemp(prefix="ranvier-run-")
         except OSError as error:
             raise StoreError(f"cannot make a temporary store: {error}; name a place as `out`") from None
         self._removal = weakref.finalize(self, _remove, self.path, os.getpid())
+        self._all[Path(self.path).resolve()] = self
+
+    @classmethod
+    def holding(cls, store: str) -> TemporaryStore | None:
+        """Return the one that a store is, or lies in. Whoever uses that store has to keep it."""
+        if not cls._all or "://" in store:
+            return None
+        path = Path(os.path.realpath(store))
+        return next(filter(None, map(cls._all.get, (path, *path.parents))), None)
 
     def __reduce__(self) -> tuple[type[str], tuple[str]]:
         """Keep the directory: a pickled run may outlive this process, as when a worker returns it."""

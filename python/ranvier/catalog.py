@@ -9,7 +9,7 @@ from typing import Any, Literal
 from ranvier import _command
 from ranvier._table import Table
 from ranvier._tree import parse
-from ranvier.errors import StoreError
+from ranvier.errors import StoreError, UsageError
 from ranvier.reading import Run
 
 
@@ -56,5 +56,20 @@ def diff(first: Run | str | os.PathLike[str], second: Run | str | os.PathLike[st
         What `ranvier diff --json` prints: a sentence for each difference in the `model`, the pairs of
             `fields` and `rates_hz` that differ, and whether and from when the `spikes` do.
     """
+    runs = [it for it in (first, second) if isinstance(it, Run)]
     stores = [it.store if isinstance(it, Run) else _command.location(it) for it in (first, second)]
-    return parse(_command.call(["diff", *stores, "--json"], StoreError))
+    _check_whole(runs)
+    differences = parse(_command.call(["diff", *stores, "--json"], StoreError))
+    # The command has compared what was in the stores by then.
+    _check_whole(runs)
+    return differences
+
+
+def _check_whole(runs: list[Run]) -> None:
+    """Refuse a run whose store now holds another, or a longer one."""
+    for run in runs:
+        if run._is_passed():
+            raise UsageError(
+                f"this run ended at {run._end:g} ms, but its store has come to {run.committed:g} ms; give "
+                "`run.store` to compare all of that, or compare `models()` and `spikes()` yourself"
+            )

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import atexit
 import contextlib
 import json
 import os
@@ -45,7 +46,8 @@ class Job:
     """A run that goes on while your script does. `start` makes one.
 
     As a context manager it waits for the run at the end of the block, or aborts it after an exception.
-    If Python ends first, the run commits and stops. A Ctrl-C that interrupts other work leaves it running.
+    If Python ends first, the run commits and stops, or in a temporary store just stops.
+    A Ctrl-C that interrupts other work leaves it running.
 
     Attributes:
         store: Where it commits.
@@ -56,6 +58,7 @@ class Job:
         self,
         command: list[str],
         store: str,
+        duration: float,
         inputs: contextlib.ExitStack,
         *,
         background: bool,
@@ -63,7 +66,8 @@ class Job:
         spare: _process.Spare | None = None,
     ) -> None:
         self.store = store
-        self._temporary = temporary
+        self._duration, self._temporary = duration, temporary
+        self._results: Run | None = None
         # A terminal or a notebook sends Ctrl-C to Python's whole process group. So a job in the background
         # has a session, and with it a group, of its own. One in the foreground stays where Ctrl-Z pauses it.
         self._background = background
@@ -76,6 +80,9 @@ class Job:
         self._over = threading.Event()
         self._ended_by_us = False
         self._process = (spare and spare.take(command)) or _process.start(command, background=background)
+        self._owner_pid = os.getpid()
+        if temporary:
+            atexit.register(self._end_before_its_store)
         threading.Thread(target=self._attend, args=[inputs.pop_all()], daemon=True).start()
         self.pid = self._process.pid
 
@@ -100,8 +107,9 @@ class Job:
         finally:
             display.close()
         self._raise_failure()
-        run = Run(self.store)
-        run.summary, run._temporary = self._summary, self._temporary
+        run = self._run()
+        run._log.refresh()
+        run.summary = self._summary
         return run
 
     def follow(self, populations: Selection = None, start: float | None = None) -> Iterator[Spikes]:
@@ -110,7 +118,7 @@ class Job:
         while self.running and not self._accepted:
             time.sleep(POLL_S)
         if self._accepted or self._summary.get("finished"):
-            yield from Run(self.store).follow(populations, start, until=self._over.is_set)
+            yield from self._run().follow(populations, start, until=self._over.is_set)
         self._raise_failure()
 
     def stop(self) -> None:
@@ -149,8 +157,25 @@ class Job:
                 printed.start()
                 self._read(process.stderr)
                 printed.join()
+            # By the time that the script asks for the results, another run may be in the store.
+            if self._background and self._summary.get("finished"):
+                with contextlib.suppress(StoreError):
+                    self._run()
         finally:
             self._over.set()
+            atexit.unregister(self._end_before_its_store)
+
+    def _run(self) -> Run:
+        """Return its results. They end with its duration, if the store had gone further already."""
+        if self._results is None:
+            run = Run(self.store)._ending_at(float(_command.in_ms(self._duration)))
+            self._results = run if run._is_passed() else run._ending_at(None)
+        return self._results
+
+    def _end_before_its_store(self) -> None:
+        """A temporary store is removed when Python ends, and the run would wait in vain to commit there."""
+        if os.getpid() == self._owner_pid:
+            self.abort()
 
     def _read(self, lines: Iterable[str] | None) -> None:
         for line in lines or ():
@@ -169,6 +194,8 @@ class Job:
                     self._news.put(told)
                 case {"spike_digest": _}:
                     self._summary = self._summary if self._summary.get("finished") else told
+                case _ if line.startswith("warning: ") or ": warning: " in line:
+                    self._news.put({"event": "warning", "text": line[line.index("warning: ") :].rstrip()})
                 case _:
                     self._other_lines.append(line)
 

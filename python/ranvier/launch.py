@@ -14,6 +14,7 @@ from ranvier import _command, _native
 from ranvier._process import Spare
 from ranvier._temporary import TemporaryStore
 from ranvier._tree import parse
+from ranvier._units import plain
 from ranvier.errors import NoRunError, RunError, StoreError, UsageError
 from ranvier.job import Job
 from ranvier.model import Model
@@ -170,21 +171,22 @@ def _launch(
         raise UsageError(f'cannot start "{launcher[0]}": there is no such program')
     if out is None and (launcher or options.get("machines", 1) > 1 or options.get("spare")):
         raise UsageError("several machines meet through their store; give one that they all see as `out`")
-    temporary = None
     if out is None:
-        temporary = TemporaryStore()
-        out = temporary.path
+        new_store = TemporaryStore()
+        out = new_store.path
     store = _command.location(out)
+    temporary = TemporaryStore.holding(store)
     parent = parent_run.store if isinstance(parent_run, Run) else parent_run and _command.location(parent_run)
     # A run that has begun has its own copy of its parent's state, so it resumes wherever the parent is now.
     if isinstance(parent_run, Run) and (options.get("overwrite") or not _began_at(store, parent_run)):
         parent_run._check_state_is_kept()
+    if isinstance(model, Model) and model._waiting:
+        since = options.get("change_at") or start_of(parent_run, None if options.get("overwrite") else store)
+        model = model._for_run(plain(since, "ms"))
     # A launcher starts many copies of the command, and the old run must be removed once, before any begins.
     is_cleared_here = bool(launcher) and options.pop("overwrite", False)
     if trace := options.get("trace"):
         options["trace"] = _command.location(trace)
-    if isinstance(model, Model) and not (parent or "change_at" in options):
-        model = model._from_time_0()
     flags = _command.flags(
         {"out": store, "duration": duration, "from": parent, **options, **_command.caller()}
     )
@@ -196,16 +198,29 @@ def _launch(
         )
         if is_cleared_here:
             _native.clear_for(store, path, parent or None)
-        # Either may hold a temporary store, which must last until the command has read it.
-        inputs.callback(lambda: (model, parent_run))
+        # Temporary stores must last until the command has read them.
+        read = model, TemporaryStore.holding(path), parent and TemporaryStore.holding(parent)
+        inputs.callback(lambda: read)
         command = [*launcher, *_command.COMMAND, "run", path, *flags, "--json", "--progress=json"]
-        return Job(command, store, inputs, background=background, temporary=temporary, spare=spare)
+        return Job(command, store, duration, inputs, background=background, temporary=temporary, spare=spare)
+
+
+def start_of(parent: Run | Place | None, store: str | None = None) -> float:
+    """Return the time at which a run begins from `parent`, or at which the one in `store` has begun."""
+    if not parent:
+        return 0.0
+    if isinstance(parent, Run) and parent._end is not None:
+        return parent._end
+    with contextlib.suppress(NoRunError):
+        if store and (begun := Run(store)).parent is not None:
+            return begun.start
+    return (parent if isinstance(parent, Run) else Run(parent)).committed
 
 
 def _began_at(store: str, stage: Run) -> bool:
-    """Return whether `stage` is one of a `Simulation`, and the run in `store` began where it ended."""
+    """Return whether `stage` has an end, and the run in `store` began there."""
     try:
-        return stage._stage_end is not None and Run(store).start == stage._stage_end
+        return stage._end is not None and Run(store).start == stage._end
     except NoRunError:
         return False
 

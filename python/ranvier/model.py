@@ -2,10 +2,11 @@
 
 from __future__ import annotations
 
+import contextlib
 import copy
 import os
 import warnings
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import replace
 from itertools import islice
 from numbers import Real
@@ -17,6 +18,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from ranvier import _native
+from ranvier._assignments import Assignment, split_off, with_assignments, without_initial_values
 from ranvier._entry import SOURCES, NeuronValues, Recording, by_variable, recording, with_recording
 from ranvier._indices import Indices, indices_tree
 from ranvier._lists import Lists
@@ -55,10 +57,7 @@ class Synapses(NamedTuple):
 
 
 class Connectivity(NamedTuple):
-    """The expected number of synapses and their mean weight, by `[target, source]` population.
-
-    For a list, the weight is the middle of its extremes.
-    """
+    """The expected number of synapses and their mean weight, by `[target, source]` population."""
 
     synapses: NDArray[np.float64]
     weight: NDArray[np.float64]
@@ -83,10 +82,8 @@ class Model:
         tree = checked(given(name=name, dt=dt, rate_limit=rate_limit, populations=[_ANY_POPULATION]))
         # How far a `Simulation` has taken it, in ms.
         self._now = 0.0
-        # The assignments that `set` has made between its runs, with their populations' names: those that a
-        # run has carried out, and those that wait for the next.
-        self._done: tuple[tuple[str, Tree], ...] = ()
-        self._waiting: tuple[tuple[str, Tree], ...] = ()
+        # The variables that `set` has been given since, for the next run.
+        self._waiting: tuple[Assignment, ...] = ()
         self._lists = Lists()
         # The model of a run reads its lists from that run's store, which must stay even if it is temporary.
         self._lists_store: object = None
@@ -107,7 +104,7 @@ class Model:
 
         Lists that were given as arrays are inside it, as text. To get a model file with those, use `save`.
         """
-        return self._lists.embed(copy.deepcopy(self._tree))
+        return self._lists.embed(copy.deepcopy(self._for_run(0)._tree))
 
     def save(self, path: str | os.PathLike[str], *, lists: str | os.PathLike[str] | None = None) -> None:
         """Write a model file: TOML if its name ends so, or else JSON.
@@ -115,7 +112,8 @@ class Model:
         Lists that came from arrays or from a store are written beside it, or into the folder `lists`.
         """
         path = Path(path).absolute()
-        tree = self._lists.copy_out(self._tree, Path(lists).absolute() if lists else path.parent, path.parent)
+        folder = Path(lists).absolute() if lists else path.parent
+        tree = self._lists.copy_out(self._for_run(0)._tree, folder, path.parent)
         path.write_text(_native.text(to_json(tree), path.suffix == ".toml"), encoding="utf-8")
 
     @property
@@ -371,7 +369,10 @@ class Model:
             f"{path}={to_json(with_signals(self._storable(value), path.split('.'), functions))}"
             for path, value in changes.items()
         ]
-        return self._adopt(parse(_native.overridden(to_json(self._tree), assignments)))
+        changed = parse(_native.overridden(to_json(self._tree), assignments))
+        if self._waiting:
+            self._note_initial_values(changed, assignments)
+        return self._adopt(changed)
 
     def scaled(self, factor: float) -> Self:
         """Return a model with `factor` times the neurons, each with as many inputs as before."""
@@ -384,9 +385,9 @@ class Model:
         return other
 
     def connectivity(self) -> Connectivity:
-        """Sum up the projections, without making a synapse."""
+        """Sum up the projections, without making a synapse. Lists are read."""
         counts, weights = np.zeros((2, len(self._populations), len(self._populations)))
-        for source, target, count, weight, _ in _native.projections(to_json(self._tree)):
+        for source, target, count, weight, _ in self._projections():
             counts[target, source] += count
             weights[target, source] += count * weight
         return Connectivity(counts, np.divide(weights, counts, out=weights, where=counts > 0))
@@ -411,6 +412,11 @@ class Model:
     def _to_json(self, folder: Path) -> str:
         """Spell out the model, with lists that can be read for as long as the temporary `folder` lasts."""
         return to_json(self._lists.as_files(self._tree, folder))
+
+    def _projections(self) -> list[tuple[int, int, float, float, float]]:
+        """Return the source, the target, the synapses, their mean weight and their excitation of each."""
+        with TemporaryDirectory(prefix="ranvier-") as folder:
+            return _native.projections(self._to_json(Path(folder)))
 
     def _adopt(self, tree: Tree) -> Self:
         self._tree, self._lists = tree, self._lists.of(tree)
@@ -445,13 +451,16 @@ class Model:
         return self._enrol(entry)
 
     def _values(self, name: str) -> NeuronValues:
-        return NeuronValues(self._tree, self._entries[name], self._now)
+        model = self._for_run(0) if self._now == 0 else self
+        return NeuronValues(model._tree, model._entries[name], self._now)
 
     def _set_values(self, neurons: Neurons, values: Mapping[str, object]) -> None:
-        members, old = self._members(neurons), self._entries
+        members = self._members(neurons)
+        if self._now == 0 and self._waiting:
+            self._make_way_for(members, values)
         if len(members) == 1 and self._set_in_arrays(members[0], values):
             return
-        entries, size, before = dict(old), sum(it.size for it in members), 0
+        entries, size, before = dict(self._entries), sum(it.size for it in members), 0
         for part in members:
             own = slice(before, before := before + part.size)
             # A list for one population may be a list by receptor, so only a union's arrays are cut.
@@ -460,17 +469,8 @@ class Model:
             entries[part.name] = NeuronValues(self._tree, entries[part.name], self._now).changed(
                 share, indices
             )
-        self._adopt_entries(entries)
-        added = tuple(
-            (name, it)
-            for name, entry in self._entries.items()
-            for it in entry.get("assignments", [])[len(old[name].get("assignments", [])) :]
-        )
-        self._waiting += added
-        # The store keeps the models that had the earlier ones, so this one need not grow with each change.
-        if added:
-            self._drop_assignments(self._done)
-            self._done = ()
+        tree, added = split_off(checked({**self._tree, "populations": list(entries.values())}), self._tree)
+        self._adopt(tree)._waiting += added
 
     def _set_in_arrays(self, part: Population, values: Mapping[str, Any]) -> bool:
         """Set plain numbers where there is an array by neuron already, and return whether that was possible.
@@ -508,30 +508,61 @@ class Model:
         return True
 
     def _advance(self, time: float) -> None:
-        """Note that a `Simulation` has come to this time."""
-        self._now, self._done, self._waiting = time, self._done + self._waiting, ()
+        """Note that a `Simulation` has come to this time, and has set the variables that waited."""
+        self._now, self._waiting = time, ()
 
     def _rewind(self, start: float) -> Self:
-        """Begin anew. Variables set for an earlier run are forgotten; those set since hold at `start`."""
-        waiting = self._waiting
-        self._drop_assignments(self._done + waiting)
-        self._now, self._done, self._waiting = start, (), ()
-        for name, it in waiting:
-            self._set_values(
-                self._populations[name][it.get("neurons", slice(None))], {it["variable"]: it["value"]}
-            )
+        """Begin anew. The variables that wait are set at `start`, and so at 0 become initial values."""
+        waiting = tuple(it.at(start) for it in self._waiting)
+        if start == 0 and waiting:
+            self._adopt(self._beginning_with(waiting))
+        self._now, self._waiting = start, waiting if start else ()
         return self
 
-    def _from_time_0(self) -> Self:
-        """Return the model for a new run, and leave this one to the `Simulation` that may be using it."""
-        return self.copy()._rewind(0) if self._done or self._waiting else self
+    def _for_run(self, start: float, earlier: Sequence[Assignment] = ()) -> Self:
+        """Return the model for a run from `start`, and leave this one to the `Simulation` that may use it.
 
-    def _drop_assignments(self, dropped: Sequence[tuple[str, Tree]]) -> None:
-        entries = dict(self._entries)
-        for name in {name for name, _ in dropped}:
-            kept = [it for it in entries[name].get("assignments", []) if (name, it) not in dropped]
-            entries[name] = given(**{**entries[name], "assignments": kept or None})
-        self._adopt({**self._tree, "populations": list(entries.values())})
+        It sets the variables that wait, or else the `earlier` ones.
+        """
+        if not (self._waiting or earlier):
+            return self
+        other = self.copy()._rewind(start)
+        assignments, other._waiting = other._waiting or earlier, ()
+        return other._adopt(with_assignments(other._tree, assignments))
+
+    def _beginning_with(self, assignments: Iterable[Assignment]) -> Tree:
+        """Return the tree of this model with these as initial values."""
+        other = self.copy()
+        other._waiting = ()
+        for it in assignments:
+            if not it.is_latest or it.population not in other._populations:
+                continue
+            if other._values(it.population).takes_initial(it.variable):
+                neurons = other._populations[it.population][it.entry.get("neurons", slice(None))]
+                other._set_values(neurons, {it.variable: it.entry["value"]})
+            else:
+                other._adopt(with_assignments(other._tree, [it.at(0)]))
+        return other._tree
+
+    def _make_way_for(self, members: list[Population], variables: Collection[str]) -> None:
+        """Keep what waits from overriding the initial values that these neurons are about to be given."""
+        names, parts = {it.name for it in members}, {it.name for it in members if it._whole}
+        earlier = [it for it in self._waiting if it.population in names and it.variable in variables]
+        self._adopt(self._beginning_with(it for it in earlier if it.population in parts))
+        self._waiting = tuple(replace(it, is_latest=False) if it in earlier else it for it in self._waiting)
+
+    def _note_initial_values(self, changed: Tree, overrides: list[str]) -> None:
+        """The same for the initial values that `overrides` give, even if they are those that were there."""
+        probe = bare = without_initial_values(self._tree, self._waiting)
+        # A path to one item of an array fails without the array, but then it shows in `changed`.
+        with contextlib.suppress(ModelError):
+            probe = parse(_native.overridden(to_json(bare), overrides))
+
+        def is_given(it: Assignment) -> bool:
+            is_changed = it.initial_value_in(changed) != it.initial_value_in(self._tree)
+            return is_changed or it.initial_value_in(probe) is not None
+
+        self._waiting = tuple(replace(it, is_latest=False) if is_given(it) else it for it in self._waiting)
 
     def _record(self, neurons: Neurons, variables: Recording, interval: float | None) -> None:
         entries = dict(self._entries)

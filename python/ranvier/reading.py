@@ -10,7 +10,7 @@ from datetime import UTC, datetime
 from functools import cached_property
 from pathlib import Path
 from tempfile import TemporaryDirectory
-from typing import Any, Literal
+from typing import Any, Literal, Self, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
@@ -37,11 +37,16 @@ POLL_S = 0.05
 # Their correlations take 6.4 GB.
 MOST_CORRELATED = 20_000
 
+# A variable, its unit, and the neurons of one population of which it is recorded.
+_Trace: TypeAlias = tuple[str, str, list[int]]
+
 
 class Run:
     """The results in a store. Each call sees all that is committed by then.
 
-    One that a `Simulation` returned sees only as far as that stage, even if the store has gone further.
+    One that a `Simulation` returned sees only as far as that stage, even if the store has gone further. So
+    does one for which `run` found a store that was past its `duration`. If another run takes its place in the
+    store, reading is an error.
 
     Times are in ms. A range includes `stop` and leaves out `start`, so neighbouring ranges share no spike.
 
@@ -82,14 +87,16 @@ class Run:
             if "recorded_part" in it
         }
         self.summary: dict[str, Any] = {}
-        self._temporary: TemporaryStore | None = None
-        # If a `Simulation` returned this, the time that it had reached, in ms. The store may be further.
-        self._stage_end: float | None = None
+        self._temporary = TemporaryStore.holding(self.store)
+        # The time at which these results end, in ms, if that is not wherever the store has come to.
+        self._end: float | None = None
 
     @property
     def model(self) -> Model:
         """A copy of the latest model, overrides included. It reads its connection lists from the store."""
-        return self._model(self._log.model() if self._stage_end is None else self._model_texts()[-1][1])
+        self._log.refresh()
+        since, latest = self._log.model()
+        return self._model(latest if since < self._step_limit else self._model_texts()[-1][1])
 
     def models(self) -> dict[float, Model]:
         """Return the first model and each changed one, by the time from which it held."""
@@ -116,7 +123,7 @@ class Run:
     @property
     def traced(self) -> list[int]:
         """The neurons whose voltage is kept, by their model-wide numbers."""
-        return self.variables.get(self._voltage(None), [])
+        return _neurons_of(self._voltage_traces)
 
     @property
     def committed(self) -> float:
@@ -131,9 +138,7 @@ class Run:
     @property
     def digest(self) -> str:
         """A fingerprint of all spikes. Equal runs have equal digests, however they were computed."""
-        if self._is_passed():
-            return str(self._log.windows(self._step_limit - 1, self._step_limit)[0]["digest_so_far"])
-        return str(self._log.results()["spike_digest"])
+        return self._log.digest(self._last_step())
 
     @property
     def note(self) -> str | None:
@@ -175,7 +180,7 @@ class Run:
 
         It is an error to ask for a population, an area or a pattern in which no neuron was traced.
         """
-        return Voltages(**vars(self.samples(self._voltage(populations), populations, start, stop)))
+        return Voltages(**vars(self._samples("V_m", self._voltage_traces, populations, start, stop)))
 
     def samples(
         self,
@@ -185,15 +190,8 @@ class Run:
         stop: float | None = None,
     ) -> Samples:
         """Read a variable that the model asked for with `record`, as `voltages` reads `V_m`."""
-        chosen, (after, through) = self._with_traces(variable, populations), self._span(start, stop)
-        units = {
-            unit for name, unit, neurons in self._traces if name == variable and hold_any(chosen, neurons)
-        }
-        if len(units) > 1:
-            raise UsageError(f"these populations hold {variable} in different units; read them one at a time")
-        steps, neurons, values = self._log.samples(after, through, bounds(chosen), self._numbers[variable])
-        span = self._clock.ms(after), self._clock.ms(through)
-        return Samples(steps, neurons, chosen, *span, self.dt, values, variable, min(units, default=""))
+        traces = [trace for trace in self._traces if trace[0] == variable]
+        return self._samples(variable, traces, populations, start, stop)
 
     def rates(
         self,
@@ -322,6 +320,7 @@ class Run:
         self._check_state_is_kept()
         flags = _command.flags({"out": _command.location(path), "projection": projection})
         _command.call(["weights", self.store, *flags], StoreError)
+        self._check_state_is_kept()
 
     def follow(
         self,
@@ -344,10 +343,11 @@ class Run:
         while True:
             with contextlib.suppress(StoreUnavailableError):
                 # Asking first means that no window can slip in between the last look and the end.
-                over = until() if until else self._stage_end is not None or self._log.is_over()
-                for window in self._log.windows(after, self._last_step()):
-                    yield self._spikes(chosen, after, window["end"])
-                    after = window["end"]
+                over = until() if until else self._end is not None or self._log.is_over()
+                last = self._last_step()
+                for window in self._log.windows(after, last) if after < last else ():
+                    yield self._spikes(chosen, after, through := min(window["end"], last))
+                    after = through
                 if over:
                     return
             time.sleep(POLL_S)
@@ -392,6 +392,7 @@ class Run:
 
     def verify(self, *, repair: bool = False) -> None:
         """Raise `DamagedStoreError` unless every committed part is sound, or was recomputed."""
+        self._log.refresh()
         _command.call(["verify", self.store, *_command.flags({"repair": repair})], DamagedStoreError)
 
     def export(
@@ -437,14 +438,14 @@ class Run:
         saved.summary = self.summary
         return saved
 
-    def __reduce__(self) -> tuple[type[Run], tuple[str], dict[str, Any]]:
-        kept = {"summary": self.summary, "_temporary": self._temporary, "_stage_end": self._stage_end}
-        return type(self), (self.store,), kept
+    def __reduce__(self) -> tuple[object, ...]:
+        kept = {"summary": self.summary, "_end": self._end}
+        return _reopened, (self.store, self._log.identity, self._temporary), kept
 
     def __repr__(self) -> str:
         results = self._log.results()
-        if self._stage_end is not None and results["committed_ms"] > self._stage_end:
-            return f"<Run {self.store!r}: the first {self._stage_end:g} of {results['committed_ms']:g} ms>"
+        if self._end is not None and results["committed_ms"] > self._end:
+            return f"<Run {self.store!r}: the first {self._end:g} of {results['committed_ms']:g} ms>"
         facts = "{committed_ms:g} ms committed, {spikes:,} spikes, {mean_rate_hz:.3g} Hz".format(**results)
         return f"<Run {self.store!r}: {facts}>"
 
@@ -464,11 +465,17 @@ class Run:
             stop = self._clock.ms(self._span(None, stop)[1])
         flags = [*_command.flags({**options, "to": stop}), *(f"--population={it.name}" for it in chosen)]
         _command.call([verb, self.store, _command.location(path), *flags], StoreError)
+        self._log.refresh()
+
+    def _ending_at(self, time: float | None) -> Self:
+        """Have these results end at this time, in ms, or else wherever the store has come to."""
+        self._end = None if time is None else self._clock.ms(round(time / self.dt))
+        return self
 
     @property
     def _step_limit(self) -> int:
         """The last step that these results can ever have."""
-        return 2**32 - 1 if self._stage_end is None else round(self._stage_end / self.dt)
+        return 2**32 - 1 if self._end is None else round(self._end / self.dt)
 
     def _last_step(self) -> int:
         """Return the last step that these results have now."""
@@ -479,15 +486,15 @@ class Run:
         return self._clock.ms(self._last_step())
 
     def _is_passed(self) -> bool:
-        """Return whether this is a stage of a `Simulation`, and the store has gone further."""
+        """Return whether these results have an end, and the store has gone further."""
         return self._log.refresh()[0] > self._step_limit
 
     def _check_state_is_kept(self) -> None:
-        """Refuse a stage that its store has passed, since a store has only the state of its last commit."""
+        """Refuse results that the store has passed, since it has only the state of its last commit."""
         if self._is_passed():
             raise UsageError(
-                f"this stage ended at {self._stage_end:g} ms, but the store has come to {self.committed:g} "
-                "ms and keeps only the weights and state of that time; ask before the next stage runs, "
+                f"this run ended at {self._end:g} ms, but the store has come to {self.committed:g} "
+                "ms and keeps only the weights and state of that time; ask before it goes on, "
                 "with a new store or overwrite=True, or record weights for `weight_traces`, "
                 "or use `ranvier.open` for the latest state"
             )
@@ -518,28 +525,55 @@ class Run:
         return part if part and not self._has_slice([chosen]) else chosen
 
     @cached_property
-    def _traces(self) -> list[tuple[str, str, list[int]]]:
+    def _traces(self) -> list[_Trace]:
         return self._log.traces()
+
+    @cached_property
+    def _voltage_traces(self) -> list[_Trace]:
+        return self._log.voltage_traces()
 
     @cached_property
     def _numbers(self) -> dict[str, int]:
         return {variable: number for number, variable in enumerate(self._log.recorded_variables())}
 
-    def _voltage(self, selection: Selection) -> str:
-        """Return the name under which these neurons' membrane potential was recorded, or else `V_m`."""
-        chosen = select(self.populations, selection)
-        recorded = [(name, unit) for name, unit, neurons in self._traces if hold_any(chosen, neurons)]
-        return _native.voltage_among(recorded)
+    def _samples(
+        self,
+        variable: str,
+        traces: list[_Trace],
+        selection: Selection,
+        start: float | None,
+        stop: float | None,
+    ) -> Samples:
+        """Read some traces of one quantity. Populations may have it under different names."""
+        chosen, (after, through) = self._with_traces(variable, traces, selection), self._span(start, stop)
+        traces = [trace for trace in traces if hold_any(chosen, trace[2])]
+        names, units = {name for name, _, _ in traces}, {unit for _, unit, _ in traces}
+        if len(units) > 1:
+            raise UsageError(f"these populations hold {variable} in different units; read them one at a time")
 
-    def _with_traces(self, variable: str, selection: Selection) -> list[Population]:
+        def read(name: str) -> tuple[NDArray[Any], ...]:
+            neurons = _neurons_of([trace for trace in traces if trace[0] == name])
+            owners = [it for it in chosen if hold_any([it], neurons)]
+            return self._log.samples(after, through, bounds(owners), self._numbers[name])
+
+        if len(names) > 1:
+            columns = [np.concatenate(column) for column in zip(*map(read, names), strict=True)]
+            order = np.lexsort((columns[1], columns[0]))
+            steps, neurons, values = (column[order] for column in columns)
+        else:
+            steps, neurons, values = read(variable := min(names, default=variable))
+        span = self._clock.ms(after), self._clock.ms(through)
+        return Samples(steps, neurons, chosen, *span, self.dt, values, variable, min(units, default=""))
+
+    def _with_traces(self, variable: str, traces: list[_Trace], selection: Selection) -> list[Population]:
         what, option = ("voltage", "`record_V_m`") if variable == "V_m" else (variable, "it in `record`")
         fix = f"give the population {option}, and run the model again"
-        if variable not in self.variables:
+        if not (traced := _neurons_of(traces)):
             others = f" (`samples` can read {', '.join(self.variables)})" if self.variables else ""
             raise UsageError(f"no {what} of any neuron was recorded{others}; {fix}")
         wanted = None if selection is None else terms(selection)
         for term in wanted or []:
-            if not hold_any(select(self.populations, term), self.variables[variable]):
+            if not hold_any(select(self.populations, term), traced):
                 raise UsageError(f'no {what} of the chosen neurons of "{name_of(term)}" was recorded; {fix}')
         return select(self.populations, wanted)
 
@@ -604,6 +638,18 @@ def open(store: str | os.PathLike[str], *, wait: bool = False) -> Run:
             return Run(store)
         time.sleep(POLL_S)
     return Run(store)
+
+
+def _reopened(store: str, identity: str, _temporary: object) -> Run:
+    """Open a run that was pickled or copied. Pickling its `_temporary` store has kept that."""
+    run = Run(store)
+    if run._log.identity != identity:
+        raise NoRunError(f"the run that was in {store} has been overwritten; give each run its own store")
+    return run
+
+
+def _neurons_of(traces: list[_Trace]) -> list[int]:
+    return [neuron for *_, neurons in traces for neuron in neurons]
 
 
 def _indices_of(view: dict[str, Any]) -> Indices:

@@ -4,12 +4,13 @@ from __future__ import annotations
 
 from typing import Unpack
 
-from ranvier import launch
+from ranvier import _command, launch
+from ranvier._assignments import Assignment
 from ranvier._clock import Clock
 from ranvier._process import Spare
 from ranvier._temporary import TemporaryStore
 from ranvier._units import plain
-from ranvier.errors import UsageError
+from ranvier.errors import DifferentRunError, NoRunError, UsageError
 from ranvier.launch import Options, Place
 from ranvier.model import Model
 from ranvier.reading import Run
@@ -38,15 +39,21 @@ class Simulation:
     ) -> None:
         self.model = model
         self._temporary = None if out is not None else TemporaryStore()
-        self._out = self._temporary.path if self._temporary else out
+        # Places are pinned now, since the script may change its working directory between two runs.
+        self._store = _command.location(self._temporary.path if self._temporary else out or "")
+        self._temporary = self._temporary or TemporaryStore.holding(self._store)
+        parent = options.get("start_from")
+        if parent and not isinstance(parent, Run):
+            options["start_from"] = _command.location(parent)
+        self._parents_temporary = parent and TemporaryStore.holding(_place_of(parent))
+        if trace := options.get("trace"):
+            options["trace"] = _command.location(trace)
         self._options, self._progress = options, progress
         self._spare: Spare | None = None
         self._results: Run | None = None
-        parent = options.get("start_from")
-        self.start = 0.0
-        if parent is not None:
-            self.start = (parent if isinstance(parent, Run) else Run(parent))._end_time()
-        self.time = self.start
+        # The last variables that it has set. Later stages keep them, or each would count as a change.
+        self._assignments: tuple[Assignment, ...] = ()
+        self.time = self.start = self._start_now()
         model._rewind(self.start)
 
     @property
@@ -77,13 +84,43 @@ class Simulation:
         options = self._options.copy()
         if self._results is not None:
             options |= {"overwrite": False, "change_at": self.time}
+            self._check_store_is_ours(self._results)
+        elif (start := self._start_now()) != self.start:
+            raise UsageError(
+                f"the run to start from has come from {self.start:g} to {start:g} ms since this simulation "
+                "was made; make it again"
+            )
+        model, waiting = self.model._for_run(self.time, self._assignments), self.model._waiting
         spare, self._spare = self._spare, None
-        job = launch._launch(self.model, self._out, until, options, background=False, spare=spare)
+        job = launch._launch(model, self._store, until, options, background=False, spare=spare)
         # A script that has come back once will most likely come again.
         if self._results is not None:
             self._spare = Spare()
-        self._results = job.wait(progress=self._progress)
-        self._results._temporary, self._results._stage_end = self._temporary, until
-        self.time = until
+        results = job.wait(progress=self._progress)._ending_at(until)
+        if self._results is not None:
+            self._check_store_is_ours(self._results)
+        if results.start != self.start:
+            raise DifferentRunError(
+                f"the run in {self._store} began at {results.start:g} ms, not at {self.start:g} ms; "
+                "choose another store, or give overwrite=True"
+            )
+        self._results, self.time, self._assignments = results, until, waiting or self._assignments
         self.model._advance(until)
-        return self._results
+        return results
+
+    def _start_now(self) -> float:
+        resumed = None if self._options.get("overwrite") else self._store
+        return launch.start_of(self._options.get("start_from"), resumed)
+
+    def _check_store_is_ours(self, results: Run) -> None:
+        try:
+            results._log.refresh()
+        except NoRunError:
+            raise DifferentRunError(
+                f"the run of this simulation has been overwritten or removed from {self._store}; "
+                "give each simulation its own store"
+            ) from None
+
+
+def _place_of(run: Run | Place) -> str:
+    return run.store if isinstance(run, Run) else _command.location(run)

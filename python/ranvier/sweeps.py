@@ -15,6 +15,7 @@ from ranvier import _command, _progress
 from ranvier._table import Table
 from ranvier._tree import Tree, parse, to_json
 from ranvier.errors import StoppedError, UsageError
+from ranvier.launch import start_of
 from ranvier.model import Model
 from ranvier.reading import Run
 
@@ -101,8 +102,7 @@ def sweep(
         "detach": detach,
         **_command.caller(),
     }
-    if isinstance(model, Model) and start_from is None:
-        model = model._from_time_0()
+    model = model.model if isinstance(model, Run) else model
     sbatch = [] if isinstance(slurm, bool) else [f"--sbatch={option}" for option in slurm]
     with TemporaryDirectory(prefix="ranvier-sweep-") as folder:
         # Queued tasks outlive this call, and read the connection lists on other machines.
@@ -113,7 +113,7 @@ def sweep(
             if "://" in out
             else Path(out, ".sweep")
         )
-        shared = _write_models(model, all_points, Path(folder), Path(lists))
+        shared = _write_models(model, all_points, Path(folder), Path(lists), start_from)
         (file := Path(folder, "points.json")).write_text(to_json(all_points), encoding="utf-8")
         design = [f"--points={file}", *(f"--vary={path}={to_json(it)}" for path, it in paths.items())]
         table = _carry_out(["sweep", shared, *design, *_command.flags(options), *sbatch], progress)
@@ -149,17 +149,22 @@ def _listed(name: str, numbers: Iterable[int] | None) -> str | None:
 
 
 def _write_models(
-    model: Model | Callable[..., Model] | Run | str | os.PathLike[str],
+    model: Model | Callable[..., Model] | str | os.PathLike[str],
     points: list[Tree],
     folder: Path,
     lists: Path,
+    parent: Run | str | os.PathLike[str] | None,
 ) -> str:
     """Return where the command finds a model. If a function makes them, each point is given its own."""
+
+    def save(model: Model, path: Path) -> None:
+        model._for_run(start_of(parent) if model._waiting else 0).save(path, lists=lists)
+
     if isinstance(model, Model):
-        model.save(folder / "model.json", lists=lists)
+        save(model, folder / "model.json")
         return str(folder / "model.json")
     if not callable(model):
-        return model.store if isinstance(model, Run) else _command.location(model)
+        return _command.location(model)
     for number, point in enumerate(points):
         if not point or "model" in point:
             raise UsageError(
@@ -168,7 +173,7 @@ def _write_models(
         if not isinstance(made := model(**point), Model):
             raise UsageError(f"the function returned {made!r}; have it return a Model")
         point["model"] = str(folder / f"{number}.json")
-        made.save(point["model"], lists=lists)
+        save(made, Path(point["model"]))
     return str(points[0]["model"])
 
 

@@ -1,9 +1,11 @@
 """A small network that uses most of the model format, and the installed command to compare with."""
 
 import csv
+import json
 import subprocess
 import sysconfig
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -39,3 +41,8 @@ def printed(*arguments: str) -> NDArray[np.float64]:
     command = Path(sysconfig.get_path("scripts"), "ranvier")
     header, *rows = csv.reader(subprocess.check_output([command, *arguments], text=True).splitlines())
     return np.array(rows, np.float64).reshape(-1, len(header)).T
+
+
+def report_data(run: rv.Run) -> Any:
+    """What the page of a report draws."""
+    return json.loads(run.report().html.partition('type="application/json">')[2].partition("</script>")[0])

@@ -2,9 +2,11 @@
 
 import os
 import pickle
+import shutil
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -285,3 +287,111 @@ def test_held_input_keeps_the_tau_m_of_its_arrival_as_in_nest() -> None:
     simulation.run(5)
     cell.set(tau_m=2)
     assert voltages_at(simulation.run(6), 10.2) == [-67.797842]
+
+
+def at_rest() -> tuple[rv.Model, rv.Population]:
+    """Two neurons without a leak."""
+    model = rv.Model()
+    return model, model.add_population("cells", 2, params={"tau_m": 1e12}, record=["V_m"])
+
+
+def test_a_variable_that_a_simulation_has_set_is_no_part_of_the_model() -> None:
+    model, cells = at_rest()
+    written, simulation = model.to_dict(), rv.Simulation(model, progress=False)
+    simulation.run(2)
+    cells.set(V_m=-80)
+    simulation.run(1)
+    assert list(simulation.run(1).models()) == [0, 2]
+    model.save("model.json")
+    assert model.to_dict() == rv.Model.load("model.json").to_dict() == written
+
+    [row] = rv.sweep(lambda _: model.copy(), "swept", 4, vary={"_": [0]}, cores=1, progress=False)
+    fork = rv.run(model, 4, start_from=rv.run(model, 1, progress=False), progress=False)
+    assert voltages_at(rv.open(row["store"]), 4) == voltages_at(fork, 4) == [-70, -70]
+
+
+def test_a_variable_that_is_set_in_a_branch_stays_out_of_the_trunk() -> None:
+    model, cells = at_rest()
+    trunk = rv.Simulation(model, progress=False)
+    branch = rv.Simulation(model, start_from=trunk.run(1), progress=False)
+    branch.run(1)
+    cells.set(V_m=-80)
+    assert (voltages_at(branch.run(1), 3), voltages_at(trunk.run(3), 4)) == ([-80, -80], [-70, -70])
+
+
+def test_a_variable_that_waits_is_set_where_any_next_run_begins() -> None:
+    model, cells = at_rest()
+    simulation = rv.Simulation(model, progress=False)
+    stage = simulation.run(2)
+    cells[0].set(V_m=-80, I_syn_ex=0)
+    [row] = rv.sweep(model, "swept", 3, start_from=stage, cores=1, progress=False)
+    for run in (
+        rv.open(row["store"]),
+        rv.run(model, 3, start_from=stage, progress=False),
+        rv.run(rv.Model.from_dict(model.to_dict()), 3, progress=False),
+        simulation.run(1),
+    ):
+        assert voltages_at(run, 3) == [-80, -70]
+
+
+@pytest.mark.parametrize("latest", [-60, -75])
+def test_a_later_initial_value_wins_over_a_variable_that_waits(latest: float) -> None:
+    model, cells = at_rest()
+    cells.set(V_m=-75)
+    simulation = rv.Simulation(model, progress=False)
+    simulation.run(1)
+    cells.set(V_m=-80)
+    whole, part = model.copy(), model.copy()
+    assert part.populations["cells"].get("V_m").tolist() == [-80, -80]
+    whole.populations["cells"].set(V_m=latest)
+    part.populations["cells"][1].set(V_m=latest)
+    model.set("populations.*.initial.V_m", latest)
+    found = [voltages_at(rv.run(it, 1, progress=False), 1) for it in (whole, part, model)]
+    assert found == [[latest, latest], [-80, latest], [latest, latest]]
+
+
+def test_a_simulation_does_not_go_on_from_a_run_that_replaced_its_own() -> None:
+    first, second = (rv.Simulation(pair(), "store", overwrite=True, progress=False) for _ in range(2))
+    first.run(1)
+    second.run(1)
+    with pytest.raises(rv.DifferentRunError, match="overwritten"):
+        first.run(1)
+    assert rv.open("store").committed == 1
+
+
+def test_a_forked_simulation_resumes_from_where_its_store_began() -> None:
+    def script(stages: int) -> list[float]:
+        simulation = rv.Simulation(pair(), "fork", start_from="warm", progress=False)
+        for stage in range(stages):
+            simulation.model.set("populations.cells.params.I_e", stage)
+            simulation.run(1)
+        return [*simulation.results.models(), simulation.time]
+
+    rv.run(pair(), "warm", 1, progress=False)
+    script(1)
+    late = rv.Simulation(pair(), start_from="warm", progress=False)
+    rv.run(pair(), "warm", 5, progress=False)
+    with pytest.raises(rv.UsageError, match="from 1 to 5 ms"):
+        late.run(10)
+    assert script(2) == [1, 2, 3]
+    shutil.rmtree("warm")
+    assert script(3) == [1, 2, 3, 4]
+
+
+def test_a_simulation_keeps_its_store_in_another_working_directory(monkeypatch: pytest.MonkeyPatch) -> None:
+    simulation = rv.Simulation(pair(), "store", progress=False)
+    store = simulation.run(1).store
+    Path("figures").mkdir()
+    monkeypatch.chdir("figures")
+    assert simulation.run(1).store == store
+
+
+def test_a_stage_stands_for_its_own_model_and_an_open_run_for_the_latest() -> None:
+    simulation = rv.Simulation(model := learning(), "store", progress=False)
+    first, opened = simulation.run(20), rv.open("store")
+    model.populations["cells"].set(I_e=900)
+    second = simulation.run(20)
+    assert opened.model.populations["cells"].get("I_e")[0] == 900
+    assert rv.sweep(first, "swept", 20, cores=1, progress=False)[0]["spike_digest"] == first.digest
+    with pytest.raises(rv.UsageError, match="ended at 20 ms"):
+        rv.diff(first, second)

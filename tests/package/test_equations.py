@@ -50,7 +50,8 @@ def test_samples_follow_the_equations(leaky: rv.Run) -> None:
         conductance.to_dataframe().g, 3 * np.exp((2 - conductance.times) / 2), rtol=1e-12
     )
     assert (conductance.unit, leaky.samples("share").unit) == ("nS", "")
-    assert leaky.voltages().times.tolist() == leaky.samples("g_ex").times.tolist() == [2, 4, 6, 8, 10]
+    assert leaky.voltages("other").times.tolist() == leaky.samples("g_ex").times.tolist() == [2, 4, 6, 8, 10]
+    assert list(leaky.voltages().traces()) == [1, 3, 4, 5]
 
 
 def test_what_was_not_recorded_is_an_error(leaky: rv.Run) -> None:

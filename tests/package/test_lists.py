@@ -10,11 +10,13 @@ from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
+import pyarrow
 import pytest
+from pyarrow import parquet
 
 import ranvier as rv
 
-from .support import column
+from .support import column, report_data
 
 
 def listed() -> rv.Model:
@@ -110,3 +112,33 @@ def test_a_refused_run_leaves_nothing_behind(launcher: list[str]) -> None:
     with pytest.raises(rv.UsageError):
         rv.run(listed(), "new/store", 10, launcher=launcher, min_machines=2)
     assert sorted(Path().rglob("*")) == before
+
+
+def test_a_file_that_holds_another_list_by_now_is_refused() -> None:
+    def write(weight: float) -> rv.FromParquet:
+        parquet.write_table(pyarrow.table({"source": [0], "target": [1], "weight": [weight]}), "list.parquet")
+        return rv.FromParquet("list.parquet")
+
+    model = rv.Model()
+    model.add_population("E", 2)
+    model.connect("E", "E", write(1.0), delay=1)
+    rule = write(-5.0)
+    for use in lambda: rv.run(model, 1), lambda: model.save("model.json"):
+        with pytest.raises(rv.ModelError, match="has changed since it entered the model"):
+            use()
+    run = rv.run(model.set("projections.0.rule", rule), 1, progress=False)
+    assert run.model.synapses().weight.tolist() == [-5]
+
+
+def test_summaries_have_the_synapses_and_the_mean_weight_of_a_list() -> None:
+    model = rv.Model()
+    first, second = (model.add_population(name, 2) for name in "AB")
+    listed = rv.FromArrays([0, 1, 1, 0, 3], [0, 0, 1, 1, 2], [-10, 6, 6, 6, -3])
+    model.connect(first + second, first + second, listed, delay=1)
+    run = rv.run(model, 1, progress=False)
+    for synapses, weights in model.connectivity(), run.model.connectivity():
+        assert (synapses.tolist(), weights.tolist()) == ([[4, 0], [0, 1]], [[2, 0], [0, -3]])
+    assert report_data(run)["wiring"]["by_population"]["cells"] == [
+        [0, 0, 2, 2, False],
+        [1, 1, 0.5, -3, True],
+    ]

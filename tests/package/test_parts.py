@@ -340,3 +340,19 @@ def test_choosing_one_neuron_takes_no_memory_for_the_others() -> None:
         assert tracemalloc.get_traced_memory()[1] < 1_000_000
     finally:
         tracemalloc.stop()
+
+
+def test_a_part_can_be_set_where_the_rest_has_a_default() -> None:
+    model = rv.Model()
+    stated, floored = (
+        model.add_population("A", 2, "aeif_cond_exp"),
+        model.add_population("B", 2, "iaf_psc_alpha"),
+    )
+    stated[0].set(V_m=-60)
+    floored[0].set(V_min=-71)
+    floored.set(I_e=-1000).record("V_m")
+    assert stated.get("V_m").tolist() == [-60, -70.6]
+    assert rv.run(model, 200, progress=False).voltages().values[-2:] == pytest.approx([-71, -110])
+    computed = rv.NeuronModel("computed", "v : mV", initial="v = -70; v += 1")
+    with pytest.raises(rv.ModelError, match="the run works them out"):
+        model.add_population("C", 2, computed)[0].set(v=0)

@@ -4,6 +4,7 @@ import gc
 import inspect
 import pickle
 import shutil
+import time
 from pathlib import Path
 from typing import Any
 
@@ -78,3 +79,56 @@ def test_signatures_are_short_enough_to_read() -> None:
     for function in filter(inspect.isfunction, public + methods):
         if function.__name__ == "__init__" or not function.__name__.startswith("_"):
             assert len(str(inspect.signature(function))) < 800, function
+
+
+def test_a_temporary_store_is_kept_by_whoever_goes_on_with_it(model: rv.Model) -> None:
+    run = rv.run(model, 10, **QUIET)
+    run = rv.run(model, run.store, 20, **QUIET)
+    run = rv.run(model, run.store, 30, overwrite=True, **QUIET)
+    run = rv.Simulation(model, run.store, **QUIET).run(40)
+    run = rv.open(run.store)
+    gc.collect()
+    assert run.committed == 40
+    store = Path(run.store)
+    del run
+    gc.collect()
+    assert not store.exists()
+
+
+def test_a_run_that_was_replaced_is_not_taken_for_the_new_one(model: rv.Model) -> None:
+    job = rv.start(model, "store", 10, threads=1)
+    while job.running:
+        time.sleep(0.01)
+    first = rv.open("store")
+    pickled = pickle.dumps(first)
+    second = rv.run(model, "store", 10, seed=2, overwrite=True, **QUIET)
+    for ask in (
+        job.wait,
+        first.verify,
+        lambda: pickle.loads(pickled),
+        lambda: first.model,
+        lambda: rv.diff(first, second),
+        lambda: rv.sweep(first, "swept", 10),
+    ):
+        with pytest.raises(rv.NoRunError):
+            ask()
+
+
+@pytest.mark.parametrize("duration", [30, 50, 70])
+def test_a_run_ends_with_its_duration_in_a_store_that_has_gone_further(duration: float) -> None:
+    def results(run: rv.Run) -> list[object]:
+        followed = [time for window in run.follow() for time in window.times]
+        return [run.digest, run.spikes().times.tolist(), followed, list(run.follow(start=duration))]
+
+    model = rv.Model()
+    model.add_poisson_source("noise", 10, 100)
+    expected = results(rv.run(model, duration, **QUIET))
+    rv.run(model, "long", 100, window=50, **QUIET)
+    assert results(rv.run(model, "long", duration, **QUIET)) == expected
+    assert results(rv.Simulation(model, "long", **QUIET).run(duration)) == expected
+
+
+def test_a_digest_that_would_need_unrecorded_spikes_is_refused(model: rv.Model) -> None:
+    rv.run(model, "store", 50, window=50, **QUIET)
+    with pytest.raises(rv.UsageError, match="digest is not known"):
+        _ = rv.run(model, "store", 20, **QUIET).digest

@@ -308,3 +308,23 @@ def test_a_plan_needs_more_memory_for_a_longer_window(model: rv.Model) -> None:
     short, long = (rv.plan(model, window=window) for window in (10, 1000))
     assert (short["window_ms"], long["window_ms"]) == (10, 1000)
     assert short["memory_per_rank_mib"] < long["memory_per_rank_mib"]
+
+
+def test_a_temporary_job_has_ended_before_its_store_is_removed() -> None:
+    script = """
+import atexit
+atexit.register(lambda: print(job.running))
+import ranvier as rv
+model = rv.Model()
+model.add_poisson_source("noise", 1000, 1)
+job = rv.start(model, 4e8, threads=1)
+next(job.follow())
+"""
+    assert subprocess.check_output([sys.executable, "-c", script], text=True) == "False\n"
+
+
+def test_the_warnings_of_a_launch_are_shown(capsys: pytest.CaptureFixture[str]) -> None:
+    model = rv.Model()
+    model.add_population("E", 1)
+    rv.run(model, 1, trial=2, progress=False)
+    assert "all its trials are the same" in capsys.readouterr().err

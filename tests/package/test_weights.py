@@ -1,6 +1,8 @@
 """Reading what plastic synapses have learnt."""
 
 import contextlib
+import subprocess
+import sys
 from pathlib import Path
 from typing import Any
 
@@ -126,3 +128,19 @@ def test_a_list_is_refused_if_a_neuron_would_lose_all_its_weights(target: int, i
         pytest.raises(rv.RanvierError, match="would be distorted") if is_refused else contextlib.nullcontext()
     ):
         rv.run(model, 1, progress=False)
+
+
+def test_reading_weights_leaves_no_threads_that_a_forked_worker_would_wait_for() -> None:
+    model = rv.Model()
+    cells = model.add_population("E", 10_000)
+    model.connect(cells, cells, rv.FixedIndegree(2), weight=5, delay=1, synapse_model="stdp_synapse")
+    rv.run(model, "store", 1, progress=False)
+    script = """
+import multiprocessing, ranvier as rv
+def count(store):
+    return len(rv.open(store).weights().weight)
+count("store")
+with multiprocessing.get_context("fork").Pool(1) as pool:
+    print(pool.apply_async(count, ["store"]).get(300))
+"""
+    assert subprocess.check_output([sys.executable, "-c", script], text=True) == "20000\n"

@@ -114,6 +114,9 @@ impl Member {
     }
 }
 
+/// Several times as many as a launch may ask for, since spare machines come on top of those.
+const MOST_RANKS_READ: u64 = 1 << 22;
+
 impl Epoch {
     /// Interprets a record.
     pub fn of(epoch: &EpochRecord) -> Result<Self, StoreError> {
@@ -129,6 +132,13 @@ impl Epoch {
         let standing_by = standing_by.transpose().map_err(damaged)?.unwrap_or_default();
         for (place, member) in standing_by {
             members.insert(place.min(members.len()), Member { stands_by: true, ..member });
+        }
+        // Readers make tables by rank, so a record must not be able to ask for any amount of memory.
+        let ranks: u64 = members.iter().map(|member| u64::from(member.capacity.ranks)).sum();
+        if ranks > MOST_RANKS_READ {
+            let (key, why) =
+                (format!("of epoch {}", epoch.number), format!("has {ranks} ranks, which no run can"));
+            return Err(StoreError::DamagedLog { key, why });
         }
         Ok(Self {
             number: epoch.number,

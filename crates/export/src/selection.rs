@@ -146,14 +146,20 @@ impl Selection {
     }
 
     /// The metadata that every exported file has. The spikes alone do not show the silent neurons or the span of time.
-    pub(crate) fn provenance(&self) -> Value {
+    /// It describes the populations whose spikes were kept, and those of which the file has samples, by their indices.
+    pub(crate) fn provenance(&self, has_samples: impl Fn(usize) -> bool) -> Value {
         let header = self.log.header();
-        let populations = self.recorded().map(|(_, PopulationInfo { name, neurons, recorded_part, .. })| {
-            let mut population =
-                json!({ "name": name, "first_neuron": neurons.start, "size": neurons.len() });
-            recorded_part.iter().for_each(|part| population["recorded_part"] = json!(part));
-            population
-        });
+        let populations = self.populations().filter(|(index, it)| it.recorded || has_samples(*index));
+        let populations =
+            populations.map(|(_, PopulationInfo { name, neurons, recorded, recorded_part, .. })| {
+                let mut population =
+                    json!({ "name": name, "first_neuron": neurons.start, "size": neurons.len() });
+                recorded_part.iter().for_each(|part| population["recorded_part"] = json!(part));
+                if !recorded {
+                    population["spikes_recorded"] = json!(false);
+                }
+                population
+            });
         json!({
             "version": header.version,
             "model": self.model()["name"],

@@ -19,7 +19,7 @@ pub async fn write(selection: &Selection, output: &AtomicFile) -> Result<u64> {
     let mut file = hdf5::File::create(output)?;
     file.root.set_attr_numeric("magic", &0x0a7a_u32)?;
     file.root.set_attr_array_numeric("version", &[0_u32, 1])?;
-    file.root.set_attr_string("ranvier", &selection.provenance().to_string())?;
+    file.root.set_attr_string("ranvier", &selection.provenance(|_| false).to_string())?;
 
     let populations = &selection.log().header().populations;
     let (names, counts) = (hdf5::group_names(populations), selection.spike_counts().await?);

@@ -11,6 +11,7 @@ use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter};
 use parquet::schema::parser::parse_message_type;
 use ranvier_model::{Sample, Spike};
 use ranvier_store::{Reader, RecordedEvent};
+use serde_json::Value;
 
 use crate::coordinates::Coordinates;
 use crate::selection::next_batch;
@@ -28,12 +29,16 @@ const GROUP_ROWS: usize = 1 << 20;
 const CHUNK_ROWS: usize = 1 << 13;
 
 pub async fn write_spikes(selection: &Selection, output: &AtomicFile) -> Result<u64> {
-    write(selection, output, selection.read::<Spike>(selection.span()), "spikes", None).await
+    let reader = selection.read::<Spike>(selection.span());
+    write(selection, output, reader, "spikes", &selection.provenance(|_| false), None).await
 }
 
 pub async fn write_samples(selection: &Selection, output: &AtomicFile, variable: usize) -> Result<u64> {
     let reader = selection.read::<Sample>(selection.span()).of_variable(variable);
-    write(selection, output, reader, "samples", Some(|sample| sample.value)).await
+    let network = selection.log().header().checked_populations()?;
+    let name = network.recorded_variables()[variable];
+    let provenance = selection.provenance(|index| network.populations[index].trace(name).is_some());
+    write(selection, output, reader, "samples", &provenance, Some(|sample| sample.value)).await
 }
 
 /// What the column `value` holds, if there is one.
@@ -44,6 +49,7 @@ async fn write<E: RecordedEvent>(
     output: &AtomicFile,
     mut reader: Reader<E>,
     name: &str,
+    provenance: &Value,
     value: ValueOf<E>,
 ) -> Result<u64> {
     let coordinates = Coordinates::of(selection)?;
@@ -56,7 +62,7 @@ async fn write<E: RecordedEvent>(
         "message {name} {{ {COLUMNS} {} }}",
         String::from_iter(reals)
     ))?);
-    let mut file = SerializedFileWriter::new(output.file(), schema, Arc::new(properties(selection)))?;
+    let mut file = SerializedFileWriter::new(output.file(), schema, Arc::new(properties(provenance)))?;
     let mut events = Vec::new();
     while let Some(batch) = next_batch(&mut reader).await? {
         events.extend(batch.events);
@@ -71,16 +77,13 @@ async fn write<E: RecordedEvent>(
     Ok(file.close()?.file_metadata().num_rows() as u64)
 }
 
-fn properties(selection: &Selection) -> WriterProperties {
+fn properties(provenance: &Value) -> WriterProperties {
     let ascending = |column_idx| SortingColumn { column_idx, descending: false, nulls_first: false };
     WriterProperties::builder()
         .set_compression(Compression::ZSTD(ZstdLevel::default()))
         .set_column_dictionary_enabled("neuron".into(), false)
         .set_sorting_columns(Some(vec![ascending(0), ascending(1)]))
-        .set_key_value_metadata(Some(vec![KeyValue::new(
-            "ranvier".into(),
-            selection.provenance().to_string(),
-        )]))
+        .set_key_value_metadata(Some(vec![KeyValue::new("ranvier".into(), provenance.to_string())]))
         .build()
 }
 

@@ -1,29 +1,61 @@
-//! Which projections excite, and which inhibit. Only pictures and summaries ask.
+//! How many synapses projections have, and which of them excite or inhibit. Only pictures and summaries ask.
 
 use std::collections::BTreeMap;
 
 use ranvier_equations::Slot;
 
+use crate::error::Result;
 use crate::{Dynamics, EquationModel, Network, NeuronValue, Projection, Receptor};
 
+/// A projection between two populations, in a few numbers.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Connectivity {
+    /// How many it has, or is expected to draw.
+    pub synapses: f64,
+    /// In the unit of the target's model.
+    pub mean_weight: f64,
+    /// The size of that: positive if it excites, negative if it inhibits, and 0 if it does neither. At a named receptor,
+    /// that is not the weight's own sign.
+    pub excitation: f64,
+}
+
 impl Network {
-    /// For each projection, the size of its mean weight: positive if it excites, negative if it inhibits, and 0 if it
-    /// does neither. At a named receptor, that is not the weight's own sign.
-    pub fn excitations(&self) -> Vec<f64> {
+    /// That of each projection. It reads the lists whose summaries do not tell.
+    pub fn connectivity(&self) -> Result<Vec<Connectivity>> {
         let mut known = BTreeMap::new();
-        let excitation = |projection: &Projection| {
-            let weight = projection.estimated_weight().expectation(|weight| weight);
-            match (&self.populations[projection.target].dynamics, projection.receptor) {
-                (Dynamics::Equations(model), Receptor::Index(receptor))
-                    if weight != 0.0 && model.compiled.receptors != EquationModel::SIGNED_RECEPTORS =>
-                {
-                    let sign = known.entry((projection.target, receptor, weight > 0.0));
-                    weight.abs() * *sign.or_insert_with(|| model.sign_of_response(receptor, weight))
-                }
-                _ => weight,
+        let mut excitation = |projection: &Projection, weight: f64| match (
+            &self.populations[projection.target].dynamics,
+            projection.receptor,
+        ) {
+            (Dynamics::Equations(model), Receptor::Index(receptor))
+                if weight != 0.0 && model.compiled.receptors != EquationModel::SIGNED_RECEPTORS =>
+            {
+                let sign = known.entry((projection.target, receptor, weight > 0.0));
+                weight.abs() * *sign.or_insert_with(|| model.sign_of_response(receptor, weight))
             }
+            _ => weight,
         };
-        self.projections.iter().map(excitation).collect()
+        let mut all = Vec::new();
+        for pairs in self.projections.chunk_by(|a, b| a.number == b.number) {
+            let tallies = match pairs[0].rule.list() {
+                Some(list) if pairs.len() > 1 || list.has_weights => Some(list.tally(self, pairs)?),
+                _ => None,
+            };
+            for (at, projection) in pairs.iter().enumerate() {
+                let (synapses, listed_weight) = match &tallies {
+                    Some(tallies) => tallies[at],
+                    None => (self.expected_synapses(projection), None),
+                };
+                let mean_weight = listed_weight
+                    .unwrap_or_else(|| projection.estimated_weight().expectation(|weight| weight));
+                all.push(Connectivity {
+                    synapses,
+                    mean_weight,
+                    excitation: excitation(projection, mean_weight),
+                });
+            }
+        }
+        Ok(all)
     }
 }
 

@@ -1,6 +1,6 @@
 //! A population's parameters and initial values under the names that a model file gives them, defaults included.
 
-use crate::{Dynamics, NeuronValue, PscShape};
+use crate::{Dynamics, EquationModel, NeuronValue, PscShape, in_held_unit};
 
 impl Dynamics {
     /// The parameters of neurons. The items of a list are `tau_syn.0`, `tau_syn.1` and so on. Sources have none here.
@@ -52,5 +52,19 @@ impl Dynamics {
             }
             _ => Vec::new(),
         }
+    }
+}
+
+impl EquationModel {
+    /// The number that its `initial` statements give a variable, if they do so once and plainly, as in `V_m = -70`.
+    pub fn stated_initial_value(&self, variable: &str) -> Option<f64> {
+        let lines = self.definition.initial.lines().filter_map(|line| line.split('#').next());
+        let statements = lines.flat_map(|line| line.split(';')).filter_map(|it| it.split_once('='));
+        let is_own = |target: &str| target.trim().trim_end_matches(['+', '-', '*', '/', ' ']) == variable;
+        let [(target, value)] = Vec::from_iter(statements.filter(|(target, _)| is_own(target)))[..] else {
+            return None;
+        };
+        let number = value.trim().parse().ok().or_else(|| Some(in_held_unit(value.trim()).ok()?.0));
+        number.filter(|_| target.trim() == variable)
     }
 }

@@ -24,6 +24,8 @@ pub struct SpatialRule {
     pub partners: f64,
     /// An estimate of the synapses between these two populations. It is above 0.
     pub synapses: f64,
+    /// The same from a sample of the sources alone. It sizes the cells in which synapses are drawn, so results depend on it.
+    pub sampled_synapses: f64,
     /// For each bin of the profile, the shortest delay at that distance and beyond. Empty if the delay is the same
     /// at all.
     pub(crate) shortest_delays: Vec<Step>,

@@ -14,6 +14,13 @@ pub fn in_held_unit(quantity: &str) -> Result<(f64, String)> {
     Ok((quantity.held(), quantity.unit.dimension.to_string()))
 }
 
+/// A `unit` in which values are held, as a number of SI units: 1e-9 and `A*s**-1` for `pA/ms`.
+pub fn si_unit(unit: &str) -> Result<(f64, String)> {
+    let quantity = Quantity::parse(&format!("1*{unit}"))
+        .map_err(|error| ModelError::invalid(error.problem, error.fix))?;
+    Ok(quantity.unit.dimension.in_si())
+}
+
 impl Node<'_> {
     /// This part of the model, with its numbers in the unit in which values of a `dimension` are held.
     pub fn with_dimension(self, dimension: Dimension, takes_plain_numbers: bool) -> Self {

@@ -29,6 +29,11 @@ impl From<PythonError> for PyErr {
 }
 
 impl PythonError {
+    /// The error for a question that has no answer.
+    pub fn usage(message: &str) -> Self {
+        Self(raise::UsageError::new_err(message.to_owned()))
+    }
+
     /// The error for a reader whose run is no longer the one in its store.
     pub fn run_is_gone(location: &str) -> Self {
         Self(raise::NoRunError::new_err(format!(

@@ -28,13 +28,13 @@ mod native {
     use pyo3::prelude::*;
 
     #[pymodule_export]
-    use crate::lists::{fetch_list, write_list};
+    use crate::lists::{check_list, fetch_list, write_list};
     #[pymodule_export]
     use crate::log::Log;
     #[pymodule_export]
     use crate::model::{
         check, check_launch, clear_for, held_unit, ignored_keys, load, neuron_values, overridden,
-        projections, scaled, suggest, synapses, text, voltage_among,
+        projections, scaled, suggest, synapses, text,
     };
     #[pymodule_export]
     use crate::space::{curve_order, positions, region};

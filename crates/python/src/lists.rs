@@ -37,3 +37,10 @@ pub fn fetch_list(py: Python, store: &str, summary: &str, downloads: PathBuf) ->
     let list = ConnectionList::from(&serde_json::from_str::<ListSummary>(summary).map_err(value_error)?);
     wait(py, async || Ok(Store::open(store)?.fetch_list(&list, &downloads).await?))
 }
+
+/// Refuses a list whose file holds other synapses than its `summary` says. The file may be gone.
+#[pyfunction]
+pub fn check_list(py: Python, summary: &str) -> Result<()> {
+    let summary: ListSummary = serde_json::from_str(summary).map_err(value_error)?;
+    py.detach(|| if summary.file.exists() { Ok(summary.check_file()?) } else { Ok(()) })
+}

@@ -7,10 +7,12 @@ use numpy::{IntoPyArray, PyArray1};
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
 use pythonize::{depythonize, pythonize};
-use ranvier_model::{Network, NeuronId, Sample, Spike, Step};
+use ranvier_model::{Digest, Network, NeuronId, Sample, Spike, Step};
 use ranvier_run::{Results, StatusReport};
 use ranvier_statistics::{NeuronGroup, Statistics};
-use ranvier_store::{Commit, History, LogSummary, Query, Reader, RecordedEvent, RunId, Store};
+use ranvier_store::{
+    Commit, History, LogSummary, PopulationInfo, Query, Reader, RecordedEvent, RunId, Store,
+};
 use serde::Serialize;
 use tokio::sync::Mutex;
 
@@ -82,8 +84,39 @@ impl Log {
         plain(py, &HeaderInfo::of(self.summary(py).header()))
     }
 
-    fn model(&self, py: Python) -> String {
-        self.summary(py).model().to_string()
+    /// The latest model, with the step after which it holds.
+    fn model(&self, py: Python) -> (Step, String) {
+        let summary = self.summary(py);
+        (summary.change().map_or(0, |change| change.step), summary.model().to_string())
+    }
+
+    /// The digest of all spikes through a committed step.
+    fn digest(&self, py: Python, through: Step) -> Result<String> {
+        let log = self.summary(py);
+        if through >= log.committed() {
+            return Ok(log.totals().digest.to_string());
+        }
+        // The window that ends with this step, or else the one that it cuts and the one before.
+        let commit_through = |step: Step| {
+            wait(py, async || {
+                Ok(Store::open(&self.location)?.commits(&log, step.saturating_sub(1)..step).await?.pop())
+            })
+        };
+        let Some(window) = commit_through(through)? else { return Ok(Digest::default().to_string()) };
+        if window.end() == through {
+            return Ok(window.totals.digest.to_string());
+        }
+        if !log.header().populations.iter().all(PopulationInfo::is_wholly_recorded) {
+            return Err(PythonError::usage(
+                "this run ends within a window of a longer one, and not all spikes were recorded, so its digest is \
+                 not known; run it in a store of its own",
+            ));
+        }
+        let mut digest = commit_through(window.start)?.map(|it| it.totals.digest).unwrap_or_default();
+        let all = log.header().populations.iter().map(|it| (it.neurons.start, it.neurons.end)).collect();
+        let add = |spike: Spike| digest = digest + Digest::of_spikes([&spike]);
+        self.read(py, window.start, through, all, |all| all, add)?;
+        Ok(digest.to_string())
     }
 
     /// Each model of the run, with the step after which it holds.
@@ -112,6 +145,13 @@ impl Log {
     /// The variable, the unit and the neurons of each trace.
     fn traces(&self, py: Python) -> Result<Vec<(String, String, Vec<NeuronId>)>> {
         let traces = self.populations(py)?.populations.into_iter().flat_map(|population| population.traces);
+        Ok(traces.map(|trace| (trace.variable, trace.unit, trace.neurons)).collect())
+    }
+
+    /// Those of them that are of a population's membrane potential.
+    fn voltage_traces(&self, py: Python) -> Result<Vec<(String, String, Vec<NeuronId>)>> {
+        let network = self.populations(py)?;
+        let traces = network.populations.iter().filter_map(|population| population.voltage_trace().cloned());
         Ok(traces.map(|trace| (trace.variable, trace.unit, trace.neurons)).collect())
     }
 

@@ -7,7 +7,7 @@ use numpy::IntoPyArray;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
-use ranvier_model::{Model, ModelError, NeuronId, NeuronValue, Projection, Synapse};
+use ranvier_model::{Connectivity, Dynamics, Model, ModelError, NeuronId, NeuronValue, Projection, Synapse};
 use ranvier_run::ModelSource;
 use ranvier_store::Store;
 
@@ -60,9 +60,13 @@ pub fn neuron_values(model: &str) -> Result<(NamedNumbers, NamedNumbers, Vec<Str
         common => common.as_constant().into_iter().collect(),
     };
     let params = dynamics.named_params().into_iter().map(|(name, value)| (name.to_owned(), numbers(value)));
+    let stated = |name| match dynamics {
+        Dynamics::Equations(model) => Vec::from_iter(model.stated_initial_value(name)),
+        _ => Vec::new(),
+    };
     let initial = dynamics.initial_values().into_iter();
     let initial =
-        initial.map(|(name, value)| (name.to_owned(), value.as_ref().map(numbers).unwrap_or_default()));
+        initial.map(|(name, value)| (name.to_owned(), value.as_ref().map_or_else(|| stated(name), numbers)));
     let variables = dynamics.assignable_variables().into_iter().map(str::to_owned);
     Ok((params.collect(), initial.collect(), variables.collect()))
 }
@@ -107,29 +111,19 @@ pub fn suggest(what: &str, name: &str, valid: Vec<String>) -> String {
     ModelError::unknown(what, name, &valid.iter().map(String::as_str).collect::<Vec<_>>()).to_string()
 }
 
-/// Which of these variables, each with its unit, is the membrane potential.
-#[pyfunction]
-pub fn voltage_among(variables: Vec<(String, String)>) -> String {
-    ranvier_model::voltage_among(variables.iter().map(|(name, unit)| (&**name, &**unit))).to_owned()
-}
-
 type ProjectionFacts = (usize, usize, f64, f64, f64);
 
 /// For each projection: its source, its target, how many synapses to expect, their mean weight, and that with
-/// the sign of their effect.
+/// the sign of their effect. It reads the lists.
 #[pyfunction]
-pub fn projections(model: &str) -> Result<Vec<ProjectionFacts>> {
-    let network = Model::from_json(model)?.check()?;
-    let facts = |(it, excitation): (&Projection, f64)| {
-        (
-            it.source,
-            it.target,
-            network.expected_synapses(it),
-            it.estimated_weight().expectation(|weight| weight),
-            excitation,
-        )
-    };
-    Ok(network.projections.iter().zip(network.excitations()).map(facts).collect())
+pub fn projections(py: Python, model: &str) -> Result<Vec<ProjectionFacts>> {
+    py.detach(|| {
+        let network = Model::from_json(model)?.check()?;
+        let facts = |(projection, it): (&Projection, Connectivity)| {
+            (projection.source, projection.target, it.synapses, it.mean_weight, it.excitation)
+        };
+        Ok(network.projections.iter().zip(network.connectivity()?).map(facts).collect())
+    })
 }
 
 /// The columns source, target, weight and delay of the synapses onto some ranges of neurons.

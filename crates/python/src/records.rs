@@ -1,7 +1,7 @@
 //! What Python is told of the log's records. The store's own types stay free to change.
 
 use ranvier_epoch::{Epoch, Timing};
-use ranvier_model::{Digest, Step};
+use ranvier_model::Step;
 use ranvier_store::{Commit, History, PopulationInfo, RunHeader, StoreError};
 use serde::Serialize;
 
@@ -72,21 +72,12 @@ pub struct WindowInfo<'a> {
     epoch: u64,
     unix_ms: u64,
     counts: &'a [u64],
-    /// That of all spikes from the start of the run through this window.
-    digest_so_far: Digest,
 }
 
 impl<'a> WindowInfo<'a> {
     pub fn of(commit: &'a Commit) -> Self {
         let (start, end, unix_ms) = (commit.start, commit.end(), Timing::of(commit).unix_ms);
-        Self {
-            start,
-            end,
-            epoch: commit.computing_epoch(),
-            unix_ms,
-            counts: &commit.activity.counts,
-            digest_so_far: commit.totals.digest,
-        }
+        Self { start, end, epoch: commit.computing_epoch(), unix_ms, counts: &commit.activity.counts }
     }
 }
 

@@ -47,7 +47,7 @@ function showEntries(section, noun, { first, count }, headings) {
 function showModel(section, { neuron_models, inputs, projections }) {
   caption(
     section,
-    "Numbers are in ms, mV, pA, nS, pF and Hz. Defaults are included.",
+    "Plain numbers are in ms, mV, pA, nS and pF, and the rates of inputs in Hz. Defaults are included.",
     neuron_models.first.length < neuron_models.count &&
       `These are the first ${neuron_models.first.length} of ${neuron_models.count} neuron models.`,
   );

@@ -1,6 +1,6 @@
 // The run in a few numbers.
 
-function showSummary(header, run, epochs, { launches: [launch], note }) {
+function showSummary(header, run, epochs, { launch, note }) {
   const simulatedMs = run.committed_ms - run.start_ms;
   const perSecond = (total, format) => (simulatedMs ? format((total * 1e3) / simulatedMs) : "–");
   const state = !simulatedMs

@@ -51,16 +51,20 @@ pub async fn page(selection: &Selection, history: &History) -> Result<String, Re
     let network = selection.network()?;
     let epochs = history.epochs().iter().map(Epoch::of).collect::<Result<Vec<_>, _>>()?;
     let spans = epochs::EpochSpan::all(&epochs, history);
+    let provenance = selection.store().provenance().await?;
+    // A page gets passed around, and a command line may hold a token. So it has only what it shows.
+    let launch = provenance.launches.first();
+    let launch = launch.map(|it| json!({ "user": it.user, "unix_ms": it.unix_ms, "git": it.git }));
     let report = json!({
         "summary": summary::Overview::of(selection, history, &network),
-        "provenance": selection.store().provenance().await?,
+        "provenance": { "launch": launch, "note": provenance.note },
         "raster": raster::Raster::of(selection).await?,
         "rates": rates::Rates::of(selection).await?,
         "space": space::Space::of(selection, &network).await?,
         "statistics": statistics::StatisticsFigure::of(selection).await?,
         "traces": traces::TraceFigure::all(selection, &network).await?,
         "weights": weights::WeightFigure::all(selection, &network).await?,
-        "wiring": wiring::WiringFigure::of(selection, &network),
+        "wiring": wiring::WiringFigure::of(selection, &network).await?,
         "model": model::Description::of(selection.model(), &network),
         "is_one_process": epochs.iter().all(|epoch| epoch.ranks() <= 1),
         "ranks": epochs::EpochSpan::describe_longest(&spans, ranks::Ranks::of),

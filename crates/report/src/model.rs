@@ -1,6 +1,6 @@
 //! What was simulated: each neuron model with its equations and parameters, the input, and the projections.
 
-use ranvier_model::{Dynamics, Network, NeuronValue, Population, PscShape};
+use ranvier_model::{Dynamics, Network, NeuronValue, Population, PscShape, in_held_unit};
 use serde::Serialize;
 use serde_json::Value as Json;
 
@@ -13,6 +13,8 @@ const MOST_NAMES: usize = 3;
 const MOST_ROWS: usize = 200;
 /// A longer list of numbers is only counted.
 const MOST_ITEMS: usize = 6;
+/// The caption names these.
+const PLAIN_UNITS: [&str; 6] = ["1", "ms", "mV", "pA", "nS", "pF"];
 
 /// A label, such as `threshold`, with its text.
 type Texts = Vec<(String, String)>;
@@ -67,13 +69,14 @@ impl Description {
     /// `tree` is the model as it was written, of which `network` is the meaning.
     pub fn of(tree: &Json, network: &Network) -> Self {
         let entries = || items(&tree["populations"]).iter().zip(&network.populations);
-        let mut models =
-            grouped(entries().map(|(entry, it)| ((spelt(&entry["model"]), texts(&it.dynamics)), it)));
+        let mut models = grouped(
+            entries().map(|(entry, it)| ((spelt(&entry["model"]), texts(&it.dynamics)), (entry, it))),
+        );
         models.retain(|((_, texts), _)| !texts.is_empty());
         let inputs: Vec<_> = entries().flat_map(|(entry, population)| inputs(entry, population)).collect();
         Self {
             neuron_models: FirstFew::of(&models, MOST_NEURON_MODELS, |((name, texts), all)| {
-                NeuronModelTable::of(name, texts, all)
+                NeuronModelTable::of(name, texts, &tree["neuron_models"][name], all)
             }),
             inputs: FirstFew::of(&inputs, MOST_ROWS, |&(population, kind, details)| InputRow {
                 population: population.into(),
@@ -92,11 +95,13 @@ impl<T> FirstFew<T> {
 }
 
 impl NeuronModelTable {
-    fn of(name: &str, texts: &Texts, populations: &[&Population]) -> Self {
-        let columns = grouped(populations.iter().map(|it| (values(&it.dynamics), &it.name)));
+    fn of(name: &str, texts: &Texts, definition: &Json, populations: &[(&Json, &Population)]) -> Self {
+        let columns = grouped(
+            populations.iter().map(|(entry, it)| (values(&it.dynamics, [entry, definition]), &it.name)),
+        );
         Self {
             name: name.into(),
-            neurons: populations.iter().map(|it| it.neurons.len()).sum(),
+            neurons: populations.iter().map(|(_, it)| it.neurons.len()).sum(),
             texts: texts.clone(),
             columns: FirstFew::of(&columns, MOST_COLUMNS, |(values, names)| ParameterColumn {
                 populations: FirstFew::of(names, MOST_NAMES, ToString::to_string),
@@ -192,19 +197,43 @@ fn iaf_texts(shape: PscShape) -> (String, &'static str) {
     (format!("{membrane}\n{synapses}"), input)
 }
 
-/// The parameters, defaults included, and then the initial values that are known.
-fn values(dynamics: &Dynamics) -> Texts {
+/// The parameters, defaults included, and then the initial values that are known. The `entries` are those of the
+/// population and of its neuron model.
+fn values(dynamics: &Dynamics, entries: [&Json; 2]) -> Texts {
     let text = |value: &NeuronValue| match (value, value.extremes()) {
         (NeuronValue::Each(_), (least, most)) => {
             format!("{} to {}, by neuron", rounded(least), rounded(most))
         }
         (common, _) => common.to_string(),
     };
-    let params = dynamics.named_params().into_iter().map(|(name, value)| (name.to_owned(), text(value)));
+    // A number that was written with a unit is shown in the one in which it is held, such as kHz.
+    let unit = |table: &str, name: &str| {
+        let key = name.split('.').next().unwrap_or(name);
+        let written = entries.iter().filter_map(|entry| entry[table].as_object()).flatten();
+        let mut written = written.filter(|(other, _)| other.split('[').next() == Some(key));
+        let unit = written.find_map(|(_, value)| held_unit(value));
+        unit.filter(|unit| !PLAIN_UNITS.contains(&&**unit)).map_or(String::new(), |unit| format!(" {unit}"))
+    };
+    let params = dynamics
+        .named_params()
+        .into_iter()
+        .map(|(name, value)| (name.to_owned(), text(value) + &unit("params", name)));
     let initial = dynamics.initial_values().into_iter();
     params
-        .chain(initial.filter_map(|(name, value)| Some((format!("{name} at time 0"), text(&value?)))))
+        .chain(initial.filter_map(|(name, value)| {
+            Some((format!("{name} at time 0"), text(&value?) + &unit("initial", name)))
+        }))
         .collect()
+}
+
+/// The unit in which the first number with a unit in a piece of a model is held.
+fn held_unit(json: &Json) -> Option<String> {
+    match json {
+        Json::String(text) => in_held_unit(text).ok().map(|(_, unit)| unit),
+        Json::Array(items) => items.iter().find_map(held_unit),
+        Json::Object(table) => table.values().find_map(held_unit),
+        _ => None,
+    }
 }
 
 /// The population's name, the kind and the entry of each drive and current. A source is its own input.

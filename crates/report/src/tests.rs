@@ -3,6 +3,7 @@
 use std::iter;
 
 use ranvier_epoch::{Epoch, Timing};
+use ranvier_store::{EpochRecord, MemberRecord, StoreError};
 use serde_json::{Value, from_value, json};
 
 use crate::ranks::Ranks;
@@ -96,4 +97,25 @@ fn a_thousand_ranks_stay_small_and_the_culprit_is_named() {
     assert_eq!([&one["awaited"][0]["name"], &many["awaited"][0]["name"]], ["rank 517", "host64"]);
     assert_eq!(many["slowest_links"][0]["ends"], json!(["host64", "host125"]));
     assert_eq!(many["median_round_trip_ms"], 0.2);
+}
+
+#[test]
+fn a_record_with_an_absurd_count_of_ranks_is_damaged() {
+    let read = |ranks_each| {
+        let Epoch { members, metadata, .. } = epoch(2, ranks_each, &[]);
+        let member = |it| MemberRecord { name: String::new(), details: json!(it) };
+        Epoch::of(&EpochRecord {
+            number: 1,
+            leader: String::new(),
+            members: members.iter().map(member).collect(),
+            start: 0,
+            change: None,
+            handover: None,
+            until: 1,
+            window_steps: None,
+            plan: json!(metadata),
+        })
+    };
+    assert_eq!(read(1 << 19).unwrap().ranks(), 1 << 20);
+    assert!(matches!(read(u32::MAX), Err(StoreError::DamagedLog { .. })));
 }

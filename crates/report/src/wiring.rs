@@ -1,11 +1,12 @@
-//! The connectivity between populations and between areas, from the model alone.
+//! The connectivity between populations and between areas, from the model and its lists.
 
 use std::collections::BTreeMap;
 
 use ranvier_export::Selection;
-use ranvier_model::Network;
+use ranvier_model::{Connectivity, Network};
 use serde::Serialize;
 
+use crate::ReportError;
 use crate::bands::Band;
 use crate::labels::rounded;
 
@@ -29,25 +30,40 @@ struct Matrix {
 }
 
 impl WiringFigure {
-    pub fn of(selection: &Selection, network: &Network) -> Self {
+    pub async fn of(selection: &Selection, network: &Network) -> Result<Self, ReportError> {
         let populations = || selection.log().header().populations.iter().enumerate();
         let areas = Band::by_area(populations(), MOST_BANDS / 2);
         let has_areas = populations().any(|(_, population)| population.name.contains('/'));
         let by_area = has_areas && (2..network.populations.len()).contains(&areas.len());
         let bands = Band::by_population(populations(), MOST_BANDS);
-        let excitations = network.excitations();
-        Self {
-            signs: signs(network, &excitations, &bands),
-            by_population: Matrix::of(network, &excitations, bands),
-            by_area: by_area.then(|| Matrix::of(network, &excitations, areas)),
-        }
+        let connectivity = connectivity(selection, network).await?;
+        Ok(Self {
+            signs: signs(network, &connectivity, &bands),
+            by_population: Matrix::of(network, &connectivity, bands),
+            by_area: by_area.then(|| Matrix::of(network, &connectivity, areas)),
+        })
     }
 }
 
-fn signs(network: &Network, excitations: &[f64], bands: &[Band]) -> Vec<i8> {
+async fn connectivity(selection: &Selection, network: &Network) -> Result<Vec<Connectivity>, ReportError> {
+    if network.lists().next().is_none() {
+        return Ok(network.connectivity()?);
+    }
+    let downloads = tempfile::tempdir().map_err(ReportError::Downloads)?;
+    let (mut network, mut paths) = (network.clone(), Vec::new());
+    for list in network.lists() {
+        paths.push((list.id, selection.store().fetch_list(list, downloads.path()).await?));
+    }
+    for list in network.lists_mut() {
+        list.path = paths.iter().find(|(id, _)| *id == list.id).expect("all were fetched").1.clone();
+    }
+    Ok(network.connectivity()?)
+}
+
+fn signs(network: &Network, connectivity: &[Connectivity], bands: &[Band]) -> Vec<i8> {
     let places = Band::places(bands, network.populations.len());
     let mut effects = vec![(false, false); bands.len()];
-    for (projection, &excitation) in network.projections.iter().zip(excitations) {
+    for (projection, &Connectivity { excitation, .. }) in network.projections.iter().zip(connectivity) {
         if let Some(place) = places[projection.source] {
             let (excites, inhibits) = &mut effects[place];
             *excites |= excitation > 0.0;
@@ -58,18 +74,19 @@ fn signs(network: &Network, excitations: &[f64], bands: &[Band]) -> Vec<i8> {
 }
 
 impl Matrix {
-    fn of(network: &Network, excitations: &[f64], bands: Vec<Band>) -> Self {
+    fn of(network: &Network, connectivity: &[Connectivity], bands: Vec<Band>) -> Self {
         let places = Band::places(&bands, network.populations.len());
         let mut sums = BTreeMap::<_, (f64, f64, f64)>::new();
-        for (projection, &excitation) in network.projections.iter().zip(excitations) {
-            let synapses = network.expected_synapses(projection);
+        for (projection, &Connectivity { synapses, mean_weight, excitation }) in
+            network.projections.iter().zip(connectivity)
+        {
             if let Some(cell) =
                 places[projection.target].zip(places[projection.source]).filter(|_| synapses > 0.0)
             {
                 let sum = sums.entry(cell).or_default();
                 sum.0 += synapses;
                 sum.2 += synapses * excitation;
-                sum.1 += synapses * projection.estimated_weight().expectation(|weight| weight);
+                sum.1 += synapses * mean_weight;
             }
         }
         let cells = sums.into_iter().map(|((target, source), (synapses, weights, excitation))| {

@@ -71,6 +71,11 @@ impl PartnerSample {
         Self { offsets, connections, centers: centers.len(), mean, most }
     }
 
+    /// How many times the mean the center with most partners has. The higher it is, the less the mean can be trusted.
+    pub fn unevenness(&self) -> f64 {
+        if self.mean > 0.0 { self.most / self.mean } else { f64::INFINITY }
+    }
+
     /// The mean of a formula over the connections, if the sample found any. `draw` gives its random number.
     pub fn mean_of(&mut self, formula: &Formula, draw: &Value) -> Option<f64> {
         let mut values = Vec::new();

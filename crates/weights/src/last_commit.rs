@@ -106,6 +106,12 @@ impl WeightReader<'_> {
         let (level, scale) = (Instructions::Best.level(), wiring::fixed_point_scale(network, incoming));
         let listing =
             |targets: &Range<_>| Listing::new(level, network, header.seed, index, targets.clone(), scale);
-        batches.par_iter().map(|targets| Ok(saved_synapses(&listing(targets), states)?)).collect()
+        let synapses = |targets| Ok(saved_synapses(&listing(targets), states)?);
+        // A process that Python has forked would inherit the global pool without its threads, and wait for ever.
+        let threads = batches.len().min(std::thread::available_parallelism().map_or(1, usize::from));
+        match (threads > 1).then(|| rayon::ThreadPoolBuilder::new().num_threads(threads).build()) {
+            Some(Ok(pool)) => pool.install(|| batches.par_iter().map(synapses).collect()),
+            _ => batches.iter().map(synapses).collect(),
+        }
     }
 }

@@ -285,3 +285,19 @@ proptest! {
         prop_assert_eq!(digest(0..size, Method::Kernels(Instructions::Portable)), defined);
     }
 }
+
+#[test]
+fn the_estimate_holds_between_a_large_sheet_and_a_small_patch() {
+    let sheet = json!({"extent": [20, 20]});
+    let rule = json!({"rule": {"pairwise_bernoulli": 1}, "mask": {"circular": {"radius": 0.3}}});
+    for at in 0..40 {
+        let center = [f64::from(at % 8) * 2.1 - 8.0, f64::from(at / 8) * 3.3 - 8.0];
+        let patch = json!({"extent": [0.5, 0.5], "center": center});
+        for ends in [[(400_000, &sheet), (1000, &patch)], [(1000, &patch), (400_000, &sheet)]] {
+            let network = model(&ends, rule.clone()).check().unwrap();
+            let estimate = network.expected_synapses(&network.projections[0]);
+            let expected = 1000.0 * 1000.0 * std::f64::consts::PI * 0.3 * 0.3;
+            assert!((estimate / expected - 1.0).abs() < 0.3, "{center:?}: {estimate} for {expected}");
+        }
+    }
+}

@@ -7,8 +7,8 @@ from typing import TYPE_CHECKING, Literal
 
 import numpy as np
 
-from ranvier import _native
 from ranvier._units import plain
+from ranvier.activity import Samples
 from ranvier.plot._style import (
     BLUE,
     GREY,
@@ -150,7 +150,8 @@ def voltages(
     ax: Axes | None = None,
 ) -> Axes:
     """Draw the membrane potential of a few recorded neurons, as `samples` draws any variable."""
-    return samples(run, run._voltage(populations), populations, start, stop, neurons=neurons, ax=ax)
+    chosen = _holding(run, populations, run.traced)
+    return _draw_samples(run, "V_m", run.voltages(chosen, start, stop) if chosen else None, neurons, ax)
 
 
 def samples(
@@ -174,15 +175,21 @@ def samples(
         neurons: How many to show, spread over those that were recorded.
         ax: Where.
     """
+    chosen = _holding(run, populations, run.variables.get(variable, []))
+    found = run.samples(variable, chosen, start, stop) if chosen else None
+    return _draw_samples(run, variable, found, neurons, ax)
+
+
+def _holding(run: Run, populations: Selection, neurons: list[int]) -> list[Population]:
+    return [it for it in select(run.populations, populations) if hold_any([it], neurons)]
+
+
+def _draw_samples(run: Run, variable: str, found: Samples | None, neurons: int, ax: Axes | None) -> Axes:
     ax = axes(ax, height=3.5)
     what, option = ("voltage", "record_V_m") if variable == "V_m" else (variable, "record")
-    chosen = [
-        it for it in select(run.populations, populations) if hold_any([it], run.variables.get(variable, []))
-    ]
-    if not chosen:
+    if found is None:
         others = f"; the run has {', '.join(run.variables)}" if run.variables else ""
         return say_empty(ax, f"no {what} was recorded here{others}; see {option}")
-    found = run.samples(variable, chosen, start, stop)
     traces = found.traces()
     if not traces:
         return say_empty(ax, f"no {what} sample is committed in this range")
@@ -197,7 +204,9 @@ def samples(
             ax.plot(
                 times, np.full(len(times), top + 0.04 * height * (len(shown) - row)), "|", color=colour, ms=5
             )
-    label = ("$V_m$" if variable == "V_m" else variable) + (f" ({found.unit})" if found.unit else "")
+    label = ("$V_m$" if found.variable == "V_m" else found.variable) + (
+        f" ({found.unit})" if found.unit else ""
+    )
     ax.set(xlim=(found.start, found.stop), xlabel="time (ms)", ylabel=label)
     legend(ax)
     return ax
@@ -205,7 +214,7 @@ def samples(
 
 def _signs(run: Run) -> dict[str, int]:
     """Return 1 for each population whose projections all excite, -1 if they all inhibit, and else 0."""
-    projections = _native.projections(run._log.model())
+    projections = run.model._projections()
     excite = {source for source, *_, excitation in projections if excitation > 0}
     inhibit = {source for source, *_, excitation in projections if excitation < 0}
     return {name: (place in excite) - (place in inhibit) for place, name in enumerate(run.populations)}

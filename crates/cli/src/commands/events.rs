@@ -3,8 +3,8 @@
 use std::io;
 use std::time::Duration;
 
-use anyhow::Result;
-use ranvier_model::{Sample, Spike, voltage_among};
+use anyhow::{Result, bail};
+use ranvier_model::{Sample, Spike, Trace};
 use ranvier_run::is_over;
 use ranvier_store::{LogSummary, Query, Reader, RecordedEvent, RunHeader, Store, StoreError};
 
@@ -49,10 +49,27 @@ async fn print_samples(args: ReadArgs, variable: Option<&str>) -> Result<Exit> {
 /// The name under which the membrane potential of the neurons of a `query` was recorded.
 fn voltage(header: &RunHeader, query: &Query) -> Result<String> {
     let network = header.checked_populations()?;
-    let traces = network.populations.iter().flat_map(|population| &population.traces);
-    let chosen =
-        traces.filter(|trace| query.neurons.as_ref().is_none_or(|ranges| holds_any(ranges, &trace.neurons)));
-    Ok(voltage_among(chosen.map(|trace| (&*trace.variable, &*trace.unit))).to_owned())
+    let is_chosen =
+        |trace: &&Trace| query.neurons.as_ref().is_none_or(|ranges| holds_any(ranges, &trace.neurons));
+    let voltages = network.populations.iter().map(|it| (it, it.voltage_trace().filter(is_chosen)));
+    let Some((first, Some(Trace { variable, unit, .. }))) =
+        voltages.clone().find(|(_, trace)| trace.is_some())
+    else {
+        return Ok("V_m".to_owned());
+    };
+    // One variable is read at a time, of all the chosen neurons.
+    for (population, voltage) in voltages {
+        let namesake = population.trace(variable).filter(is_chosen);
+        if voltage != namesake || voltage.is_some_and(|it| it.unit != *unit) {
+            bail!(
+                "{:?} and {:?} do not hold their membrane potential as the same variable; choose those of one kind \
+                 with --population",
+                first.name,
+                population.name
+            );
+        }
+    }
+    Ok(variable.clone())
 }
 
 async fn open(args: &ReadArgs) -> Result<(Store, LogSummary)> {

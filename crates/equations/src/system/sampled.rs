@@ -11,6 +11,7 @@ pub fn call(
     origin: TextLocation,
     function: &SampledFunction,
     first: usize,
+    dt_ms: f64,
     arguments: &[Id],
 ) -> Result<Id> {
     let SampledFunction { name, interval_ms, columns, values } = function;
@@ -30,8 +31,10 @@ pub fn call(
     let time = graph.substitute(time, &at_start);
 
     let width = columns.unwrap_or(1);
-    // A time that is on the grid of the samples may be a hair below it after the division.
-    let row = graph.multiply_add(time, 1.0 / interval_ms, 1e-6);
+    // A time that is on the grid of the samples may be a hair below it after the division. However long a sample is,
+    // that hair is a small part of a step.
+    let hair = f64::min(1e-6, 1e-3 * dt_ms / interval_ms);
+    let row = graph.multiply_add(time, 1.0 / interval_ms, hair);
     let row = graph.floor(row);
     let row = graph.clip(row, 0.0, (values.len() / width - 1) as f64);
     let nearest_column = graph.clip(column, 0.0, (width - 1) as f64);

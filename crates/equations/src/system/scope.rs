@@ -299,6 +299,7 @@ impl<'a, 'b> Scope<'a, 'b> {
                     origin,
                     &sampled[at],
                     first,
+                    self.usage.dt_ms,
                     &Vec::from_iter(values.iter().map(|it| it.id)),
                 )?
             }

@@ -31,6 +31,20 @@ impl Dimension {
         Self(self.0.map(|own| own * exponent as f32))
     }
 
+    /// The unit in which such values are held, in SI units: 1e-9 and `A*s**-1` for pA/ms.
+    pub fn in_si(self) -> (f64, String) {
+        let bases = [("s", -3.0), ("V", -3.0), ("A", -12.0), ("m", -6.0), ("mol", -18.0), ("K", 0.0)];
+        let mut bases =
+            Vec::from_iter(bases.into_iter().zip(self.0).filter(|(_, exponent)| *exponent != 0.0));
+        bases.sort_by_key(|(_, exponent)| *exponent < 0.0);
+        let power = bases.iter().map(|((_, power), exponent)| power * exponent).sum::<f32>() + 0.0;
+        let names = bases.iter().map(|((name, _), exponent)| match exponent {
+            1.0 => (*name).to_owned(),
+            _ => format!("{name}**{exponent}"),
+        });
+        (super::shifted(1.0, power), Vec::from_iter(names).join("*"))
+    }
+
     /// As in "a pure number" or "in mV/ms", for a message.
     pub fn described(self) -> String {
         if self == Self::PURE { "a pure number".to_owned() } else { format!("in {self}") }

@@ -187,6 +187,17 @@ fn a_sample_holds_for_whole_steps_and_the_last_for_ever() {
 }
 
 #[test]
+fn a_long_sample_holds_to_its_last_step() {
+    let functions =
+        [SampledFunction { name: "f".into(), interval_ms: 300_000.0, columns: None, values: vec![0.0, 1.0] }];
+    let usage = Usage { dt_ms: DT_MS, size: 1, parameters: &[], functions: &functions, initialised: &[] };
+    let text = "before = f(300000 - dt) : 1\nafter = f(300000) : 1";
+    let mut neuron = Neuron::of(equations(text).compile(usage).unwrap());
+    neuron.run(1);
+    assert_eq!([neuron.get("before"), neuron.get("after")], [0.0, 1.0]);
+}
+
+#[test]
 fn a_condition_keeps_a_neuron_refractory_while_it_holds() {
     let definition = Definition {
         threshold: "v > 0.5".into(),

@@ -41,7 +41,9 @@ async fn describe_session(root: &H5Group, selection: &Selection, model: &str) ->
     text(root, "timestamps_reference_time", &began)?;
 
     let general = root.create_group("general")?;
-    text(&general, "notes", &selection.provenance().to_string())?;
+    let network = header.checked_populations()?;
+    let provenance = selection.provenance(|index| !network.populations[index].traces.is_empty());
+    text(&general, "notes", &provenance.to_string())?;
     hdf5::set_text(
         &text(&general, "source_script", &selection.model().to_string())?,
         "file_name",

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use ranvier_model::{Network, Sample, Trace};
+use ranvier_model::{Network, Sample, Trace, si_unit};
 use rust_hdf5::{H5Dataset, H5Group};
 use serde_json::json;
 
@@ -11,7 +11,7 @@ use crate::array_writer::ArrayWriter;
 use crate::selection::next_batch;
 use crate::{Result, Selection, hdf5};
 
-/// NWB wants SI units, and the factor that turns the numbers into them.
+/// NWB wants SI units, and the factor that turns the numbers into them. These have a name.
 const SI_UNITS: [(&str, &str, f64); 7] = [
     ("mV", "volts", 1e-3),
     ("pA", "amperes", 1e-12),
@@ -84,9 +84,11 @@ fn lay_out(group: &H5Group, selection: &Selection, population: &str, trace: &Tra
 
     let samples = span.end / interval - span.start / interval;
     let data = hdf5::array::<f64>(group, "data", &[samples.into(), trace.neurons.len() as u64])?;
-    let si_unit = SI_UNITS.iter().find(|(ours, ..)| *ours == trace.unit);
-    let (unit, conversion) = si_unit.map_or((&*trace.unit, 1.0), |&(_, unit, factor)| (unit, factor));
-    hdf5::set_text(&data, "unit", unit)?;
+    let (conversion, unit) = match SI_UNITS.iter().find(|(ours, ..)| *ours == trace.unit) {
+        Some(&(_, name, factor)) => (factor, name.to_owned()),
+        None => si_unit(&trace.unit).map_err(std::io::Error::other)?,
+    };
+    hdf5::set_text(&data, "unit", &unit)?;
     for (name, number) in [("conversion", conversion), ("offset", 0.0), ("resolution", -1.0)] {
         hdf5::set_number(&data, name, number)?;
     }

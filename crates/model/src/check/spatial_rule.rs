@@ -1,15 +1,17 @@
 //! Projections that have a mask, or whose probability, weight or delay is a formula of distance.
 
-use ranvier_space::{Fault, Formula, Interval, Mask, PartnerSample, Positions, Profile, VARIABLES};
+use ranvier_space::{Fault, Formula, Interval, Mask, PartnerSample, Point, Positions, Profile, VARIABLES};
 
 use super::value::{LARGEST, value};
 use super::{Assembly, delay, rule_name, space};
 use crate::error::Result;
 use crate::node::Node;
-use crate::{ByDistance, Degree, End, MAX_DELAY_STEPS, Network, Rule, SpatialRule, Value, schema};
+use crate::{ByDistance, Degree, End, MAX_DELAY_STEPS, Network, Rule, SpatialRule, Value, View, schema};
 
-/// A rule's synapses are estimated from the neighbourhoods of so many sources.
-const SAMPLED_SOURCES: u32 = 24;
+/// A rule's synapses are estimated from the neighbourhoods of so many neurons.
+const SAMPLED_NEURONS: u32 = 24;
+/// The corner of a sheet has a quarter of the partners that its middle has, and that sample is still good.
+const MOST_UNEVENNESS: f64 = 2.0;
 /// A sample that finds no synapse may have missed some.
 const FEWEST_SYNAPSES: f64 = 1e-9;
 /// Weights may be lost if together they are less than this share of a neuron's.
@@ -65,9 +67,13 @@ pub(super) fn drawings(
                     .require("rule")?
                     .refuse(problem, "check the mask, the probability and the positions");
             }
-            let factor = f64::from(count) * f64::from(members.view.size())
-                / rules.iter().map(|rule| rule.synapses).sum::<f64>();
-            rules.iter_mut().for_each(|rule| rule.synapses *= factor);
+            let total = f64::from(count) * f64::from(members.view.size());
+            let factor = total / rules.iter().map(|rule| rule.synapses).sum::<f64>();
+            let sampled_factor = total / rules.iter().map(|rule| rule.sampled_synapses).sum::<f64>();
+            for rule in &mut rules {
+                rule.synapses *= factor;
+                rule.sampled_synapses *= sampled_factor;
+            }
         }
     }
     Ok(pairs.into_iter().map(|(_, drawing)| drawing).collect())
@@ -130,12 +136,20 @@ fn pair(
         return Ok((Rule::PairwiseBernoulli(0.0), weights, delays));
     };
 
-    let view = &ends[0].1.view;
-    let spread = (0..SAMPLED_SOURCES)
-        .map(|nth| (u64::from(view.size()) * u64::from(2 * nth + 1) / u64::from(2 * SAMPLED_SOURCES)) as u32);
-    let centers: Vec<_> =
-        spread.map(|position| view.index(position)).map(|index| sources.of(index..index + 1)[0]).collect();
-    let mut sample = PartnerSample::new(&profile, &centers, targets, is_flipped);
+    let [source_view, target_view] = ends.map(|(_, end)| &end.view);
+    let share = |view: &View, all: &Positions| f64::from(view.size()) / all.root().neurons.len() as f64;
+    let mut sample = PartnerSample::new(&profile, &centers(source_view, sources), targets, is_flipped);
+    let (partners, mut synapses) =
+        (sample.most, sample.mean * share(target_view, targets) * f64::from(source_view.size()));
+    let sampled_synapses = synapses.max(FEWEST_SYNAPSES);
+    // If few sources have most of the synapses, as above a small patch, the view from the targets may be fairer.
+    if sample.unevenness() > MOST_UNEVENNESS {
+        let other = PartnerSample::new(&profile, &centers(target_view, targets), sources, !is_flipped);
+        if other.unevenness() < sample.unevenness() {
+            synapses = other.mean * share(source_view, sources) * f64::from(target_view.size());
+            sample = other;
+        }
+    }
 
     if let Some(weight) = &mut weight {
         let all =
@@ -163,16 +177,16 @@ fn pair(
         delays = Value::uniform(on_grid(by_bin[0].low), on_grid(by_bin[0].high));
     }
 
-    let share = f64::from(ends[1].1.view.size()) / network.populations[*ends[1].0].neurons.len() as f64;
-    let synapses = (sample.mean * share * f64::from(view.size())).max(FEWEST_SYNAPSES);
+    let synapses = synapses.max(FEWEST_SYNAPSES);
     let rule = SpatialRule {
         degree,
         profile,
         weight,
         delay_ms,
         lightest_weight,
-        partners: sample.most,
+        partners,
         synapses,
+        sampled_synapses,
         shortest_delays,
     };
     Ok((Rule::Spatial(Box::new(rule)), weights, delays))
@@ -188,6 +202,13 @@ fn lightest_that_matters(weight: &ByDistance, sample: &mut PartnerSample) -> Opt
         negligible -= magnitude * count;
         (negligible < 0.0).then_some(magnitude)
     })
+}
+
+/// Where some neurons lie that are spread evenly through a `view`.
+fn centers(view: &View, positions: &Positions) -> Vec<Point> {
+    let spread = (0..SAMPLED_NEURONS)
+        .map(|nth| (u64::from(view.size()) * u64::from(2 * nth + 1) / u64::from(2 * SAMPLED_NEURONS)) as u32);
+    spread.map(|position| view.index(position)).map(|index| positions.of(index..index + 1)[0]).collect()
 }
 
 /// The mask of a projection between neurons that lie as these do.

@@ -38,6 +38,36 @@ impl ListId {
 }
 
 impl ConnectionList {
+    /// For each of the `pairs` of populations that it joins, its synapses, and their mean weight if it has weights.
+    pub(crate) fn tally(&self, network: &Network, pairs: &[Projection]) -> Result<Vec<(f64, Option<f64>)>> {
+        let ends = pairs.iter().map(|pair| network.ends(pair));
+        let ends = Vec::from_iter(ends.map(|ends| (ends.targets.own(), ends.sources.own())));
+        let mut sums = vec![(0.0, 0.0); pairs.len()];
+        self.open()?.for_each_row(None, |row| {
+            let pair = ends.iter().position(|(targets, sources)| {
+                targets.contains(&row.target) && sources.contains(&row.source)
+            });
+            let (synapses, weights) = &mut sums[pair.ok_or_else(|| self.changed())?];
+            *synapses += 1.0;
+            *weights += row.weight.unwrap_or(0.0);
+            Ok(())
+        })?;
+        let mean = |(synapses, weights): (f64, f64)| {
+            (synapses, self.has_weights.then(|| weights / synapses.max(1.0)))
+        };
+        Ok(sums.into_iter().map(mean).collect())
+    }
+
+    fn open(&self) -> Result<ListFile<'_>> {
+        let file = ListFile::open(&self.path)?;
+        if file.layout() == self.id.layout { Ok(file) } else { Err(self.changed()) }
+    }
+
+    fn changed(&self) -> ModelError {
+        let problem = format!("the list {} has changed since the model was read", self.path.display());
+        ModelError::new(ErrorKind::File, problem, "put the old file back, or load the model again")
+    }
+
     /// The synapses onto `targets` (network-wide numbers), in the file's order.
     /// Row groups whose statistics rule these targets out are not read. A weight or a delay that is to be
     /// drawn is the least possible for now.
@@ -57,14 +87,7 @@ impl ConnectionList {
             return Ok(synapses);
         }
 
-        let changed = || {
-            let problem = format!("the list {} has changed since the model was read", self.path.display());
-            ModelError::new(ErrorKind::File, problem, "put the old file back, or load the model again")
-        };
-        let file = ListFile::open(&self.path)?;
-        if file.layout() != self.id.layout {
-            return Err(changed());
-        }
+        let file = self.open()?;
         let (lightest, heaviest) = match projection.weight {
             Value::Drawn(column) if self.has_weights => column.bounds.into(),
             other => other.extremes(),
@@ -78,7 +101,7 @@ impl ConnectionList {
                     && (lightest..=heaviest).contains(&weight)
                     && delays.contains(&delay_steps);
                 if !as_checked {
-                    return Err(changed());
+                    return Err(self.changed());
                 }
                 if ends.sources.own().contains(&row.source) {
                     let source = sources.start + ends.sources.index(row.source);

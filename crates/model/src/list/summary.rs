@@ -7,7 +7,7 @@ use serde_json::Value as Json;
 
 use super::reader::ListFile;
 use super::reader::unreadable;
-use crate::error::Result;
+use crate::error::{ErrorKind, ModelError, Result};
 use crate::node::Node;
 use crate::{ConnectionList, Digest, ListId};
 
@@ -38,6 +38,20 @@ pub struct ListSummary {
 impl ListSummary {
     pub(crate) fn of(list: Node) -> Result<Self> {
         Self::deserialize(list.json).or_else(|_| list.expected("the name of a Parquet file"))
+    }
+
+    /// Refuses a file that holds other synapses than when this summary was made of it. It reads every row.
+    pub fn check_file(&self) -> Result<()> {
+        self.check_same_rows(&Self::scan(&self.file)?)
+    }
+
+    fn check_same_rows(&self, now: &Self) -> Result<()> {
+        if self.digest == now.digest {
+            return Ok(());
+        }
+        let problem = format!("the list {} has changed since it entered the model", now.file.display());
+        let fix = "give each list a file of its own, or name the file again as the rule";
+        Err(ModelError::new(ErrorKind::File, problem, fix))
     }
 
     /// Reads a whole file.
@@ -93,6 +107,7 @@ pub(crate) fn summarise(model: &mut Json, folder: &Path, which: Summarise) -> Re
             continue;
         }
         let summary = ListSummary::scan(&folder.join(file)).and_then(|summary| {
+            ListSummary::of(list).map_or(Ok(()), |known| known.check_same_rows(&summary))?;
             serde_json::to_value(&summary).map_err(|error| unreadable(&summary.file, error))
         });
         model["projections"][index]["rule"]["list"] = summary.map_err(|error| list.blame(error))?;

@@ -70,17 +70,6 @@ pub struct Trace {
     pub interval_steps: Step,
 }
 
-/// Which of these recorded variables, each with its unit, is the membrane potential. If none is, `V_m`.
-pub fn voltage_among<'a>(variables: impl IntoIterator<Item = (&'a str, &'a str)>) -> &'a str {
-    let variables = BTreeSet::from_iter(variables);
-    let usual = ["V_m", "v", "V", "vm", "Vm", "v_m"];
-    let usual = usual.into_iter().find(|usual| variables.iter().any(|(name, _)| name == usual));
-    // Any other name will do if it begins with a v and has no rival in mV, as `v_soma` may.
-    let others =
-        Vec::from_iter(variables.iter().filter(|(name, unit)| *unit == "mV" && name.starts_with(['v', 'V'])));
-    usual.unwrap_or(if let [(only, _)] = others[..] { only } else { "V_m" })
-}
-
 /// What makes a population fire.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Dynamics {

@@ -1,6 +1,6 @@
 //! The names of the variables that make up a neuron's state.
 
-use super::{Dynamics, PscShape};
+use super::{Dynamics, Population, PscShape, Trace};
 use crate::IntervalDistribution;
 
 impl PscShape {
@@ -20,7 +20,31 @@ impl PscShape {
     }
 }
 
+impl Population {
+    /// What is recorded of its membrane potential, if anything.
+    pub fn voltage_trace(&self) -> Option<&Trace> {
+        self.trace(self.dynamics.membrane_potential()?)
+    }
+}
+
 impl Dynamics {
+    /// Which of all that can be recorded is the membrane potential, if that is clear.
+    fn membrane_potential(&self) -> Option<&str> {
+        let recordables = self.recordables();
+        let usual = ["V_m", "v", "V", "vm", "Vm", "v_m"];
+        let usual = usual.into_iter().find(|usual| recordables.iter().any(|(name, _)| name == usual));
+        let (None, Self::Equations(model)) = (usual, self) else { return usual };
+        // Any other name in mV will do that begins with a v, if it has no rival, or none in the threshold.
+        let others =
+            recordables.into_iter().filter(|(name, unit)| *unit == "mV" && name.starts_with(['v', 'V']));
+        let mut others = Vec::from_iter(others.map(|(name, _)| name));
+        if others.len() > 1 {
+            let words = || model.definition.threshold.split(|it: char| !it.is_alphanumeric() && it != '_');
+            others.retain(|name| words().any(|word| word == *name));
+        }
+        if let [only] = others[..] { Some(only) } else { None }
+    }
+
     /// The names of the `f64`s that make up a neuron's state, in the order in which the engine holds them.
     pub fn state_variables(&self) -> Vec<&str> {
         match self {

@@ -168,6 +168,7 @@ fn the_receptor_and_not_the_sign_of_the_weight_says_whether_a_projection_inhibit
             "[[projections]]\nsource = 'own'\ntarget = '{target}'\nrule = 'all_to_all'\ndelay = 1\nreceptor = {receptor}\nweight = {weight}"
         );
         let network = Model::from_toml(&format!("{model}\n{projection}")).unwrap().check().unwrap();
-        assert_eq!(network.excitations(), [excitation], "{target}, {receptor}, {weight}");
+        let excitations = Vec::from_iter(network.connectivity().unwrap().iter().map(|it| it.excitation));
+        assert_eq!(excitations, [excitation], "{target}, {receptor}, {weight}");
     }
 }

@@ -53,7 +53,7 @@ impl Sampler {
             (projection.rule.spatial().expect("the rule is spatial"), network.ends(projection));
         let envelope = rule.profile.envelope();
         let all_targets = network.populations[projection.target].neurons.len() as f64;
-        let mean_row = rule.synapses / f64::from(ends.sources.view.size()) * all_targets
+        let mean_row = rule.sampled_synapses / f64::from(ends.sources.view.size()) * all_targets
             / f64::from(ends.targets.view.size());
         // As many targets as would give a source its synapses if they all had the highest probability.
         let in_reach = rule.partners / f64::from(envelope[0]);

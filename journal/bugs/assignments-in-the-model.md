@@ -1,0 +1,15 @@
+# A variable that one simulation had set was set again in other runs
+
+**How it showed.** After `cells.set(V_m=-80)` between two stages, a neuron at rest jumped to -80 mV at that time in a sweep of a function, in a fork,
+in the trunk of a branch, and in the run of a saved model. A value that waited also overrode an initial value that was given later.
+
+**Cause.** The assignment went into the model's tree, and each way out of the model had to remember to take it out again. Only two did.
+
+**Fix.** Assignments never enter the tree (`_assignments.py`). They wait beside it, and `Model._for_run` puts them into a copy, at the time at which
+that run begins. The `Simulation` that has carried them out keeps them, so its stores are as before. A later initial value, by `set` or by path, takes
+their place for runs from time 0.
+
+**Test.** `test_a_variable_that_a_simulation_has_set_is_no_part_of_the_model` and the three tests after it in `tests/package/test_changes.py`.
+
+**Cost.** A stage of a simulation that has ever set a variable copies the model's tree once. `run.model` is the store's model, and so still has the
+assignments of its last change.
