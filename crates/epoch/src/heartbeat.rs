@@ -18,6 +18,9 @@ pub(crate) struct Heartbeat {
     pub number: u64,
     /// When it was written, by the store's clock or else its author's. It is only shown to people.
     pub unix_ms: u64,
+    /// The size of the run by which it paces its heartbeats. In a larger run they are rarer.
+    #[serde(default)]
+    pub run_size: usize,
     pub role: MachineRole,
     pub capacity: Machine,
     pub until: Step,
@@ -94,6 +97,7 @@ impl Heartbeat {
             process: host.process.clone(),
             number: 0,
             unix_ms: 0,
+            run_size: settings.machines,
             role: match settings {
                 Settings { spare: true, .. } => MachineRole::Spare,
                 Settings { machines: ..=1, .. } => MachineRole::Standalone,
@@ -145,6 +149,11 @@ impl Heartbeat {
     pub fn cut_off_from(&self) -> impl Iterator<Item = Rank> {
         self.unreachable.iter().chain(&self.unanswered).copied()
     }
+}
+
+/// The size of the run that sets how long these heartbeats may be apart. Most of its machines may be absent.
+pub(crate) fn run_size(heartbeats: &[Heartbeat]) -> usize {
+    heartbeats.iter().map(|heartbeat| heartbeat.run_size).fold(heartbeats.len(), Ord::max)
 }
 
 /// A machine's name in the store.

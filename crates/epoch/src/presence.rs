@@ -6,7 +6,7 @@ use std::time::Duration;
 use ranvier_store::{Store, StoreError};
 use tokio::time::{Instant, sleep};
 
-use crate::heartbeat::{Heartbeat, read_heartbeats, read_heartbeats_set_aside};
+use crate::heartbeat::{Heartbeat, read_heartbeats, read_heartbeats_set_aside, run_size};
 use crate::intervals::Intervals;
 use crate::{Process, ProcessState, Timeouts};
 
@@ -78,5 +78,5 @@ async fn not_signed_off(
 }
 
 fn default_intervals(heartbeats: &[Heartbeat]) -> Intervals {
-    Intervals::new(Timeouts::default(), heartbeats.len())
+    Intervals::new(Timeouts::default(), run_size(heartbeats))
 }

@@ -8,7 +8,7 @@ use ranvier_plan::Rank;
 use ranvier_store::{LogSummary, Store, StoreError};
 
 use crate::epoch::names;
-use crate::heartbeat::{Heartbeat, name_of, read_heartbeats};
+use crate::heartbeat::{Heartbeat, name_of, read_heartbeats, run_size};
 use crate::intervals::Intervals;
 use crate::{Epoch, EpochMetadata, Process, ProcessState};
 
@@ -76,7 +76,7 @@ pub async fn status(
     let epoch = epoch.as_ref();
 
     let timeouts = metadata.as_ref().map(EpochMetadata::timeouts).unwrap_or_default();
-    let intervals = Intervals::new(timeouts, heartbeats.len());
+    let intervals = Intervals::new(timeouts, run_size(&heartbeats));
     let age = |heartbeat: &Heartbeat| Duration::from_millis(now_unix_ms.saturating_sub(heartbeat.unix_ms));
     let heartbeat_of = |id| heartbeats.iter().find(|heartbeat| heartbeat.id() == id);
     let leader = metadata.map(|metadata| metadata.leader.id);

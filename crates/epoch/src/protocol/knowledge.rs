@@ -96,7 +96,11 @@ impl<'a> Knowledge<'a> {
 
     pub fn intervals(&self) -> Intervals {
         let timeouts = self.log.metadata.as_ref().map_or(self.settings.timeouts, EpochMetadata::timeouts);
-        Intervals::new(timeouts, self.log.members().len().max(self.settings.machines))
+        Intervals::new(timeouts, self.run_size())
+    }
+
+    pub(super) fn run_size(&self) -> usize {
+        self.log.members().len().max(self.settings.machines)
     }
 
     /// The time between two reads of the log, unless a hint says that it has grown. A leader need not read it often,

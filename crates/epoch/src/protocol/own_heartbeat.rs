@@ -61,6 +61,7 @@ impl Knowledge<'_> {
     /// The heartbeat to write now.
     pub fn next_heartbeat(&mut self, unix_ms: u64) -> Heartbeat {
         (self.heartbeat.number, self.heartbeat.unix_ms) = (self.heartbeat.number + 1, unix_ms);
+        self.heartbeat.run_size = self.run_size();
         if self.news.is_unwritten {
             self.news.first_with_it = self.heartbeat.number;
             self.news.saved = self.heartbeat.saved.iter().map(|saved| saved.share.end).collect();

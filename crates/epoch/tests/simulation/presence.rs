@@ -39,6 +39,23 @@ fn a_machine_is_live_for_as_long_as_its_heartbeat_changes_whatever_its_clock_say
 }
 
 #[test]
+fn the_first_machine_of_a_large_run_is_live_between_its_rare_heartbeats() {
+    scenario(CLUSTER, async |world| {
+        // Its heartbeats are 16 s apart.
+        let machine = world.launch(&Settings { min_machines: 2000, ..settings(2000) });
+        sleep(40 * SECOND).await;
+        for _ in 0..20 {
+            sleep(SECOND).await;
+            assert_ne!(world.status().await.state, State::Stopped);
+        }
+        for _ in 0..2 {
+            assert!(live_machine(&world.medium.store(0), elsewhere).await.unwrap().is_some());
+        }
+        machine.end(Fate::Vanished);
+    });
+}
+
+#[test]
 fn heartbeats_and_commits_have_the_right_date_after_a_host_has_slept() {
     scenario(CLUSTER, async |world| {
         running(world, &settings(1)).await[0].slept.set(DAY);
