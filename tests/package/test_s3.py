@@ -102,3 +102,15 @@ def test_a_sweep_on_s3_is_listed_compared_and_pruned(model: rv.Model) -> None:
     assert rv.diff(*table.column("store"))["spikes"]["are"] == "different"
     subprocess.run([sys.executable, "-m", "ranvier", "prune", url, "--name=*", "--delete"], check=True)
     assert rv.list_runs(url).column("note") == ["keep"]
+
+
+def test_a_run_is_pruned_by_the_age_that_the_service_gives_it(model: rv.Model) -> None:
+    model.save("model.json")
+    url = f"{os.environ['RANVIER_TEST_S3']}/{uuid.uuid4()}"
+    run = ["run", "model.json", "--out", f"{url}/new", "--duration", 20, "--threads", 1]
+    subprocess.run(with_clock("-100d", *run), check=True)
+    for offset in ("+0", "+100d"):
+        subprocess.run(with_clock(offset, "prune", url, "--older-than=90d", "--delete"), check=True)
+    rv.open(f"{url}/new").verify()
+    subprocess.run(with_clock("-100d", "prune", url, "--newer-than=1d", "--delete"), check=True)
+    assert len(rv.list_runs(url)) == 0
