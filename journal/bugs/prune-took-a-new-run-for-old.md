@@ -8,6 +8,6 @@
 `Last-Modified` and the service's `Date`, and in a directory the dates of that record and of an empty file that is made for the purpose. That also covers `--newer-than`, and a clock that is ahead.
 A file system that lets each client date its own files has no clock of its own to ask. There a leader's wrong clock is in the file's date too, and is not noticed.
 
-**Test.** `clocks::a_run_is_pruned_only_if_its_store_also_finds_it_old`.
+**Test.** `clocks::a_run_is_pruned_only_if_its_store_also_finds_it_old`, and `test_a_run_is_pruned_by_the_age_that_the_service_gives_it` on Ceph.
 
 **Cost.** A few more calls for each chosen run. A copy that did not keep its files' dates counts as new, and a store that does not even take an empty file is kept. `ranvier remove` takes either.

@@ -4,7 +4,7 @@
 
 **Cause.** `AtomicFile::publish` synced the file and renamed it, but did not sync the folder.
 
-**Fix.** It syncs the folder. That serves `export`, `report` and `weights --out`. A folder that may be written but not read cannot be opened, so there everything is synced.
+**Fix.** It syncs the folder. That serves `export`, `report`, `weights --out` and a sweep's table, which had a writer of its own with the same fault. A folder that may be written but not read cannot be opened, so there everything is synced.
 
 **Test.** `exports::the_name_of_a_file_is_synced`.
 

@@ -1,14 +1,15 @@
 //! The results of a sweep, with a row for each run.
 
+use std::io::Write;
 use std::path::Path;
 
-use ranvier_run::{Error, Results};
+use ranvier_export::{AtomicFile, ExportError};
+use ranvier_run::Results;
 use ranvier_statistics::{Binning, NeuronGroup, Statistics};
 use ranvier_store::{LogSummary, Store, StoreError};
 use serde::Serialize;
 use serde_json::{Map, Value, json};
 
-use crate::folder::replace;
 use crate::{RunState, Sweep, SweepRun};
 
 type TableRow = Map<String, Value>;
@@ -47,7 +48,7 @@ impl ResultTable {
         ["state", "committed_ms", "mean_rate_hz", "spike_digest", "store", "error"];
 
     /// Writes it as CSV, in the place of any older file.
-    pub fn save(&self, path: &Path) -> Result<(), Error> {
+    pub async fn save(&self, path: &Path) -> Result<(), ExportError> {
         let mut columns = keys_of(&self.runs);
         // A stable sort, which brings forward the parameters that only later points have.
         columns.sort_by_key(|column| !self.parameters.contains(column));
@@ -56,7 +57,9 @@ impl ResultTable {
         for line in [columns.clone()].into_iter().chain(self.runs.iter().map(cells)) {
             writer.write_record(line).map_err(std::io::Error::from)?;
         }
-        replace(path, &writer.into_inner().map_err(|error| error.into_error())?)
+        let output = AtomicFile::of(path)?;
+        output.file().write_all(&writer.into_inner().map_err(|error| error.into_error())?)?;
+        output.publish().await
     }
 
     /// A value as text, which is empty if there is none.

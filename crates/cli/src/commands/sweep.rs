@@ -73,7 +73,7 @@ pub async fn sweep(args: args::SweepArgs, command: Vec<OsString>, typed: &[OsStr
     };
     let printed = if args.json { print_json(&table) } else { print_briefly(&table) };
     if let Some(csv) = csv {
-        table.save(&csv)?;
+        table.save(&csv).await?;
         note(format_args!("the whole table is in {}", csv.display()));
     }
     let tally = sweep.tally();

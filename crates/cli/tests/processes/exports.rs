@@ -49,11 +49,14 @@ fn an_export_under_nohup_outlasts_a_hangup() {
 fn the_name_of_a_file_is_synced() {
     let lab = lab_with_run();
     let folder = format!("<{}>", lab.path("").canonicalize().unwrap().display());
-    for (verb, file) in WRITERS {
-        let tracer = "strace -f -y -o calls -e trace=/rename|sync";
-        assert!(lab.wrapped(tracer, &format!("{verb} store {file}")).status().unwrap().success());
+    let sweep = ("sweep model --out scan --duration 1 --table out.csv".to_owned(), "out.csv");
+    for (line, file) in
+        WRITERS.map(|(verb, file)| (format!("{verb} store {file}"), file)).into_iter().chain([sweep])
+    {
+        let tracer = "strace -y -o calls -e trace=/rename|sync";
+        assert!(lab.wrapped(tracer, &line).status().unwrap().success());
         let calls = fs::read_to_string(lab.path("calls")).unwrap();
-        let (_, after_naming) = calls.rsplit_once(file).unwrap();
+        let (_, after_naming) = calls.rsplit_once(&format!("{file}\"")).unwrap();
         assert!(after_naming.lines().any(|call| call.contains("sync") && call.contains(&folder)), "{calls}");
     }
 }
