@@ -21,24 +21,24 @@ A command has no object that could own anything, and results that vanish with it
 ## What may be deleted
 
 Removing the directory, or the store's folders in it, would take along the report that someone saved there, or with `--out .` a folder of theirs called `log`. So each object must have
-exactly a name that a run makes, and the place must hold a first record with a sound checksum. That record goes last, so a removal that was cut short can be repeated.
+exactly a name that a run makes, and the place must hold a first record with a sound checksum. Since format 3 the header goes first, and the names of the rest say that it was a run's.
 The lists of the new model stay, since `run.model` may have no other copy.
 
 **A wrong guess** was that this sufficed. A launch refuses a place that holds other files and no run, so the old run would have been deleted, and the new one refused. A marker now says that a run was there.
 
 **An earlier `Run` object** caches the end of its log, and searches the store for the rest. After an overwrite it would have mixed two runs' counts with no error.
-Now it compares the head of the first record, which holds its writer's random id, each time that it looks for news.
+Now it reads only names that begin with its run's identity, and says so if that run is gone.
 
 ## Who may still be writing
 
-`status` calls a run stopped after 8 s of silence. That is not enough here. A leader that was only suspended wakes up with the old log in its memory, and writes its parts and its next record into the new
-run, where the numbers are free again. So a heartbeat that was never taken down forbids the removal, unless its process is known to have ended on this machine. `ranvier remove --force` overrules
+`status` calls a run stopped after 8 s of silence. That is not enough here. A leader that was only suspended wakes up with the old log in its memory, and its user wants it to go on. (Before
+format 3 it also wrote into the new run.) So a heartbeat that was never taken down forbids the removal, unless its process is known to have ended on this machine. `ranvier remove --force` overrules
 that for silent machines, and nothing does for live ones. The price is that one command after a crash on other machines.
 
 `--overwrite` is refused for several machines. Each would remove what the others have begun, and a job that is requeued would begin afresh. "Replace it only if it differs" would mend the second,
-but a slow machine would still delete the new first record, which has the old one's name. Python removes the run once, before it calls the launcher.
+but not the first. Python removes the run once, before it calls the launcher.
 
-**What is left.** A launch has no heartbeat in its first moments. The heartbeats are read again after the removal, so that the overwriting launch gives way, but the other may then fail
-on its damaged log.
+**Two races were left,** until [each run got an identity](bugs/one-run-ruined-the-next.md). A launch has no heartbeat in its first moments, so its run may be removed, and a suspended
+machine may be overlooked. Either now ends, and says that its run is gone.
 
 **Tests:** `crates/cli/tests/processes/overwriting.rs`, `tests/package/test_rerunning.py`, and one on Ceph in `test_s3.py`.

@@ -47,7 +47,7 @@ def troubled(folder: Path, records: list[Json]) -> Iterator[Json]:
         commit["epoch"] = number
         for kind in ("spikes", "state"):
             commit[kind]["author"] = f"epoch-{number}"
-            name = f"{commit[kind]['end']:010}-0.part"
+            name = f"{genesis['genesis']['id']}-{commit[kind]['end']:010}-0.part"
             if (folder / kind / "epoch-1" / name).exists():
                 (folder / kind / f"epoch-{number}").mkdir(exist_ok=True)
                 (folder / kind / "epoch-1" / name).rename(folder / kind / f"epoch-{number}" / name)
@@ -62,9 +62,10 @@ def make(folder: Path, count: int) -> None:
     shutil.rmtree(folder / "log-checkpoints", ignore_errors=True)
     records = [json.loads(path.read_bytes())["body"]["record"] for path in sorted(folder.glob("log/*.json"))]
     for number, record in enumerate(troubled(folder, records)):
-        body = json.dumps({"format": 1, "number": number, "writer": "0", "record": record})
+        body = json.dumps({"format": 3, "number": number, "writer": "0", "record": record})
         sealed = f'{{"crc32":"{zlib.crc32(body.encode()):08x}","body":{body}}}\n'
-        (folder / f"log/{number:010}.json").write_text(sealed)
+        prefix = f"{records[0]['genesis']['id']}-" if number else ""
+        (folder / f"log/{prefix}{number:010}.json").write_text(sealed)
 
 
 def upload(folder: Path, store: str) -> None:

@@ -3,7 +3,7 @@
 use ranvier_epoch::{Epoch, Timing};
 use ranvier_model::Digest;
 use ranvier_run::{Error, StatusReport};
-use ranvier_store::{LogSummary, Store};
+use ranvier_store::{LogSummary, RunId, Store};
 use serde::Serialize;
 
 /// The name that is shown if a store does not say who made its run.
@@ -12,6 +12,9 @@ const UNKNOWN_USER: &str = "unknown";
 /// What tells a run from the others in a folder.
 #[derive(Clone, Debug, Serialize)]
 pub struct CatalogEntry {
+    /// Which run this is about, should another take its place.
+    #[serde(skip)]
+    pub run: RunId,
     /// Its directory or URL.
     pub store: String,
     /// `running`, `waiting`, `finished` or `stopped`.
@@ -52,11 +55,13 @@ impl CatalogEntry {
     /// Reads the end of a store's log, its heartbeats and its provenance.
     pub async fn at(location: &str) -> Result<Self, Error> {
         let store = Store::open(location)?;
-        let (StatusReport { results, state, provenance, .. }, log) =
-            (StatusReport::of(&store).await?, store.existing_summary().await?);
+        let log = store.existing_summary().await?;
+        let StatusReport { results, state, provenance, .. } = StatusReport::of(&store).await?;
+        store.confirm(log.run()).await?;
         let (header, first) = (log.header(), provenance.launches.first());
         let git = first.and_then(|launch| launch.git.as_ref());
         Ok(Self {
+            run: log.run(),
             store: store.to_string(),
             state,
             model: header.model["name"].as_str().unwrap_or("model").to_owned(),

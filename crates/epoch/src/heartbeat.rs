@@ -4,7 +4,7 @@ use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use ranvier_model::Step;
 use ranvier_plan::{Machine, Rank};
-use ranvier_store::{Author, SILENT_MARK, Share, Store, StoreError};
+use ranvier_store::{Author, RunId, SILENT_MARK, Share, Store, StoreError};
 use serde::{Deserialize, Serialize};
 
 use crate::{Host, Listeners, Position, Process, Schedule, Settings, Timing};
@@ -162,42 +162,52 @@ pub(crate) fn name_of(id: u64) -> String {
 }
 
 /// The machines that have a heartbeat in the store.
-pub(crate) async fn list_machines(store: &Store) -> Result<Vec<u64>, StoreError> {
-    let names = store.heartbeat_names().await?;
+pub(crate) async fn list_machines(store: &Store, run: RunId) -> Result<Vec<u64>, StoreError> {
+    let names = store.heartbeat_names(run).await?;
     Ok(names.iter().filter_map(|name| u64::from_str_radix(name, 16).ok()).collect())
 }
 
 /// All their heartbeats.
-pub(crate) async fn read_heartbeats(store: &Store) -> Result<Vec<Heartbeat>, StoreError> {
-    read_all(store, list_machines(store).await?.into_iter().map(name_of).collect()).await
+pub(crate) async fn read_heartbeats(store: &Store, run: RunId) -> Result<Vec<Heartbeat>, StoreError> {
+    read_all(store, run, list_machines(store, run).await?.into_iter().map(name_of).collect()).await
 }
 
 /// Moves the heartbeat of a machine that has long been silent to a name that the run does not poll. The machine may only
 /// be suspended, so whoever would remove the run must still find it.
-pub(crate) async fn set_aside(store: &Store, id: u64, last: Option<Heartbeat>) -> Result<(), StoreError> {
+pub(crate) async fn set_aside(
+    store: &Store,
+    run: RunId,
+    id: u64,
+    last: Option<Heartbeat>,
+) -> Result<(), StoreError> {
     if let Some(last) = last {
-        store.write_heartbeat(&name_aside(id), &last).await?;
+        store.write_heartbeat(run, &name_aside(id), &last).await?;
     }
-    store.remove_heartbeat(&name_of(id)).await
+    store.remove_heartbeat(run, &name_of(id)).await
 }
 
-pub(crate) async fn read_heartbeats_set_aside(store: &Store) -> Result<Vec<Heartbeat>, StoreError> {
-    let mut names = store.heartbeat_names().await?;
+pub(crate) async fn read_heartbeats_set_aside(
+    store: &Store,
+    run: RunId,
+) -> Result<Vec<Heartbeat>, StoreError> {
+    let mut names = store.heartbeat_names(run).await?;
     names.retain(|name| name.ends_with(SILENT_MARK));
-    read_all(store, names).await
+    read_all(store, run, names).await
 }
 
 /// Takes down this machine's heartbeat, and any that was set aside while it was away.
-pub(crate) async fn sign_off(store: &Store, id: u64) -> Result<(), StoreError> {
-    try_join(store.remove_heartbeat(&name_of(id)), store.remove_heartbeat(&name_aside(id))).await.map(drop)
+pub(crate) async fn sign_off(store: &Store, run: RunId, id: u64) -> Result<(), StoreError> {
+    try_join(store.remove_heartbeat(run, &name_of(id)), store.remove_heartbeat(run, &name_aside(id)))
+        .await
+        .map(drop)
 }
 
 fn name_aside(id: u64) -> String {
     name_of(id) + SILENT_MARK
 }
 
-async fn read_all(store: &Store, names: Vec<String>) -> Result<Vec<Heartbeat>, StoreError> {
-    let read = |name: String| async move { store.heartbeat(&name).await };
+async fn read_all(store: &Store, run: RunId, names: Vec<String>) -> Result<Vec<Heartbeat>, StoreError> {
+    let read = |name: String| async move { store.heartbeat(run, &name).await };
     let found: Vec<_> = stream::iter(names).map(read).buffered(64).try_collect().await?;
     Ok(found.into_iter().flatten().collect())
 }

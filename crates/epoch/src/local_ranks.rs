@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ranvier_model::{Network, NeuronId, Step};
 use ranvier_plan::{Plan, Rank, Transfer};
-use ranvier_store::{Piece, SavedState};
+use ranvier_store::{Piece, RunId, SavedState};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -93,6 +93,8 @@ impl Command {
 /// One machine's share of an epoch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Assignment {
+    /// The run, whose copies of the connection lists the ranks read.
+    pub run: RunId,
     /// Grows with each assignment. Events name it.
     pub epoch: u64,
     /// Who computes what.

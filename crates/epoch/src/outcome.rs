@@ -4,13 +4,15 @@ use std::net::IpAddr;
 
 use ranvier_model::Step;
 use ranvier_plan::Rank;
-use ranvier_store::{LogSummary, StoreError};
+use ranvier_store::{LogSummary, RunId, StoreError};
 
 /// News for a progress bar or a batch log.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Event {
     /// An epoch has begun, or was found running.
     Epoch {
+        /// The run that it belongs to.
+        run: RunId,
         /// Counted from 1.
         number: u64,
         /// The step that it starts from.

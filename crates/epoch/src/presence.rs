@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
-use ranvier_store::{Store, StoreError};
+use ranvier_store::{RunId, Store, StoreError};
 use tokio::time::{Instant, sleep};
 
 use crate::heartbeat::{Heartbeat, read_heartbeats, read_heartbeats_set_aside, run_size};
@@ -25,10 +25,11 @@ pub struct Presence {
 /// Those that are not known to have ended. The arguments are those of [`status`](crate::status()).
 pub async fn machines_present(
     store: &Store,
+    run: RunId,
     now_unix_ms: u64,
     look_up: impl Fn(&Process) -> ProcessState,
 ) -> Result<Vec<Presence>, StoreError> {
-    let heartbeats = not_signed_off(store, &look_up).await?;
+    let heartbeats = not_signed_off(store, run, &look_up).await?;
     let now_unix_ms = store.unix_ms().unwrap_or(now_unix_ms);
     let timeout = default_intervals(&heartbeats).timeouts.store;
     let presence = |Heartbeat { process, unix_ms, .. }| {
@@ -43,9 +44,10 @@ pub async fn machines_present(
 /// we watch. So this takes a whole timeout where a machine has fallen silent.
 pub async fn live_machine(
     store: &Store,
+    run: RunId,
     look_up: impl Fn(&Process) -> ProcessState,
 ) -> Result<Option<Process>, StoreError> {
-    let mut heartbeats = not_signed_off(store, &look_up).await?;
+    let mut heartbeats = not_signed_off(store, run, &look_up).await?;
     let at_first: HashSet<_> = heartbeats.iter().map(|it| (it.id(), it.number)).collect();
     let is_alive = |it: &&Heartbeat| {
         !at_first.contains(&(it.id(), it.number)) || look_up(&it.process) == ProcessState::Running
@@ -62,17 +64,18 @@ pub async fn live_machine(
         sleep(intervals.heartbeat / 2).await;
         // A slow read may give what was true when it began.
         watched = began.elapsed();
-        heartbeats = not_signed_off(store, &look_up).await?;
+        heartbeats = not_signed_off(store, run, &look_up).await?;
     }
 }
 
 async fn not_signed_off(
     store: &Store,
+    run: RunId,
     look_up: impl Fn(&Process) -> ProcessState,
 ) -> Result<Vec<Heartbeat>, StoreError> {
     // In this order, a heartbeat that is set aside meanwhile is not missed.
-    let mut heartbeats = read_heartbeats(store).await?;
-    heartbeats.extend(read_heartbeats_set_aside(store).await?);
+    let mut heartbeats = read_heartbeats(store, run).await?;
+    heartbeats.extend(read_heartbeats_set_aside(store, run).await?);
     heartbeats.retain(|heartbeat| look_up(&heartbeat.process) != ProcessState::Ended);
     Ok(heartbeats)
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use ranvier_model::Step;
 use ranvier_plan::Rank;
-use ranvier_store::{LogSummary, Store, StoreError};
+use ranvier_store::{LogSummary, RunId, Store, StoreError};
 
 use crate::epoch::names;
 use crate::heartbeat::{Heartbeat, name_of, read_heartbeats, run_size};
@@ -63,14 +63,16 @@ pub async fn status(
     now_unix_ms: u64,
     look_up: impl Fn(&Process) -> ProcessState,
 ) -> Result<Status, StoreError> {
+    let mut log = store.existing_summary().await?;
     // In this order, a run that ends meanwhile is seen as finished and not as stopped.
-    let mut heartbeats = read_heartbeats(store).await?;
+    let mut heartbeats = read_heartbeats(store, log.run()).await?;
     heartbeats.retain(|heartbeat| look_up(&heartbeat.process) != ProcessState::Ended);
     if store.unix_ms().is_none() {
-        try_join_all(heartbeats.iter_mut().map(|heartbeat| date_by_file(store, heartbeat))).await?;
+        try_join_all(heartbeats.iter_mut().map(|heartbeat| date_by_file(store, log.run(), heartbeat)))
+            .await?;
     }
     let now_unix_ms = store.unix_ms().unwrap_or(now_unix_ms);
-    let log = store.existing_summary().await?;
+    store.refresh(&mut log).await?;
     let metadata = log.epoch().map(Epoch::of).transpose()?.map(|latest| latest.metadata);
     let epoch = log.epoch_with_members().map(Epoch::of).transpose()?;
     let epoch = epoch.as_ref();
@@ -141,8 +143,8 @@ pub async fn status(
 }
 
 /// A machine whose clock is behind writes heartbeats that seem old, but its file server dates them anew.
-async fn date_by_file(store: &Store, heartbeat: &mut Heartbeat) -> Result<(), StoreError> {
-    let written = store.heartbeat_unix_ms(&name_of(heartbeat.id())).await?;
+async fn date_by_file(store: &Store, run: RunId, heartbeat: &mut Heartbeat) -> Result<(), StoreError> {
+    let written = store.heartbeat_unix_ms(run, &name_of(heartbeat.id())).await?;
     heartbeat.unix_ms = heartbeat.unix_ms.max(written.unwrap_or(0));
     Ok(())
 }

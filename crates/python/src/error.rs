@@ -33,14 +33,6 @@ impl PythonError {
     pub fn usage(message: &str) -> Self {
         Self(raise::UsageError::new_err(message.to_owned()))
     }
-
-    /// The error for a reader whose run is no longer the one in its store.
-    pub fn run_is_gone(location: &str) -> Self {
-        Self(raise::NoRunError::new_err(format!(
-            "this run has been overwritten or removed from {location}; to compare runs, give each its own store, or \
-             none"
-        )))
-    }
 }
 
 impl From<PyErr> for PythonError {
@@ -64,6 +56,9 @@ impl From<StoreError> for PythonError {
         let message = error.to_string();
         Self(match error {
             StoreError::NoRun(_) => raise::NoRunError::new_err(message),
+            StoreError::RunGone(_) => raise::NoRunError::new_err(format!(
+                "{message}; to compare runs, give each its own store, or none"
+            )),
             StoreError::DamagedLog { .. }
             | StoreError::LostLog { .. }
             | StoreError::DamagedPart { .. }

@@ -61,7 +61,7 @@ impl Log {
     fn refresh(&self, py: Python) -> Result<(Step, bool)> {
         wait(py, async || {
             let mut log = self.summary.lock().await;
-            self.store().await?.refresh(&mut *log).await?;
+            Store::open(&self.location)?.refresh(&mut *log).await?;
             Ok((log.committed(), log.is_finished()))
         })
     }
@@ -69,7 +69,7 @@ impl Log {
     /// Takes in new records, and says whether no more are to come: the run is finished, and no longer launch is alive.
     fn is_over(&self, py: Python) -> Result<bool> {
         wait(py, async || {
-            let (mut log, store) = (self.summary.lock().await, self.store().await?);
+            let (mut log, store) = (self.summary.lock().await, Store::open(&self.location)?);
             store.refresh(&mut *log).await?;
             Ok(ranvier_run::is_over(&store, &log).await?)
         })
@@ -77,7 +77,7 @@ impl Log {
 
     /// Copies the run into an empty folder. Says whether the copy is whole, which it is not if the run went on meanwhile.
     fn copy_to(&self, py: Python, folder: PathBuf) -> Result<bool> {
-        wait(py, async || Ok(self.store().await?.copy_run(&folder).await?))
+        wait(py, async || Ok(Store::open(&self.location)?.copy_run(self.identity, &folder).await?))
     }
 
     fn origin<'py>(&self, py: Python<'py>) -> Result<Bound<'py, PyAny>> {
@@ -165,7 +165,14 @@ impl Log {
     }
 
     fn status<'py>(&self, py: Python<'py>) -> Result<Bound<'py, PyAny>> {
-        plain(py, &wait(py, async || Ok(StatusReport::of(&self.store().await?).await?))?)
+        let status = wait(py, async || {
+            let store = Store::open(&self.location)?;
+            let status = StatusReport::of(&store).await;
+            // That is the status of whichever run is there.
+            store.confirm(self.identity).await?;
+            Ok(status?)
+        })?;
+        plain(py, &status)
     }
 
     fn epochs<'py>(&self, py: Python<'py>) -> Result<Bound<'py, PyAny>> {
@@ -260,15 +267,6 @@ impl Log {
 }
 
 impl Log {
-    /// Opens the store. It fails if another run has replaced ours there, since its results would be mistaken for ours.
-    async fn store(&self) -> Result<Store> {
-        let store = Store::open(&self.location)?;
-        if store.run_id().await? != Some(self.identity) {
-            return Err(PythonError::run_is_gone(&self.location));
-        }
-        Ok(store)
-    }
-
     fn populations(&self, py: Python) -> Result<Network> {
         Ok(self.summary(py).header().checked_populations()?)
     }

@@ -51,7 +51,7 @@ pub async fn page(selection: &Selection, history: &History) -> Result<String, Re
     let network = selection.network()?;
     let epochs = history.epochs().iter().map(Epoch::of).collect::<Result<Vec<_>, _>>()?;
     let spans = epochs::EpochSpan::all(&epochs, history);
-    let provenance = selection.store().provenance().await?;
+    let provenance = selection.store().provenance(history.run()).await?;
     // A page gets passed around, and a command line may hold a token. So it has only what it shows.
     let launch = provenance.launches.first();
     let launch = launch.map(|it| json!({ "user": it.user, "unix_ms": it.unix_ms, "git": it.git }));

@@ -10,7 +10,7 @@ use crate::{BackendError, LogSummary, Result, Store};
 impl Store {
     /// The time since the last record of `log` was written.
     pub async fn time_since_last_record(&self, log: &LogSummary) -> Result<Duration> {
-        let written = self.time_of(&record_key(log.records() - 1)).await?;
+        let written = self.time_of(&record_key(log.run(), log.records() - 1)).await?;
         Ok(Duration::from_millis(self.now_unix_ms().await?.saturating_sub(written)))
     }
 

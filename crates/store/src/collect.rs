@@ -12,7 +12,8 @@ use ranvier_model::Step;
 
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::layout::{
-    HEARTBEATS, LISTS, LOG, SPIKES, STATE, TEMP_MARK, parse_part_name, parse_record_name, part_key, target_of,
+    HEARTBEATS, LISTS, LOG, SPIKES, STATE, TEMP_MARK, bare, owner_of, parse_part_name, parse_record_name,
+    part_key, target_of,
 };
 use crate::{Author, Commit, EpochRecord, History, LogSummary, Parts, Result, Store};
 
@@ -37,7 +38,7 @@ impl EndedEpochs {
 impl Store {
     /// Deletes old and orphaned state, and gives the number of objects. Cheap enough to follow each commit.
     pub async fn collect_state(&self, log: &LogSummary) -> Result<usize> {
-        self.delete_all(self.dead_state(log).await?).await
+        self.delete_garbage(log.run(), self.dead_state(log).await?).await
     }
 
     /// Also deletes the orphaned spikes of the `ended` epochs, and recent unfinished writes. It lists only the ends
@@ -49,7 +50,7 @@ impl Store {
             epochs.map(|(number, last_step)| self.orphans(log, number, last_step)).collect();
         dead.extend(stream::iter(listings).buffered(CALLS_IN_FLIGHT).try_concat().await?);
         dead.extend(self.dead_temp_files(log, log.records().saturating_sub(RECENT_RECORDS)).await?);
-        let deleted = self.delete_all(dead).await?;
+        let deleted = self.delete_garbage(log.run(), dead).await?;
         self.remove_old_state_folders(log).await?;
         Ok(deleted)
     }
@@ -74,37 +75,43 @@ impl Store {
         let named = history.commits().iter().map(|commit| &commit.spikes);
         dead.extend(self.dead_parts(SPIKES, history, named).await?);
         dead.extend(self.dead_temp_files(history, 0).await?);
-        self.delete_all(dead).await
+        Ok(self.delete_garbage(history.run(), dead).await?
+            + self.remove_leftovers(history.run(), None).await?)
     }
 
     /// The spikes parts of an epoch beyond `last_step`, and unfinished writes at that step once it is committed.
     async fn orphans(&self, log: &LogSummary, epoch: u64, last_step: Step) -> Result<Vec<String>> {
         let folder = format!("{SPIKES}/{}", Author::Epoch(epoch));
-        let names = self.backend.list_after(&folder, &format!("{last_step:010}")).await?;
+        let names = self.backend.list_after(&folder, &log.run().name(&format!("{last_step:010}"))).await?;
         let is_dead = |name: &&String| {
             let is_dead_temp_file = name.contains(TEMP_MARK) && last_step <= log.committed();
-            parse_part_name(target_of(name)).is_some_and(|step| step > last_step || is_dead_temp_file)
+            log.run().owns(name)
+                && parse_part_name(target_of(name)).is_some_and(|step| step > last_step || is_dead_temp_file)
         };
         Ok(names.iter().filter(is_dead).map(|name| format!("{folder}/{name}")).collect())
     }
 
     /// Unfinished writes of lists, of heartbeats, and of the records from `first_record` on.
     async fn dead_temp_files(&self, log: &LogSummary, first_record: u64) -> Result<Vec<String>> {
-        let names = self.list_log_from(first_record).await?;
+        let run = log.run();
+        let names = self.list_log_from(run, first_record).await?;
         let temp_files = names.iter().filter(|name| is_dead_temp_file(log, name));
         let mut dead: Vec<_> = temp_files.map(|name| format!("{LOG}/{name}")).collect();
         if !log.header().lists.is_empty() || log.change().is_some() {
             // A copy that is still under way is not needed either, once another has taken its name.
-            let lists = self.backend.list(LISTS).await?;
+            let lists = self.names_of(run, LISTS).await?;
             let is_overtaken =
                 |name: &&String| name.contains(TEMP_MARK) && lists.iter().any(|it| it == target_of(name));
             dead.extend(lists.iter().filter(is_overtaken).map(|name| format!("{LISTS}/{name}")));
         }
         // This is the only guess that collection makes. If such a machine is alive after all, it loses its first
         // heartbeat and writes another.
-        let machines = self.heartbeat_names().await?;
-        let is_abandoned =
-            |name: &str| name.contains(TEMP_MARK) && !machines.iter().any(|it| it == target_of(name));
+        let machines = self.heartbeat_names(run).await?;
+        let is_abandoned = |name: &str| {
+            run.owns(name)
+                && name.contains(TEMP_MARK)
+                && !machines.iter().any(|it| it == bare(target_of(name)))
+        };
         dead.extend(self.keys_where(HEARTBEATS, is_abandoned).await?);
         Ok(dead)
     }
@@ -113,7 +120,8 @@ impl Store {
         self.dead_parts(STATE, log, log.first_state().into_iter().chain(log.state())).await
     }
 
-    /// `named` are all the parts in `folder` that the log still names.
+    /// `named` are all the parts in `folder` that the log still names. The parts of other runs count as dead, and
+    /// [`Store::delete_garbage`] makes sure of that.
     async fn dead_parts<'a>(
         &self,
         folder: &str,
@@ -127,6 +135,9 @@ impl Store {
         for author in authors.iter().filter_map(|name| name.parse().ok()) {
             let is_dead = |name: &str| {
                 let target = target_of(name);
+                if !log.run().owns(name) {
+                    return owner_of(name).is_some() && parse_part_name(target).is_some();
+                }
                 if needed.contains(&part_key(folder, author, target)) {
                     return name != target;
                 }
@@ -137,7 +148,11 @@ impl Store {
         Ok(dead)
     }
 
-    async fn keys_where(&self, folder: &str, chosen: impl Fn(&str) -> bool) -> Result<Vec<String>> {
+    pub(crate) async fn keys_where(
+        &self,
+        folder: &str,
+        chosen: impl Fn(&str) -> bool,
+    ) -> Result<Vec<String>> {
         let names = self.backend.list(folder).await?;
         Ok(names.iter().filter(|name| chosen(name)).map(|name| format!("{folder}/{name}")).collect())
     }

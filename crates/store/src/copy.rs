@@ -8,24 +8,32 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 
-use crate::layout::{HEARTBEATS, PROBES, SECRET, TEMP_MARK, record_key};
-use crate::{BackendError, Result, Store, StoreError};
+use crate::layout::{FIRST_RECORD, HEADERS, HEARTBEATS, PROBES, SECRET, TEMP_MARK, header_key, name_in};
+use crate::{BackendError, Result, RunId, Store, StoreError};
 
 /// A connection list need not fit in memory, so objects are copied in pieces of this size.
 const PIECE_BYTES: u64 = 32 << 20;
 
 impl Store {
     /// Copies the run into an empty `folder`, durably but for that folder's own name. Gives `false` if the run has gone
-    /// on or was replaced meanwhile. The copy is then not whole, and must be thrown away.
-    pub async fn copy_run(&self, folder: &Path) -> Result<bool> {
+    /// on meanwhile. The copy is then not whole, and must be thrown away.
+    pub async fn copy_run(&self, run: RunId, folder: &Path) -> Result<bool> {
         // Nothing that a log needs is deleted before the log has grown.
-        let look = async || Ok::<_, StoreError>((self.run_id().await?, self.listed_records(0).await?));
-        let before = look().await?;
-        let objects = self.run_objects(&[]).await?.ok_or_else(|| StoreError::NoRun(self.to_string()))?;
-        let keys: Vec<_> =
-            objects.keys.into_iter().filter(|key| is_lasting(key)).chain([record_key(0)]).collect();
+        let records = self.listed_records(run, 1).await?;
+        let (mut keys, _) = self.objects_of_runs().await?;
+        keys.retain(|key| run.owns(name_in(key)) && is_lasting(key));
         for key in &keys {
             self.copy_object(key, &folder.join(key)).await?;
+        }
+        // The original may have only one of its two headers.
+        let header = if self.headers_of(run).await?.first == Some(run) {
+            FIRST_RECORD.into()
+        } else {
+            header_key(run)
+        };
+        for key in [FIRST_RECORD.into()].into_iter().chain((!run.is_old()).then(|| header_key(run))) {
+            self.copy_object(&header, &folder.join(&key)).await?;
+            keys.push(key);
         }
         let folders: BTreeSet<_> = keys.iter().flat_map(|key| Path::new(key).ancestors().skip(1)).collect();
         for path in folders.into_iter().map(|name| folder.join(name)) {
@@ -35,7 +43,9 @@ impl Store {
                 outcome => outcome.map_err(|error| cannot_write(&path, &error))?,
             }
         }
-        Ok(look().await? == before)
+        let is_whole = self.listed_records(run, 1).await? == records && folder.join(FIRST_RECORD).exists();
+        self.confirm(run).await?;
+        Ok(is_whole)
     }
 
     /// An object that has been collected since it was listed is left out.
@@ -56,9 +66,11 @@ impl Store {
     }
 }
 
-/// The others only concern the processes of the original. A launch on the copy makes a secret of its own.
+/// The headers are copied apart. The others only concern the processes of the original. A launch on the copy makes a secret of its own.
 fn is_lasting(key: &str) -> bool {
-    !(key.ends_with(SECRET)
+    !(key == FIRST_RECORD
+        || key.starts_with(HEADERS)
+        || key.ends_with(SECRET)
         || key.starts_with(HEARTBEATS)
         || key.starts_with(PROBES)
         || key.contains(TEMP_MARK))

@@ -26,6 +26,9 @@ pub enum StoreError {
     /// The log is empty.
     #[error("there is no run in {0}")]
     NoRun(String),
+    /// The run that was being read or written is no longer in its place.
+    #[error("this run is gone: it has been overwritten or removed from {0}, or moved away")]
+    RunGone(String),
     /// A record of the log cannot be trusted, and so nothing after it can.
     #[error("the log record {key} {why}; restore it from a backup, or run again into a new store")]
     DamagedLog {

@@ -3,13 +3,13 @@
 use futures::{StreamExt, stream};
 
 use crate::backend::CALLS_IN_FLIGHT;
-use crate::layout::{FOLDERS, LOG, record_key};
+use crate::layout::{FIRST_RECORD, FOLDERS, HEADERS, LOG, is_header_copy};
 use crate::{BackendError, Result, Store};
 
 /// The outcome of a search.
 #[derive(Debug, Default)]
 pub struct FoundStores {
-    /// The sorted locations of the stores that were found. A folder is a store if it holds the first record of a log.
+    /// The sorted locations of the stores that were found. A folder is a store if it holds a run header.
     pub locations: Vec<String>,
     /// Why some folders could not be searched.
     pub errors: Vec<BackendError>,
@@ -37,9 +37,16 @@ impl Store {
 
     async fn look_into(&self, prefix: String) -> Result<Folder, BackendError> {
         let mut names = self.backend.folders(prefix.trim_end_matches('/')).await?;
-        let has_log = names.iter().any(|name| name == LOG);
-        let is_store =
-            has_log && self.backend.get_range(&format!("{prefix}{}", record_key(0)), 0..1).await?.is_some();
+        let has = |folder| names.iter().any(|name| name == folder);
+        let is_store = has(LOG)
+            && self.backend.get_range(&format!("{prefix}{FIRST_RECORD}"), 0..1).await?.is_some()
+            || has(HEADERS)
+                && self
+                    .backend
+                    .list(&format!("{prefix}{HEADERS}"))
+                    .await?
+                    .iter()
+                    .any(|it| is_header_copy(it));
         names.retain(|name| !(name.starts_with('.') || is_store && FOLDERS.contains(&name.as_str())));
         Ok(Folder { below: names.iter().map(|name| format!("{prefix}{name}/")).collect(), prefix, is_store })
     }

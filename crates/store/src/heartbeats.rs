@@ -3,24 +3,25 @@
 
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::layout::{HEARTBEATS, TEMP_MARK, heartbeat_key};
+use crate::layout::{HEARTBEATS, TEMP_MARK, bare};
 use crate::seal::{seal, unseal};
-use crate::{Result, Store};
+use crate::{Result, RunId, Store};
 
 impl Store {
     /// Replaces a machine's heartbeat, without a sync. Its name may hold letters, digits, `.`, `_` and `-`.
-    pub async fn write_heartbeat(&self, machine: &str, heartbeat: &impl Serialize) -> Result<()> {
-        Ok(self.backend.overwrite(&heartbeat_key(machine), seal(heartbeat)).await?)
+    pub async fn write_heartbeat(&self, run: RunId, machine: &str, heartbeat: &impl Serialize) -> Result<()> {
+        Ok(self.backend.overwrite(&run.key(HEARTBEATS, machine), seal(heartbeat)).await?)
     }
 
     /// Reads a machine's heartbeat. One that a power cut has garbled counts as missing.
-    pub async fn heartbeat<T: DeserializeOwned>(&self, machine: &str) -> Result<Option<T>> {
-        Ok(self.backend.get(&heartbeat_key(machine)).await?.and_then(|bytes| unseal(&bytes).ok()))
+    pub async fn heartbeat<T: DeserializeOwned>(&self, run: RunId, machine: &str) -> Result<Option<T>> {
+        Ok(self.backend.get(&run.key(HEARTBEATS, machine)).await?.and_then(|bytes| unseal(&bytes).ok()))
     }
 
     /// The machines that have a heartbeat, in order.
-    pub async fn heartbeat_names(&self) -> Result<Vec<String>> {
-        let mut names = self.backend.list(HEARTBEATS).await?;
+    pub async fn heartbeat_names(&self, run: RunId) -> Result<Vec<String>> {
+        let names = self.names_of(run, HEARTBEATS).await?;
+        let mut names: Vec<_> = names.iter().map(|name| bare(name).to_owned()).collect();
         // NFS gives a hidden name to a replaced file that is still open.
         names.retain(|name| !name.contains(TEMP_MARK) && !name.starts_with('.'));
         names.sort_unstable();
@@ -33,12 +34,12 @@ impl Store {
     }
 
     /// When a machine's heartbeat was written, if the medium notes that by a clock of its own.
-    pub async fn heartbeat_unix_ms(&self, machine: &str) -> Result<Option<u64>> {
-        Ok(self.backend.modified_unix_ms(&heartbeat_key(machine)).await?)
+    pub async fn heartbeat_unix_ms(&self, run: RunId, machine: &str) -> Result<Option<u64>> {
+        Ok(self.backend.modified_unix_ms(&run.key(HEARTBEATS, machine)).await?)
     }
 
     /// Deletes a machine's heartbeat.
-    pub async fn remove_heartbeat(&self, machine: &str) -> Result<()> {
-        Ok(self.backend.delete(&heartbeat_key(machine)).await?)
+    pub async fn remove_heartbeat(&self, run: RunId, machine: &str) -> Result<()> {
+        Ok(self.backend.delete(&run.key(HEARTBEATS, machine)).await?)
     }
 }

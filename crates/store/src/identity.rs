@@ -4,8 +4,12 @@ use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
+/// Marks the identity of an old run on its way to a rank. No store holds such a text.
+const OLD_MARK: &str = "old-";
+
 /// Tells a run from every other that has been in the same place, even from one with the same model and seed. A copy of
-/// a store has the identity of its original. It displays as 16 hex digits.
+/// a store has the identity of its original. It displays as 16 hex digits. The default stands for a run of
+/// format 1 or 2.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub struct RunId {
@@ -48,7 +52,7 @@ impl FromStr for RunId {
 
 impl From<RunId> for String {
     fn from(id: RunId) -> Self {
-        id.to_string()
+        if id.is_old() { format!("{OLD_MARK}{id}") } else { id.to_string() }
     }
 }
 
@@ -56,6 +60,6 @@ impl TryFrom<String> for RunId {
     type Error = String;
 
     fn try_from(text: String) -> Result<Self, String> {
-        text.parse()
+        text.strip_prefix(OLD_MARK).map_or_else(|| text.parse(), |writer| Ok(Self::of_old_run(writer)))
     }
 }

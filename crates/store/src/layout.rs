@@ -1,11 +1,16 @@
 //! The keys of the objects in a store. Garbage collection can tell from a key alone whether its object is still needed.
+//!
+//! An object's name begins with the identity of its run, and then `-`. In formats 1 and 2 it did not.
 
 use std::{fmt, str::FromStr};
 
 use ranvier_model::{ListId, Step};
 use serde::{Deserialize, Serialize};
 
+use crate::RunId;
+
 pub const LOG: &str = "log";
+pub const HEADERS: &str = "headers";
 pub const LOG_CHECKPOINTS: &str = "log-checkpoints";
 pub const SPIKES: &str = "spikes";
 pub const STATE: &str = "state";
@@ -14,8 +19,11 @@ pub const HEARTBEATS: &str = "notices";
 pub const PROBES: &str = "probes";
 pub const PROVENANCE: &str = "provenance";
 /// The folders that a run makes at the top of its store.
-pub const FOLDERS: [&str; 8] = [LOG, LOG_CHECKPOINTS, SPIKES, STATE, LISTS, HEARTBEATS, PROBES, PROVENANCE];
+pub const FOLDERS: [&str; 9] =
+    [LOG, HEADERS, LOG_CHECKPOINTS, SPIKES, STATE, LISTS, HEARTBEATS, PROBES, PROVENANCE];
 
+/// The run header. This is the one key that all runs in a place share.
+pub const FIRST_RECORD: &str = "log/0000000000.json";
 /// The name of the run's note, in the folder [`PROVENANCE`].
 pub const NOTE: &str = "note";
 pub const SECRET: &str = "secret";
@@ -77,13 +85,60 @@ impl TryFrom<String> for Author {
     }
 }
 
-pub fn record_key(number: u64) -> String {
-    format!("{LOG}/{}", record_name(number))
+impl RunId {
+    /// The name of this run's object, which is `bare` but for the identity.
+    pub(crate) fn name(self, bare: &str) -> String {
+        if self.is_old() { bare.into() } else { format!("{self}-{bare}") }
+    }
+
+    /// The key of such an object in `folder`.
+    pub(crate) fn key(self, folder: &str, bare: &str) -> String {
+        format!("{folder}/{}", self.name(bare))
+    }
+
+    /// Whether an object of this name can be this run's.
+    pub(crate) fn owns(self, name: &str) -> bool {
+        owner_of(name) == Some(self).filter(|run| !run.is_old())
+    }
+
+    /// The name of this run's copy of a connection list.
+    pub fn list_name(self, list: &ListId) -> String {
+        self.name(&bare_list_name(list))
+    }
+}
+
+/// The run with whose identity a name begins.
+pub fn owner_of(name: &str) -> Option<RunId> {
+    name.split_once('-')?.0.parse().ok()
+}
+
+/// A name without any identity.
+pub fn bare(name: &str) -> &str {
+    name.split_once('-').filter(|_| owner_of(name).is_some()).map_or(name, |(_, rest)| rest)
+}
+
+/// A key without its folders.
+pub fn name_in(key: &str) -> &str {
+    key.rsplit_once('/').map_or(key, |(_, name)| name)
+}
+
+pub fn record_key(run: RunId, number: u64) -> String {
+    if number == 0 { FIRST_RECORD.into() } else { run.key(LOG, &record_name(number)) }
+}
+
+/// The key of the run's own copy of its first record.
+pub fn header_key(run: RunId) -> String {
+    run.key(HEADERS, &record_name(0))
+}
+
+/// Whether this is the name of such a copy.
+pub fn is_header_copy(name: &str) -> bool {
+    owner_of(name).is_some() && bare(name) == record_name(0)
 }
 
 /// The key of the checkpoint that covers so many records.
-pub fn checkpoint_key(records: u64) -> String {
-    format!("{LOG_CHECKPOINTS}/{}", record_name(records))
+pub fn checkpoint_key(run: RunId, records: u64) -> String {
+    run.key(LOG_CHECKPOINTS, &record_name(records))
 }
 
 /// These names sort as their numbers do.
@@ -92,15 +147,15 @@ pub fn record_name(number: u64) -> String {
 }
 
 pub fn parse_record_name(name: &str) -> Option<u64> {
-    name.strip_suffix(".json")?.parse().ok()
+    bare(name).strip_suffix(".json")?.parse().ok()
 }
 
 /// The name of a share's part with this `number`. `step` is the last step that the part covers, and lies in its window.
-pub fn part_name(step: Step, share: usize, number: usize) -> String {
-    match number {
+pub fn part_name(run: RunId, step: Step, share: usize, number: usize) -> String {
+    run.name(&match number {
         0 => format!("{step:010}-{share}.part"),
         _ => format!("{step:010}-{share}-{number}.part"),
-    }
+    })
 }
 
 /// `folder` is [`SPIKES`] or [`STATE`].
@@ -109,21 +164,31 @@ pub fn part_key(folder: &str, author: Author, name: &str) -> String {
 }
 
 /// A pattern for the parts at a window's end, for messages.
-pub fn window_glob(folder: &str, author: Author, end: Step) -> String {
-    part_key(folder, author, &format!("{end:010}-*.part"))
+pub fn window_glob(run: RunId, folder: &str, author: Author, end: Step) -> String {
+    part_key(folder, author, &run.name(&format!("{end:010}-*.part")))
 }
 
 /// The step in a part's name.
 pub fn parse_part_name(name: &str) -> Option<Step> {
-    name.strip_suffix(".part")?.split_once('-')?.0.parse().ok()
+    bare(name).strip_suffix(".part")?.split_once('-')?.0.parse().ok()
 }
 
-pub fn list_key(id: &ListId) -> String {
-    format!("{LISTS}/{}-{}.parquet", id.digest, id.layout)
+pub fn list_key(run: RunId, list: &ListId) -> String {
+    run.key(LISTS, &bare_list_name(list))
 }
 
-pub fn heartbeat_key(machine: &str) -> String {
-    format!("{HEARTBEATS}/{machine}")
+/// Whether this is the name of some run's copy of the list.
+pub fn is_copy_of(list: &ListId, name: &str) -> bool {
+    bare(name) == bare_list_name(list)
+}
+
+fn bare_list_name(list: &ListId) -> String {
+    format!("{}-{}.parquet", list.digest, list.layout)
+}
+
+/// Whether this is the name of some run's secret, or of an unfinished write of one.
+pub fn is_secret(name: &str) -> bool {
+    bare(target_of(name)) == SECRET
 }
 
 /// The name that a temporary file was meant to take. Any other name is returned unchanged.

@@ -19,6 +19,7 @@ mod identity;
 mod layout;
 mod lists;
 mod log;
+mod occupant;
 mod part;
 mod piece;
 mod provenance;

@@ -1,6 +1,6 @@
 //! The store's own copies of connection lists. With them, a run needs no file outside its store.
 //!
-//! A copy is named by its contents, so any number of machines may write it, and a reader can check it.
+//! A copy is named by its run and its contents, so any number of machines may write it, and a reader can check it.
 
 use std::env;
 use std::fs::{self, File};
@@ -11,24 +11,24 @@ use std::path::{Path, PathBuf};
 use ranvier_model::{ConnectionList, ListId, Network};
 use tempfile::NamedTempFile;
 
-use crate::layout::list_key;
-use crate::{BackendError, Result, Store, StoreError};
+use crate::layout::{LISTS, is_copy_of, list_key};
+use crate::{BackendError, Result, RunId, Store, StoreError};
 
 /// A list need not fit in memory, so it is downloaded in pieces of this size.
 const PIECE_BYTES: u64 = 16 << 20;
 
 impl Store {
     /// Copies those lists of `network` into the store that it lacks. All are durable on return.
-    pub async fn keep_lists(&self, network: &Network) -> Result<()> {
+    pub async fn keep_lists(&self, run: RunId, network: &Network) -> Result<()> {
         for list in network.lists() {
-            let key = list_key(&list.id);
+            let key = list_key(run, &list.id);
             if self.backend.get_range(&key, 0..1).await?.is_none() {
-                self.upload_list(list).await?;
-            } else if let Some(copy) = self.list_path(&list.id).filter(|copy| *copy != list.path)
+                self.upload_list(run, list).await?;
+            } else if let Some(copy) = self.list_path(run, &list.id).filter(|copy| *copy != list.path)
                 && !holds(&copy, &list.id)?
             {
                 // Ranks read a directory's copy, and check only the part that they read.
-                self.replace_list(list).await?;
+                self.replace_list(run, list).await?;
             } else {
                 self.backend.make_durable(&key).await?;
             }
@@ -37,70 +37,83 @@ impl Store {
     }
 
     /// Copies those lists of `network` again whose copies are missing or damaged.
-    pub async fn repair_lists(&self, network: &Network) -> Result<()> {
+    pub async fn repair_lists(&self, run: RunId, network: &Network) -> Result<()> {
         for list in network.lists() {
-            if !self.has_sound_list(&list.id).await? {
-                self.replace_list(list).await?;
+            if !self.has_sound_list(run, &list.id).await? {
+                self.replace_list(run, list).await?;
             }
         }
         Ok(())
     }
 
-    /// The path of the store's copy of a list, whether or not that exists yet. `None` unless the store is a directory.
-    pub fn list_path(&self, id: &ListId) -> Option<PathBuf> {
-        self.backend.local_path(&list_key(id))
+    /// The folder of the copies, which have the [names](RunId::list_name) that their run gives them. `None` unless the
+    /// store is a directory.
+    pub fn lists_folder(&self) -> Option<PathBuf> {
+        self.backend.local_path(LISTS)
     }
 
-    /// Finds a file on this machine that holds `list`, and checks every row of it. That is the copy in the
+    fn list_path(&self, run: RunId, id: &ListId) -> Option<PathBuf> {
+        self.backend.local_path(&list_key(run, id))
+    }
+
+    /// Finds a file on this machine that holds `list`, and checks every row of it. That is a copy in the
     /// store's directory, or the original, or else a download, which is left in the folder `downloads`.
+    ///
+    /// Since the rows are checked, the copy of any run will do. So a model outlives the run that it was read from, if
+    /// the next run there has the same lists.
     pub async fn fetch_list(&self, list: &ConnectionList, downloads: &Path) -> Result<PathBuf> {
-        let candidates = [self.list_path(&list.id), Some(list.path.clone())];
-        if let Some(path) = candidates.into_iter().flatten().find(|path| list.id.is_in(path)) {
+        let run = self.run_id().await?.unwrap_or_default();
+        let mut keys = self.keys_where(LISTS, |name| is_copy_of(&list.id, name)).await?;
+        keys.sort_by_key(|key| *key != list_key(run, &list.id));
+        let copies = keys.iter().filter_map(|key| self.backend.local_path(key));
+        if let Some(path) = copies.chain([list.path.clone()]).find(|path| list.id.is_in(path)) {
             return Ok(path);
         }
-        if self.list_path(&list.id).is_none()
-            && let Some(file) = self.download_list(&list.id, downloads).await?
-        {
-            return file.into_temp_path().keep().map_err(|error| cannot_download(downloads, &error.error));
+        for key in keys.iter().filter(|_| !self.is_directory()) {
+            if let Some(file) = self.download_list(key, &list.id, downloads).await? {
+                return file
+                    .into_temp_path()
+                    .keep()
+                    .map_err(|error| cannot_download(downloads, &error.error));
+            }
         }
-        Err(self.lost(list))
+        Err(self.lost(run, list))
     }
 
-    pub(crate) async fn has_sound_list(&self, id: &ListId) -> Result<bool> {
-        match self.list_path(id) {
+    pub(crate) async fn has_sound_list(&self, run: RunId, id: &ListId) -> Result<bool> {
+        match self.list_path(run, id) {
             Some(copy) => holds(&copy, id),
-            None => Ok(self.download_list(id, &env::temp_dir()).await?.is_some()),
+            None => Ok(self.download_list(&list_key(run, id), id, &env::temp_dir()).await?.is_some()),
         }
     }
 
-    async fn replace_list(&self, list: &ConnectionList) -> Result<()> {
+    async fn replace_list(&self, run: RunId, list: &ConnectionList) -> Result<()> {
         // The copy is deleted only if another file can replace it. The original may be a link to the copy.
-        let is_only_file = self.list_path(&list.id).is_some_and(|copy| is_same_file(&copy, &list.path));
+        let is_only_file = self.list_path(run, &list.id).is_some_and(|copy| is_same_file(&copy, &list.path));
         if is_only_file || !list.id.is_in(&list.path) {
-            return Err(self.lost(list));
+            return Err(self.lost(run, list));
         }
-        self.backend.delete(&list_key(&list.id)).await?;
-        self.upload_list(list).await
+        self.backend.delete(&list_key(run, &list.id)).await?;
+        self.upload_list(run, list).await
     }
 
-    async fn upload_list(&self, list: &ConnectionList) -> Result<()> {
-        let key = list_key(&list.id);
+    async fn upload_list(&self, run: RunId, list: &ConnectionList) -> Result<()> {
+        let key = list_key(run, &list.id);
         self.backend.upload(&key, &list.path).await?;
         // Someone may have written to the file since the model was read.
-        if !holds(self.list_path(&list.id).as_ref().unwrap_or(&list.path), &list.id)? {
+        if !holds(self.list_path(run, &list.id).as_ref().unwrap_or(&list.path), &list.id)? {
             self.backend.delete(&key).await?;
-            return Err(self.lost(list));
+            return Err(self.lost(run, list));
         }
         Ok(())
     }
 
     /// Gives `None` if the store's copy is missing or damaged.
-    async fn download_list(&self, id: &ListId, folder: &Path) -> Result<Option<NamedTempFile>> {
+    async fn download_list(&self, key: &str, id: &ListId, folder: &Path) -> Result<Option<NamedTempFile>> {
         let failed = |error| cannot_download(folder, &error);
         let mut file = NamedTempFile::new_in(folder).map_err(failed)?;
-        let key = list_key(id);
         for start in (0..).step_by(PIECE_BYTES as usize) {
-            let piece = self.backend.get_range(&key, start..start + PIECE_BYTES).await?.unwrap_or_default();
+            let piece = self.backend.get_range(key, start..start + PIECE_BYTES).await?.unwrap_or_default();
             file.write_all(&piece).map_err(failed)?;
             if (piece.len() as u64) < PIECE_BYTES {
                 break;
@@ -109,11 +122,11 @@ impl Store {
         Ok(id.is_in(file.path()).then_some(file))
     }
 
-    fn lost(&self, list: &ConnectionList) -> StoreError {
+    fn lost(&self, run: RunId, list: &ConnectionList) -> StoreError {
         StoreError::LostList {
             original: list.path.clone(),
             location: self.to_string(),
-            key: list_key(&list.id),
+            key: list_key(run, &list.id),
         }
     }
 }

@@ -4,9 +4,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::backend::CALLS_IN_FLIGHT;
-use crate::layout::{NOTE, PROVENANCE, parse_record_name, record_name};
+use crate::layout::{NOTE, PROVENANCE, bare, parse_record_name, record_name};
 use crate::seal::{seal, unseal};
-use crate::{Result, Store};
+use crate::{Result, RunId, Store};
 
 /// One launch that took a run further.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,14 +47,14 @@ pub struct Provenance {
 
 impl Store {
     /// Records the launch that began with this `epoch`. Of several machines that were launched together, the first counts.
-    pub async fn record_launch(&self, epoch: u64, launch: &LaunchRecord) -> Result<()> {
-        self.backend.create(&format!("{PROVENANCE}/{}", record_name(epoch)), seal(launch)).await?;
+    pub async fn record_launch(&self, run: RunId, epoch: u64, launch: &LaunchRecord) -> Result<()> {
+        self.backend.create(&run.key(PROVENANCE, &record_name(epoch)), seal(launch)).await?;
         Ok(())
     }
 
     /// Replaces the run's note. An empty one removes it.
-    pub async fn set_note(&self, note: &str) -> Result<()> {
-        let key = format!("{PROVENANCE}/{NOTE}");
+    pub async fn set_note(&self, run: RunId, note: &str) -> Result<()> {
+        let key = run.key(PROVENANCE, NOTE);
         match note {
             "" => Ok(self.backend.delete(&key).await?),
             _ => Ok(self.backend.put(&key, vec![format!("{note}\n").into()]).await?),
@@ -62,16 +62,16 @@ impl Store {
     }
 
     /// Reads the launches and the note. A launch whose record is damaged is left out.
-    pub async fn provenance(&self) -> Result<Provenance> {
-        let mut names = self.backend.list(PROVENANCE).await?;
-        names.retain(|name| name == NOTE || parse_record_name(name).is_some());
+    pub async fn provenance(&self, run: RunId) -> Result<Provenance> {
+        let mut names = self.names_of(run, PROVENANCE).await?;
+        names.retain(|name| bare(name) == NOTE || parse_record_name(name).is_some());
         names.sort_unstable();
         let read =
             async |name: String| self.backend.get(&format!("{PROVENANCE}/{name}")).await.map(|it| (name, it));
         let objects: Vec<_> = stream::iter(names).map(read).buffered(CALLS_IN_FLIGHT).try_collect().await?;
         let mut provenance = Provenance::default();
         for (name, bytes) in objects.into_iter().filter_map(|(name, bytes)| Some((name, bytes?))) {
-            match name.as_str() {
+            match bare(&name) {
                 NOTE => provenance.note = Some(String::from_utf8_lossy(&bytes).trim_end().to_owned()),
                 _ => provenance.launches.extend(unseal(&bytes).ok()),
             }

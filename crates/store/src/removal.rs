@@ -1,100 +1,177 @@
-//! Removing a run from its store.
+//! Removing a run from its store, and what earlier runs have left there.
 //!
-//! Only objects whose names a run could have made are deleted, and only where the first record of a log shows that a
-//! run has been there. Whatever else lies in that place stays.
+//! Only objects whose names a run could have made are deleted. Whatever else lies in that place stays. The objects are
+//! listed first and the headers are read second, so a later run's objects are never among those to delete.
 
-use ranvier_model::{Digest, ListId};
-use serde::Deserialize;
-use serde::de::IgnoredAny;
+use std::collections::HashSet;
+use std::fs;
+use std::path::PathBuf;
 
+use futures::future::try_join;
+use futures::{StreamExt, TryStreamExt, stream};
+use ranvier_model::{Digest, ListId, Network};
+
+use crate::backend::CALLS_IN_FLIGHT;
 use crate::layout::{
-    HEARTBEATS, LISTS, LOG, LOG_CHECKPOINTS, NOTE, PROBES, PROVENANCE, REMOVED, SECRET, SILENT_MARK, SPIKES,
-    STATE, TEMP_MARK, list_key, parse_part_name, parse_record_name, record_key, record_name,
+    FIRST_RECORD, HEADERS, HEARTBEATS, LISTS, LOG, LOG_CHECKPOINTS, NOTE, PROBES, PROVENANCE, REMOVED,
+    SECRET, SILENT_MARK, SPIKES, STATE, TEMP_MARK, bare, header_key, is_copy_of, name_in, owner_of,
+    parse_part_name, parse_record_name, record_name,
 };
-use crate::seal::unseal;
-use crate::{Author, Result, Store};
+use crate::{Author, Result, RunId, Store};
 
-/// Whether a run could have given this name to an object in some folder.
+/// Whether a run could have given this name, after its identity, to an object in some folder.
 type IsOurs = fn(&str) -> bool;
 
-/// The objects and folders that belong to a run.
+/// The objects and folders that belong to a run, or that earlier runs have left.
 #[derive(Debug)]
 pub struct RunObjects {
-    pub(crate) keys: Vec<String>,
+    run: Option<RunId>,
+    /// The keys whose deletion ends the run, in that order.
+    headers: Vec<String>,
+    keys: Vec<String>,
     /// Each comes before the folder that it is in.
     folders: Vec<String>,
 }
 
-/// The fields that a log record has in every version of the format.
-#[derive(Deserialize)]
-struct AnyRecord {
-    #[serde(rename = "record")]
-    _record: IgnoredAny,
-    #[serde(rename = "format")]
-    _format: u32,
+impl RunObjects {
+    /// `None` if they are only leftovers, as after a removal that was cut short.
+    pub fn run(&self) -> Option<RunId> {
+        self.run
+    }
 }
 
 impl Store {
-    /// Lists the objects of the run, except the connection lists that are `kept`. `None` if there is no run.
+    /// Lists what there is to remove, except the connection lists that are `kept`. `None` if there is nothing.
     pub async fn run_objects(&self, kept: &[ListId]) -> Result<Option<RunObjects>> {
-        let first_record = self.backend.get(&record_key(0)).await?;
-        if first_record.is_none_or(|bytes| unseal::<AnyRecord>(&bytes).is_err()) {
-            return Ok(None);
+        let run = self.run_id().await?;
+        let (mut keys, folders) = self.objects_of_runs().await?;
+        let found = self.headers().await?;
+        if found.occupant != run {
+            return Err(self.gone());
         }
+        keys.retain(|key| !kept.iter().any(|id| is_copy_of(id, name_in(key))));
+        let Some(run) = run else {
+            keep_only_of_ended_runs(&mut keys);
+            return Ok((!keys.is_empty()).then_some(RunObjects { run, headers: Vec::new(), keys, folders }));
+        };
+        // The run's own copy goes last, or another header would take its place for a moment.
+        let mut copied = found.copied;
+        copied.sort_unstable_by_key(|&it| it == run);
+        let headers: Vec<_> =
+            [FIRST_RECORD.into()].into_iter().chain(copied.into_iter().map(header_key)).collect();
+        keys.retain(|key| !headers.contains(key));
+        Ok(Some(RunObjects { run: Some(run), headers, keys, folders }))
+    }
 
+    /// Deletes a run. Whoever still writes or reads it gets [`StoreError::RunGone`](crate::StoreError::RunGone).
+    ///
+    /// The headers go first, so a removal that is cut short leaves the whole run or only leftovers. Without its header,
+    /// nothing would show what belongs to a run of format 1 or 2. So there it goes last, and the run is damaged meanwhile.
+    pub async fn remove_run(&self, RunObjects { run, headers, mut keys, folders }: RunObjects) -> Result<()> {
+        if run.is_some_and(|run| run.is_old()) {
+            self.delete_all(std::mem::take(&mut keys)).await?;
+        }
+        // A new run is refused in a place that holds foreign files and no run. This marker makes an exception for a
+        // place where a run has been.
+        if run.is_some() && self.first_foreign_name().await?.is_some() {
+            self.backend.put(REMOVED, Vec::new()).await?;
+        }
+        for key in headers {
+            self.backend.delete(&key).await?;
+            // Otherwise a power cut could bring back a run without its parts. Another removal may have taken the folder.
+            _ = self.backend.make_durable(&key).await;
+        }
+        let (drafts, others) = keys.into_iter().partition(|key| may_precede_header(key));
+        self.delete_all(drafts).await?;
+        self.delete_all(others).await?;
+        for folder in folders {
+            self.backend.remove_empty_folder(&folder).await;
+        }
+        Ok(())
+    }
+
+    /// Deletes what other runs have left beside this one, but for the files from which `reader` takes its lists. That
+    /// is the rest of a removal, what was written late, and what a launch prepared before it found a run here.
+    pub async fn remove_leftovers(&self, run: RunId, reader: Option<&Network>) -> Result<usize> {
+        let lists = reader.into_iter().flat_map(Network::lists);
+        let in_use: Vec<PathBuf> = lists.filter_map(|list| fs::canonicalize(&list.path).ok()).collect();
+        let is_in_use = |key: &str| {
+            let file = self.backend.local_path(key).and_then(|path| fs::canonicalize(path).ok());
+            file.is_some_and(|file| in_use.contains(&file))
+        };
+        let (mut keys, _) = self.objects_of_runs().await?;
+        keys.retain(|key| {
+            let (name, is_list) = (name_in(key), key.starts_with(LISTS));
+            let is_unfinished_header = key.starts_with(FIRST_RECORD) && key != FIRST_RECORD;
+            let is_of_a_run = owner_of(name).is_some() || is_list || is_unfinished_header;
+            is_of_a_run && !run.owns(name) && !(is_list && is_in_use(key))
+        });
+        self.delete_garbage(run, keys).await
+    }
+
+    /// Deletes objects that `run` does not need. Those of another run go only if that has no header, and if `run` is
+    /// still here: a launch that saw the place empty has then lost it.
+    pub(crate) async fn delete_garbage(&self, run: RunId, mut keys: Vec<String>) -> Result<usize> {
+        if keys.iter().any(|key| !run.owns(name_in(key))) {
+            let headers = self.headers_of(run).await?;
+            keys.retain(|key| owner_of(name_in(key)).is_none_or(|owner| owner == run || !headers.has(owner)));
+        }
+        self.delete_all(keys).await
+    }
+
+    /// The keys that any run could have made, and the folders that hold them.
+    pub(crate) async fn objects_of_runs(&self) -> Result<(Vec<String>, Vec<String>)> {
+        let (spikes, state) = try_join(self.backend.list(SPIKES), self.backend.list(STATE)).await?;
         let mut folders: Vec<(String, IsOurs)> = Vec::new();
-        for folder in [SPIKES, STATE] {
-            let authors = self.backend.list(folder).await?;
-            let authors = authors.iter().filter(|name| name.parse::<Author>().is_ok());
+        for (folder, names) in [(SPIKES, spikes), (STATE, state)] {
+            let authors = names.iter().filter(|name| name.parse::<Author>().is_ok());
             folders.extend(authors.map(|author| (format!("{folder}/{author}"), is_part as _)));
-            folders.push((folder.into(), |_| false));
         }
         folders.extend([
             (LOG_CHECKPOINTS.into(), is_record as _),
             (LOG.into(), is_record as _),
+            (HEADERS.into(), is_record as _),
             (PROVENANCE.into(), is_provenance as _),
             (LISTS.into(), is_list as _),
             (HEARTBEATS.into(), is_heartbeat as _),
             (PROBES.into(), is_random_id as _),
         ]);
 
-        let mut keys = self.backend.list("").await?;
-        keys.retain(|name| final_name(name) == SECRET);
-        for (folder, is_ours) in &folders {
-            let names = self.backend.list(folder).await?;
-            let ours = names.iter().filter(|name| is_ours(final_name(name)));
-            keys.extend(ours.map(|name| format!("{folder}/{name}")));
-        }
-        let spared: Vec<_> = kept.iter().map(list_key).chain([record_key(0)]).collect();
-        keys.retain(|key| !spared.contains(key));
-        Ok(Some(RunObjects { keys, folders: folders.into_iter().map(|(folder, _)| folder).collect() }))
-    }
-
-    /// Deletes a run. The caller must know that nobody is writing it.
-    ///
-    /// The first record goes last. So a removal that is cut short leaves a damaged run, which can be removed again.
-    pub async fn remove_run(&self, RunObjects { keys, folders }: RunObjects) -> Result<()> {
-        self.delete_all(keys).await?;
-        // A new run is refused in a place that holds foreign files and no run. This marker makes an exception for a
-        // place where a run has been.
-        if self.first_foreign_name().await?.is_some() {
-            self.backend.put(REMOVED, Vec::new()).await?;
-        }
-        self.backend.delete(&record_key(0)).await?;
-        for folder in folders.iter().filter_map(|folder| self.backend.local_path(folder)) {
-            // This fails, as it should, if anything is left in the folder.
-            _ = std::fs::remove_dir(folder);
-        }
-        Ok(())
+        let listings: Vec<_> = folders
+            .iter()
+            .map(|(folder, is_ours)| self.keys_where(folder, |name| is_ours(final_name(name))))
+            .collect();
+        let listings = stream::iter(listings).buffered(CALLS_IN_FLIGHT).try_concat();
+        let (mut keys, top) = try_join(listings, async { Ok(self.backend.list("").await?) }).await?;
+        keys.extend(top.into_iter().filter(|name| final_name(name) == SECRET));
+        Ok((
+            keys,
+            folders.into_iter().map(|(folder, _)| folder).chain([SPIKES.into(), STATE.into()]).collect(),
+        ))
     }
 }
 
-/// The name that an unfinished write was meant to take. An editor's backup, such as `secret~`, is no such write.
+/// In a place without a run, keeps the keys of those runs that must have had a header once. Others may belong to a
+/// launch that is about to create its run.
+fn keep_only_of_ended_runs(keys: &mut Vec<String>) {
+    let proofs = keys.iter().filter(|key| !may_precede_header(key));
+    let ended: HashSet<_> = proofs.filter_map(|key| owner_of(name_in(key))).collect();
+    keys.retain(|key| owner_of(name_in(key)).is_some_and(|owner| ended.contains(&owner)));
+}
+
+/// Whether a launch writes such an object before it creates its run.
+fn may_precede_header(key: &str) -> bool {
+    let folder = key.rsplit('/').nth(1).unwrap_or_default();
+    folder == LISTS || matches!(folder.parse(), Ok(Author::Fork(_)))
+}
+
+/// The name that an unfinished write was meant to take, without the run's identity. An editor's backup, such as
+/// `secret~`, is no such write.
 fn final_name(name: &str) -> &str {
-    match name.split_once(TEMP_MARK) {
+    bare(match name.split_once(TEMP_MARK) {
         Some((target, suffix)) if suffix.split('.').next().is_some_and(is_random_id) => target,
         _ => name,
-    }
+    })
 }
 
 fn is_part(name: &str) -> bool {

@@ -6,7 +6,7 @@ use ranvier_model::{Spike, Step};
 
 use crate::layout::{SPIKES, STATE, part_name};
 use crate::part::Section;
-use crate::{Activity, Author, EncodedPart, Piece, Result, Share, Store};
+use crate::{Activity, Author, EncodedPart, Piece, Result, RunId, Share, Store};
 
 /// Large enough that a store's latency hardly counts, and small enough that several can be on their way at once.
 pub const PART_BYTES: u64 = 16 << 20;
@@ -22,6 +22,7 @@ const STRAY_SPIKES: usize = 12;
 /// state. It does no I/O.
 #[derive(Debug)]
 pub struct ShareBuilder {
+    run: RunId,
     share: Share,
     part_bytes: u64,
     /// Each with the index of its population.
@@ -35,11 +36,11 @@ pub struct ShareBuilder {
 
 impl ShareBuilder {
     /// For a member's share of the window after `start`, in parts of about `part_bytes`.
-    pub fn new(author: Author, member: usize, start: Step, part_bytes: u64) -> Self {
+    pub fn new(run: RunId, author: Author, member: usize, start: Step, part_bytes: u64) -> Self {
         let (spikes, state, activity) = (Vec::new(), Vec::new(), Activity::default());
         let share = Share { author, member, start, end: start, spikes, state, activity };
         let (spikes, samples, state) = Default::default();
-        Self { share, part_bytes, spikes, samples, event_bytes: 0, state, state_bytes: 0 }
+        Self { run, share, part_bytes, spikes, samples, event_bytes: 0, state, state_bytes: 0 }
     }
 
     /// Changes the size of the parts that are still to come.
@@ -80,7 +81,8 @@ impl ShareBuilder {
         sections.append(&mut self.samples);
         self.event_bytes = 0;
         let Share { author, member, end, spikes: parts, .. } = &mut self.share;
-        let part = EncodedPart::new(SPIKES, *author, part_name(*end, *member, parts.len()), sections)?;
+        let part =
+            EncodedPart::new(SPIKES, *author, part_name(self.run, *end, *member, parts.len()), sections)?;
         parts.push(part.description.clone());
         Some(part)
     }
@@ -89,7 +91,8 @@ impl ShareBuilder {
         let sections = mem::take(&mut self.state);
         self.state_bytes = 0;
         let Share { author, member, end, state: parts, .. } = &mut self.share;
-        let part = EncodedPart::new(STATE, *author, part_name(*end, *member, parts.len()), sections)?;
+        let part =
+            EncodedPart::new(STATE, *author, part_name(self.run, *end, *member, parts.len()), sections)?;
         parts.push(part.description.clone());
         Some(part)
     }

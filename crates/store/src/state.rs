@@ -146,7 +146,7 @@ impl StateReader {
         let mut given = self.given.clone();
         given.extend(pieces.iter().flat_map(|piece| &piece.states).map(|states| states.neurons.clone()));
         if pieces.len() == self.unread.len() && !self.is_each_neuron_once(&given) {
-            let key = window_glob(STATE, self.parts.author, self.parts.end);
+            let key = window_glob(self.log.run(), STATE, self.parts.author, self.parts.end);
             return Err(damaged(&key, "does not hold each neuron once"));
         }
         self.given = given;
@@ -216,7 +216,7 @@ impl Store {
                     Ok(sections) => sections,
                     Err(error) => return Err(parent.unless_superseded(lineage, error).await),
                 };
-                let name = part_name(original.end, 0, copies.len());
+                let name = part_name(header.id, original.end, 0, copies.len());
                 let copy = EncodedPart::new(STATE, author, name, sections).ok_or_else(|| malformed(&key))?;
                 self.write(&copy).await?;
                 copies.push(copy.description);

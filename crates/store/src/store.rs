@@ -9,8 +9,8 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 
 use crate::backend::{Directory, S3};
-use crate::layout::{FOLDERS, PROBES, REMOVED, SECRET, TEMP_MARK, target_of};
-use crate::{Backend, BackendError, Creation, Result, StoreError};
+use crate::layout::{FOLDERS, PROBES, REMOVED, SECRET, TEMP_MARK, is_secret, target_of};
+use crate::{Backend, BackendError, Creation, Result, RunId, StoreError};
 
 /// A handle on a run's store. It caches nothing, is cheap to clone, and displays as its location.
 #[derive(Clone)]
@@ -36,6 +36,11 @@ impl Store {
         Self { backend, writer }
     }
 
+    /// Whether the store is in a file system, and not on S3.
+    pub fn is_directory(&self) -> bool {
+        self.backend.local_path("").is_some()
+    }
+
     /// Checks, before a run, that the place is a store or empty, takes writes, and creates atomically.
     pub async fn probe(&self) -> Result<()> {
         let outcome = async {
@@ -59,9 +64,11 @@ impl Store {
 
     /// The name of a file or a folder at the top of the store that is no part of a run, and is not hidden.
     pub(crate) async fn first_foreign_name(&self) -> Result<Option<String>> {
-        let expected = [&FOLDERS[..], &[SECRET, "lost+found"]].concat();
+        let expected = [&FOLDERS[..], &["lost+found"]].concat();
         let names = self.backend.list("").await?.into_iter();
-        Ok(names.filter(|name| !name.starts_with('.') && !expected.contains(&target_of(name))).min())
+        Ok(names
+            .filter(|name| !name.starts_with('.') && !is_secret(name) && !expected.contains(&target_of(name)))
+            .min())
     }
 
     /// Tests create-if-absent. Four calls at once expose a backend whose check and write are not atomic, and a fifth
@@ -82,19 +89,20 @@ impl Store {
 
     /// The secret with which the run's processes authenticate each other. The first caller's `fresh` value becomes the
     /// secret.
-    pub async fn secret(&self, fresh: [u8; 32]) -> Result<[u8; 32]> {
+    pub async fn secret(&self, run: RunId, fresh: [u8; 32]) -> Result<[u8; 32]> {
+        let key = run.name(SECRET);
         // A read is much cheaper than a creation that loses, and all machines but one would lose.
-        let is_absent = self.backend.get(SECRET).await?.is_none();
-        if is_absent && self.backend.create(SECRET, fresh.to_vec().into()).await? == Creation::Created {
+        let is_absent = self.backend.get(&key).await?.is_none();
+        if is_absent && self.backend.create(&key, fresh.to_vec().into()).await? == Creation::Created {
             return Ok(fresh);
         }
-        let found = self.read_back(SECRET).await?;
-        found[..].try_into().map_err(|_| self.unfit(format!("its `{SECRET}` is damaged; delete that file")))
+        let found = self.read_back(&key).await?;
+        found[..].try_into().map_err(|_| self.unfit(format!("its `{key}` is damaged; delete that file")))
     }
 
     /// If there is a secret that this user may not read, a number that tells that file from any before it.
-    pub fn unreadable_secret(&self) -> Option<u64> {
-        let path = self.backend.local_path(SECRET)?;
+    pub fn unreadable_secret(&self, run: RunId) -> Option<u64> {
+        let path = self.backend.local_path(&run.name(SECRET))?;
         let file = fs::metadata(&path).ok()?;
         let is_closed = File::open(&path).is_err_and(|error| error.kind() == ErrorKind::PermissionDenied);
         is_closed
@@ -103,10 +111,11 @@ impl Store {
 
     /// Replaces an [unreadable secret](Self::unreadable_secret). All who replace the same `old` one agree on its
     /// successor by creating a file that is named after it, so it does not matter whose replacement comes last.
-    pub async fn renew_secret(&self, old: u64, fresh: [u8; 32]) -> Result<()> {
-        let successor = format!("{SECRET}{TEMP_MARK}{old:016x}");
+    pub async fn renew_secret(&self, run: RunId, old: u64, fresh: [u8; 32]) -> Result<()> {
+        let key = run.name(SECRET);
+        let successor = format!("{key}{TEMP_MARK}{old:016x}");
         self.backend.create(&successor, fresh.to_vec().into()).await?;
-        Ok(self.backend.put(SECRET, vec![self.read_back(&successor).await?]).await?)
+        Ok(self.backend.put(&key, vec![self.read_back(&successor).await?]).await?)
     }
 
     /// Reads an object that another writer created first, and makes it durable.
@@ -114,6 +123,13 @@ impl Store {
         let bytes = self.backend.get(key).await?.ok_or_else(|| self.vanished(key))?;
         self.backend.make_durable(key).await?;
         Ok(bytes)
+    }
+
+    /// The names in a folder that are of this run.
+    pub(crate) async fn names_of(&self, run: RunId, folder: &str) -> Result<Vec<String>, BackendError> {
+        let mut names = self.backend.list(folder).await?;
+        names.retain(|name| run.owns(name));
+        Ok(names)
     }
 
     pub(crate) fn vanished(&self, key: &str) -> StoreError {

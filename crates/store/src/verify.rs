@@ -95,22 +95,22 @@ impl Store {
     /// checkpoints that are wrong, and those that are unusable.
     async fn verify_log(&self) -> Result<(History, Vec<Damage>, Vec<String>)> {
         let (mut restored, mut wrong, mut unusable) = (Vec::new(), Vec::new(), Vec::new());
-        for records in self.list_checkpoints().await?.into_iter().rev() {
-            match self.restore(records).await? {
+        let header = self.durable_header().await?.ok_or_else(|| StoreError::NoRun(self.to_string()))?;
+        let run = header.id;
+        for records in self.list_checkpoints(run).await?.into_iter().rev() {
+            match self.restore(&header, records).await? {
                 Restored::Summary(summary) => restored.push(summary),
-                Restored::Unusable(why) => unusable.push(format!("{} {why}", checkpoint_key(records))),
+                Restored::Unusable(why) => unusable.push(format!("{} {why}", checkpoint_key(run, records))),
                 Restored::Deleted => {}
             }
         }
-        let listed = self.records_unless_lost().await?;
-        if listed == 0 {
-            return Err(StoreError::NoRun(self.to_string()));
-        }
-        let mut history = History::new(self.durable_header().await?);
+        let listed = self.listed_records(run, 1).await?;
+        let mut history = History::new(header);
         for summary in restored {
             self.read_through(&mut history, summary.records()).await?;
             if *summary != *history {
-                let (key, why) = (checkpoint_key(summary.records()), "does not agree with the log".into());
+                let (key, why) =
+                    (checkpoint_key(run, summary.records()), "does not agree with the log".into());
                 wrong.push(Damage {
                     key,
                     why,
@@ -129,10 +129,10 @@ impl Store {
         let lists: Vec<_> = header.lists.iter().chain(of_changes).collect();
         for (index, id) in lists.iter().enumerate() {
             let is_repeated = lists[..index].contains(id);
-            if !is_repeated && !self.has_sound_list(id).await? {
+            if !is_repeated && !self.has_sound_list(header.id, id).await? {
                 let why = "is missing, or is not the list that the run began with".into();
                 damage.push(Damage {
-                    key: list_key(id),
+                    key: list_key(header.id, id),
                     why,
                     end: header.start(),
                     content: PartContent::List,
@@ -170,7 +170,7 @@ impl Store {
         }
         if damage.is_empty() && found != expected {
             let (key, why) = (
-                window_glob(SPIKES, commit.spikes.author, commit.end()),
+                window_glob(header.id, SPIKES, commit.spikes.author, commit.end()),
                 "does not give the committed digest".into(),
             );
             damage.push(Damage { key, why, end: commit.end(), content: PartContent::Spikes });
@@ -201,8 +201,10 @@ impl Store {
         let reach =
             held.iter().try_fold(0, |next: NeuronId, neurons| (neurons.start == next).then_some(neurons.end));
         if damage.is_empty() && reach != Some(header.neuron_count()) {
-            let (key, why) =
-                (window_glob(STATE, parts.author, parts.end), "does not hold each neuron once".into());
+            let (key, why) = (
+                window_glob(header.id, STATE, parts.author, parts.end),
+                "does not hold each neuron once".into(),
+            );
             damage.push(Damage { key, why, end: parts.end, content });
         }
         Ok(damage)
@@ -258,7 +260,7 @@ mod tests {
         // Any bytes about the neurons 0 to 9 will do, as long as they are not columns.
         let section = Section::of_events(&mut [0, 9].map(|neuron| Spike { step: 1, neuron })).unwrap();
         let (author, sections) = (Author::Epoch(1), vec![section.of_kind(SectionKind::States)]);
-        let part = EncodedPart::new(STATE, author, part_name(5, 0, 0), sections).unwrap();
+        let part = EncodedPart::new(STATE, author, part_name(header.id, 5, 0, 0), sections).unwrap();
         store.write(&part).await.unwrap();
 
         let mut parts = Parts { author, end: 5, shares: vec![vec![part.description]] };

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use ranvier_catalog::{Catalog, CatalogEntry, Filter};
-use ranvier_run::{SilentMachines, remove_run};
+use ranvier_run::remove_chosen_run;
 use ranvier_store::Store;
 use serde_json::json;
 
@@ -74,8 +74,9 @@ pub async fn prune(PruneArgs { folder, delete, conditions }: PruneArgs) -> Resul
 
 pub async fn set_note(NoteArgs { store, text }: NoteArgs) -> Result<Exit> {
     let store = Store::open(&store)?;
-    store.existing_summary().await?;
-    store.set_note(&text).await?;
+    let run = store.existing_summary().await?.run();
+    store.set_note(run, &text).await?;
+    store.confirm(run).await?;
     Ok(Exit::Done)
 }
 
@@ -106,11 +107,7 @@ async fn delete_if_still_chosen(location: &str, filter: &Filter) -> Result<()> {
         filter.chooses(&entry) && reason_to_keep(&entry, filter).await.is_none(),
         "it has changed meanwhile"
     );
-    ensure!(
-        remove_run(&Store::open(location)?, SilentMachines::MayReturn).await?,
-        "it holds no run any more"
-    );
-    Ok(())
+    Ok(remove_chosen_run(&Store::open(location)?, entry.run).await?)
 }
 
 /// Returns the folder's location, spelt like those of the runs, and the runs that the filter chooses.

@@ -154,7 +154,7 @@ async fn machine(
     };
     let outcome = launch.run(node, source.model, network, interrupts, on_event).await;
     if let Some(writer) = provenance
-        && let Err(warning) = writer.finish(outcome.as_ref().ok().map(|it| it.ending)).await
+        && let Err(warning) = writer.finish(outcome.as_ref().ok()).await
     {
         progress.show(Event::Warning(warning));
     }

@@ -30,7 +30,10 @@ pub async fn verify(args: VerifyArgs) -> Result<Exit> {
         recompute(&store, &verification).await?;
         verification.unusable_checkpoints.clear();
         if !verification.damage.is_empty() {
-            repaired = std::mem::replace(&mut verification, store.verify().await?).damage;
+            let again = store.verify().await;
+            // That is about whichever run is there by now.
+            store.confirm(verification.history.run()).await?;
+            repaired = std::mem::replace(&mut verification, again?).damage;
         }
         store.collect(&verification.history).await?;
     }

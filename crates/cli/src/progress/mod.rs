@@ -95,6 +95,7 @@ impl RunProgress {
                 working_ranks,
                 member,
                 ref reason,
+                ..
             } => {
                 tracker.restart(start, committed);
                 let start_ms = tracker.report.simulated_ms;

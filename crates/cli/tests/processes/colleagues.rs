@@ -72,7 +72,7 @@ fn users_take_turns_in_a_directory_that_their_group_may_write_whatever_their_uma
     [OWNER, COLLEAGUE, OWNER].into_iter().for_each(|user| assert_extends(&lab, user, "077"));
     let launches = lab.status("store")["launches"].clone();
     assert!(launches[0]["user"] != launches[1]["user"] && launches[0]["user"] == launches[2]["user"]);
-    assert_eq!(fs::metadata(lab.path("store/secret")).unwrap().mode() & 0o007, 0);
+    assert_eq!(fs::metadata(lab.of_run("store", "secret")).unwrap().mode() & 0o007, 0);
     lab.finish_and_compare("store", "");
 }
 

@@ -25,6 +25,12 @@ pub struct Lab {
 }
 
 impl Lab {
+    /// The file in a folder of a store that has this name after the identity of its run.
+    pub fn of_run(&self, folder: &str, name: &str) -> PathBuf {
+        let mut paths = fs::read_dir(self.path(folder)).unwrap().map(|entry| entry.unwrap().path());
+        paths.find(|path| path.to_string_lossy().ends_with(&format!("-{name}"))).unwrap()
+    }
+
     /// The model is in the file `model`.
     pub fn new() -> Self {
         Self::with_model(include_str!("two-areas.toml"))

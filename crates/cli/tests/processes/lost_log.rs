@@ -78,7 +78,7 @@ fn a_log_that_has_lost_its_last_commits_is_not_written_on() {
 fn a_log_with_an_old_record_missing_or_torn_is_not_written_on() {
     let lab = Lab::new();
     lab.run("store", 50.0, "--window 1");
-    let record = lab.path("store/log/0000000005.json");
+    let record = lab.of_run("store/log", "0000000005.json");
     fs::rename(&record, lab.path("backup")).unwrap();
     let refusal = || refusal_without_a_write(&lab, "run model --out store --duration 60");
     assert!(refusal().contains("0000000005.json is missing"));

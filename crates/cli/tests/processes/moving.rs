@@ -99,8 +99,10 @@ fn a_fault_in_the_middle_of_a_move_costs_only_time() {
         machines.push(join());
         // Reading the whole log would take longer than a handover does.
         eventually("a handover, or another epoch with the newcomer", || {
-            let number: u64 = seen.file_stem().unwrap().to_str().unwrap().parse().unwrap();
-            for next in (number + 1..).map(|number| log.join(format!("{number:010}.json"))) {
+            let stem = seen.file_stem().unwrap().to_str().unwrap().to_owned();
+            let (run, number) = stem.split_once('-').unwrap();
+            let number: u64 = number.parse().unwrap();
+            for next in (number + 1..).map(|number| log.join(format!("{run}-{number:010}.json"))) {
                 let Ok(record) = fs::read_to_string(&next) else { break };
                 has_begun |= record.contains(&format!("\"pid\":{},", machines.last().unwrap().pid()));
                 seen = next;

@@ -107,6 +107,19 @@ fn a_live_or_paused_run_is_not_removed_but_a_killed_one_is() {
 }
 
 #[test]
+fn a_launch_whose_store_was_moved_away_ends_and_leaves_the_next_run_alone() {
+    let lab = Lab::new();
+    let mut job = lab.start_run("store", "--window 10");
+    lab.await_commit("store");
+    job.signal_group(Signal::SIGSTOP);
+    fs::rename(lab.path("store"), lab.path("earlier")).unwrap();
+    let next = lab.run("store", 20.0, "--seed 2");
+    job.signal_group(Signal::SIGCONT);
+    assert_eq!(job.exit_code(), Some(1));
+    assert_eq!(results(&lab.json("verify store")), results(&next));
+}
+
+#[test]
 fn a_run_without_a_store_gets_a_new_one() {
     let lab = Lab::new();
     lab.refusal("run model --duration 10 --ranks 3 --ports 40000-40001");

@@ -13,7 +13,7 @@ use ranvier_store::Store;
 use crate::lab::{Lab, eventually};
 
 fn secret_of(lab: &Lab, store: &str) -> [u8; 32] {
-    fs::read(lab.path(store).join("secret")).unwrap().try_into().unwrap()
+    fs::read(lab.of_run(store, "secret")).unwrap().try_into().unwrap()
 }
 
 #[test]

@@ -3,14 +3,14 @@
 use std::path::Path;
 
 use ranvier_model::{Model, ModelError, Seeds, Step};
-use ranvier_store::{Appended, LogSummary, ModelChange, ParentMatch, RunHeader, Store, StoreError};
+use ranvier_store::{Appended, LogSummary, ModelChange, ParentMatch, RunHeader, RunId, Store, StoreError};
 
 use crate::{Error, Experiment, Parent};
 
 impl Experiment {
-    pub(super) fn header(&self) -> RunHeader {
+    pub(super) fn header(&self, run: RunId) -> RunHeader {
         let model = serde_json::from_str(&self.model.to_json()).expect("a model's JSON is valid");
-        RunHeader::new(model, &self.network, Seeds { seed: self.seed, trial: self.trial }, self.numerics)
+        RunHeader::new(run, model, &self.network, Seeds { seed: self.seed, trial: self.trial }, self.numerics)
     }
 
     /// What would give the run of `theirs` other random numbers or other arithmetic than ours.

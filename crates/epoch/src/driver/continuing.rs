@@ -101,8 +101,8 @@ impl Experiment {
         }
         store.check_log_is_complete(log).await?;
         test_store(store, log).await?;
-        store.keep_lists(&self.network).await?;
-        let change = store.next_change(log, self.header().model, &self.network).await?;
+        store.keep_lists(log.run(), &self.network).await?;
+        let change = store.next_change(log, self.header(log.run()).model, &self.network).await?;
         Ok(store.append(log, Record::Change(change)).await?)
     }
 }

@@ -40,21 +40,21 @@ pub async fn take_part(
 ) -> Result<Outcome, Error> {
     let mut interrupts = pin!(interrupts.chain(futures::stream::pending()));
     let mut heartbeat = Heartbeat::new(host, settings);
-    let opening = Opening { store, experiment, settings, host };
+    let opening = Opening::new(store, experiment, settings, host);
     let opened = tokio::select! {
         biased;
         Some(interrupt) = interrupts.next() => {
             let ending = if interrupt == Interrupt::Stop { Ending::Stopped } else { Ending::Aborted };
             let known = timeout(Duration::from_millis(200), store.summary()).await;
-            opening.withdraw(&heartbeat).await;
+            opening.withdraw().await;
             let Ok(Ok(log)) = known else { return Err(Error::Interrupted(ending)) };
-            let log = log.unwrap_or_else(|| LogSummary::new(experiment.header()));
+            let log = log.unwrap_or_else(|| LogSummary::new(experiment.header(opening.new_run())));
             return Ok(Outcome { ending, log, cost: Cost::default() });
         }
         opened = opening.open(&mut heartbeat, &mut on_event) => opened,
     };
     if !opened.as_ref().is_ok_and(|opened| opened.log.committed() < settings.until) {
-        opening.withdraw(&heartbeat).await;
+        opening.withdraw().await;
     }
     let Opened { log, rate_limit, secret, is_tested, warnings } = opened?;
     warnings.into_iter().map(Event::Warning).for_each(&mut on_event);
@@ -62,10 +62,11 @@ pub async fn take_part(
     if log.committed() >= settings.until {
         return Ok(Outcome { ending: Ending::Finished, log, cost: known.log.meter.cost });
     }
+    let run = log.run();
     let log = Mutex::new(LogTail { summary: log, unseen: Vec::new() });
     let mut driver = Driver {
         protocol: Protocol::new(known, secret, rate_limit),
-        requests: Requests { store, log: &log, is_tested, calls: PendingStoreCalls::new() },
+        requests: Requests { store, run, log: &log, is_tested, calls: PendingStoreCalls::new() },
         hints: Hints::new(&host.hint_socket, &secret),
         host,
         ranks,

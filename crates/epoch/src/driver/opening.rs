@@ -1,10 +1,11 @@
 //! Before a machine takes part: creating the run, or joining the one that is in the store.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{join, try_join};
-use ranvier_store::{LogSummary, RunHeader, Store, StoreError};
+use ranvier_store::{History, LogSummary, RunHeader, RunId, Store, StoreError};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
@@ -23,10 +24,14 @@ const BETWEEN_WAVES: Duration = Duration::from_millis(200);
 
 /// What one launch brings to a store.
 pub(super) struct Opening<'a, S> {
-    pub store: &'a Store,
-    pub experiment: &'a Experiment,
-    pub settings: &'a Settings,
-    pub host: &'a Host<S>,
+    store: &'a Store,
+    experiment: &'a Experiment,
+    settings: &'a Settings,
+    host: &'a Host<S>,
+    /// The number that gives the run its identity, if this launch creates it.
+    new_run: Cell<u64>,
+    /// The run in which it has posted a heartbeat.
+    announced_in: Cell<Option<RunId>>,
 }
 
 /// A store that this machine may take part in.
@@ -39,7 +44,21 @@ pub(super) struct Opened {
     pub warnings: Vec<String>,
 }
 
-impl<S> Opening<'_, S> {
+impl<'a, S> Opening<'a, S> {
+    pub fn new(
+        store: &'a Store,
+        experiment: &'a Experiment,
+        settings: &'a Settings,
+        host: &'a Host<S>,
+    ) -> Self {
+        Self { store, experiment, settings, host, new_run: host.process.id.into(), announced_in: None.into() }
+    }
+
+    /// The identity of the run, if this launch creates it.
+    pub fn new_run(&self) -> RunId {
+        RunId::new(self.new_run.get())
+    }
+
     /// Waits for as long as the store is away. It writes nothing to a store that is refused, or that has nothing left
     /// to do, except perhaps `heartbeat`: a caller that does not go on should [`withdraw`](Self::withdraw) it.
     pub async fn open(
@@ -64,9 +83,9 @@ impl<S> Opening<'_, S> {
     }
 
     /// Takes down the heartbeat that [`open`](Self::open) may have posted. Nothing depends on this getting done.
-    pub async fn withdraw(&self, heartbeat: &Heartbeat) {
-        if heartbeat.number > 0 {
-            _ = timeout(Duration::from_secs(1), sign_off(self.store, heartbeat.id())).await;
+    pub async fn withdraw(&self) {
+        if let Some(run) = self.announced_in.get() {
+            _ = timeout(Duration::from_secs(1), sign_off(self.store, run, self.host.process.id)).await;
         }
     }
 
@@ -82,14 +101,17 @@ impl<S> Opening<'_, S> {
     /// Posts the heartbeat, if the store holds a run of this experiment.
     async fn announce(&self, heartbeat: &mut Heartbeat) -> Result<(), StoreError> {
         let Self { store, experiment, host, .. } = self;
-        let is_ours = |it: RunHeader| {
-            experiment.other_seeds(&it).is_empty()
-                && (experiment.change_at.is_some() || experiment.other_model(&it, None).is_empty())
+        let is_ours = |it: &RunHeader| {
+            experiment.other_seeds(it).is_empty()
+                && (experiment.change_at.is_some() || experiment.other_model(it, None).is_empty())
         };
-        if heartbeat.number > 0 || store.header().await?.is_some_and(is_ours) {
+        if self.announced_in.get().is_none() {
+            self.announced_in.set(store.header().await?.filter(is_ours).map(|header| header.id));
+        }
+        if let Some(run) = self.announced_in.get() {
             heartbeat.number += 1;
             heartbeat.unix_ms = store.unix_ms().unwrap_or(host.unix_ms());
-            store.write_heartbeat(&name_of(heartbeat.id()), heartbeat).await?;
+            store.write_heartbeat(run, &name_of(heartbeat.id()), heartbeat).await?;
         }
         Ok(())
     }
@@ -111,6 +133,15 @@ impl<S> Opening<'_, S> {
             };
             let error = match timeout(time_limit, attempt).await {
                 Ok(Err(Error::Store(error))) if may_pass(&error) => error,
+                // A late deletion by an earlier removal can undo a creation. Nothing is lost while no epoch has begun.
+                Ok(Err(Error::Store(error @ StoreError::RunGone(_))))
+                    if read_so_far.as_ref().is_none_or(|log| log.records() == 1) =>
+                {
+                    // An identity that has had a header once is never used again.
+                    self.new_run.set(self.new_run.get().wrapping_add(1 << 32));
+                    read_so_far = None;
+                    error
+                }
                 Ok(Ok(opened)) if has_waited => {
                     on_event(Event::Resumed);
                     return Ok(opened);
@@ -130,7 +161,7 @@ impl<S> Opening<'_, S> {
     }
 
     async fn join_run(&self, mut log: LogSummary) -> Result<Opened, Error> {
-        let Self { store, experiment, settings, host } = self;
+        let Self { store, experiment, settings, host, .. } = self;
         let (network, records) = (&experiment.network, log.records());
         let mut warnings = experiment.accept(store, &mut log, settings.until).await?;
         if log.committed() > settings.until {
@@ -144,21 +175,24 @@ impl<S> Opening<'_, S> {
         if log.committed() >= settings.until {
             return Ok(Opened { log, rate_limit: None, secret: host.secret, is_tested: false, warnings });
         }
+        if records == 1 {
+            store.keep_header(log.run()).await?;
+        }
         // The store has been tested if a change was offered to it.
         let (was_tested, tests) = (log.records() > records, self.wave() == 0);
         let checks = async {
             store.check_log_is_complete(&log).await?;
             let test = async { if tests && !was_tested { test_store(store, &log).await } else { Ok(()) } };
-            try_join(test, store.secret(host.secret)).await
+            try_join(test, store.secret(log.run(), host.secret)).await
         };
         let (((), secret), rate_limit) =
             try_join(checks, RateLimit::read(store, &log, network, settings)).await?;
-        store.keep_lists(network).await?;
+        store.keep_lists(log.run(), network).await?;
         Ok(Opened { log, rate_limit, secret, is_tested: tests || was_tested, warnings })
     }
 
     async fn create_run(&self) -> Result<Opened, Error> {
-        let Self { store, experiment, settings, host } = self;
+        let Self { store, experiment, settings, host, .. } = self;
         if let Some(step) = experiment.change_at {
             let reason = StoreError::NoRun(store.to_string()).to_string();
             return Err(Error::Change { time_ms: experiment.network.time_ms(step), reason });
@@ -168,22 +202,43 @@ impl<S> Opening<'_, S> {
             None => None,
         };
         store.probe().await?;
-        store.keep_lists(&experiment.network).await?;
-        let creating = async {
-            match &parent {
-                Some((parent, its_log)) => store.fork(experiment.header(), parent, its_log).await,
-                None => store.create_run(experiment.header()).await,
+        let created = self.create_with_copies(parent.as_ref()).await;
+        let mut log = match created {
+            Ok(history) => LogSummary::from(history),
+            // Whoever creates the run first deletes the copies that the others are making.
+            Err(error) => {
+                let log = store.summary().await?.ok_or(error)?;
+                store.keep_header(log.run()).await?;
+                log
             }
         };
-        let (history, secret) = try_join(creating, store.secret(host.secret)).await?;
+        // Leftovers only take room, so the run begins even if they cannot be deleted.
+        let (_, secret) = join(
+            store.remove_leftovers(log.run(), Some(&experiment.network)),
+            store.secret(log.run(), host.secret),
+        )
+        .await;
+        let secret = secret?;
         // Another machine may have created the run first, with another model or another parent.
-        let mut log = history.into();
         let mut warnings = experiment.accept(store, &mut log, settings.until).await?;
         if let Some((_, parent)) = parent {
             warnings.extend(experiment.unused_initial_values(&parent));
             warnings.extend(experiment.missed_event(&parent));
         }
+        if log.run() != self.new_run() {
+            store.keep_lists(log.run(), &experiment.network).await?;
+        }
         let rate_limit = RateLimit::read(store, &log, &experiment.network, settings).await?;
         Ok(Opened { log, rate_limit, secret, is_tested: true, warnings })
+    }
+
+    /// Creates the run, once the store has its lists and the state of any `parent`.
+    async fn create_with_copies(&self, parent: Option<&(&Store, LogSummary)>) -> Result<History, StoreError> {
+        let (store, header) = (self.store, self.experiment.header(self.new_run()));
+        store.keep_lists(header.id, &self.experiment.network).await?;
+        match parent {
+            Some((parent, its_log)) => store.fork(header, parent, its_log).await,
+            None => store.create_run(header).await,
+        }
     }
 }

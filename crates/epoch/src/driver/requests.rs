@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use futures::future::{join, try_join_all};
-use ranvier_store::{LogFold, LogSummary, LogViolation, Record, SavedState, StateReader, Store, StoreError};
+use ranvier_store::{
+    LogFold, LogSummary, LogViolation, Record, RunId, SavedState, StateReader, Store, StoreError,
+};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
@@ -16,6 +18,7 @@ const MOST_READS_AT_ONCE: usize = 64;
 
 pub(super) struct Requests<'a> {
     pub store: &'a Store,
+    pub run: RunId,
     /// Locked only by the call of [`CallKind::Log`].
     pub log: &'a Mutex<LogTail>,
     /// Whether this machine tested the store when it opened it. If not, it does before it claims the lead.
@@ -128,10 +131,10 @@ impl<'a> Requests<'a> {
 
     pub fn write_heartbeat(&mut self, known: &mut Knowledge, own_unix_ms: u64) {
         if self.calls.is_due(CallKind::WriteHeartbeat, known.heartbeat_interval()) {
-            let (store, heartbeat) =
-                (self.store, known.next_heartbeat(self.store.unix_ms().unwrap_or(own_unix_ms)));
+            let (store, run, heartbeat) =
+                (self.store, self.run, known.next_heartbeat(self.store.unix_ms().unwrap_or(own_unix_ms)));
             self.calls.start(CallKind::WriteHeartbeat, async move {
-                store.write_heartbeat(&name_of(heartbeat.id()), &heartbeat).await?;
+                store.write_heartbeat(run, &name_of(heartbeat.id()), &heartbeat).await?;
                 Ok(Response::HeartbeatWritten)
             });
         }
@@ -139,12 +142,14 @@ impl<'a> Requests<'a> {
 
     /// Each heartbeat is read by a call of its own, so that one which blocks holds up no other.
     pub fn read_heartbeats(&mut self, protocol: &mut Protocol) {
-        let (store, calls) = (self.store, &mut self.calls);
+        let (store, run, calls) = (self.store, self.run, &mut self.calls);
         if protocol
             .listing_interval()
             .is_some_and(|interval| calls.is_due(CallKind::ListHeartbeats, interval))
         {
-            calls.start(CallKind::ListHeartbeats, async { list_machines(store).await.map(Response::Listed) });
+            calls.start(CallKind::ListHeartbeats, async move {
+                list_machines(store, run).await.map(Response::Listed)
+            });
         }
         let running = calls.count_running(|kind| matches!(kind, CallKind::ReadHeartbeat(_)));
         let mut reads = protocol.read_intervals();
@@ -156,7 +161,7 @@ impl<'a> Requests<'a> {
         for (id, _) in reads.into_iter().take(MOST_READS_AT_ONCE.saturating_sub(running)) {
             protocol.known.detector.note_read(id);
             calls.start(CallKind::ReadHeartbeat(id), async move {
-                Ok(Response::HeartbeatRead(id, store.heartbeat(&name_of(id)).await?.map(Box::new)))
+                Ok(Response::HeartbeatRead(id, store.heartbeat(run, &name_of(id)).await?.map(Box::new)))
             });
         }
     }
@@ -178,7 +183,8 @@ impl<'a> Requests<'a> {
                 } else {
                     store.collect_recent(&log, &ended).await?
                 };
-                try_join_all(long_silent.into_iter().map(|(id, last)| set_aside(store, id, last))).await
+                try_join_all(long_silent.into_iter().map(|(id, last)| set_aside(store, log.run(), id, last)))
+                    .await
             };
             self.calls.start(CallKind::Collect, async move {
                 let lasting = collect.await.err().filter(|error| !error.is_transient());
@@ -207,7 +213,7 @@ impl<'a> Requests<'a> {
     pub async fn withdraw_heartbeat(self, id: u64) -> &'a Store {
         // A heartbeat still on its way would undo the withdrawal.
         self.calls.finish(CallKind::WriteHeartbeat).await;
-        _ = sign_off(self.store, id).await;
+        _ = sign_off(self.store, self.run, id).await;
         self.store
     }
 }

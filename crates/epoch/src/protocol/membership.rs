@@ -1,7 +1,7 @@
 //! A machine's part in the epochs: beginning each, and keeping its ranks and the leader informed of each other.
 
 use ranvier_model::Step;
-use ranvier_store::{Commit, SavedState, StateReader};
+use ranvier_store::{Commit, RunId, SavedState, StateReader};
 
 use super::knowledge::{Action, Knowledge};
 use super::loading::Loading;
@@ -37,10 +37,10 @@ struct Participation {
 }
 
 impl Membership {
-    pub(super) fn new(settings: &Settings, secret: [u8; 32]) -> Self {
+    pub(super) fn new(run: RunId, settings: &Settings, secret: [u8; 32]) -> Self {
         Self {
             current: None,
-            saver: Saver::new(settings),
+            saver: Saver::new(run, settings),
             has_committed_with_others: false,
             rank_failures: 0,
             secret,
@@ -99,6 +99,7 @@ impl Membership {
             stall: Stall::beginning_an_epoch(last.is_some_and(|last| last.start >= start)),
         });
         known.command(Command::Begin(Box::new(Assignment {
+            run: known.log.summary.run(),
             epoch: number,
             plan,
             ranks,

@@ -53,7 +53,7 @@ struct StopRequest {
 impl<'a> Protocol<'a> {
     pub fn new(known: Knowledge<'a>, secret: [u8; 32], rate_limit: Option<RateLimit>) -> Self {
         Self {
-            membership: Membership::new(known.settings, secret),
+            membership: Membership::new(known.log.summary.run(), known.settings, secret),
             leadership: Leadership::new(&known),
             maintenance: Maintenance::new(&known.log.summary),
             rate_limit,
@@ -135,6 +135,7 @@ impl<'a> Protocol<'a> {
         // What was there at the launch is most often the end of an earlier one, and no news.
         if known.news.written > 0 && !epoch.members.is_empty() {
             known.report(Event::Epoch {
+                run: known.log.summary.run(),
                 number: epoch.number,
                 start: epoch.start,
                 committed: known.log.committed,

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use ranvier_model::Step;
 use ranvier_plan::Rank;
-use ranvier_store::{Author, EncodedPart, ShareBuilder};
+use ranvier_store::{Author, EncodedPart, RunId, ShareBuilder};
 use tokio::time::Instant;
 
 use super::upload_limit::UploadLimit;
@@ -17,6 +17,7 @@ const MOST_WRITES: usize = 32;
 
 /// Packs the ranks' pieces into parts, and tells when all parts of a window are durable.
 pub(crate) struct Saver {
+    run: RunId,
     limit: UploadLimit,
     /// The step whose state waits for now.
     deferred: Option<Step>,
@@ -39,9 +40,10 @@ enum Window {
 }
 
 impl Saver {
-    pub fn new(&Settings { part_bytes, kept_state_bytes, timeouts, .. }: &Settings) -> Self {
+    pub fn new(run: RunId, &Settings { part_bytes, kept_state_bytes, timeouts, .. }: &Settings) -> Self {
         let (roles, windows, unwritten, kept) = Default::default();
         Self {
+            run,
             limit: UploadLimit::new(part_bytes, timeouts.store),
             deferred: None,
             kept_state_bytes,
@@ -100,9 +102,10 @@ impl Saver {
         let part_bytes = self.limit.part_bytes();
         let (mut builder, mut finished) = match self.windows.remove(&start) {
             Some(Window::Open(builder, finished)) => (builder, finished),
-            _ => {
-                (Box::new(ShareBuilder::new(Author::Epoch(epoch), share, start, part_bytes)), BTreeMap::new())
-            }
+            _ => (
+                Box::new(ShareBuilder::new(self.run, Author::Epoch(epoch), share, start, part_bytes)),
+                BTreeMap::new(),
+            ),
         };
         builder.set_part_bytes(part_bytes);
         self.queue(start, builder.push(piece));

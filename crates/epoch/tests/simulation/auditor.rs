@@ -38,6 +38,8 @@ pub struct Auditor {
     pub neuron_steps: Cell<u64>,
     /// The furthest step that any rank has taken.
     pub furthest: Cell<Step>,
+    /// Whether the run has been removed, so that the store is another's.
+    pub is_dismissed: Cell<bool>,
     pub breaches: RefCell<Vec<(Promise, String)>>,
 }
 
@@ -53,6 +55,7 @@ impl Auditor {
             read: Cell::new(0),
             neuron_steps: Cell::new(0),
             furthest: Cell::new(0),
+            is_dismissed: Cell::new(false),
             breaches: RefCell::default(),
         }
     }
@@ -89,6 +92,9 @@ impl Auditor {
     }
 
     pub fn check_store(&self) {
+        if self.is_dismissed.get() {
+            return;
+        }
         let acknowledged = self.acknowledged.get();
         let store = self.medium.after_the_worst();
         match block_on(store.verify()) {

@@ -110,7 +110,9 @@ async fn deliver_after(delay: Duration, receiver: Rc<Machine>, datagram: Vec<u8>
 }
 
 fn key(world: &World) -> Option<HintKey> {
-    Some(HintKey::new(world.medium.disk().visible.get("secret")?[..].try_into().ok()?))
+    let disk = world.medium.disk();
+    let (_, secret) = disk.visible.iter().find(|(key, _)| key.ends_with("-secret"))?;
+    Some(HintKey::new(secret[..].try_into().ok()?))
 }
 
 fn falsify(world: &World, rng: &mut Rng, datagram: &[u8]) -> Option<Vec<u8>> {

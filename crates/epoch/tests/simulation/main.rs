@@ -13,6 +13,7 @@ mod medium;
 mod neurons;
 mod presence;
 mod recovery;
+mod replacement;
 mod schedule;
 mod seeded;
 mod standalone;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use fastrand::Rng;
-use ranvier_store::{Backend, BackendError, Creation, Store};
+use ranvier_store::{Backend, BackendError, Creation, RunId, Store};
 
 use crate::world::Bug;
 
@@ -34,6 +34,8 @@ pub struct Disk {
     pub state_reads: u64,
     /// How often a leader has tried to append an epoch with a handover.
     pub handover_attempts: u64,
+    /// The run that was in this place before.
+    pub removed_run: Option<RunId>,
     pub weather: Weather,
     pub bug: Option<Bug>,
 }
@@ -75,6 +77,7 @@ impl Medium {
             checkpoint_reads: 0,
             state_reads: 0,
             handover_attempts: 0,
+            removed_run: None,
             weather,
             bug: None,
         })))
@@ -170,9 +173,17 @@ impl Medium {
 
 impl Disk {
     fn sync(&mut self, key: &str) {
-        if let Some(bytes) = self.visible.get(key) {
-            self.synced.insert(key.into(), bytes.clone());
-        }
+        match self.visible.get(key) {
+            Some(bytes) => self.synced.insert(key.into(), bytes.clone()),
+            None => self.synced.remove(key),
+        };
+    }
+
+    /// The key of the present run's object, for one of the removed run.
+    fn without_identity(&self, key: String) -> String {
+        let Some(removed) = self.removed_run.map(|run| run.to_string()) else { return key };
+        let mut runs = self.visible.keys().filter_map(|key| key.strip_prefix("headers/")?.split('-').next());
+        runs.find(|run| *run != removed).map_or(key.clone(), |present| key.replace(&removed, present))
     }
 }
 
@@ -246,10 +257,18 @@ impl Client {
     }
 }
 
-async fn land(medium: Medium, key: String, write: Write, power_cuts: u32) -> Result<Creation, BackendError> {
+async fn land(
+    medium: Medium,
+    mut key: String,
+    write: Write,
+    power_cuts: u32,
+) -> Result<Creation, BackendError> {
     medium.travel().await;
     let bug = {
         let mut disk = medium.since(power_cuts)?;
+        if disk.bug == Some(Bug::SharedNames) && !key.starts_with("headers/") {
+            key = disk.without_identity(key);
+        }
         disk.writes += 1;
         disk.small_writes += u64::from(matches!(write, Write::Create(_) | Write::Overwrite(_)));
         let is_fenced = !(disk.bug == Some(Bug::NoFencing) && key.starts_with("log/"));

@@ -19,7 +19,7 @@ fn elsewhere(_: &Process) -> ProcessState {
 }
 
 async fn present(world: &World) -> Vec<Process> {
-    let found = machines_present(&world.medium.store(0), 0, elsewhere).await.unwrap();
+    let found = machines_present(&world.medium.store(0), world.run(), 0, elsewhere).await.unwrap();
     found.into_iter().map(|machine| machine.process).collect()
 }
 
@@ -27,13 +27,16 @@ async fn present(world: &World) -> Vec<Process> {
 fn a_machine_is_live_for_as_long_as_its_heartbeat_changes_whatever_its_clock_says() {
     scenario(CLUSTER, async |world| {
         let (machine, store) = (running(world, &settings(1)).await.remove(0), world.medium.store(0));
-        assert_eq!(live_machine(&store, elsewhere).await.unwrap(), Some(machine.process.clone()));
+        assert_eq!(
+            live_machine(&store, world.run(), elsewhere).await.unwrap(),
+            Some(machine.process.clone())
+        );
         machine.slept.set(DAY);
         sleep(2 * SECOND).await;
         machine.end(Fate::Vanished);
         sleep(SECOND).await;
         let before = world.now();
-        assert_eq!(live_machine(&store, elsewhere).await.unwrap(), None);
+        assert_eq!(live_machine(&store, world.run(), elsewhere).await.unwrap(), None);
         assert!((8 * SECOND..10 * SECOND).contains(&(world.now() - before)));
     });
 }
@@ -49,7 +52,7 @@ fn the_first_machine_of_a_large_run_is_live_between_its_rare_heartbeats() {
             assert_ne!(world.status().await.state, State::Stopped);
         }
         for _ in 0..2 {
-            assert!(live_machine(&world.medium.store(0), elsewhere).await.unwrap().is_some());
+            assert!(live_machine(&world.medium.store(0), world.run(), elsewhere).await.unwrap().is_some());
         }
         machine.end(Fate::Vanished);
     });
@@ -94,7 +97,7 @@ fn a_run_that_waits_for_a_full_store_is_live_to_an_observer_on_its_host() {
         let here = |_: &Process| ProcessState::Running;
         let state = status(&store, world.now().as_millis() as u64, here).await.unwrap().state;
         assert!(matches!(&state, State::Waiting(why) if why.starts_with("for the store")), "{state:?}");
-        assert_eq!(live_machine(&store, here).await.unwrap(), Some(machine.process.clone()));
+        assert_eq!(live_machine(&store, world.run(), here).await.unwrap(), Some(machine.process.clone()));
     });
 }
 

@@ -366,7 +366,7 @@ fn only_what_the_log_names_and_a_trace_of_the_lost_machine_is_left_after_a_recov
         let count = |folder| world.medium.disk().visible.keys().filter(|key| key.starts_with(folder)).count();
         let named = history.commits().iter().flat_map(|commit| commit.spikes.shares.iter().flatten()).count();
         assert_eq!([count("spikes/"), count("state/")], [named, 2]);
-        let heartbeats = world.medium.store(0).heartbeat_names().await.unwrap();
+        let heartbeats = world.medium.store(0).heartbeat_names(world.run()).await.unwrap();
         assert_eq!((heartbeats, count("notices/")), (vec![format!("{:016x}.silent", lost.process.id)], 1));
     });
 }

@@ -20,6 +20,7 @@ use crate::datagrams::HintFaults;
 use crate::machines::{Fate, Machine};
 use crate::medium::Weather;
 use crate::neurons::changed;
+use crate::replacement::EarlierRun;
 use crate::world::{Aftermath, Bug, Physics, World, simulate};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, VariantArray)]
@@ -120,9 +121,13 @@ pub const SHORT_WINDOWS: u64 = 500_000_000;
 /// The schedules of this seed and higher ones have windows that follow the clock, in tiny parts, and more changes of plan.
 pub const BY_CLOCK: u64 = 1_000_000_000;
 
-/// In the schedules of this seed and higher ones, a launch changes the model while machines of the first one live.
+/// In the schedules of this seed and the next billion, a launch changes the model while machines of the first one live.
 /// Those of even seeds have windows that follow the clock.
 pub const CHANGES: u64 = 2_000_000_000;
+
+/// In the schedules of this seed and higher ones, the run replaces another whose processes go on. They change no model,
+/// and those of even seeds have windows that follow the clock.
+pub const REPLACEMENTS: u64 = 3_000_000_000;
 
 pub fn play_on(machines: RangeInclusive<usize>, seed: u64, bug: Option<Bug>) -> Aftermath<Option<Coverage>> {
     let mut rng = Rng::with_seed(!seed);
@@ -149,8 +154,8 @@ pub fn play_on(machines: RangeInclusive<usize>, seed: u64, bug: Option<Bug>) -> 
         log_checkpoint_interval: 1 + seed % 5,
         ..Settings::new(physics.until, WindowLength::fixed(rng.u32(4..20)))
     };
-    let changes_model = seed >= CHANGES;
-    if seed >= BY_CLOCK && !(changes_model && seed % 2 == 1) {
+    let changes_model = (CHANGES..REPLACEMENTS).contains(&seed);
+    if seed >= BY_CLOCK && !(seed >= CHANGES && seed % 2 == 1) {
         let steps = settings.window.steps.filter(|_| rng.u8(..4) == 0);
         settings.window =
             WindowLength { steps, time: Some(ms(rng.u64(50..600))), first_lead_steps: rng.u32(1..40) };
@@ -160,11 +165,18 @@ pub fn play_on(machines: RangeInclusive<usize>, seed: u64, bug: Option<Bug>) -> 
     }
     simulate(seed, physics, bug, async |world| {
         world.trace(format!("{physics:?}\n{settings:?}"));
-        let reader = world.spawn(read_live(world.clone()));
-        let (world, remedies) = (world.clone(), Vec::new());
-        Story { world, rng, settings, changed: None, reader, remedies, cuts_last: false }
-            .tell(changes_model)
-            .await
+        let mut earlier_run = None;
+        if seed >= REPLACEMENTS {
+            earlier_run = Some(EarlierRun::make_and_remove(world, &settings, &mut rng).await);
+        }
+        let (reader, remedies) = (world.spawn(read_live(world.clone())), Vec::new());
+        let story =
+            Story { world: world.clone(), rng, settings, changed: None, reader, remedies, cuts_last: false };
+        let mut coverage = story.tell(changes_model).await;
+        if let Some(earlier_run) = earlier_run {
+            coverage.features.extend(earlier_run.demand_its_end(world).await);
+        }
+        coverage
     })
 }
 

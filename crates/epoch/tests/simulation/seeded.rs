@@ -7,8 +7,9 @@ use rayon::prelude::*;
 use strum::VariantArray;
 
 use crate::auditor::Promise;
+use crate::replacement::REPLACEMENT_OUTCOMES;
 use crate::schedule::{
-    BY_CLOCK, CHANGE_OUTCOMES, CHANGES, Fault, LOG_FEATURES, SHORT_WINDOWS, play, play_on,
+    BY_CLOCK, CHANGE_OUTCOMES, CHANGES, Fault, LOG_FEATURES, REPLACEMENTS, SHORT_WINDOWS, play, play_on,
 };
 use crate::world::Bug;
 
@@ -54,6 +55,11 @@ fn so_do_schedules_whose_ranks_wait_for_commits() {
 #[test]
 fn so_do_schedules_that_change_the_model_while_machines_of_the_first_launch_live() {
     play_all(CHANGES..CHANGES + number("SCHEDULES").unwrap_or(1_000), &CHANGE_OUTCOMES);
+}
+
+#[test]
+fn so_do_schedules_that_replace_a_run_whose_processes_go_on() {
+    play_all(REPLACEMENTS..REPLACEMENTS + number("SCHEDULES").unwrap_or(2_000), &REPLACEMENT_OUTCOMES);
 }
 
 /// Between them the schedules must meet every fault and every reason for an epoch, and have these `features`.
@@ -160,4 +166,12 @@ fn going_on_with_the_old_model_after_a_change_is_caught() {
 #[test]
 fn handing_neurons_over_without_their_spikes_in_flight_is_caught() {
     assert_caught_by_clock(Bug::ForgetTail, &[Promise::WholeInput]);
+}
+
+#[test]
+fn names_without_the_identity_of_their_run_are_caught() {
+    let breaches = |seed| play(seed, Some(Bug::SharedNames)).breaches;
+    assert!(
+        (REPLACEMENTS..REPLACEMENTS + 200).flat_map(breaches).any(|(promise, _)| promise == Promise::Durable)
+    );
 }

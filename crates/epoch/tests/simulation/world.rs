@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use futures::FutureExt;
+use futures::executor::block_on;
 use ranvier_epoch::{Epoch, Experiment, ProcessState, Settings, Status};
 use ranvier_model::Step;
-use ranvier_store::History;
+use ranvier_store::{History, RunId};
 use tokio::task::{JoinHandle, LocalSet};
 use tokio::time::{Instant, sleep};
 
@@ -39,6 +40,8 @@ pub enum Bug {
     ForgetTail,
     /// The ranks of a launch that changes the model go on with the old one.
     KeepOldModel,
+    /// All runs in a place give their objects the same names.
+    SharedNames,
 }
 
 /// What the protocol has no say in.
@@ -95,23 +98,7 @@ pub fn simulate<T>(
         let (experiment, medium) = (experiment(&mut rng), Medium::new(rng.u64(..)));
         medium.disk().bug = bug;
         medium.disk().weather.latency_ms = physics.store_latency_ms;
-        let auditor = Auditor::new(&experiment.network, physics.until, medium.clone());
-        let (rng, began) = (RefCell::new(rng), Instant::now());
-        let (machines, cuts, hint_faults, trace) = Default::default();
-        let world = Rc::new(World {
-            rng,
-            bug,
-            physics,
-            experiment,
-            medium,
-            auditor,
-            machines,
-            cuts,
-            hint_faults,
-            most_neurons_a_machine: Cell::new(usize::MAX),
-            began,
-            trace,
-        });
+        let world = World::new(rng, physics, bug, experiment, medium, Instant::now());
         let value = world.catching(story(&world)).await;
         world.auditor.check_store();
         Aftermath { value, breaches: world.auditor.breaches.take(), trace: world.trace.take().join("\n") }
@@ -125,6 +112,39 @@ pub fn scenario(physics: Physics, story: impl AsyncFnOnce(&Rc<World>)) {
 }
 
 impl World {
+    fn new(
+        rng: Rng,
+        physics: Physics,
+        bug: Option<Bug>,
+        experiment: Experiment,
+        medium: Medium,
+        began: Instant,
+    ) -> Rc<Self> {
+        let auditor = Auditor::new(&experiment.network, physics.until, medium.clone());
+        let (machines, cuts, hint_faults, trace) = Default::default();
+        Rc::new(Self {
+            rng: RefCell::new(rng),
+            bug,
+            physics,
+            experiment,
+            medium,
+            auditor,
+            machines,
+            cuts,
+            hint_faults,
+            most_neurons_a_machine: Cell::new(usize::MAX),
+            began,
+            trace,
+        })
+    }
+
+    /// A world with another model and other machines, which has only the store and the clock in common with this one.
+    pub fn beside(&self, seed: u64) -> Rc<Self> {
+        let mut rng = Rng::with_seed(seed);
+        let experiment = experiment(&mut rng);
+        Self::new(rng, self.physics, self.bug, experiment, self.medium.clone(), self.began)
+    }
+
     pub fn now(&self) -> Duration {
         self.began.elapsed()
     }
@@ -186,6 +206,10 @@ impl World {
     /// Waits for all machines to exit.
     pub async fn settle(&self) {
         assert!(self.within(Duration::from_secs(3600), || self.alive().is_empty()).await, "stuck");
+    }
+
+    pub fn run(&self) -> RunId {
+        block_on(self.medium.after_the_worst().run_id()).unwrap().unwrap()
     }
 
     pub async fn history(&self) -> History {

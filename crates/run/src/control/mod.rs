@@ -7,6 +7,7 @@ mod trace;
 use std::ffi::OsString;
 use std::net::IpAddr;
 use std::ops::{Range, RangeInclusive};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use bytes::Bytes;
 use ranvier_epoch::{Command, RankEvent};
 use ranvier_model::Network;
 use ranvier_model::Seeds;
+use ranvier_store::RunId;
 use serde::{Deserialize, Serialize};
 
 pub use self::heartbeat::*;
@@ -29,6 +31,8 @@ pub const WORKER_COMMAND: &str = "worker";
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Setup {
     pub network: Arc<Network>,
+    /// Where a store in a directory has its copies of the connection lists.
+    pub lists_folder: Option<PathBuf>,
     pub seeds: Seeds,
     /// The program may be replaced on disk while a run lasts, and a rank started later must not mix in other bits.
     pub numerics: u32,
@@ -46,6 +50,20 @@ pub struct Setup {
     pub command: Vec<OsString>,
     /// Which of the machine's ranks this process answers for. With one it is that rank, and with more a relay.
     pub slots: Range<u32>,
+}
+
+impl Setup {
+    /// The network for a rank to build, which reads its lists whenever it does. A run in a directory has copies before
+    /// its first epoch begins, and nobody edits or deletes those as they may the originals.
+    pub fn network_of(&self, run: RunId) -> Arc<Network> {
+        let Some(folder) = self.lists_folder.as_ref().filter(|_| self.network.lists().next().is_some())
+        else {
+            return self.network.clone();
+        };
+        let mut network = Network::clone(&self.network);
+        network.lists_mut().for_each(|list| list.path = folder.join(run.list_name(&list.id)));
+        Arc::new(network)
+    }
 }
 
 /// A process may have sent so many pieces that its parent has not passed on. Heartbeats share the stream, so the

@@ -122,7 +122,8 @@ impl Launch {
         secret::renew_if_unreadable(&store).await?;
 
         let mut setup = Setup {
-            network: with_lists_in(&store, &network),
+            network: network.clone(),
+            lists_folder: store.lists_folder(),
             seeds: self.seeds,
             numerics: NUMERICS_VERSION,
             resources,
@@ -264,19 +265,4 @@ impl Launch {
             secret,
         })
     }
-}
-
-/// The network for the ranks, which read their lists whenever they rebuild. A store in a directory has copies
-/// before the first epoch begins, and nobody edits or deletes those as they may the originals.
-fn with_lists_in(store: &Store, network: &Arc<Network>) -> Arc<Network> {
-    if network.lists().next().is_none() {
-        return network.clone();
-    }
-    let mut network = Network::clone(network);
-    for list in network.lists_mut() {
-        if let Some(copy) = store.list_path(&list.id) {
-            list.path = copy;
-        }
-    }
-    Arc::new(network)
 }

@@ -4,8 +4,8 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use ranvier_epoch::{Ending, Event};
-use ranvier_store::{LaunchRecord, Store, StoreError};
+use ranvier_epoch::{Ending, Event, Outcome};
+use ranvier_store::{LaunchRecord, RunId, Store, StoreError};
 use tokio::task::JoinHandle;
 
 use super::git::git_state;
@@ -44,28 +44,30 @@ impl ProvenanceWriter {
 
     /// Call this with every event of the launch. The first epoch starts the writing.
     pub fn see(&mut self, event: &Event) {
-        if let Event::Epoch { number, .. } = *event
+        if let Event::Epoch { run, number, .. } = *event
             && let Some(record) = self.record.take()
         {
             let (store, note) = (self.store.clone(), self.invocation.note.take());
             self.writing = Some(tokio::spawn(async move {
-                write_note(&store, note).await?;
+                write_note(&store, run, note).await?;
                 match record.await {
-                    Ok(record) => store.record_launch(number, &record).await,
+                    Ok(record) => store.record_launch(run, number, &record).await,
                     Err(_) => Ok(()),
                 }
             }));
         }
     }
 
-    /// Waits for the writing to end. `ending` is `None` if the launch failed. The error is a warning for the user.
-    pub async fn finish(self, ending: Option<Ending>) -> Result<(), String> {
+    /// Waits for the writing to end. There is no `outcome` if the launch failed. The error is a warning for the user.
+    pub async fn finish(self, outcome: Option<&Outcome>) -> Result<(), String> {
         let written = async {
-            match (self.writing, ending) {
-                (_, Some(Ending::Aborted)) => Ok(()),
+            match (self.writing, outcome.map(|it| (it.ending, it.log.run()))) {
+                (_, Some((Ending::Aborted, _))) => Ok(()),
                 (Some(writing), _) => writing.await.unwrap_or(Ok(())),
                 // There was no epoch, since the run was finished already.
-                (None, Some(Ending::Finished)) => write_note(&self.store, self.invocation.note).await,
+                (None, Some((Ending::Finished, run))) => {
+                    write_note(&self.store, run, self.invocation.note).await
+                }
                 (None, _) => Ok(()),
             }
         };
@@ -78,9 +80,9 @@ impl ProvenanceWriter {
     }
 }
 
-async fn write_note(store: &Store, note: Option<String>) -> Result<(), StoreError> {
+async fn write_note(store: &Store, run: RunId, note: Option<String>) -> Result<(), StoreError> {
     match note {
-        Some(note) => store.set_note(&note).await,
+        Some(note) => store.set_note(run, &note).await,
         None => Ok(()),
     }
 }

@@ -123,7 +123,7 @@ impl Beginning<'_> {
             ..resources.engine_config(network, plan, rank, until - start)
         };
         let mut build = Build {
-            network: network.clone(),
+            network: context.setup.network_of(assignment.run),
             seeds: *seeds,
             owned,
             config,

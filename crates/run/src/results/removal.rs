@@ -4,14 +4,14 @@ use std::path::Path;
 
 use ranvier_epoch::{Presence, live_machine, machines_present};
 use ranvier_model::{ListId, Network};
-use ranvier_store::Store;
+use ranvier_store::{RunId, Store, StoreError};
 
 use crate::{Error, host};
 
 /// What to assume of a machine that has fallen silent without signing off, and that is not known to have ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SilentMachines {
-    /// It may be suspended or cut off, and would then write into the next run when it is back.
+    /// It may be suspended or cut off, and would then find its run gone when it is back.
     MayReturn,
     /// The user knows that it has ended.
     HaveEnded,
@@ -20,6 +20,14 @@ pub enum SilentMachines {
 /// Removes the run in a store, and tells whether there was one. All else in that place stays.
 pub async fn remove_run(store: &Store, silent: SilentMachines) -> Result<bool, Error> {
     remove_run_except(store, &[], silent).await
+}
+
+/// Removes a run that was chosen earlier, and fails if another has taken its place since.
+pub async fn remove_chosen_run(store: &Store, run: RunId) -> Result<(), Error> {
+    let objects = store.run_objects(&[]).await?.filter(|objects| objects.run() == Some(run));
+    let objects = objects.ok_or_else(|| StoreError::RunGone(store.to_string()))?;
+    refuse_if_in_use(store, run, SilentMachines::MayReturn).await?;
+    Ok(store.remove_run(objects).await?)
 }
 
 /// Removes the run in a store, if there is one, so that a run of `network` can take its place.
@@ -41,21 +49,20 @@ pub async fn clear_for(store: &Store, network: &Network, parent: Option<&Store>)
 async fn remove_run_except(store: &Store, lists: &[ListId], silent: SilentMachines) -> Result<bool, Error> {
     let Some(objects) = store.run_objects(lists).await? else { return Ok(false) };
     // A long run takes a while to list, so this comes second, just before the first deletion.
-    refuse_if_in_use(store, silent).await?;
+    if let Some(run) = objects.run() {
+        refuse_if_in_use(store, run, silent).await?;
+    }
     store.remove_run(objects).await?;
-    // A launch has no heartbeat in its first moments, so check again. If one has begun meanwhile, the caller must not
-    // write to the same store.
-    refuse_if_in_use(store, silent).await?;
     Ok(true)
 }
 
-async fn refuse_if_in_use(store: &Store, silent: SilentMachines) -> Result<(), Error> {
+async fn refuse_if_in_use(store: &Store, run: RunId, silent: SilentMachines) -> Result<(), Error> {
     let is_live =
         |process| format!("the run in {store} is live on {process}; stop it first, or use another store");
     let problem = match silent {
-        SilentMachines::HaveEnded => live_machine(store, host::state_of).await?.map(is_live),
+        SilentMachines::HaveEnded => live_machine(store, run, host::state_of).await?.map(is_live),
         SilentMachines::MayReturn => {
-            let present = machines_present(store, host::unix_ms(), host::state_of).await?;
+            let present = machines_present(store, run, host::unix_ms(), host::state_of).await?;
             let likeliest = present.into_iter().min_by_key(|machine| (machine.is_overdue, machine.silence));
             likeliest.map(|machine| match machine {
                 Presence { process, is_overdue: false, .. } => is_live(process),

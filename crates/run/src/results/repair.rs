@@ -42,7 +42,7 @@ pub async fn repair(
     if !lists.is_empty() {
         for &(_, change) in &stages {
             let (network, _downloads) = ModelSource::of_run(store, header, change)?.network().await?;
-            store.repair_lists(&network).await?;
+            store.repair_lists(header.id, &network).await?;
         }
     }
     let Some(last_damaged) = damage.iter().map(|damage| damage.end).max() else { return Ok(()) };

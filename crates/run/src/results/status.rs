@@ -96,7 +96,7 @@ impl StatusReport {
             working_ranks: epoch.map_or(0, |epoch| epoch.working_ranks().count()),
             epoch_reason: epoch.map(|epoch| epoch.metadata.reason.clone()),
             machines: seen.machines.into_iter().map(machine).collect(),
-            provenance: store.provenance().await?,
+            provenance: store.provenance(seen.log.run()).await?,
         })
     }
 }
@@ -108,5 +108,8 @@ pub async fn is_over(store: &Store, log: &LogSummary) -> Result<bool, StoreError
         return Ok(false);
     }
     let seen = ranvier_epoch::status(store, host::unix_ms(), host::state_of).await?;
+    if seen.log.run() != log.run() {
+        return Err(StoreError::RunGone(store.to_string()));
+    }
     Ok(seen.state == State::Finished && seen.log.committed() <= log.committed())
 }

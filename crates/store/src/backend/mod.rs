@@ -51,7 +51,8 @@ pub trait Backend: fmt::Display + Send + Sync {
     /// Replaces an object cheaply. A power cut may undo or garble the write.
     async fn overwrite(&self, key: &str, bytes: Bytes) -> Result<(), BackendError>;
 
-    /// Makes sure that an object which someone is creating, and which we have seen, outlives a power cut.
+    /// Makes sure that an object which someone is creating, and which we have seen, outlives a power cut. The same
+    /// goes for its deletion.
     async fn make_durable(&self, key: &str) -> Result<(), BackendError>;
 
     /// Reads an object, if it exists.

@@ -1,12 +1,12 @@
 //! Reading and appending. A record enters a [`LogFold`] only once it is durable.
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use serde::{Deserialize, Serialize};
 
 use super::{FORMAT_VERSION, History, LogFold, Record, RunHeader};
 use crate::backend::CALLS_IN_FLIGHT;
-use crate::layout::{LOG, parse_record_name, record_key, record_name};
+use crate::layout::{FIRST_RECORD, LOG, header_key, parse_record_name, record_key, record_name};
 use crate::seal::{seal, unseal};
 use crate::{Creation, LogViolation, Result, RunId, Store, StoreError};
 
@@ -31,23 +31,29 @@ struct LogEntry<R> {
 
 impl Store {
     /// Creates a run, unless the store holds one already. The caller must check that the header in the returned history
-    /// is the one that it wanted.
+    /// is the one that it wanted. After [`StoreError::RunGone`], the next try needs a new identity.
     pub async fn create_run(&self, header: RunHeader) -> Result<History> {
-        if let Some(history) = self.history().await? {
-            return Ok(history);
+        let mut creation = Creation::Exists;
+        if self.durable_header().await?.is_none() {
+            creation =
+                self.backend.create(FIRST_RECORD, self.encode(header.id, 0, &Record::Header(header))).await?;
         }
-        self.backend.create(&record_key(0), self.encode(0, &Record::Header(header))).await?;
-        self.existing_history().await
+        self.copy_header(&self.headers().await?).await?;
+        self.history().await?.ok_or_else(|| match creation {
+            Creation::Created => self.gone(),
+            // S3 also refuses a creation while another is under way.
+            Creation::Exists => self.vanished(FIRST_RECORD),
+        })
     }
 
     /// Reads the whole log. `None` if no run has been created. [`Store::summary`] is much cheaper.
     pub async fn history(&self) -> Result<Option<History>> {
-        let listed = self.records_unless_lost().await?;
-        if listed == 0 {
-            return Ok(None);
-        }
-        let mut history = History::new(self.durable_header().await?);
+        let Some(header) = self.durable_header().await? else { return Ok(None) };
+        let mut history = History::new(header);
+        let listed = self.listed_records(history.run(), 1).await?;
         self.read_through(&mut history, listed).await?;
+        // The listing is too short if a removal was under way.
+        self.confirm(history.run()).await?;
         Ok(Some(history))
     }
 
@@ -56,22 +62,28 @@ impl Store {
         self.history().await?.ok_or_else(|| StoreError::NoRun(self.to_string()))
     }
 
-    /// Applies any new records to `log`, and returns whether there were any. This is cheap enough to poll.
+    /// Applies any new records to `log`, and returns whether there were any. This is cheap enough to poll. It
+    /// fails if the run is gone.
     pub async fn refresh(&self, log: &mut impl LogFold) -> Result<bool> {
+        Ok(try_join(self.confirm(log.summary().run()), self.read_new_records(log)).await?.1)
+    }
+
+    pub(super) async fn read_new_records(&self, log: &mut impl LogFold) -> Result<bool> {
+        let run = log.summary().run();
         let before = log.summary().records();
         // Reading two records ahead tells a missing record from the end of the log.
         let mut reach = 2;
         loop {
             let numbers = log.summary().records()..log.summary().records() + reach;
-            let found = try_join_all(numbers.clone().map(|number| self.record(number))).await?;
+            let found = try_join_all(numbers.clone().map(|number| self.record(run, number))).await?;
             let Some(last) = found.iter().rposition(Option::is_some) else { break };
             // Whoever wrote a record had made all before it durable.
-            self.backend.make_durable(&record_key(numbers.start + last as u64)).await?;
+            self.sync_record(run, &record_key(run, numbers.start + last as u64)).await?;
             for (number, record) in numbers.zip(found).take(last + 1) {
                 // The reads may have raced with the writer, so a missing record is read once more.
                 let record = match record {
                     Some(record) => record,
-                    None => self.existing_record(number).await?,
+                    None => self.existing_record(run, number).await?,
                 };
                 apply_to(log, record)?;
             }
@@ -92,99 +104,154 @@ impl Store {
     /// record.
     pub async fn append(&self, log: &mut impl LogFold, record: Record) -> Result<Appended> {
         log.check(&record)?;
-        let number = log.summary().records();
-        let (key, ours) = (record_key(number), self.encode(number, &record));
-        if self.backend.create(&key, ours.clone()).await? == Creation::Created {
-            log.apply(record)?;
-            return Ok(Appended::Won);
+        let (run, number) = (log.summary().run(), log.summary().records());
+        let (key, ours) = (record_key(run, number), self.encode(run, number, &record));
+        let other = match self.create_or_read(&key, ours.clone()).await {
+            Ok(other) => other,
+            Err(error) => return Err(self.unless_gone(run, error).await),
+        };
+        // The record can do no harm to another run, but it counts only if ours is still there.
+        let headers = self.headers().await?;
+        if headers.occupant != Some(run) {
+            if headers.occupant.is_some() && !headers.has(run) {
+                _ = self.backend.delete(&key).await;
+            }
+            return Err(self.gone());
         }
-        let found = self.read_back(&key).await?;
-        apply_to(log, decode(number, &found)?)?;
-        Ok(if found == ours { Appended::Won } else { Appended::Lost })
+        match other.filter(|other| *other != ours) {
+            None => Ok(log.apply(record).map(|()| Appended::Won)?),
+            Some(other) => apply_to(log, decode(run, number, &other)?).map(|()| Appended::Lost),
+        }
     }
 
-    /// Reads the run header. `None` if there is no first record, which is also the case if the log is lost.
+    /// Gives what was there, if the key was taken.
+    async fn create_or_read(&self, key: &str, bytes: Bytes) -> Result<Option<Bytes>> {
+        match self.backend.create(key, bytes).await? {
+            Creation::Created => Ok(None),
+            Creation::Exists => self.read_back(key).await.map(Some),
+        }
+    }
+
+    /// Reads the header of the run that is in this place now. `None` if there is none, which is also the case if a log of
+    /// format 1 or 2 is lost.
     pub async fn header(&self) -> Result<Option<RunHeader>> {
-        match self.record(0).await? {
-            Some(Record::Header(header)) => Ok(Some(header)),
-            Some(_) => Err(damaged(0, "is not a run header")),
-            None => Ok(None),
-        }
+        Ok(self.header_and_key().await?.map(|(header, _)| header))
     }
 
-    /// The identity of the run that is in this place now, if there is one.
-    pub async fn run_id(&self) -> Result<Option<RunId>> {
-        Ok(self.header().await?.map(|header| header.id))
+    /// The header, once it is durable. It is an error if the log is lost.
+    pub(crate) async fn durable_header(&self) -> Result<Option<RunHeader>> {
+        let Some((header, key)) = self.header_and_key().await? else {
+            return self.check_no_old_log_is_lost().await.map(|()| None);
+        };
+        if key != FIRST_RECORD {
+            self.check_log_is_not_lost(header.id).await?;
+        }
+        self.sync_record(header.id, &key).await?;
+        Ok(Some(header))
+    }
+
+    async fn header_and_key(&self) -> Result<Option<(RunHeader, String)>> {
+        let headers = self.headers().await?;
+        let (key, bytes) = match (headers.first_record, headers.occupant) {
+            (None, None) => return Ok(None),
+            (Some(bytes), occupant) if headers.first.is_none() || headers.first == occupant => {
+                (FIRST_RECORD.into(), bytes)
+            }
+            (_, occupant) => {
+                let key = header_key(occupant.unwrap_or_default());
+                let bytes = self.backend.get(&key).await?.ok_or_else(|| self.gone())?;
+                (key, bytes)
+            }
+        };
+        let why = match parse(0, &bytes) {
+            Ok(Record::Header(header)) => return Ok(Some((header, key))),
+            Ok(_) => "is not a run header".into(),
+            Err(why) => why,
+        };
+        Err(StoreError::DamagedLog { key, why })
+    }
+
+    async fn sync_record(&self, run: RunId, key: &str) -> Result<()> {
+        match self.backend.make_durable(key).await {
+            Ok(()) => Ok(()),
+            Err(error) => Err(self.unless_gone(run, error.into()).await),
+        }
     }
 
     /// A lower bound on the number of records, from the highest name in a listing. The first `known` are not listed
     /// again.
-    pub(crate) async fn listed_records(&self, known: u64) -> Result<u64> {
-        let names = self.list_log_from(known).await?;
+    pub(crate) async fn listed_records(&self, run: RunId, known: u64) -> Result<u64> {
+        let names = self.list_log_from(run, known).await?;
         let highest = names.iter().filter_map(|name| parse_record_name(name)).max();
         Ok(highest.map_or(known, |number| number.saturating_add(1)))
     }
 
-    /// The names in the log's folder, without those of the records before `first`.
-    pub(crate) async fn list_log_from(&self, first: u64) -> Result<Vec<String>> {
+    /// The run's names in the log's folder, without those of the records before `first`.
+    pub(crate) async fn list_log_from(&self, run: RunId, first: u64) -> Result<Vec<String>> {
         let after = first.checked_sub(1).map(record_name).unwrap_or_default();
-        Ok(self.backend.list_after(LOG, &after).await?)
+        let mut names = self.backend.list_after(LOG, &run.name(&after)).await?;
+        names.retain(|name| run.owns(name));
+        Ok(names)
     }
 
     /// Applies records to `log` until it has `records` of them. They must all exist.
     pub async fn read_through(&self, log: &mut impl LogFold, records: u64) -> Result<()> {
+        let run = log.summary().run();
         while let next = log.summary().records()
             && next < records
         {
             let numbers = next..records.min(next + CALLS_IN_FLIGHT as u64);
-            let found = try_join_all(numbers.clone().map(|number| self.existing_record(number))).await?;
+            let found = try_join_all(numbers.clone().map(|number| self.existing_record(run, number))).await?;
             if numbers.end == records {
-                self.backend.make_durable(&record_key(records - 1)).await?;
+                self.sync_record(run, &record_key(run, records - 1)).await?;
             }
             found.into_iter().try_for_each(|record| apply_to(log, record))?;
         }
         Ok(())
     }
 
-    pub(crate) async fn durable_header(&self) -> Result<RunHeader> {
-        let Record::Header(header) = self.existing_record(0).await? else {
-            return Err(damaged(0, "is not a run header"));
-        };
-        self.backend.make_durable(&record_key(0)).await?;
-        Ok(header)
-    }
-
     /// Reads a record whose name, or whose successor, has been seen.
-    pub(super) async fn existing_record(&self, number: u64) -> Result<Record> {
-        if let Some(record) = self.record(number).await? {
+    pub(super) async fn existing_record(&self, run: RunId, number: u64) -> Result<Record> {
+        if let Some(record) = self.record(run, number).await? {
             return Ok(record);
         }
         // A file server's crash may take back a last record that was seen before it was synced.
-        if self.listed_records(number).await? <= number {
-            return Err(self.vanished(&record_key(number)));
-        }
-        self.record(number).await?.ok_or_else(|| damaged(number, "is missing"))
+        let error = if self.listed_records(run, number).await? <= number {
+            self.vanished(&record_key(run, number))
+        } else if let Some(record) = self.record(run, number).await? {
+            return Ok(record);
+        } else {
+            damaged(run, number, "is missing")
+        };
+        Err(self.unless_gone(run, error).await)
     }
 
-    async fn record(&self, number: u64) -> Result<Option<Record>> {
-        self.backend.get(&record_key(number)).await?.map(|bytes| decode(number, &bytes)).transpose()
+    async fn record(&self, run: RunId, number: u64) -> Result<Option<Record>> {
+        self.backend.get(&record_key(run, number)).await?.map(|bytes| decode(run, number, &bytes)).transpose()
     }
 
-    fn encode(&self, number: u64, record: &Record) -> Bytes {
-        seal(&LogEntry { format: FORMAT_VERSION, number, writer: format!("{:016x}", self.writer), record })
+    fn encode(&self, run: RunId, number: u64, record: &Record) -> Bytes {
+        seal(&LogEntry { format: format_of(run), number, writer: format!("{:016x}", self.writer), record })
     }
 }
 
-pub(super) fn decode(number: u64, bytes: &[u8]) -> Result<Record> {
-    let entry: LogEntry<Record> = unseal(bytes).map_err(|why| damaged(number, why))?;
+/// The format of what is added to a run. An old run keeps its old names, and so stays readable by old releases.
+pub(super) fn format_of(run: RunId) -> u32 {
+    if run.is_old() { 2 } else { FORMAT_VERSION }
+}
+
+pub(super) fn decode(run: RunId, number: u64, bytes: &[u8]) -> Result<Record> {
+    parse(number, bytes).map_err(|why| damaged(run, number, why))
+}
+
+/// The error completes a sentence about the record.
+fn parse(number: u64, bytes: &[u8]) -> Result<Record, String> {
+    let entry: LogEntry<Record> = unseal(bytes)?;
     if !(1..=FORMAT_VERSION).contains(&entry.format) {
-        return Err(damaged(
-            number,
-            format!("has format {}, and this release reads 1 to {FORMAT_VERSION}", entry.format),
-        ));
+        return Err(format!("has format {}, and this release reads 1 to {FORMAT_VERSION}", entry.format));
     }
     if entry.number != number {
-        return Err(damaged(number, format!("holds record {}", entry.number)));
+        return Err(format!("holds record {}", entry.number));
     }
     Ok(match entry.record {
         Record::Header(header) if header.id.is_old() => {
@@ -195,14 +262,14 @@ pub(super) fn decode(number: u64, bytes: &[u8]) -> Result<Record> {
 }
 
 pub(super) fn apply_to(log: &mut impl LogFold, record: Record) -> Result<()> {
-    let number = log.summary().records();
-    log.apply(record).map_err(|violation| broken_rule(number, &violation))
+    let (run, number) = (log.summary().run(), log.summary().records());
+    log.apply(record).map_err(|violation| broken_rule(run, number, &violation))
 }
 
-pub(super) fn broken_rule(number: u64, violation: &LogViolation) -> StoreError {
-    damaged(number, format!("breaks a rule: {violation}"))
+pub(super) fn broken_rule(run: RunId, number: u64, violation: &LogViolation) -> StoreError {
+    damaged(run, number, format!("breaks a rule: {violation}"))
 }
 
-pub(super) fn damaged(number: u64, why: impl Into<String>) -> StoreError {
-    StoreError::DamagedLog { key: record_key(number), why: why.into() }
+pub(super) fn damaged(run: RunId, number: u64, why: impl Into<String>) -> StoreError {
+    StoreError::DamagedLog { key: record_key(run, number), why: why.into() }
 }

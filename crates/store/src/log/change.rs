@@ -40,9 +40,9 @@ impl Store {
         let Some(number) = self.epoch(log, commit.epoch).await?.and_then(|epoch| epoch.change) else {
             return Ok(None);
         };
-        match self.existing_record(number).await? {
+        match self.existing_record(log.run(), number).await? {
             Record::Change(change) => Ok(Some(change)),
-            _ => Err(damaged(number, "is not a change")),
+            _ => Err(damaged(log.run(), number, "is not a change")),
         }
     }
 }

@@ -11,12 +11,12 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
-use super::access::decode;
+use super::access::{decode, format_of};
 use super::summary::{Numbered, RepairEntry};
 use super::{FORMAT_VERSION, LogSummary, Record, RunHeader};
 use crate::layout::{LOG_CHECKPOINTS, checkpoint_key, parse_record_name, record_key, target_of};
 use crate::seal::{seal, unseal};
-use crate::{Result, Store, StoreError};
+use crate::{Result, RunId, Store, StoreError};
 
 /// A leader writes a checkpoint after this many records, which is few enough to read in one round of calls.
 pub const LOG_CHECKPOINT_INTERVAL: u64 = 16;
@@ -62,17 +62,19 @@ impl Store {
     /// Like [`Store::summary`], but a call that fails or is dropped leaves what it has read in `progress`, and the next
     /// call goes on from there. That matters for a long log that has no checkpoint.
     pub async fn read_summary(&self, progress: &mut Option<LogSummary>) -> Result<()> {
-        if progress.is_none() {
-            *progress = self.newest_checkpoint().await?;
-        }
-        if progress.is_none() && (self.header().await?.is_some() || self.records_unless_lost().await? > 0) {
-            *progress = Some(LogSummary::new(self.durable_header().await?));
+        if progress.is_none()
+            && let Some(header) = self.durable_header().await?
+        {
+            *progress =
+                Some(self.newest_checkpoint(&header).await?.unwrap_or_else(|| LogSummary::new(header)));
         }
         let Some(log) = progress else { return Ok(()) };
-        self.refresh(log).await?;
+        self.read_new_records(log).await?;
         // Only a listing shows records that lie beyond a wide gap.
-        let listed = self.listed_records(log.records()).await?;
-        self.read_through(log, listed).await
+        let listed = self.listed_records(log.run(), log.records()).await?;
+        self.read_through(log, listed).await?;
+        // The log seems shorter than it was if a removal is under way.
+        self.confirm(log.run()).await
     }
 
     /// Like [`Store::summary`], but it is an error if there is no run.
@@ -82,10 +84,13 @@ impl Store {
 
     /// Writes a checkpoint of `log`, and deletes old ones.
     pub async fn checkpoint_log(&self, log: &LogSummary) -> Result<()> {
-        let (records, last_key) = (log.records, record_key(log.records - 1));
-        let last_record = self.backend.get(&last_key).await?.ok_or_else(|| self.vanished(&last_key))?;
+        let (run, records) = (log.run(), log.records);
+        let last_key = record_key(run, records - 1);
+        let Some(last_record) = self.backend.get(&last_key).await? else {
+            return Err(self.unless_gone(run, self.vanished(&last_key)).await);
+        };
         let checkpoint = LogCheckpoint {
-            format: FORMAT_VERSION,
+            format: format_of(run),
             records,
             last_record_crc32: crc32fast::hash(&last_record),
             epoch: log.epoch.as_ref().map(|it| it.record),
@@ -94,15 +99,17 @@ impl Store {
             change: log.change_record(),
             repairs: log.repairs.clone(),
         };
-        if let Err(error) = self.backend.put(&checkpoint_key(records), vec![seal(&checkpoint)]).await {
+        if let Err(error) = self.backend.put(&checkpoint_key(run, records), vec![seal(&checkpoint)]).await {
             // Whoever writes a newer checkpoint deletes the unfinished writes of older ones, which nobody needs then.
-            let is_overtaken = self.list_checkpoints().await?.first().is_some_and(|&newest| newest > records);
+            let is_overtaken =
+                self.list_checkpoints(run).await?.first().is_some_and(|&newest| newest > records);
             return if is_overtaken { Ok(()) } else { Err(error.into()) };
         }
 
-        let names = self.backend.list(LOG_CHECKPOINTS).await?;
+        let names = self.names_of(run, LOG_CHECKPOINTS).await?;
         let ours_and_older = newest_first(&names).into_iter().filter(|&covered| covered <= records);
-        let kept: Vec<_> = ours_and_older.take(CHECKPOINTS_KEPT).map(checkpoint_key).collect();
+        let kept: Vec<_> =
+            ours_and_older.take(CHECKPOINTS_KEPT).map(|records| checkpoint_key(run, records)).collect();
         let is_older = |name: &&String| parse_record_name(target_of(name)).is_some_and(|it| it < records);
         let older = names.iter().filter(is_older).map(|name| format!("{LOG_CHECKPOINTS}/{name}"));
         self.delete_all(older.filter(|key| !kept.contains(key)).collect()).await.map(drop)
@@ -110,8 +117,12 @@ impl Store {
 
     /// Replaces all checkpoints by one of `log`, or by none if it is short.
     pub async fn replace_log_checkpoints(&self, log: &LogSummary) -> Result<()> {
-        let names = self.backend.list(LOG_CHECKPOINTS).await?;
-        self.delete_all(newest_first(&names).into_iter().map(checkpoint_key).collect()).await?;
+        let run = log.run();
+        let names = self.names_of(run, LOG_CHECKPOINTS).await?;
+        self.delete_all(
+            newest_first(&names).into_iter().map(|records| checkpoint_key(run, records)).collect(),
+        )
+        .await?;
         if log.records >= LOG_CHECKPOINT_INTERVAL {
             self.checkpoint_log(log).await?;
         }
@@ -119,19 +130,19 @@ impl Store {
     }
 
     /// How many records each checkpoint covers, the newest first.
-    pub(crate) async fn list_checkpoints(&self) -> Result<Vec<u64>> {
-        match self.backend.list(LOG_CHECKPOINTS).await.map_err(StoreError::from) {
+    pub(crate) async fn list_checkpoints(&self, run: RunId) -> Result<Vec<u64>> {
+        match self.names_of(run, LOG_CHECKPOINTS).await.map_err(StoreError::from) {
             Ok(names) => Ok(newest_first(&names)),
             Err(error) if error.is_transient() => Err(error),
             Err(_) => Ok(Vec::new()),
         }
     }
 
-    async fn newest_checkpoint(&self) -> Result<Option<LogSummary>> {
+    async fn newest_checkpoint(&self, header: &RunHeader) -> Result<Option<LogSummary>> {
         for _ in 0..MOST_LISTINGS {
             let mut are_replaced = false;
-            for records in self.list_checkpoints().await? {
-                match self.restore(records).await? {
+            for records in self.list_checkpoints(header.id).await? {
+                match self.restore(header, records).await? {
                     Restored::Summary(log) => return Ok(Some(*log)),
                     Restored::Unusable(_) => {}
                     Restored::Deleted => are_replaced = true,
@@ -146,16 +157,17 @@ impl Store {
 
     /// Reads one checkpoint. Only a transient failure of the backend is an error here. If the log itself is damaged,
     /// that is reported when the log is read.
-    pub(crate) async fn restore(&self, records: u64) -> Result<Restored> {
-        match self.try_restore(records).await {
+    pub(crate) async fn restore(&self, header: &RunHeader, records: u64) -> Result<Restored> {
+        match self.try_restore(header, records).await {
             Err(error) if !error.is_transient() => Ok(Restored::Unusable(format!("cannot be used: {error}"))),
             outcome => outcome,
         }
     }
 
-    async fn try_restore(&self, records: u64) -> Result<Restored> {
+    async fn try_restore(&self, header: &RunHeader, records: u64) -> Result<Restored> {
+        let run = header.id;
         let unusable = |why: &str| Ok(Restored::Unusable(why.into()));
-        let Some(bytes) = self.backend.get(&checkpoint_key(records)).await? else {
+        let Some(bytes) = self.backend.get(&checkpoint_key(run, records)).await? else {
             return Ok(Restored::Deleted);
         };
         let checkpoint = match unseal::<LogCheckpoint>(&bytes) {
@@ -169,8 +181,8 @@ impl Store {
         };
         let last = records - 1;
         let named = [checkpoint.epoch, checkpoint.epoch_with_members, checkpoint.commit, checkpoint.change];
-        let numbers: BTreeSet<_> = named.into_iter().flatten().chain([0, last]).collect();
-        let read = |&number: &u64| async move { self.backend.get(&record_key(number)).await };
+        let numbers: BTreeSet<_> = named.into_iter().flatten().chain([last]).collect();
+        let read = |&number: &u64| async move { self.backend.get(&record_key(run, number)).await };
         let mut found = BTreeMap::new();
         for (&number, bytes) in numbers.iter().zip(try_join_all(numbers.iter().map(read)).await?) {
             let is_ours =
@@ -178,15 +190,14 @@ impl Store {
             let Some(bytes) = bytes.filter(|bytes| is_ours(bytes)) else {
                 return unusable("was made of records that this log does not have");
             };
-            found.insert(number, decode(number, &bytes)?);
+            found.insert(number, decode(run, number, &bytes)?);
         }
-        let Some(Record::Header(header)) = found.remove(&0) else { return unusable("finds no run header") };
-        let Some(mut log) = checkpoint.assemble(header, &found).filter(is_consistent) else {
+        let Some(mut log) = checkpoint.assemble(header.clone(), &found).filter(is_consistent) else {
             return unusable("contradicts the log");
         };
         if let Some(last) = &mut log.commit {
             let last = std::slice::from_mut(Arc::make_mut(&mut last.content));
-            self.apply_repairs(&checkpoint.repairs, last).await?;
+            self.apply_repairs(run, &checkpoint.repairs, last).await?;
         }
         Ok(Restored::Summary(Box::new(log)))
     }

@@ -9,9 +9,10 @@ use std::collections::HashSet;
 use futures::future::{try_join, try_join_all};
 
 use super::LogSummary;
+use super::access::damaged;
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::layout::{LOG, SPIKES, STATE, parse_part_name, parse_record_name, record_name};
-use crate::{Author, BackendError, Result, Store, StoreError};
+use crate::{Author, BackendError, Result, RunId, Store, StoreError};
 
 /// With more epochs than this, the folders in `spikes` are not listed, but only those of the next few are tried.
 const MOST_EPOCHS_LISTED: u64 = 64;
@@ -28,15 +29,23 @@ impl Store {
     /// adding anything to a run. The records of a short log are read and checked, and those of a long one only have to
     /// exist.
     pub async fn check_old_records(&self, log: &LogSummary) -> Result<()> {
-        let mut to_read: Vec<u64> = (0..log.records()).collect();
+        let run = log.run();
+        let mut to_read: Vec<u64> = (1..log.records()).collect();
         if log.records() > MOST_RECORDS_READ {
-            let borders = (0..log.records()).step_by(RECORDS_A_LISTING).skip(1).map(record_name);
+            let borders = (0..log.records())
+                .step_by(RECORDS_A_LISTING)
+                .skip(1)
+                .map(|number| run.name(&record_name(number)));
             let names = self.backend.list_in_pieces(LOG, &borders.collect::<Vec<_>>()).await?;
-            let listed: HashSet<u64> = names.iter().filter_map(|name| parse_record_name(name)).collect();
+            let listed: HashSet<u64> = names
+                .iter()
+                .filter(|name| run.owns(name))
+                .filter_map(|name| parse_record_name(name))
+                .collect();
             to_read.retain(|number| !listed.contains(number));
         }
         for numbers in to_read.chunks(CALLS_IN_FLIGHT) {
-            try_join_all(numbers.iter().map(|&number| self.existing_record(number))).await?;
+            try_join_all(numbers.iter().map(|&number| self.existing_record(run, number))).await?;
         }
         Ok(())
     }
@@ -56,7 +65,7 @@ impl Store {
 
     /// Checks that no parts belong to an epoch that `log` lacks. No repair can mend that. The run may be live.
     pub(crate) async fn check_no_epoch_is_lost(&self, log: &LogSummary) -> Result<()> {
-        match self.folder_of_epoch_after(log.epoch_count()).await? {
+        match self.folder_of_epoch_after(log.run(), log.epoch_count()).await? {
             Some(folder) if !self.has_grown_since(log).await? => {
                 let why = format!(
                     "has lost the end of its log, for `{folder}` belongs to no epoch in it; restore `log` from a \
@@ -71,32 +80,44 @@ impl Store {
 
     /// A live run also has new epochs and deletes old state, but then its log has grown since we read it.
     async fn has_grown_since(&self, log: &LogSummary) -> Result<bool> {
-        Ok(self.listed_records(log.records()).await? > log.records())
+        let listed = self.listed_records(log.run(), log.records()).await?;
+        self.confirm(log.run()).await?;
+        Ok(listed > log.records())
     }
 
-    /// A lower bound on the number of records. It is 0 only if no run has been created here, and an error if the log is
-    /// lost.
-    pub(crate) async fn records_unless_lost(&self) -> Result<u64> {
-        let listed = self.listed_records(0).await?;
-        if listed > 0 {
-            return Ok(listed);
+    /// For a place without a header. What a run of format 3 has there is only leftovers, since the copy of its header
+    /// would have outlived its log.
+    pub(super) async fn check_no_old_log_is_lost(&self) -> Result<()> {
+        let old_run = RunId::default();
+        if self.listed_records(old_run, 1).await? > 1 {
+            return Err(damaged(old_run, 0, "is missing"));
         }
-        let Some(folder) = self.folder_of_epoch_after(0).await? else { return Ok(0) };
-        // Another machine may have created the run since the first listing.
-        match self.listed_records(0).await? {
-            0 => Err(StoreError::LostLog {
-                location: self.to_string(),
-                why: format!(
-                    "has lost its log, but still holds results in `{folder}`; restore `log` from a backup, or \
-                     use another store"
-                ),
-            }),
-            listed => Ok(listed),
+        self.lost_log(old_run).await?.map_or(Ok(()), Err)
+    }
+
+    /// For a run of which only the copy of the header was found.
+    pub(super) async fn check_log_is_not_lost(&self, run: RunId) -> Result<()> {
+        match self.lost_log(run).await? {
+            Some(error) => Err(self.unless_gone(run, error).await),
+            None => Ok(()),
         }
+    }
+
+    /// The error to give if the run has parts of an epoch, but no record of any.
+    async fn lost_log(&self, run: RunId) -> Result<Option<StoreError>> {
+        let Some(folder) = self.folder_of_epoch_after(run, 0).await? else { return Ok(None) };
+        // The log is listed last, since the run may have begun just now.
+        Ok((self.listed_records(run, 1).await? == 1).then(|| StoreError::LostLog {
+            location: self.to_string(),
+            why: format!(
+                "has lost its log, but still holds results in `{folder}`; restore `log` from a backup, or use \
+                 another store"
+            ),
+        }))
     }
 
     /// The folder of the earliest epoch, beyond the first `epochs`, that has written parts.
-    async fn folder_of_epoch_after(&self, epochs: u64) -> Result<Option<String>> {
+    async fn folder_of_epoch_after(&self, run: RunId, epochs: u64) -> Result<Option<String>> {
         let (spikes, state) = try_join(self.spikes_folders_to_ask(epochs), self.backend.list(STATE)).await?;
         let mut later = Vec::new();
         for (folder, names) in [(SPIKES, spikes), (STATE, state)] {
@@ -107,7 +128,7 @@ impl Store {
         }
         later.sort_unstable();
         for (_, folder) in later {
-            if self.backend.list(&folder).await?.iter().any(|name| parse_part_name(name).is_some()) {
+            if self.names_of(run, &folder).await?.iter().any(|name| parse_part_name(name).is_some()) {
                 return Ok(Some(folder));
             }
         }

@@ -9,7 +9,7 @@ use serde_json::Value;
 use crate::{Author, RunId};
 
 /// The version of `docs/store-format.md` that this code writes. It also reads the earlier ones.
-pub const FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = 3;
 
 /// One entry of the log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -62,7 +62,7 @@ fn is_zero(trial: &u32) -> bool {
 
 impl RunHeader {
     /// A run from time 0, begun by this release. Its lists must be [kept](crate::Store::keep_lists) first.
-    pub fn new(model: Value, network: &Network, seeds: impl Into<Seeds>, numerics: u32) -> Self {
+    pub fn new(id: RunId, model: Value, network: &Network, seeds: impl Into<Seeds>, numerics: u32) -> Self {
         let Seeds { seed, trial } = seeds.into();
         let populations = network.populations.iter().map(|population| PopulationInfo {
             name: population.name.clone(),
@@ -74,7 +74,7 @@ impl RunHeader {
         let populations = populations.collect();
         let lists = network.lists().map(|list| list.id).collect();
         Self {
-            id: RunId::default(),
+            id,
             model,
             seed,
             trial,

@@ -10,7 +10,7 @@ use super::access::{broken_rule, damaged};
 use super::summary::{RepairEntry, check_recomputed};
 use super::{Commit, EpochRecord, LogSummary, Record};
 use crate::backend::CALLS_IN_FLIGHT;
-use crate::{Result, Store};
+use crate::{Result, RunId, Store};
 
 /// Each round of a search reads this many records side by side, since a round trip costs more than a few records do.
 const SEARCH_FAN_OUT: u64 = 8;
@@ -56,9 +56,9 @@ impl Store {
             return Ok(log.epoch().cloned());
         }
         let record = self.search(log, latest.record, |_, epoch| epoch >= number).await?;
-        match self.existing_record(record).await? {
+        match self.existing_record(log.run(), record).await? {
             Record::Epoch(epoch) if epoch.number == number => Ok(Some(epoch)),
-            _ => Err(damaged(record, format!("should begin epoch {number}"))),
+            _ => Err(damaged(log.run(), record, format!("should begin epoch {number}"))),
         }
     }
 
@@ -86,35 +86,45 @@ impl Store {
         let mut commits = Vec::new();
         while commits.is_empty() {
             if next > last.record {
-                return Err(damaged(last.record, format!("follows no window after step {after}")));
+                return Err(damaged(log.run(), last.record, format!("follows no window after step {after}")));
             }
             let batch = next..(next + reach).min(last.record + 1);
             (next, reach) = (batch.end, (4 * reach).min(CALLS_IN_FLIGHT as u64));
             let numbers = batch.filter(|&number| !log.is_repair(number));
-            let found = try_join_all(numbers.clone().map(|number| self.existing_record(number))).await?;
+            let found =
+                try_join_all(numbers.clone().map(|number| self.existing_record(log.run(), number))).await?;
             for (number, record) in numbers.zip(found) {
                 let Record::Commit(commit) = record else { continue };
                 if !(commit.start..commit.end()).contains(&after.max(log.header.start())) {
-                    return Err(damaged(number, format!("does not hold the window after step {after}")));
+                    return Err(damaged(
+                        log.run(),
+                        number,
+                        format!("does not hold the window after step {after}"),
+                    ));
                 }
                 after = commit.end();
                 commits.push(commit);
             }
         }
-        self.apply_repairs(&log.repairs, &mut commits).await?;
+        self.apply_repairs(log.run(), &log.repairs, &mut commits).await?;
         *cursor = CommitCursor { after, record: Some(next), reach };
         Ok(commits)
     }
 
     /// Reads those of `repairs` that concern `commits`, which are in order, and applies them.
-    pub(super) async fn apply_repairs(&self, repairs: &[RepairEntry], commits: &mut [Commit]) -> Result<()> {
+    pub(super) async fn apply_repairs(
+        &self,
+        run: RunId,
+        repairs: &[RepairEntry],
+        commits: &mut [Commit],
+    ) -> Result<()> {
         let place_of = |end| commits.binary_search_by_key(&end, Commit::end).ok();
         let wanted: Vec<_> = repairs.iter().filter_map(|it| Some((it.record, place_of(it.end)?))).collect();
-        let found = try_join_all(wanted.iter().map(|&(number, _)| self.existing_record(number))).await?;
+        let found = try_join_all(wanted.iter().map(|&(number, _)| self.existing_record(run, number))).await?;
         for ((number, place), record) in wanted.into_iter().zip(found) {
-            let Record::Repair(repair) = record else { return Err(damaged(number, "is not a repair")) };
+            let Record::Repair(repair) = record else { return Err(damaged(run, number, "is not a repair")) };
             check_recomputed(Some(&commits[place]), repair.spikes.end, &repair.activity)
-                .map_err(|violation| broken_rule(number, &violation))?;
+                .map_err(|violation| broken_rule(run, number, &violation))?;
             commits[place].replace_parts(repair);
         }
         Ok(())
@@ -148,7 +158,7 @@ impl Store {
     async fn progress_after(&self, log: &LogSummary, record: u64) -> Result<(Step, u64)> {
         // A repair or a change moves neither of the two, so use the nearest earlier epoch or commit.
         for number in (1..=record).rev().filter(|&number| !log.is_repair(number)) {
-            match self.existing_record(number).await? {
+            match self.existing_record(log.run(), number).await? {
                 Record::Epoch(epoch) => return Ok((epoch.start, epoch.number)),
                 Record::Commit(commit) => return Ok((commit.end(), commit.epoch)),
                 Record::Header(_) | Record::Repair(_) | Record::Change(_) => {}

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use super::{Activity, Commit, EpochRecord, Handover, ModelChange, Parts, Record, Repair, RunHeader, Share};
-use crate::{Author, LogViolation};
+use crate::{Author, LogViolation, RunId};
 
 macro_rules! require {
     ($rule:expr, $($otherwise:tt)+) => {
@@ -80,6 +80,11 @@ impl LogSummary {
     /// What is simulated.
     pub fn header(&self) -> &RunHeader {
         &self.header
+    }
+
+    /// The run whose log this is. A call that is given this log concerns that run, whatever is in the store by then.
+    pub fn run(&self) -> RunId {
+        self.header.id
     }
 
     /// The latest change of the model.

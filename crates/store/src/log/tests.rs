@@ -25,10 +25,12 @@ fn entries() -> Vec<Value> {
 }
 
 fn fold(entries: &[Value]) -> Option<History> {
-    let Record::Header(header) = decode(0, &seal(&entries[0])).ok()? else { return None };
+    let Record::Header(header) = decode(crate::RunId::default(), 0, &seal(&entries[0])).ok()? else {
+        return None;
+    };
     let mut history = History::new(header);
     for entry in &entries[1..] {
-        let record = decode(history.records(), &seal(entry)).ok()?;
+        let record = decode(crate::RunId::default(), history.records(), &seal(entry)).ok()?;
         apply_to(&mut history, record).ok()?;
     }
     Some(history)
@@ -58,7 +60,7 @@ proptest! {
     fn any_changed_byte_is_noticed(number in 0..4usize, at: prop::sample::Index, change in 1..=255u8) {
         let mut bytes = seal(&entries()[number]).to_vec();
         *at.get_mut(&mut bytes) ^= change;
-        prop_assert!(decode(number as u64, &bytes).is_err());
+        prop_assert!(decode(crate::RunId::default(), number as u64, &bytes).is_err());
     }
 
     #[test]

@@ -10,7 +10,7 @@ use ranvier_model::{NeuronId, Step};
 
 use super::section::{Section, SectionHeader, SectionKind};
 use crate::layout::{STATE, parse_part_name, part_key, part_name};
-use crate::{Author, Part, Parts, Result, Store, StoreError};
+use crate::{Author, Part, Parts, Result, RunId, Store, StoreError};
 
 pub(super) const MAGIC: &[u8] = b"RNV1";
 
@@ -80,7 +80,7 @@ impl Parts {
         let parts =
             (0..).zip(&self.shares).flat_map(|(share, parts)| parts.iter().map(move |it| (share, it)));
         parts.map(move |(share, part): (usize, _)| {
-            let name = part.name.clone().unwrap_or_else(|| part_name(self.end, share, 0));
+            let name = part.name.clone().unwrap_or_else(|| part_name(RunId::default(), self.end, share, 0));
             (part_key(folder, self.author, &name), part)
         })
     }

@@ -84,12 +84,14 @@ impl Store {
         }
     }
 
-    /// Reads the log, after waiting for a run to be created if there is none.
+    /// Reads the log, after waiting for a run to begin if none has. Until its first epoch, a run may still give way to
+    /// one that another machine of the same launch has created.
     pub async fn await_summary(&self) -> Result<LogSummary> {
         loop {
-            match self.summary().await? {
-                Some(log) => return Ok(log),
-                None => tokio::time::sleep(POLL).await,
+            match self.summary().await {
+                Ok(Some(log)) if log.records() > 1 => return Ok(log),
+                Ok(_) | Err(StoreError::RunGone(_)) => tokio::time::sleep(POLL).await,
+                Err(error) => return Err(error),
             }
         }
     }
@@ -168,7 +170,7 @@ impl<E: RecordedEvent> Reader<E> {
             }
             polls += 1;
             if polls.is_multiple_of(POLLS_A_LISTING) {
-                let listed = self.store.listed_records(self.log.records()).await?;
+                let listed = self.store.listed_records(self.log.run(), self.log.records()).await?;
                 self.store.read_through(&mut self.log, listed).await?;
             }
             tokio::time::sleep(POLL).await;

@@ -145,7 +145,7 @@ async fn a_checkpoint_that_is_spoilt_or_from_another_log_is_passed_over() {
         let sound_value = &serde_json::from_slice::<Value>(&sound).unwrap()["body"][field];
         spoilt.extend(
             values
-                .filter(|it| it != sound_value && (field, it) != ("format", &json!(1)))
+                .filter(|it| it != sound_value && !(field == "format" && [json!(1), json!(2)].contains(it)))
                 .map(|it| forge(&sound, field, it).into_bytes()),
         );
     }

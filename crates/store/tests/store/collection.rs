@@ -11,13 +11,17 @@ async fn only_what_the_log_names_remains() {
     script.save(&store, &history, 1).await.unwrap();
     begin(&store, &mut history, 1).await;
     script.commit(&store, &mut history, 1, 1).await;
-    store.write_heartbeat("m0", &1).await.unwrap();
-    let drafts = ["log/0000000005.json~a", "spikes/epoch-2/0000003000-0.part~a", "notices/m2~a"];
+    store.write_heartbeat(RUN, "m0", &1).await.unwrap();
+    let drafts = [
+        "log/00000000000000a1-0000000005.json~a",
+        "spikes/epoch-2/00000000000000a1-0000003000-0.part~a",
+        "notices/00000000000000a1-m2~a",
+    ];
     let others = [
-        "log/0000000006.json~a",
-        "spikes/epoch-2/0000004000-0.part~a",
+        "log/00000000000000a1-0000000006.json~a",
+        "spikes/epoch-2/00000000000000a1-0000004000-0.part~a",
         "state/epoch-1/notes.txt",
-        "notices/m0~a",
+        "notices/00000000000000a1-m0~a",
     ];
     drafts.iter().chain(&others).for_each(|key| fs::write(folder.path().join(key), "").unwrap());
 
@@ -26,7 +30,7 @@ async fn only_what_the_log_names_remains() {
     others.iter().for_each(|key| fs::remove_file(folder.path().join(key)).unwrap());
     assert_eq!(files(&folder.path().join("state")).len(), 1);
     assert_eq!(files(&folder.path().join("spikes")).len(), 3 + 3 + 1);
-    assert_eq!(store.heartbeat_names().await.unwrap(), ["m0"]);
+    assert_eq!(store.heartbeat_names(RUN).await.unwrap(), ["m0"]);
     assert_eq!(store.verify().await.unwrap().damage, []);
 }
 
@@ -39,7 +43,9 @@ async fn the_orphans_of_ended_epochs_are_found_without_a_history() {
         begin(&store, &mut history, 1).await;
     }
     script.commit(&store, &mut history, 1, 1).await;
-    for draft in ["log/0000000005.json~a", "spikes/epoch-1/0000002000-0.part~a"] {
+    for draft in
+        ["log/00000000000000a1-0000000005.json~a", "spikes/epoch-1/00000000000000a1-0000002000-0.part~a"]
+    {
         fs::write(folder.path().join(draft), "").unwrap();
     }
     store.collect_recent(&history, &[EndedEpochs::before(history.epoch().unwrap(), 1)]).await.unwrap();

@@ -11,7 +11,7 @@ async fn no_damage_to_a_part_passes_for_data() {
     let ((folder, store), script) = (temporary(), Script::small());
     let history = script.run(&store, 1).await;
     for (key, content) in [("spikes", PartContent::Spikes), ("state", PartContent::LastState)] {
-        let key = format!("{key}/epoch-1/0000001000-2.part");
+        let key = format!("{key}/epoch-1/00000000000000a1-0000001000-2.part");
         let path = folder.path().join(&key);
         let sound = fs::read(&path).unwrap();
         let flipped = (0..sound.len()).filter(|&at| at < 100 || at % 37 == 0).map(|at| {
@@ -19,7 +19,7 @@ async fn no_damage_to_a_part_passes_for_data() {
             bytes[at] ^= 1 << (at % 8);
             Some(bytes)
         });
-        let neighbour = fs::read(path.with_file_name("0000001000-1.part")).unwrap();
+        let neighbour = fs::read(path.with_file_name(format!("{RUN}-0000001000-1.part"))).unwrap();
         for spoilt in
             flipped.chain([None, Some(Vec::new()), Some(sound[..sound.len() - 1].into()), Some(neighbour)])
         {
@@ -53,15 +53,18 @@ async fn verify_recomputes_the_digest() {
     share.activity.digest = share.activity.digest + Digest::of_spikes(&script.spikes[..1]);
     let commit = history.next_commit(&[share], ().into()).unwrap();
     assert_eq!(store.append(&mut history, Record::Commit(commit)).await, Ok(Appended::Won));
-    assert_eq!(store.verify().await.unwrap().damage[0].key, "spikes/epoch-1/0000001000-*.part");
+    assert_eq!(
+        store.verify().await.unwrap().damage[0].key,
+        "spikes/epoch-1/00000000000000a1-0000001000-*.part"
+    );
 }
 
 #[tokio::test]
 async fn a_repair_on_other_ranks_restores_spikes_and_state() {
     let ((folder, store), script) = (temporary(), Script::small());
     let mut history = script.run(&store, 3).await;
-    fs::remove_file(folder.path().join("spikes/epoch-1/0000002000-0.part")).unwrap();
-    fs::remove_file(folder.path().join("state/epoch-1/0000003000-1.part")).unwrap();
+    fs::remove_file(folder.path().join("spikes/epoch-1/00000000000000a1-0000002000-0.part")).unwrap();
+    fs::remove_file(folder.path().join("state/epoch-1/00000000000000a1-0000003000-1.part")).unwrap();
 
     // A reader gets all that comes before the damage, and goes on once it is mended.
     let mut reader = store.read::<Spike>(history.clone(), &Query::default());
@@ -157,7 +160,7 @@ async fn verify_says_whether_it_read_the_state_before_a_live_run_replaced_it() {
     assert_eq!(verify_through(3).await, (true, 0));
     store.collect(&history).await.unwrap();
     assert_eq!(verify_through(3).await, (false, 0));
-    fs::remove_file(folder.path().join("state/epoch-1/0000002000-0.part")).unwrap();
+    fs::remove_file(folder.path().join("state/epoch-1/00000000000000a1-0000002000-0.part")).unwrap();
     assert_eq!(verify_through(4).await, (true, 1));
 }
 

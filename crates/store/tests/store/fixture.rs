@@ -11,10 +11,13 @@ use ranvier_store::*;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
+/// The identity of the made-up run. The names of its objects begin with `00000000000000a1-`.
+pub const RUN: RunId = RunId::new(0xa1);
 pub const WINDOW: Step = 1_000;
 const TAIL_STEPS: Step = 30;
 
 pub struct Script {
+    pub id: RunId,
     pub network: Network,
     pub spikes: Vec<Spike>,
     pub samples: Vec<Sample>,
@@ -65,11 +68,11 @@ impl Script {
         let sample = |step, neuron| Sample { step, neuron, value: -70.0 + f64::from(step ^ neuron).sqrt() };
         let steps = (50..=windows * WINDOW).step_by(50);
         let samples = steps.flat_map(|step| [3, neurons - 1].map(|neuron| sample(step, neuron))).collect();
-        Self { network, spikes, samples }
+        Self { id: RUN, network, spikes, samples }
     }
 
     pub fn header(&self) -> RunHeader {
-        RunHeader::new(json!({"name": "script"}), &self.network, 1, 1)
+        RunHeader::new(self.id, json!({"name": "script"}), &self.network, 1, 1)
     }
 
     pub fn everyone(&self) -> Vec<Range<NeuronId>> {
@@ -129,7 +132,14 @@ impl Script {
         for (member, ranks) in
             self.ranks(end, epoch.members.len() * ranks_each).chunks(ranks_each).enumerate()
         {
-            shares.push(save(store, epoch.number, member, end, &ranks.iter().cloned().collect()).await?);
+            let builder = ShareBuilder::new(
+                history.run(),
+                Author::Epoch(epoch.number),
+                member,
+                end - WINDOW,
+                PART_BYTES,
+            );
+            shares.push(store.save(builder, [ranks.iter().cloned().collect()]).await?);
         }
         Ok(Record::Commit(history.next_commit(&shares, Value::Null)?))
     }
@@ -195,8 +205,12 @@ pub async fn commit_window(store: &Store, history: &mut History, window: &Piece)
 /// Saves a member's share of the window that ends at `end`, from one piece.
 pub async fn save(store: &Store, epoch: u64, member: usize, end: Step, piece: &Piece) -> Result<Share> {
     store
-        .save(ShareBuilder::new(Author::Epoch(epoch), member, end - WINDOW, PART_BYTES), [piece.clone()])
+        .save(ShareBuilder::new(RUN, Author::Epoch(epoch), member, end - WINDOW, PART_BYTES), [piece.clone()])
         .await
+}
+
+pub fn record_key(number: u64) -> String {
+    if number == 0 { "log/0000000000.json".into() } else { format!("log/{RUN}-{number:010}.json") }
 }
 
 pub fn temporary() -> (TempDir, Store) {
@@ -244,7 +258,7 @@ pub async fn lose_the_log(backend: Arc<dyn Backend>) {
     }
 
     for number in (0..history.records()).rev() {
-        backend.delete(&format!("log/{number:010}.json")).await.unwrap();
+        backend.delete(&record_key(number)).await.unwrap();
         let outcome = async { store.check_log_is_complete(&store.existing_summary().await?).await };
         match outcome.await.unwrap_err() {
             StoreError::DamagedPart { .. } => assert_eq!(number, history.records() - 1),

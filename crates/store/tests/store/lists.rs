@@ -36,8 +36,8 @@ impl Setup {
     }
 
     async fn create_run(&self) -> History {
-        self.store.keep_lists(&self.network).await.unwrap();
-        self.store.create_run(RunHeader::new(Value::Null, &self.network, 1, 1)).await.unwrap()
+        self.store.keep_lists(RUN, &self.network).await.unwrap();
+        self.store.create_run(RunHeader::new(RUN, Value::Null, &self.network, 1, 1)).await.unwrap()
     }
 
     fn copies(&self) -> Vec<PathBuf> {
@@ -74,7 +74,7 @@ async fn a_kept_list_outlives_its_original_and_collection() {
         setup.store.collect(&history).await.unwrap();
         assert_eq!(setup.copies(), [copy, under_way]);
 
-        assert_eq!(setup.store.keep_lists(&setup.network).await, Ok(()));
+        assert_eq!(setup.store.keep_lists(RUN, &setup.network).await, Ok(()));
         assert_eq!((setup.fetch().await, setup.damage().await), (Ok(contents), vec![]));
     }
 }
@@ -83,7 +83,10 @@ async fn a_kept_list_outlives_its_original_and_collection() {
 async fn a_list_that_changed_since_the_model_was_read_is_not_kept() {
     for setup in Setup::on_each_medium() {
         write_list(&setup.original, &[1]);
-        assert!(matches!(setup.store.keep_lists(&setup.network).await, Err(StoreError::LostList { .. })));
+        assert!(matches!(
+            setup.store.keep_lists(RUN, &setup.network).await,
+            Err(StoreError::LostList { .. })
+        ));
         assert!(setup.copies().is_empty());
     }
 }
@@ -98,11 +101,14 @@ async fn a_damaged_copy_is_found_and_gives_way_only_to_the_very_list() {
 
         write_list(&setup.original, &[1]);
         assert!(matches!(setup.fetch().await, Err(StoreError::LostList { .. })));
-        assert!(matches!(setup.store.repair_lists(&setup.network).await, Err(StoreError::LostList { .. })));
+        assert!(matches!(
+            setup.store.repair_lists(RUN, &setup.network).await,
+            Err(StoreError::LostList { .. })
+        ));
         assert!(copy.exists());
 
         write_list(&setup.original, &[0, 1]);
-        setup.store.repair_lists(&setup.network).await.unwrap();
+        setup.store.repair_lists(RUN, &setup.network).await.unwrap();
         assert_eq!(setup.damage().await, []);
     }
 }
@@ -113,6 +119,6 @@ async fn a_launch_replaces_a_damaged_copy_in_a_directory() {
     let [setup, _] = Setup::on_each_medium();
     setup.create_run().await;
     write_list(&setup.copies()[0], &[0]);
-    setup.store.keep_lists(&setup.network).await.unwrap();
+    setup.store.keep_lists(RUN, &setup.network).await.unwrap();
     assert_eq!(setup.damage().await, []);
 }

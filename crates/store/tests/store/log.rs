@@ -55,7 +55,7 @@ async fn readers_and_losers_make_a_record_durable_before_they_believe_it() {
     script.commit(&writer, &mut history, 1, 1).await;
 
     let (tap, store) = Tap::on(folder.path());
-    let synced_the_last = || tap.dials().made_durable.remove("log/0000000002.json");
+    let synced_the_last = || tap.dials().made_durable.remove("log/00000000000000a1-0000000002.json");
     store.history().await.unwrap();
     assert!(synced_the_last());
     store.summary().await.unwrap();
@@ -134,6 +134,11 @@ async fn a_lost_or_damaged_record_is_not_the_end_of_the_log() {
         flipped[sound.len() / 2] ^= 1;
         for spoilt in [None, Some(flipped), Some(Vec::new()), Some(fs::read(&log[number + 1]).unwrap())] {
             spoilt.map_or_else(|| fs::remove_file(path), |bytes| fs::write(path, bytes)).unwrap();
+            if number == 0 && !path.exists() {
+                // The copy of the header stands in.
+                assert_eq!(store.existing_history().await.unwrap(), history);
+                continue;
+            }
             let names_it =
                 |error| matches!(error, StoreError::DamagedLog { key, .. } if path.ends_with(&key));
             assert!(names_it(store.history().await.unwrap_err()));
@@ -161,7 +166,9 @@ async fn what_a_failed_fork_or_a_deleted_run_leaves_is_no_lost_log() {
     files(folder.path()).iter().for_each(|file| fs::remove_file(file).unwrap());
     let lineage = script.run(&parent, 1).await;
     store.fork(script.header(), &parent, &lineage).await.unwrap();
-    fs::remove_file(folder.path().join("log/0000000000.json")).unwrap();
+    for header in ["log", "headers"].iter().flat_map(|it| files(&folder.path().join(it))) {
+        fs::remove_file(header).unwrap();
+    }
     assert_eq!(store.history().await, Ok(None));
 }
 

@@ -9,6 +9,7 @@ mod links;
 mod lists;
 mod log;
 mod reading;
+mod replacing;
 mod rules;
 mod s3;
 mod state;

@@ -145,7 +145,7 @@ async fn a_follower_gets_each_window_at_its_commit_and_does_not_wait_for_ever_at
     // Polling looks only one record past the end, so it cannot see beyond two that are lost.
     script.commit(&store, &mut history, 3, 1).await;
     for number in [3, 4] {
-        std::fs::remove_file(folder.path().join(format!("log/{number:010}.json"))).unwrap();
+        std::fs::remove_file(folder.path().join(format!("log/00000000000000a1-{number:010}.json"))).unwrap();
     }
     assert!(matches!(next().await.unwrap(), Err(StoreError::DamagedLog { .. })));
 }

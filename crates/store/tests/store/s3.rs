@@ -49,16 +49,16 @@ async fn a_run_is_saved_read_damaged_repaired_and_collected() {
     let (store, bucket) = (Store::open(&location).unwrap(), bucket_at(&location));
     store.probe().await.unwrap();
     assert_eq!(store.history().await, Ok(None));
-    assert_eq!(store.secret([1; 32]).await, store.secret([2; 32]).await);
-    store.write_heartbeat("m0", &7).await.unwrap();
-    assert_eq!(store.heartbeat_names().await.unwrap(), ["m0"]);
-    assert_eq!(store.heartbeat("m0").await, Ok(Some(7)));
+    assert_eq!(store.secret(RUN, [1; 32]).await, store.secret(RUN, [2; 32]).await);
+    store.write_heartbeat(RUN, "m0", &7).await.unwrap();
+    assert_eq!(store.heartbeat_names(RUN).await.unwrap(), ["m0"]);
+    assert_eq!(store.heartbeat(RUN, "m0").await, Ok(Some(7)));
 
     let mut history = script.run(&store, 3).await;
     assert_eq!(store.collect(&history).await, Ok(6));
-    bucket.delete("spikes/epoch-1/0000001000-0.part").await.unwrap();
-    bucket.put("spikes/epoch-1/0000002000-1.part", Vec::new()).await.unwrap();
-    let key = "state/epoch-1/0000003000-2.part";
+    bucket.delete("spikes/epoch-1/00000000000000a1-0000001000-0.part").await.unwrap();
+    bucket.put("spikes/epoch-1/00000000000000a1-0000002000-1.part", Vec::new()).await.unwrap();
+    let key = "state/epoch-1/00000000000000a1-0000003000-2.part";
     let index_bytes = history.state().unwrap().shares[2][0].index_bytes;
     bucket
         .put(key, vec![bucket.get_range(key, 0..index_bytes.into()).await.unwrap().unwrap()])
@@ -110,7 +110,7 @@ async fn a_missing_bucket_is_not_an_empty_store() {
     variable("RANVIER_TEST_S3");
     let store = Store::open("s3://absent/run").unwrap();
     for error in
-        [store.probe().await.err(), store.history().await.err(), store.heartbeat::<u8>("m0").await.err()]
+        [store.probe().await.err(), store.history().await.err(), store.heartbeat::<u8>(RUN, "m0").await.err()]
     {
         let error = error.unwrap();
         assert!(
@@ -254,13 +254,13 @@ async fn a_list_too_large_for_one_put_is_kept_verified_repaired_and_fetched() {
         "projections": [{"source": "A", "target": "A", "rule": {"list": original}}],
     });
     let network = Model::from_tree(model.clone()).unwrap().check().unwrap();
-    store.keep_lists(&network).await.unwrap();
-    store.create_run(RunHeader::new(model, &network, 1, 1)).await.unwrap();
+    store.keep_lists(RUN, &network).await.unwrap();
+    store.create_run(RunHeader::new(RUN, model, &network, 1, 1)).await.unwrap();
 
     let key = format!("connection-lists/{}", bucket.list("connection-lists").await.unwrap()[0]);
     bucket.put(&key, vec!["garbage".into()]).await.unwrap();
     assert_eq!(store.verify().await.unwrap().damage[0].key, key);
-    store.repair_lists(&network).await.unwrap();
+    store.repair_lists(RUN, &network).await.unwrap();
     assert_eq!(store.verify().await.unwrap().damage, []);
 
     fs::remove_file(&original).unwrap();
@@ -268,7 +268,7 @@ async fn a_list_too_large_for_one_put_is_kept_verified_repaired_and_fetched() {
     assert!(fs::read(download).unwrap() == contents);
 }
 
-const LARGE_PART: &str = "state/epoch-1/0000001000-0.part";
+const LARGE_PART: &str = "state/epoch-1/00000000000000a1-0000001000-0.part";
 
 /// 150 MB, in chunks whose ends are not those of an upload's pieces.
 fn large_chunks() -> Vec<Bytes> {

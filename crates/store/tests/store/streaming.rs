@@ -38,7 +38,7 @@ async fn one_long_window(script: &Script, store: &Store) -> History {
     let in_flight = script.spikes.iter().filter(|spike| spike.step > end - 30).copied().collect();
     outputs.push(RankOutput { step: end, in_flight, ..RankOutput::default() });
 
-    let builder = ShareBuilder::new(Author::Epoch(1), 0, 0, SMALL_PART_BYTES);
+    let builder = ShareBuilder::new(RUN, Author::Epoch(1), 0, 0, SMALL_PART_BYTES);
     let share = store.save(builder, outputs.iter().map(|it| it.encode(&script.network))).await.unwrap();
     assert!(share.spikes.iter().chain(&share.state).all(|part| part.bytes < 2 * SMALL_PART_BYTES));
     let commit = history.next_commit(&[share], Value::Null).unwrap();
@@ -77,7 +77,7 @@ async fn a_reader_fetches_the_later_parts_of_a_large_window_only_when_it_gets_th
         RankOutput { step: 100 * nth, samples: vec![samples], ..RankOutput::default() }
             .encode(&script.network)
     });
-    let share = store.save(ShareBuilder::new(Author::Epoch(1), 0, 0, 1 << 20), outputs).await.unwrap();
+    let share = store.save(ShareBuilder::new(RUN, Author::Epoch(1), 0, 0, 1 << 20), outputs).await.unwrap();
     let commit = history.next_commit(&[share], Value::Null).unwrap();
     let window_bytes = commit.spikes.bytes() as usize;
     assert_eq!(store.append(&mut history, Record::Commit(commit)).await, Ok(Appended::Won));
@@ -133,7 +133,7 @@ async fn collection_spares_a_window_that_is_handed_over_until_a_later_epoch_void
 
 #[tokio::test]
 async fn a_store_of_the_first_format_can_be_read() {
-    let ((folder, store), script) = (temporary(), Script::small());
+    let ((folder, store), script) = (temporary(), Script { id: RunId::default(), ..Script::small() });
     script.run(&store, 3).await;
     for path in files(&folder.path().join("log")) {
         let mut body = serde_json::from_slice::<Value>(&fs::read(&path).unwrap()).unwrap()["body"].take();

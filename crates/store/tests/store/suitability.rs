@@ -55,32 +55,35 @@ async fn a_medium_without_conditional_writes_is_refused() {
 async fn the_secret_is_agreed_and_private() {
     let (folder, store) = temporary();
     let other = open(folder.path());
-    let (a, b) = tokio::join!(store.secret([1; 32]), other.secret([2; 32]));
+    let (a, b) = tokio::join!(store.secret(RUN, [1; 32]), other.secret(RUN, [2; 32]));
     assert_eq!(a.unwrap(), b.unwrap());
-    assert_eq!(fs::metadata(folder.path().join("secret")).unwrap().permissions().mode() & 0o077, 0);
+    assert_eq!(
+        fs::metadata(folder.path().join(format!("{RUN}-secret"))).unwrap().permissions().mode() & 0o077,
+        0
+    );
 }
 
 #[tokio::test]
 async fn a_garbled_notice_is_no_notice() {
     let (folder, store) = temporary();
-    store.write_heartbeat("m0", &1).await.unwrap();
-    store.write_heartbeat("m0", &2).await.unwrap();
-    assert_eq!(store.heartbeat("m0").await, Ok(Some(2)));
-    let path = folder.path().join("notices/m0");
+    store.write_heartbeat(RUN, "m0", &1).await.unwrap();
+    store.write_heartbeat(RUN, "m0", &2).await.unwrap();
+    assert_eq!(store.heartbeat(RUN, "m0").await, Ok(Some(2)));
+    let path = folder.path().join("notices/00000000000000a1-m0");
     fs::write(&path, fs::read_to_string(&path).unwrap().replace(":2}", ":3}")).unwrap();
-    assert_eq!(store.heartbeat::<u32>("m0").await, Ok(None));
+    assert_eq!(store.heartbeat::<u32>(RUN, "m0").await, Ok(None));
 }
 
 #[tokio::test]
 async fn only_posted_notices_are_listed_until_they_are_removed() {
     let (folder, store) = temporary();
-    store.write_heartbeat("m0", &1).await.unwrap();
-    store.write_heartbeat("m1", &1).await.unwrap();
+    store.write_heartbeat(RUN, "m0", &1).await.unwrap();
+    store.write_heartbeat(RUN, "m1", &1).await.unwrap();
     for name in ["m2~draft", ".nfs0001"] {
         fs::write(folder.path().join("notices").join(name), "").unwrap();
     }
-    store.remove_heartbeat("m0").await.unwrap();
-    assert_eq!(store.heartbeat_names().await.unwrap(), ["m1"]);
+    store.remove_heartbeat(RUN, "m0").await.unwrap();
+    assert_eq!(store.heartbeat_names(RUN).await.unwrap(), ["m1"]);
 }
 
 #[tokio::test]

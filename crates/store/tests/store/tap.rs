@@ -9,6 +9,8 @@ use bytes::Bytes;
 use ranvier_store::backend::Directory;
 use ranvier_store::{Backend, BackendError, Creation, Store};
 
+use crate::fixture::record_key;
+
 pub struct Tap {
     directory: Directory,
     dials: Mutex<Dials>,
@@ -80,7 +82,7 @@ impl Backend for Tap {
     }
 
     async fn get(&self, key: &str) -> Result<Option<Bytes>, BackendError> {
-        let first_unwritten = self.dials().written_records.map(|number| format!("log/{number:010}.json"));
+        let first_unwritten = self.dials().written_records.map(|number| record_key(number as u64));
         if first_unwritten.is_some_and(|first| key.starts_with("log/") && *key >= *first) {
             return Ok(None);
         }
@@ -112,8 +114,7 @@ impl Backend for Tap {
     async fn list_after(&self, folder: &str, name: &str) -> Result<Vec<String>, BackendError> {
         let mut names = self.directory.list_after(folder, name).await?;
         if let Some(records) = self.dials().listed_records.take_if(|_| folder == "log") {
-            names.sort();
-            names.truncate(records);
+            names.retain(|name| format!("log/{name}") < record_key(records as u64));
         }
         self.dials().names_listed += names.len();
         Ok(names)

@@ -24,7 +24,7 @@ use self::folder::Folder;
 use self::sharing::{Readers, share};
 use self::temp_file::TempFile;
 use super::{Backend, BackendError, Creation};
-use crate::layout::{SECRET, target_of};
+use crate::layout::is_secret;
 
 /// Linux's number for the error that ceph-fuse gives once its server has evicted it.
 const ESHUTDOWN: i32 = 108;
@@ -139,7 +139,7 @@ impl Directory {
             path.push(name);
             folder = Some(self.anchor_below(&root, folder.as_ref().unwrap_or(&root), name, &path)?);
         }
-        let (mode, readers) = match target_of(target) == SECRET {
+        let (mode, readers) = match is_secret(target) {
             true => (0o600, Readers::None),
             false => (0o666, Readers::Usual),
         };

@@ -1,0 +1,141 @@
+//! Which run is in a place.
+//!
+//! The names of a run's objects begin with its identity, so no call for one run can touch another, however late it
+//! comes. The first record of the log is the exception: launches that start together agree on a run by creating that
+//! one name. So a late deletion may take it, and a late launch may then make it anew. That is harmless, because a run
+//! copies its header to a name of its own before it begins. It exists for as long as that copy does, and only a removal
+//! deletes a copy.
+
+use bytes::Bytes;
+use futures::future::{try_join, try_join_all};
+use serde::Deserialize;
+
+use crate::layout::{FIRST_RECORD, HEADERS, header_key, is_header_copy, owner_of, record_key};
+use crate::seal::unseal;
+use crate::{Creation, Result, RunId, Store, StoreError};
+
+/// The headers that are in a place.
+pub(crate) struct Headers {
+    pub first_record: Option<Bytes>,
+    /// The run of the first record, unless that is damaged.
+    pub first: Option<RunId>,
+    /// The runs that have a copy. A launch that was paused while it created its run may have added a second one.
+    pub copied: Vec<RunId>,
+    /// The run that counts.
+    pub occupant: Option<RunId>,
+}
+
+impl Headers {
+    pub fn has(&self, run: RunId) -> bool {
+        self.first == Some(run) || self.copied.contains(&run)
+    }
+}
+
+/// As much of a first record as can be read in every version of the format.
+#[derive(Deserialize)]
+struct AnyFirstRecord {
+    #[serde(rename = "format")]
+    _format: u32,
+    #[serde(default)]
+    writer: String,
+    record: AnyRecord,
+}
+
+#[derive(Deserialize)]
+struct AnyRecord {
+    genesis: Option<AnyHeader>,
+}
+
+#[derive(Deserialize)]
+struct AnyHeader {
+    id: Option<RunId>,
+}
+
+fn run_of(first_record: &[u8]) -> Option<RunId> {
+    let AnyFirstRecord { writer, record, .. } = unseal(first_record).ok()?;
+    Some(record.genesis?.id.unwrap_or_else(|| RunId::of_old_run(&writer)))
+}
+
+impl Store {
+    /// The identity of the run that is in this place now, if there is one.
+    pub async fn run_id(&self) -> Result<Option<RunId>> {
+        Ok(self.headers().await?.occupant)
+    }
+
+    /// Fails with [`StoreError::RunGone`] if the run has been removed, replaced or moved. It takes one small read.
+    pub async fn confirm(&self, run: RunId) -> Result<()> {
+        if !run.is_old() && self.backend.get_range(&header_key(run), 0..1).await?.is_some() {
+            return Ok(());
+        }
+        self.headers_of(run).await.map(drop)
+    }
+
+    /// Gives the run the copy of its header, if it has none yet. Call it before adding anything to the run.
+    pub async fn keep_header(&self, run: RunId) -> Result<()> {
+        let headers = self.headers_of(run).await?;
+        if self.copy_header(&headers).await? {
+            self.headers_of(run).await?;
+        }
+        Ok(())
+    }
+
+    /// Makes the occupant's copy durable, and tells whether it was missing.
+    pub(crate) async fn copy_header(&self, headers: &Headers) -> Result<bool> {
+        let Some(run) = headers.occupant.filter(|run| !run.is_old()) else { return Ok(false) };
+        let (key, is_missing) = (header_key(run), !headers.copied.contains(&run));
+        if is_missing {
+            // A removal takes the first record before the copy. So if that is still there, no removal took the copy.
+            let original = self.backend.get(FIRST_RECORD).await?.filter(|bytes| run_of(bytes) == Some(run));
+            let Some(original) = original else { return Ok(true) };
+            if self.backend.create(&key, original).await? == Creation::Created {
+                return Ok(true);
+            }
+        }
+        self.backend.make_durable(&key).await?;
+        Ok(is_missing)
+    }
+
+    /// The headers, provided that `run` is the occupant.
+    pub(crate) async fn headers_of(&self, run: RunId) -> Result<Headers> {
+        let headers = self.headers().await?;
+        if headers.occupant == Some(run) { Ok(headers) } else { Err(self.gone()) }
+    }
+
+    pub(crate) async fn headers(&self) -> Result<Headers> {
+        let (first_record, names) =
+            try_join(self.backend.get(FIRST_RECORD), self.backend.list(HEADERS)).await?;
+        let first = first_record.as_deref().and_then(run_of);
+        let copied: Vec<_> =
+            names.iter().filter(|name| is_header_copy(name)).filter_map(|name| owner_of(name)).collect();
+        let mut rivals: Vec<_> =
+            copied.iter().copied().chain(first.filter(|run| !copied.contains(run))).collect();
+        if rivals.len() > 1 {
+            rivals = self.prefer_those_begun(rivals).await?;
+        }
+        let occupant = rivals.into_iter().max_by_key(|&run| (copied.contains(&run), first == Some(run), run));
+        Ok(Headers { first_record, first, copied, occupant })
+    }
+
+    /// Those of the `runs` that have a second record, if any has. So a header that comes late hides no run that has begun.
+    async fn prefer_those_begun(&self, runs: Vec<RunId>) -> Result<Vec<RunId>> {
+        let if_begun = |run| async move {
+            self.backend.get_range(&record_key(run, 1), 0..1).await.map(|it| it.map(|_| run))
+        };
+        let begun: Vec<_> =
+            try_join_all(runs.iter().copied().map(if_begun)).await?.into_iter().flatten().collect();
+        Ok(if begun.is_empty() { runs } else { begun })
+    }
+
+    /// An object that is missing is no damage, and a write that fails no outage, if the whole run is gone.
+    pub(crate) async fn unless_gone(&self, run: RunId, error: StoreError) -> StoreError {
+        match self.confirm(run).await {
+            Ok(()) => error,
+            Err(other) if error.is_transient() && other != self.gone() => error,
+            Err(other) => other,
+        }
+    }
+
+    pub(crate) fn gone(&self) -> StoreError {
+        StoreError::RunGone(self.to_string())
+    }
+}

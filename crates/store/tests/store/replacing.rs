@@ -1,0 +1,374 @@
+//! A process is paused before each of its calls on the store in turn, and its run is replaced meanwhile.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::{fmt, ops::Range};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use ranvier_model::Spike;
+use ranvier_store::backend::Directory;
+use ranvier_store::*;
+use tempfile::TempDir;
+use tokio::sync::{Mutex, MutexGuard, Notify};
+
+use crate::fixture::*;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Process {
+    /// It creates the run, as a fork.
+    Launch,
+    Leader,
+    Repair,
+    Removal,
+    Reader,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    Overwritten,
+    /// The next run begins only once the process has woken and ended.
+    Removed,
+    /// As by `rm -r`.
+    Wiped,
+}
+
+/// Lets one call through at a time, and holds them all up after so many.
+struct Gate {
+    medium: Arc<dyn Backend>,
+    calls_left: Mutex<Option<usize>>,
+    paused: Notify,
+    woken: Notify,
+}
+
+impl Gate {
+    async fn pass(&self) -> MutexGuard<'_, Option<usize>> {
+        let mut left = self.calls_left.lock().await;
+        if *left == Some(0) {
+            self.paused.notify_one();
+            self.woken.notified().await;
+        }
+        *left = left.and_then(|left| left.checked_sub(1));
+        left
+    }
+}
+
+#[async_trait]
+impl Backend for Gate {
+    async fn put(&self, key: &str, chunks: Vec<Bytes>) -> Result<(), BackendError> {
+        let _turn = self.pass().await;
+        self.medium.put(key, chunks).await
+    }
+
+    async fn create(&self, key: &str, bytes: Bytes) -> Result<Creation, BackendError> {
+        let _turn = self.pass().await;
+        self.medium.create(key, bytes).await
+    }
+
+    async fn overwrite(&self, key: &str, bytes: Bytes) -> Result<(), BackendError> {
+        let _turn = self.pass().await;
+        self.medium.overwrite(key, bytes).await
+    }
+
+    async fn make_durable(&self, key: &str) -> Result<(), BackendError> {
+        let _turn = self.pass().await;
+        self.medium.make_durable(key).await
+    }
+
+    async fn get(&self, key: &str) -> Result<Option<Bytes>, BackendError> {
+        let _turn = self.pass().await;
+        self.medium.get(key).await
+    }
+
+    async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Bytes>, BackendError> {
+        let _turn = self.pass().await;
+        self.medium.get_range(key, range).await
+    }
+
+    async fn list(&self, folder: &str) -> Result<Vec<String>, BackendError> {
+        let _turn = self.pass().await;
+        self.medium.list(folder).await
+    }
+
+    async fn delete(&self, key: &str) -> Result<(), BackendError> {
+        let _turn = self.pass().await;
+        self.medium.delete(key).await
+    }
+
+    async fn remove_empty_folder(&self, folder: &str) {
+        let _turn = self.pass().await;
+        self.medium.remove_empty_folder(folder).await
+    }
+}
+
+impl fmt::Display for Gate {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.medium.fmt(f)
+    }
+}
+
+/// Gives a new handle on one place each time, as each process has its own.
+pub type Place = Box<dyn Fn() -> Arc<dyn Backend>>;
+
+pub fn directory() -> Place {
+    let folder = TempDir::new().unwrap();
+    Box::new(move || Arc::new(Directory::new(folder.path())))
+}
+
+async fn objects(medium: &dyn Backend) -> BTreeMap<String, Bytes> {
+    let (mut found, mut folders) = (BTreeMap::new(), vec![String::new()]);
+    while let Some(folder) = folders.pop() {
+        for name in medium.list(&folder).await.unwrap() {
+            let key = format!("{folder}/{name}").trim_start_matches('/').to_owned();
+            match medium.get(&key).await {
+                Ok(Some(bytes)) => _ = found.insert(key, bytes),
+                _ => folders.push(key),
+            }
+        }
+    }
+    found
+}
+
+async fn remove(store: &Store) {
+    if let Some(objects) = store.run_objects(&[]).await.unwrap() {
+        store.remove_run(objects).await.unwrap();
+    }
+}
+
+/// All kinds of write that a machine makes, for one window of a new epoch.
+async fn lead(script: &Script, store: &Store, history: &mut History) -> Result<()> {
+    let (run, mark) = (history.run(), script.spikes.len());
+    store.keep_header(run).await?;
+    store.secret(run, [mark as u8; 32]).await?;
+    store.write_heartbeat(run, "000000000000000f", &mark).await?;
+    let epoch = epoch(history, 1);
+    assert_eq!(store.append(history, Record::Epoch(epoch.clone())).await?, Appended::Won);
+    store.set_note(run, &mark.to_string()).await?;
+    let commit = script.save(store, history, 1).await?;
+    assert_eq!(store.append(history, commit).await?, Appended::Won);
+    store.collect_recent(history, &[EndedEpochs::before(&epoch, 1)]).await?;
+    store.checkpoint_log(history).await?;
+    store.remove_heartbeat(run, "000000000000000f").await
+}
+
+/// What the process does. It leaves alone a run that it finds in the place of its own, as a launch would refuse it.
+async fn act(
+    process: Process,
+    script: &Script,
+    store: &Store,
+    run: RunId,
+    parent: &(Store, History),
+) -> Result<()> {
+    let ours =
+        |found: RunId| (found == run).then_some(()).ok_or_else(|| StoreError::RunGone(store.to_string()));
+    match process {
+        Process::Launch => {
+            let mut history = store.fork(script.header(), &parent.0, &parent.1).await?;
+            ours(history.run())?;
+            store.remove_leftovers(run, None).await?;
+            lead(script, store, &mut history).await
+        }
+        Process::Leader => {
+            let mut history = store.existing_history().await?;
+            ours(history.run())?;
+            store.check_log_is_complete(&history).await?;
+            lead(script, store, &mut history).await
+        }
+        Process::Repair => {
+            let Verification { mut history, damage, .. } = store.verify().await?;
+            ours(history.run())?;
+            assert_eq!(damage, []);
+            store.replace_log_checkpoints(&history).await?;
+            store.repair(&mut history, 2 * WINDOW, script.ranks(2 * WINDOW, 1)).await?;
+            store.collect(&history).await.map(drop)
+        }
+        Process::Removal => match store.run_objects(&[]).await? {
+            Some(objects) if objects.run().is_none_or(|found| found == run) => {
+                store.remove_run(objects).await
+            }
+            _ => Ok(()),
+        },
+        Process::Reader => {
+            let log = store.existing_summary().await?;
+            ours(log.run())?;
+            let everyone = script.everyone();
+            script.assert_holds(&store.load_state(&log, &everyone).await?, 2 * WINDOW, &everyone);
+            let query = Query { steps: 0..=2 * WINDOW, neurons: None, follow: true };
+            assert_eq!(store.read::<Spike>(log, &query).to_end().await?, script.recorded(2 * WINDOW));
+            Ok(())
+        }
+    }
+}
+
+/// Gives false if the process ends within so many `calls`.
+async fn pause_and_replace(
+    place: Place,
+    (process, id, fate): (Process, RunId, Fate),
+    calls: usize,
+    parent: &(Store, History),
+) -> bool {
+    let case = format!("{process:?} of {id:?}, paused after {calls} calls, {fate:?}");
+    let old = Script { id, ..Script::new(&[20], 6, 0.002) };
+    let new = Script { id: RunId::new(0xb2), ..Script::new(&[20], 6, 0.003) };
+    let (first, store, mut run) = (Store::new(place(), 1), Store::new(place(), 2), id);
+    if process != Process::Launch {
+        let mut history = first.create_run(old.header()).await.unwrap();
+        lead(&old, &first, &mut history).await.unwrap();
+        lead(&old, &first, &mut history).await.unwrap();
+        run = history.run();
+    }
+    let (paused, woken) = Default::default();
+    let gate = Arc::new(Gate { medium: place(), calls_left: Mutex::new(Some(calls)), paused, woken });
+    let gated = Store::new(gate.clone(), 3);
+    let mut acting = Box::pin(act(process, &old, &gated, run, parent));
+    tokio::select! {
+        outcome = &mut acting => return outcome.map(|()| false).expect(&case),
+        () = gate.paused.notified() => {}
+    }
+    let wake = async || {
+        gate.woken.notify_one();
+        match acting.await {
+            Ok(()) | Err(StoreError::RunGone(_) | StoreError::NoRun(_)) => {}
+            // A folder was taken away. The process would try again, or look at the log.
+            Err(error) if error.is_transient() => {
+                assert!(matches!(first.confirm(run).await, Err(StoreError::RunGone(_))), "{case}")
+            }
+            Err(error) => panic!("{case}: {error}"),
+        }
+    };
+
+    if fate == Fate::Wiped {
+        for key in objects(&*place()).await.keys() {
+            place().delete(key).await.unwrap();
+        }
+    } else {
+        remove(&Store::new(place(), 4)).await;
+    }
+    let begin = async || {
+        let mut history = store.create_run(new.header()).await.expect(&case);
+        assert_eq!(history.run(), new.id, "{case}");
+        lead(&new, &store, &mut history).await.expect(&case);
+        history
+    };
+    let mut history;
+    if fate == Fate::Removed {
+        wake().await;
+        // A launch that wakes in an empty place may create its run there, as if it had been started late.
+        if process == Process::Launch && store.run_id().await.unwrap().is_some() {
+            remove(&store).await;
+        }
+        history = begin().await;
+    } else {
+        history = begin().await;
+        let mut before = objects(&*place()).await;
+        before.retain(|key, _| key.contains(&new.id.to_string()));
+        wake().await;
+        let after = objects(&*place()).await;
+        before.iter().for_each(|(key, bytes)| assert_eq!(after.get(key), Some(bytes), "{case}: {key}"));
+    }
+
+    lead(&new, &store, &mut history).await.expect(&case);
+    let verification = store.verify().await.expect(&case);
+    assert_eq!((verification.history, verification.damage), (history, Vec::new()), "{case}");
+    assert_eq!(spikes(&store).await.expect(&case), new.recorded(2 * WINDOW), "{case}");
+    assert_eq!(store.stores_below().await.unwrap().locations.len(), 1, "{case}");
+    remove(&store).await;
+    assert_eq!(Vec::from_iter(objects(&*place()).await.into_keys()), [""; 0], "{case}");
+    true
+}
+
+pub async fn pause_at_each_call(new_place: impl Fn() -> Place, process: Process, id: RunId, fates: &[Fate]) {
+    const AT_ONCE: usize = 16;
+    let (_folder, parent) = temporary();
+    let lineage = Script { id: RunId::new(0xc3), ..Script::new(&[20], 6, 0.002) }.run(&parent, 1).await;
+    let parent = (parent, lineage);
+    for &fate in fates {
+        let cases = stream::iter(0..)
+            .map(|calls| pause_and_replace(new_place(), (process, id, fate), calls, &parent));
+        let pauses =
+            cases.buffered(AT_ONCE).take_while(|&was_paused| async move { was_paused }).count().await;
+        assert!(pauses > 10, "{process:?} makes only {pauses} calls");
+    }
+}
+
+pub const FATES: [Fate; 3] = [Fate::Overwritten, Fate::Removed, Fate::Wiped];
+
+#[tokio::test]
+async fn a_paused_launch_leaves_the_next_run_alone() {
+    pause_at_each_call(directory, Process::Launch, RUN, &FATES).await;
+}
+
+#[tokio::test]
+async fn a_paused_leader_leaves_the_next_run_alone() {
+    pause_at_each_call(directory, Process::Leader, RUN, &FATES).await;
+}
+
+#[tokio::test]
+async fn a_paused_repair_leaves_the_next_run_alone() {
+    pause_at_each_call(directory, Process::Repair, RUN, &FATES).await;
+}
+
+#[tokio::test]
+async fn a_paused_removal_leaves_the_next_run_alone() {
+    pause_at_each_call(directory, Process::Removal, RUN, &FATES).await;
+}
+
+#[tokio::test]
+async fn a_paused_reader_gives_its_own_run_or_says_that_it_is_gone() {
+    pause_at_each_call(directory, Process::Reader, RUN, &FATES).await;
+}
+
+#[tokio::test]
+async fn so_does_a_process_of_a_run_in_format_2() {
+    for process in [Process::Leader, Process::Repair, Process::Removal, Process::Reader] {
+        pause_at_each_call(directory, process, RunId::default(), &[Fate::Overwritten]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_removal_that_is_cut_short_leaves_the_whole_run_or_none() {
+    let script = Script::new(&[20], 6, 0.002);
+    for calls in 0.. {
+        let place = directory();
+        let store = Store::new(place(), 1);
+        script.run(&store, 2).await;
+        let (paused, woken) = Default::default();
+        let gate = Arc::new(Gate { medium: place(), calls_left: Mutex::new(Some(calls)), paused, woken });
+        let gated = Store::new(gate.clone(), 2);
+        tokio::select! {
+            () = remove(&gated) => break,
+            () = gate.paused.notified() => {}
+        }
+        match spikes(&store).await {
+            Err(StoreError::NoRun(_)) => {}
+            found => assert_eq!(found, Ok(script.recorded(2 * WINDOW))),
+        }
+        remove(&store).await;
+        assert_eq!(objects(&*place()).await, BTreeMap::new());
+    }
+}
+
+#[tokio::test]
+async fn a_follower_ends_when_its_run_is_removed() {
+    let ((_folder, store), script) = (temporary(), Script::small());
+    let history = script.run(&store, 1).await;
+    let mut reader = store.read::<Spike>(history, &Query { follow: true, ..Query::default() });
+    assert_eq!(reader.next_batch().await.unwrap().unwrap().through, WINDOW);
+    let (end, ()) = tokio::join!(reader.next_batch(), remove(&store));
+    assert_eq!(end.err(), Some(StoreError::RunGone(store.to_string())));
+}
+
+#[tokio::test]
+async fn a_launch_that_makes_the_first_record_anew_does_not_hide_the_run() {
+    let (place, elsewhere, script) = (directory(), directory(), Script::small());
+    let store = Store::new(place(), 1);
+    let history = script.run(&store, 1).await;
+    let late = RunHeader { id: RunId::new(u64::MAX), seed: 2, ..script.header() };
+    Store::new(elsewhere(), 2).create_run(late).await.unwrap();
+    place().delete(&record_key(0)).await.unwrap();
+    for (key, bytes) in objects(&*elsewhere()).await.into_iter().rev() {
+        place().create(&key, bytes).await.unwrap();
+        assert_eq!(store.existing_history().await.as_ref(), Ok(&history));
+    }
+}
