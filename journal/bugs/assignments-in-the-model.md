@@ -11,5 +11,5 @@ their place for runs from time 0.
 
 **Test.** `test_a_variable_that_a_simulation_has_set_is_no_part_of_the_model` and the three tests after it in `tests/package/test_changes.py`.
 
-**Cost.** A stage of a simulation that has ever set a variable copies the model's tree once. `run.model` is the store's model, and so still has the
-assignments of its last change.
+**Cost.** A stage of a simulation that has ever set a variable copies the model's tree once. `run.model` leaves out the assignments that came with a
+change at their very time, and reads the whole log to find them. `run.models()`, and a store that is given to the command as a model, still have them.

@@ -12,8 +12,8 @@ stands for.
 `run.model`. A background `Job` opens its run when it ends, and a pickled `Run` carries its identity. A `Simulation` pins its paths, takes its start
 from its own store if that has begun, and checks before and after each stage that the store is still its run.
 
-**Test.** The last four tests of `tests/package/test_changes.py`, and `test_a_run_that_was_replaced_is_not_taken_for_the_new_one` and the two after it
-in `tests/package/test_rerunning.py`.
+**Test.** `test_a_simulation_does_not_go_on_from_a_run_that_replaced_its_own` and the three after it in `tests/package/test_changes.py`, and
+`test_a_run_that_was_replaced_is_not_taken_for_the_new_one` and the two after it in `tests/package/test_rerunning.py`.
 
 **Cost.**  `rv.diff` refuses a run that its store has passed, and does not compare a part. The digest of a run that ends within a window is refused if
 some spikes were not recorded.

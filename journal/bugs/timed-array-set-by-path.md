@@ -4,8 +4,8 @@
 
 **Cause.** Only `Current`, `Poisson` and the sources turned the array into a schedule. Elsewhere it was spelt as samples, which end.
 
-**Fix.** `with_signals` does so for every rate and amplitude in what `Model.set` and `Model.from_dict` are given, except for the functions of one's
-own equations.
+**Fix.** `with_signals` does so for every rate and amplitude in what `Model.set`, `Model.from_dict` and `sweep` are given, except for the functions of
+one's own equations.
 
 **Test.** `test_a_timed_array_keeps_its_last_value_wherever_it_is_given` in `tests/package/test_units.py`.
 

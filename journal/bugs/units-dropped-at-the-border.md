@@ -7,7 +7,8 @@
 parameters for a source, whose rates are in Hz.
 
 **Fix.** A time delta is a value with a unit. An angle is converted to degrees in `Sine` and the masks, and is spelt with the unit `radian` anywhere
-else, which equations take and places in degrees refuse. A date is refused. Sources are known by their model's name.
+else, which equations take and places in degrees refuse. A sine's frequency in rad/s or rpm is converted to turns. A date is refused. Sources are
+known by their model's name.
 
 **Test.** `test_an_angle_with_a_unit_is_in_degrees_for_the_model_and_in_radians_for_equations`, `test_times_fall_on_their_steps_in_any_form` and
 `test_a_part_of_neurons_without_parameters_is_no_source` in `tests/package/test_units.py`.

@@ -102,6 +102,11 @@ def in_degrees(angle: Any) -> Any:
     ).tolist()
 
 
+def in_cycles(frequency: Any) -> Any:
+    """Return a frequency in turns, and not in radians, if its unit has an angle. Else it stays as it is."""
+    return frequency / (2 * np.pi) if _power_of_radian(frequency) == 1 else frequency
+
+
 def as_written(value: Any) -> Any:
     """Widen single precision by its digits. By its bits, 10.1 ms would round up to the step of 10.2.
 
@@ -110,7 +115,8 @@ def as_written(value: Any) -> Any:
     if isinstance(value, list | tuple):
         is_plain = set(map(type, value)) <= {int, float}
         return value if is_plain else [as_written(it) for it in value]
-    if getattr(value, "dtype", None) not in (np.float16, np.float32) or has_unit(value):
+    dtype = getattr(value, "dtype", None)
+    if not (isinstance(dtype, np.dtype) and dtype.kind == "f" and dtype.itemsize < 8) or has_unit(value):
         return value
     short = value.to_numpy() if hasattr(value, "to_numpy") else np.asanyarray(value)
     if np.ma.is_masked(short):
@@ -118,7 +124,7 @@ def as_written(value: Any) -> Any:
     # A decimal fraction fills all bits. So 10000.09375, with bits to spare, is meant as it is.
     with np.errstate(invalid="ignore", over="ignore"):
         is_exact = short % np.maximum(16 * np.spacing(abs(short)), _FINEST_BINARY_STEP) == 0
-    return np.where(is_exact, short, short.astype(str).astype(np.float64))[()]
+    return np.where(is_exact, short, short.astype(bytes).astype(np.float64))[()]
 
 
 def _before_widening(numbers: NDArray[Any]) -> Any:
@@ -135,11 +141,18 @@ def _is_time_delta(value: object) -> bool:
 
 def _is_angle(value: Any) -> bool:
     """Whether it is an angle of `quantities`. Those of Brian 2 are plain numbers."""
-    match list(value.dimensionality.items()) if hasattr(value, "simplified") else None:
-        case [(unit, 1)]:
-            is_derived = unit not in unit.definition.dimensionality
-            return unit.name == "radian" or (is_derived and _is_angle(unit.definition))
-    return False
+    return _power_of_radian(value) == 1 and not value.simplified.dimensionality
+
+
+def _power_of_radian(value: Any) -> float:
+    """Return how often an angle is a factor of its unit, which `simplified` forgets."""
+
+    def of_unit(unit: Any) -> float:
+        is_derived = unit not in unit.definition.dimensionality
+        return 1 if unit.name == "radian" else _power_of_radian(unit.definition) if is_derived else 0
+
+    units = value.dimensionality.items() if hasattr(value, "simplified") else ()
+    return float(sum(power * of_unit(unit) for unit, power in units))
 
 
 def _degrees(angle: Any) -> float:

@@ -364,11 +364,7 @@ class Model:
         if isinstance(path, str) == (value is ...):
             raise ModelError("give a path and a value, or one dictionary of paths and values")
         changes = {path: value} if isinstance(path, str) else path
-        functions = _functions(self._tree)
-        assignments = [
-            f"{path}={to_json(with_signals(self._storable(value), path.split('.'), functions))}"
-            for path, value in changes.items()
-        ]
+        assignments = [f"{path}={to_json(self._storable(it))}" for path, it in self._spelt(changes).items()]
         changed = parse(_native.overridden(to_json(self._tree), assignments))
         if self._waiting:
             self._note_initial_values(changed, assignments)
@@ -412,6 +408,11 @@ class Model:
     def _to_json(self, folder: Path) -> str:
         """Spell out the model, with lists that can be read for as long as the temporary `folder` lasts."""
         return to_json(self._lists.as_files(self._tree, folder))
+
+    def _spelt(self, changes: Mapping[str, object]) -> Tree:
+        """Return values by path, each as its place in this model means it."""
+        functions = _functions(self._tree)
+        return {path: with_signals(value, path.split("."), functions) for path, value in changes.items()}
 
     def _projections(self) -> list[tuple[int, int, float, float, float]]:
         """Return the source, the target, the synapses, their mean weight and their excitation of each."""
@@ -526,9 +527,14 @@ class Model:
         """
         if not (self._waiting or earlier):
             return self
-        other = self.copy()._rewind(start)
-        assignments, other._waiting = other._waiting or earlier, ()
-        return other._adopt(with_assignments(other._tree, assignments))
+        other, waiting = self.copy(), [it.at(start) for it in self._waiting]
+        other._waiting = ()
+        if start == 0:
+            waiting = [it for it in waiting if it.is_latest]
+            # Initial values cannot be drawn for some neurons and given for others. Those stay assignments.
+            with contextlib.suppress(ModelError):
+                return other._adopt(self._beginning_with(waiting))
+        return other._adopt(with_assignments(other._tree, waiting or earlier))
 
     def _beginning_with(self, assignments: Iterable[Assignment]) -> Tree:
         """Return the tree of this model with these as initial values."""

@@ -67,7 +67,7 @@ class Population:
 
     def __hash__(self) -> int:
         # The numbers of its neurons do not count, since they follow its model when a size is changed.
-        return hash((self.name, (self.size, self.indices[0]) if self._whole else None))
+        return hash((self.name, (self.size, self.indices[0]) if self._chosen_from else None))
 
     def __setattr__(self, name: str, value: object) -> None:
         # It is frozen by hand, to tell those who come from NEST and Brian what to write instead.

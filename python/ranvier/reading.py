@@ -16,13 +16,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ranvier import _command, _native
+from ranvier._assignments import made_between, without_assignments
 from ranvier._clock import Clock
 from ranvier._indices import Indices
 from ranvier._lists import point_to_store
 from ranvier._saving import save_copy
 from ranvier._table import Table
 from ranvier._temporary import TemporaryStore
-from ranvier._tree import parse
+from ranvier._tree import Tree, parse
 from ranvier._units import plain
 from ranvier.activity import Rates, Samples, Spikes, Voltages
 from ranvier.errors import DamagedStoreError, NoRunError, StoreError, StoreUnavailableError, UsageError
@@ -93,21 +94,28 @@ class Run:
 
     @property
     def model(self) -> Model:
-        """A copy of the latest model, overrides included. It reads its connection lists from the store."""
+        """A copy of the latest model, overrides included. It reads its connection lists from the store.
+
+        Variables that were set between two stages are no part of it, so a new run does not set them again.
+        """
         self._log.refresh()
         since, latest = self._log.model()
-        return self._model(latest if since < self._step_limit else self._model_texts()[-1][1])
+        tree = parse(latest if since < self._step_limit else self._model_texts()[-1][1])
+        if since and any("assignments" in it for it in tree["populations"]):
+            history = [(self._clock.ms(step), parse(text)) for step, text in self._model_texts()]
+            tree = without_assignments(tree, made_between(history))
+        return self._model(tree)
 
     def models(self) -> dict[float, Model]:
         """Return the first model and each changed one, by the time from which it held."""
-        return {self._clock.ms(step): self._model(text) for step, text in self._model_texts()}
+        return {self._clock.ms(step): self._model(parse(text)) for step, text in self._model_texts()}
 
     def _model_texts(self) -> list[tuple[int, str]]:
         self._log.refresh()
         return [(step, text) for step, text in self._log.models() if step < self._step_limit]
 
-    def _model(self, text: str) -> Model:
-        model = Model.from_dict(point_to_store(parse(text), self.store))
+    def _model(self, tree: Tree) -> Model:
+        model = Model.from_dict(point_to_store(tree, self.store))
         model._lists_store = self._temporary if model._lists else None
         model._other_wiring = self._log.origin()["other_numerics"]
         return model

@@ -103,6 +103,10 @@ def sweep(
         **_command.caller(),
     }
     model = model.model if isinstance(model, Run) else model
+    if not callable(model):
+        spelt = (model if isinstance(model, Model) else Model())._spelt
+        all_points = list(map(spelt, all_points))
+        paths = {path: [spelt({path: it})[path] for it in values] for path, values in paths.items()}
     sbatch = [] if isinstance(slurm, bool) else [f"--sbatch={option}" for option in slurm]
     with TemporaryDirectory(prefix="ranvier-sweep-") as folder:
         # Queued tasks outlive this call, and read the connection lists on other machines.

@@ -7,9 +7,15 @@ from typing import Any, ClassVar, TypeAlias
 
 from numpy.typing import ArrayLike
 
-from ranvier._units import in_degrees
+from ranvier._units import in_cycles, in_degrees
 
-_ANGLES = {"phase", "azimuth_angle", "polar_angle"}
+# A unit alone cannot tell degrees from radians, nor turns from radians, so these fields say which they take.
+_CONVERSIONS = {
+    "phase": in_degrees,
+    "azimuth_angle": in_degrees,
+    "polar_angle": in_degrees,
+    "frequency": in_cycles,
+}
 
 
 class Part:
@@ -20,7 +26,7 @@ class Part:
     def to_tree(self) -> Any:
         """Return the piece as it stands in a model file."""
         given = {name: value for name, value in vars(self).items() if value is not None}
-        given |= {name: in_degrees(given[name]) for name in given.keys() & _ANGLES}
+        given |= {name: _CONVERSIONS[name](given[name]) for name in given.keys() & _CONVERSIONS.keys()}
         return {self.key: given} if self.key else given
 
 

@@ -304,6 +304,7 @@ def test_a_variable_that_a_simulation_has_set_is_no_part_of_the_model() -> None:
     assert list(simulation.run(1).models()) == [0, 2]
     model.save("model.json")
     assert model.to_dict() == rv.Model.load("model.json").to_dict() == written
+    assert simulation.results.model.to_dict() == rv.open(simulation.results.store).model.to_dict() == written
 
     [row] = rv.sweep(lambda _: model.copy(), "swept", 4, vary={"_": [0]}, cores=1, progress=False)
     fork = rv.run(model, 4, start_from=rv.run(model, 1, progress=False), progress=False)
@@ -395,3 +396,13 @@ def test_a_stage_stands_for_its_own_model_and_an_open_run_for_the_latest() -> No
     assert rv.sweep(first, "swept", 20, cores=1, progress=False)[0]["spike_digest"] == first.digest
     with pytest.raises(rv.UsageError, match="ended at 20 ms"):
         rv.diff(first, second)
+
+
+def test_a_part_that_waits_can_be_saved_beside_drawn_initial_values() -> None:
+    model, cells = at_rest()
+    cells.set(V_m=rv.Uniform(-66, -65))
+    simulation = rv.Simulation(model, progress=False)
+    _, drawn = voltages_at(simulation.run(1), 1)
+    cells[0].set(V_m=-80)
+    model.save("model.json")
+    assert voltages_at(rv.run("model.json", 1, progress=False), 1) == [-80, drawn]

@@ -147,6 +147,10 @@ def test_a_timed_array_keeps_its_last_value_wherever_it_is_given() -> None:
     assert rv.Model.from_dict(spelt).to_dict() == expected
     assert model.set("populations.E.currents.0.amplitude", current).to_dict() == expected
     assert model.set("populations.E.currents", [{"amplitude": current}]).to_dict() == expected
+    [row] = rv.sweep(
+        model, "swept", 1, vary={"populations.E.currents.0.amplitude": [current]}, progress=False
+    )
+    assert rv.open(row["store"]).model.to_dict()["populations"] == expected["populations"]
 
     own = rv.NeuronModel("own", "dv/dt = rate(t)/pF : mV", params={"rate": current})
     model.add_population("own", 1, own)
@@ -157,6 +161,7 @@ def test_a_timed_array_keeps_its_last_value_wherever_it_is_given() -> None:
 SINGLE = np.array([10.1, 100.3], np.float32)
 TRAINS = {
     "array": SINGLE,
+    "big-endian": SINGLE.astype(">f4"),
     "list": list(SINGLE),
     "series": pd.Series(SINGLE),
     "ms": SINGLE * pq.ms,
@@ -217,3 +222,10 @@ def test_a_part_of_neurons_without_parameters_is_no_source() -> None:
     cells = rv.Model().add_population("E", 3, neuron)
     cells[:2].set(rate="5*Hz", v="-60*mV")
     assert (cells.get("rate").tolist(), cells.get("v").tolist()) == ([0.005, 0.005, 0], [-60, -60, 0])
+
+
+def test_an_angular_frequency_counts_turns() -> None:
+    model = rv.Model()
+    model.add_population("E", 1, currents=rv.Current(rv.Sine(1, 600 * pq.rpm)))
+    [current] = model.to_dict()["populations"][0]["currents"]
+    assert current["amplitude"]["sine"]["frequency"] == "10*Hz"
