@@ -13,8 +13,8 @@ exit code 0. We had thought of the parent as something that is needed once, and 
 - *A random id* would refuse a warm-up that was deleted and computed again, although that gives the same state bit for bit.
 - *The state itself* is exact, but each machine would read all of it at each launch, and the parent deletes it at its next commit.
 - *A digest of its genesis, with the step and the digest of the spikes,* needs only the log. Results are a function of the genesis, so we
-  chose this. The model is digested as it is written, because a digest of its meaning would change with our own code. The price is that a
-  warm-up which is redone with a mere change of spelling counts as another.
+  chose this. The model is digested as it is written, because a digest of its meaning would change with our own code. A warm-up that is
+  redone with a mere change of spelling is known by [a second digest](bugs/a-respelt-model-counted-as-another.md), which may so change.
 
 **A parent that has changed since.** A queue launches the same command again, and by then the warm-up may have been extended as a control,
 or deleted to save space. Neither makes the fork wrong, so it resumes, with a warning. But a warm-up that was deleted and redone for longer
@@ -22,6 +22,6 @@ also passes through the fork's state, and its author wants new trials. The two d
 step, so the fork records that too.
 
 **What is left.** A store from before this change has only the step and the spikes' digest to go by. And a warm-up that is lengthened by
-extending it gets the warning, not a refusal: nothing tells it from a control.
+extending it gets the warning, not a refusal: nothing tells it from a control. Sweeps and stages say which time they mean, and [are refused](bugs/another-runs-results.md).
 
 **Tests:** `crates/cli/tests/processes/parents.rs`.

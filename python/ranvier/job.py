@@ -149,6 +149,16 @@ class Job:
         elif not self._ended_by_us:
             self.wait(progress=self.running)
 
+    def _wait_for_checks(self) -> None:
+        """Wait for a command that only makes its checks, and raise if a machine has not passed them."""
+        try:
+            self._over.wait()
+        except BaseException:
+            self.abort()
+            raise
+        if self._failure or self._process.returncode != 0 or not self._accepted:
+            self._raise_failure()
+
     def _attend(self, inputs: contextlib.ExitStack) -> None:
         """Keep the command's pipes empty, so that it never waits for Python."""
         try:
@@ -190,7 +200,7 @@ class Job:
                 case {"event": "failed"}:
                     self._failure = self._failure or told
                 case {"event": kind}:
-                    self._accepted |= kind == "epoch"
+                    self._accepted |= kind in ("epoch", "checked")
                     self._news.put(told)
                 case {"spike_digest": _}:
                     self._summary = self._summary if self._summary.get("finished") else told

@@ -70,7 +70,8 @@ class Options(Layout, total=False):
 
     Attributes:
         seed: With the model, this decides every synapse and every spike. The default is 1.
-        overwrite: Replace the run that is in the store, unless it is live. Other files there stay.
+        overwrite: Replace the run that is in the store, unless it is live. Other files there stay. A
+            `launcher` is then first used to check the new run on its machines, and `start` waits for that.
         note: What the run is for. The store keeps it, with who made the run, the script and its git commit.
         trial: Repeats the same network with other drives, sources and noise. The default is 0.
         window: The simulated time between commits, in ms. By default there is one about every
@@ -183,25 +184,23 @@ def _launch(
     if isinstance(model, Model) and model._waiting:
         since = options.get("change_at") or start_of(parent_run, None if options.get("overwrite") else store)
         model = model._for_run(plain(since, "ms"))
-    # A launcher starts many copies of the command, and the old run must be removed once, before any begins.
     is_cleared_here = bool(launcher) and options.pop("overwrite", False)
     if trace := options.get("trace"):
         options["trace"] = _command.location(trace)
-    flags = _command.flags(
-        {"out": store, "duration": duration, "from": parent, **options, **_command.caller()}
-    )
+    origin = {"from": parent, "from_time": parent_run._end if isinstance(parent_run, Run) else None}
+    flags = _command.flags({"out": store, "duration": duration, **origin, **options, **_command.caller()})
     # Other machines must see the model file, and may not share this one's temporary folder.
     shared = Path.cwd() if "://" in store else Path(store)
     with contextlib.ExitStack() as inputs:
         path = _model_file(
             model, inputs, shared if launcher else None, [store, parent] if parent else [store]
         )
-        if is_cleared_here:
-            _native.clear_for(store, path, parent or None)
         # Temporary stores must last until the command has read them.
         read = model, TemporaryStore.holding(path), parent and TemporaryStore.holding(parent)
         inputs.callback(lambda: read)
         command = [*launcher, *_command.COMMAND, "run", path, *flags, "--json", "--progress=json"]
+        if is_cleared_here:
+            _clear_for(command, store, path)
         return Job(command, store, duration, inputs, background=background, temporary=temporary, spare=spare)
 
 
@@ -215,6 +214,21 @@ def start_of(parent: Run | Place | None, store: str | None = None) -> float:
         if store and (begun := Run(store)).parent is not None:
             return begun.start
     return (parent if isinstance(parent, Run) else Run(parent)).committed
+
+
+def _clear_for(command: list[str], store: str, model_file: str) -> None:
+    """Remove the run in `store`, once `command` has passed its checks on the machines of its launcher.
+
+    A launcher starts many copies of the command, and the old run must be removed once, before any begins.
+    """
+    try:
+        Run(store)
+    except NoRunError:
+        pass
+    else:
+        check = [*command, "--check-overwrite"]
+        Job(check, store, 0, contextlib.ExitStack(), background=False, temporary=None)._wait_for_checks()
+    _native.clear_for(store, model_file)
 
 
 def _began_at(store: str, stage: Run) -> bool:

@@ -12,12 +12,14 @@ from tempfile import TemporaryDirectory, TemporaryFile
 from typing import Any
 
 from ranvier import _command, _progress
+from ranvier._lists import Lists
 from ranvier._table import Table
 from ranvier._tree import Tree, parse, to_json
 from ranvier.errors import StoppedError, UsageError
 from ranvier.launch import start_of
 from ranvier.model import Model
 from ranvier.reading import Run
+from ranvier.rules import FromArrays
 
 UNFINISHED = 75
 
@@ -61,7 +63,7 @@ def sweep(
         statistics_from: Add each population's `Run.statistics`, from this time on.
         start_from: Begin every run where this one has come to.
         overwrite: Replace the runs in the way that have another model or parent. Those that are right stay.
-        note: Kept with each run that is launched.
+        note: Kept with each run.
         threads: For each run. The default is few, so that many run at once, and 4 under Slurm.
         cores: That the runs share. The default is all.
         memory: That they share, such as `"48GiB"`.
@@ -77,6 +79,9 @@ def sweep(
         raise UsageError(f"slurm is one string; give its words, as in {slurm.split()}")
     if isinstance(start_from, Run):
         start_from._check_state_is_kept()
+    if isinstance(model, Run):
+        seeds, trials = [model.seed] if seeds is None else seeds, [model.trial] if trials is None else trials
+        model = model.model
     points, vary = None if points is None else list(points), _axes(vary or {})
     all_points, out = _combinations(points, vary), _command.location(out)
     # Beside a `model`, the keys of a point are only labels. So the command has to vary the paths.
@@ -102,11 +107,14 @@ def sweep(
         "detach": detach,
         **_command.caller(),
     }
+<<<<<<< HEAD
     model = model.model if isinstance(model, Run) else model
     if not callable(model):
         spelt = (model if isinstance(model, Model) else Model())._spelt
         all_points = list(map(spelt, all_points))
         paths = {path: [spelt({path: it})[path] for it in values] for path, values in paths.items()}
+=======
+>>>>>>> a0b455d (Refuse a store that is not the run that was asked for, check a launch before it overwrites, and pin what a sweep reads)
     sbatch = [] if isinstance(slurm, bool) else [f"--sbatch={option}" for option in slurm]
     with TemporaryDirectory(prefix="ranvier-sweep-") as folder:
         # Queued tasks outlive this call, and read the connection lists on other machines.
@@ -123,7 +131,7 @@ def sweep(
         table = _carry_out(["sweep", shared, *design, *_command.flags(options), *sbatch], progress)
     for row in table:
         if measure and row["state"] == "finished":
-            row.update(_columns(measure(Run(row["store"]))))
+            row.update(_columns(measure(Run(row["store"])._ending_at(row["committed_ms"]))))
     return table
 
 
@@ -164,6 +172,9 @@ def _write_models(
     def save(model: Model, path: Path) -> None:
         model._for_run(start_of(parent) if model._waiting else 0).save(path, lists=lists)
 
+    # A list of synapses cannot be spelt as an override, so such points get models of their own.
+    if not callable(model) and any(isinstance(it, FromArrays) for point in points for it in point.values()):
+        model = _overriding(model if isinstance(model, Model) else Model.load(model))
     if isinstance(model, Model):
         save(model, folder / "model.json")
         return str(folder / "model.json")
@@ -176,9 +187,20 @@ def _write_models(
             )
         if not isinstance(made := model(**point), Model):
             raise UsageError(f"the function returned {made!r}; have it return a Model")
+        point |= {name: _label(value) for name, value in point.items() if isinstance(value, FromArrays)}
         point["model"] = str(folder / f"{number}.json")
         save(made, Path(point["model"]))
     return str(points[0]["model"])
+
+
+def _overriding(model: Model) -> Callable[..., Model]:
+    return lambda **changes: model.copy().set(changes)
+
+
+def _label(synapses: FromArrays) -> str:
+    """Return a word that tells a list from all others, and is the same in the next call."""
+    summary = Lists().add(synapses)["list"]
+    return f"list-{summary['digest'][:8]}{summary['layout'][:8]}"
 
 
 def _carry_out(arguments: list[str], progress: bool) -> Table:

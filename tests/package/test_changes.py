@@ -406,3 +406,22 @@ def test_a_part_that_waits_can_be_saved_beside_drawn_initial_values() -> None:
     cells[0].set(V_m=-80)
     model.save("model.json")
     assert voltages_at(rv.run("model.json", 1, progress=False), 1) == [-80, drawn]
+
+
+@pytest.mark.parametrize("currents", [(300, 0), (0, 300, 0)])
+def test_a_first_stage_is_refused_if_the_store_had_another_model_during_it(currents: tuple[int, ...]) -> None:
+    old = rv.Simulation(pair(), "store", progress=False)
+    for current in currents:
+        old.model.populations["cells"].set(I_e=current)
+        old.run(2)
+    with pytest.raises(rv.DifferentRunError, match="I_e is 300, not 0"):
+        rv.Simulation(pair(), "store", progress=False).run(6)
+    with pytest.raises(rv.DifferentRunError, match="I_e is 300, not 0"):
+        rv.run(pair(), "store", 6, progress=False)
+
+
+def test_a_branch_is_refused_once_the_script_takes_it_from_a_later_stage() -> None:
+    trunk = rv.Simulation(learning(), "trunk", progress=False)
+    rv.run(learning(), "branch", 100, start_from=trunk.run(20), progress=False)
+    with pytest.raises(rv.DifferentRunError, match="at 20 ms, not at 40 ms"):
+        rv.run(learning(), "branch", 100, start_from=trunk.run(20), progress=False)

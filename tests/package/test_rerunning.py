@@ -62,6 +62,26 @@ def test_overwrite_replaces_a_run_whose_reader_then_refuses(model: rv.Model, lau
             read()
 
 
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"launcher": ["false"]},
+        {"launcher": ["true"]},
+        {"ranks": 0},
+        {"memory": "1KiB"},
+        {"start_from": "typo"},
+    ],
+)
+def test_a_launcher_that_is_refused_has_not_removed_the_old_run(
+    model: rv.Model, options: dict[str, Any]
+) -> None:
+    digest = rv.run(model, "store", 10, **QUIET).digest
+    options = {"launcher": ["env"], **options}
+    with pytest.raises(rv.RanvierError):
+        rv.run(model, "store", 20, overwrite=True, **options, **QUIET)
+    assert rv.open("store").digest == digest
+
+
 def test_a_live_run_is_not_overwritten(model: rv.Model) -> None:
     with rv.start(model, "store", 1e8, threads=1) as job:
         next(job.follow())

@@ -89,3 +89,28 @@ def test_paths_are_varied_in_the_points_own_models() -> None:
     table = rv.sweep(ring(9), "own", 50, points=[{"model": "own.json"}], vary=vary, cores=2, progress=False)
     by_hand = [rv.run(ring(it), duration=50, threads=1, progress=False).digest for it in (0, 200)]
     assert table.column("spike_digest") == by_hand
+
+
+def test_a_sweep_of_a_run_has_its_seed_and_measures_no_further_than_its_duration() -> None:
+    def measured(duration: float) -> object:
+        [row] = rv.sweep(first, "swept", duration, measure=lambda run: {"digest": run.digest}, progress=False)
+        return row["digest"]
+
+    first = rv.run(ring(), "first", 50, seed=7, trial=2, threads=1, progress=False)
+    assert [measured(it) == first.digest for it in (50, 100, 50)] == [True, False, True]
+
+
+@pytest.mark.parametrize("by_path", [True, False])
+def test_lists_of_synapses_can_be_swept(by_path: bool) -> None:
+    def connected(rule: rv.FromArrays) -> rv.Model:
+        model = rv.Model()
+        model.connect(cells := model.add_population("E", 2), cells, rule)
+        return model
+
+    def swept() -> list[str]:
+        model, name = (connected(rules[0]), "projections.0.rule") if by_path else (connected, "rule")
+        return rv.sweep(model, "swept", 1, vary={name: rules}, cores=1, progress=False).column("store")
+
+    rules = [rv.FromArrays([0], [1], [weight], [1]) for weight in (10, 900)]
+    assert [rv.open(it).model.synapses().weight[0] for it in swept()] == [10, 900]
+    assert swept() == swept()

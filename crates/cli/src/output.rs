@@ -48,7 +48,10 @@ pub fn print_columns(
     let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0);
     let widths: Vec<_> = (0..rows[0].len()).map(width).collect();
     rows.iter().try_for_each(|row| {
-        let line: String = row.iter().zip(&widths).map(|(cell, width)| format!("{cell:<width$}  ")).collect();
+        // A format's own padding panics at a width above 65,535.
+        let padded =
+            |(cell, width): (&String, &usize)| cell.clone() + &" ".repeat(width + 2 - cell.chars().count());
+        let line: String = row.iter().zip(&widths).map(padded).collect();
         writeln!(io::stdout(), "{}", line.trim_end())
     })
 }

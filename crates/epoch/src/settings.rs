@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ranvier_model::{Model, Network, Step};
+use ranvier_model::{Digest, Model, Network, Step};
 use ranvier_store::{LOG_CHECKPOINT_INTERVAL, PART_BYTES, Store};
 
 use crate::{Timeouts, WindowLength};
@@ -25,6 +25,8 @@ pub struct Experiment {
     pub parent: Option<Parent>,
     /// The model is for the steps after this one. If the store has come that far with another, the log is told.
     pub change_at: Option<Step>,
+    /// Whether the launch is for the run in the store, whatever that began from and whichever models it has had before.
+    pub takes_any_past: bool,
 }
 
 /// Another run.
@@ -34,6 +36,17 @@ pub struct Parent {
     pub store: Store,
     /// Its path or URL, for the record.
     pub location: String,
+    /// Which of its states is meant.
+    pub pin: ParentPin,
+}
+
+/// What a caller knows of a parent, which may go on or be replaced before the launch reads it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ParentPin {
+    /// The step at which the run has to begin.
+    pub step: Option<Step>,
+    /// The parent's [fingerprint](Store::fingerprint) through that step.
+    pub fingerprint: Option<Digest>,
 }
 
 /// How to run. None of it changes the spikes.

@@ -11,8 +11,8 @@ use ranvier_space::Arrangement;
 use crate::error::Result;
 use crate::{
     ByDistance, Current, Digest, Drive, Dynamics, End, EquationModel, Iaf, IntervalDistribution, Model,
-    Network, Noise, NoiseProcess, Population, Positions, Projection, PscShape, Receptor, Rule, Span,
-    SpikeTrains, StateAssignment, Step, SynapseModel, Value, View, WeightRecord,
+    Network, NeuronValue, Noise, NoiseProcess, Population, Positions, Projection, PscShape, Receptor, Rule,
+    Span, SpikeTrains, StateAssignment, Step, SynapseModel, Value, View, WeightRecord,
 };
 
 impl Model {
@@ -29,6 +29,14 @@ impl Model {
             Ok(changes) => changes.into_iter().map(|(_, change)| change).collect(),
             Err(error) => vec![format!("one of the models is not valid: {error}")],
         }
+    }
+
+    /// A digest that two models share if they have no [differences](Model::differences). Another release may give another.
+    pub fn meaning(&self) -> Result<Digest> {
+        let facts = facts(self)?;
+        let texts = facts.iter().flatten().flatten().flat_map(|fact| [&fact.place, fact.meaning()]);
+        let bytes = texts.flat_map(|text| text.bytes().chain([0]));
+        Ok(bytes.zip(0..).map(|(byte, position)| Digest::of(&[position, byte.into()])).sum())
     }
 }
 
@@ -55,6 +63,14 @@ struct Fact {
     key: String,
     place: String,
     text: String,
+    /// The text without its spaces, if it has a formula.
+    condensed: Option<String>,
+}
+
+impl Fact {
+    fn meaning(&self) -> &String {
+        self.condensed.as_ref().unwrap_or(&self.text)
+    }
 }
 
 pub(crate) fn differences(ours: &Model, theirs: &Model) -> Result<Vec<(Aspect, String)>> {
@@ -76,7 +92,8 @@ pub(crate) fn differences(ours: &Model, theirs: &Model) -> Result<Vec<(Aspect, S
 
 /// A fact that only one model has follows from a kind that differs, such as the synapse model, which is a fact too.
 fn difference(our: &Fact, theirs: &[Fact]) -> Option<(Aspect, String)> {
-    let their = theirs.iter().find(|their| their.key == our.key).filter(|their| their.text != our.text)?;
+    let their =
+        theirs.iter().find(|their| their.key == our.key).filter(|their| their.meaning() != our.meaning())?;
     Some((our.aspect, format!("{} is {}, not {}", our.place, our.text, their.text)))
 }
 
@@ -106,7 +123,7 @@ fn facts(model: &Model) -> Result<[Vec<Vec<Fact>>; 3]> {
         } else {
             Aspect::Circuit
         };
-        wiring.add(aspect, "rule", rule_text(projection, list_digest));
+        wiring.formula(aspect, "rule", rule_text(projection, list_digest));
         wiring.add(aspect, "allow_autapses", projection.allow_autapses);
         wiring.add(aspect, "allow_multapses", projection.allow_multapses);
         wiring.add(aspect, "stream", projection.stream);
@@ -120,8 +137,16 @@ fn facts(model: &Model) -> Result<[Vec<Vec<Fact>>; 3]> {
             None if learns => Aspect::InitialWeight,
             None => Aspect::Experiment,
         };
-        wiring.add(of_weight, "weight", text(spatial.and_then(|it| it.weight.as_ref()), projection.weight));
-        wiring.add(aspect, "delay", text(spatial.and_then(|it| it.delay_ms.as_ref()), projection.delay_ms));
+        wiring.formula(
+            of_weight,
+            "weight",
+            text(spatial.and_then(|it| it.weight.as_ref()), projection.weight),
+        );
+        wiring.formula(
+            aspect,
+            "delay",
+            text(spatial.and_then(|it| it.delay_ms.as_ref()), projection.delay_ms),
+        );
         let receptors = pairs
             .iter()
             .filter_map(|it| receptor_name(&network.populations[it.target].dynamics, it.receptor));
@@ -150,7 +175,13 @@ impl FactList {
         let place = format!("{}{key}", self.prefix);
         // Facts are compared by their keys.
         debug_assert!(self.facts.iter().all(|fact| fact.key != key), "{place} is said twice");
-        self.facts.push(Fact { aspect, key: key.to_owned(), place, text: text.to_string() });
+        self.facts.push(Fact { aspect, key: key.to_owned(), place, text: text.to_string(), condensed: None });
+    }
+
+    fn formula(&mut self, aspect: Aspect, key: &str, text: String) {
+        let condensed = Some(text.split_whitespace().collect());
+        self.add(aspect, key, text);
+        self.facts.last_mut().expect("it was just added").condensed = condensed;
     }
 
     fn circuit(&mut self, key: &str, text: impl Display) {
@@ -193,13 +224,17 @@ impl FactList {
             joined(all().map(|it| it.tau_minus_triplet_ms.to_string()), ", "),
         );
         self.experiment("learning", stdp.is_learning);
-        let records =
-            stdp.records.iter().map(|WeightRecord { sources, targets, interval_steps, histogram }| {
+        // Each pair of populations has records of its own, with the neurons that it has of those that were chosen.
+        let records = pairs.iter().filter_map(|pair| Some((pair, pair.stdp()?))).flat_map(|(pair, stdp)| {
+            let [source, target] = [pair.source, pair.target].map(|index| &network.populations[index].name);
+            stdp.records.iter().map(move |WeightRecord { sources, targets, interval_steps, histogram }| {
                 let what = histogram.map_or("weights".to_owned(), |it| {
                     format!("{} bins from {} to {}", it.count, it.min, it.max)
                 });
-                format!("{what} of {sources}->{targets} every {} ms", network.time_ms(*interval_steps))
-            });
+                let interval_ms = network.time_ms(*interval_steps);
+                format!("{what} of {source}{sources}->{target}{targets} every {interval_ms} ms")
+            })
+        });
         self.add(Aspect::Recording, "record", joined(records, " and "));
     }
 
@@ -337,12 +372,12 @@ impl FactList {
                 format_args!("{times} samples (digest {digest}) every {interval_ms} ms"),
             );
         }
+        let defaults = plain_initial_values(initial, &model.compiled.variables);
         for (name, value) in model.compiled.variables.iter().zip(&model.initial) {
-            self.add(
-                Aspect::Initial,
-                &format!("initial.{name}"),
-                joined(value.iter().map(ToString::to_string), ""),
-            );
+            let default =
+                defaults.as_ref().map(|it| NeuronValue::constant(it.get(&**name).map_or(0.0, |it| *it)));
+            let text = joined(value.as_ref().or(default.as_ref()).iter().map(ToString::to_string), "");
+            self.add(Aspect::Initial, &format!("initial.{name}"), text);
         }
     }
 
@@ -389,6 +424,18 @@ fn without_layout(text: &str) -> String {
         .lines()
         .map(|line| line.split('#').next().unwrap_or(line).split_whitespace().collect::<String>());
     format!("{:?}", lines.filter(|line| !line.is_empty()).collect::<Vec<_>>().join(";"))
+}
+
+/// What a model's `initial` statements give its `variables`, if each gives a plain number. Otherwise one value may
+/// follow from another, and need not have the same bits when that other is spelt out.
+fn plain_initial_values<'a>(statements: &'a str, variables: &[String]) -> Option<BTreeMap<&'a str, f64>> {
+    let lines = statements.lines().map(|line| line.split('#').next().unwrap_or(line).trim());
+    let plain = |line: &'a str| {
+        let (name, number) = line.split_once('=')?;
+        let number = number.trim().parse().ok().filter(|it: &f64| it.is_finite())?;
+        variables.iter().any(|it| it == name.trim()).then_some((name.trim(), number))
+    };
+    lines.filter(|line| !line.is_empty()).map(plain).collect()
 }
 
 fn whose(neurons: &Option<View>) -> String {

@@ -1,7 +1,5 @@
 //! Which models can go on from the saved state of another.
 
-use std::ops::Range;
-
 use crate::compare::{Aspect, differences};
 use crate::error::{ModelError, Result};
 use crate::{Dynamics, Model, Network, Step, moved_input};
@@ -67,37 +65,61 @@ impl Model {
     }
 }
 
+/// The spikes that one neuron of a `spike_source` is given in one step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct GivenSpike {
+    /// The step that fires them.
+    pub step: Step,
+    population: usize,
+    neuron: usize,
+    count: usize,
+}
+
 impl Network {
-    /// Describes an assignment or a spike that is new in this network, and comes too late for a run that goes on from
-    /// the state of `earlier`. That network computed the steps `(start, end]` of the given `steps`.
-    pub fn missed_event(&self, earlier: &Self, steps: Range<Step>) -> Option<String> {
-        self.missed_assignment(earlier, steps.end).or_else(|| self.missed_spike(earlier, steps))
+    /// The spikes through the step `end` that this network is given, and `earlier` is not.
+    pub fn spikes_not_in(&self, earlier: &Self, end: Step) -> Vec<GivenSpike> {
+        let trains = (0..self.populations.len())
+            .flat_map(|population| (0..).zip(self.trains(population)).map(move |train| (population, train)));
+        let spikes = trains.flat_map(|(population, (neuron, train))| {
+            train.chunk_by(Step::eq).map(move |same| GivenSpike {
+                step: same[0],
+                population,
+                neuron,
+                count: same.len(),
+            })
+        });
+        spikes.filter(|spike| spike.step <= end && !earlier.fires(spike)).collect()
     }
 
-    /// A spike before those `steps` is let pass, since a still earlier network may have fired it.
-    fn missed_spike(&self, earlier: &Self, steps: Range<Step>) -> Option<String> {
-        let count = |train: &[Step], step| {
-            train.partition_point(|&it| it <= step) - train.partition_point(|&it| it < step)
-        };
-        self.populations.iter().zip(&earlier.populations).find_map(|(population, theirs)| {
-            let (Dynamics::SpikeSource(ours), Dynamics::SpikeSource(theirs)) = (&population.dynamics, &theirs.dynamics) else {
-                return None;
-            };
-            let (neuron, missed) = ours.steps.iter().zip(&theirs.steps).enumerate().find_map(|(neuron, (ours, theirs))| {
-                let mut past = ours.iter().filter(|&&step| steps.start < step && step <= steps.end);
-                Some((neuron, *past.find(|&&step| count(ours, step) > count(theirs, step))?))
-            })?;
-            Some(format!(
-                "populations.{}.params.times gives neuron {neuron} a new spike at {} ms, but that step is done; \
-                 give it a time of {} ms or later, or start from time 0",
-                population.name,
-                self.time_ms(missed),
-                self.time_ms(steps.end + 1)
-            ))
+    /// Whether it is given at least these spikes.
+    pub fn fires(&self, &GivenSpike { step, population, neuron, count }: &GivenSpike) -> bool {
+        self.trains(population).get(neuron).is_some_and(|train| {
+            train.partition_point(|&it| it <= step) - train.partition_point(|&it| it < step) >= count
         })
     }
 
-    fn missed_assignment(&self, earlier: &Self, step: Step) -> Option<String> {
+    /// Says that a spike comes too late for a run that goes on from the step `committed`.
+    pub fn missed_spike(&self, spike: &GivenSpike, committed: Step) -> String {
+        format!(
+            "populations.{}.params.times gives neuron {} a new spike at {} ms, but that step is done; \
+             give it a time of {} ms or later, or start from time 0",
+            self.populations[spike.population].name,
+            spike.neuron,
+            self.time_ms(spike.step),
+            self.time_ms(committed + 1)
+        )
+    }
+
+    fn trains(&self, population: usize) -> &[Vec<Step>] {
+        match self.populations.get(population).map(|it| &it.dynamics) {
+            Some(Dynamics::SpikeSource(trains)) => &trains.steps,
+            _ => &[],
+        }
+    }
+
+    /// Describes an assignment that is new in this network, and comes too late for a run that goes on from the state of
+    /// `earlier` at `step`.
+    pub fn missed_assignment(&self, earlier: &Self, step: Step) -> Option<String> {
         self.populations.iter().zip(&earlier.populations).find_map(|(ours, theirs)| {
             let missed = ours.assignments.iter().find(|it| it.step < step && !theirs.assignments.contains(it))?;
             Some(format!(

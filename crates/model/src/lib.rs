@@ -45,7 +45,7 @@ mod units;
 mod view;
 
 pub use activity::{NeuronId, Payload, Sample, Spike, Step};
-pub use continuation::{Continuation, Relisted};
+pub use continuation::{Continuation, GivenSpike, Relisted};
 pub use digest::Digest;
 pub use effect::Connectivity;
 pub use ends::{End, Ends, Overlap};

@@ -20,11 +20,7 @@ use pyo3::prelude::*;
 #[pymodule(name = "_native")]
 mod native {
     use std::ffi::OsString;
-    use std::io;
 
-    use nix::sys::prctl;
-    use nix::sys::signal::Signal;
-    use nix::unistd::getppid;
     use pyo3::prelude::*;
 
     #[pymodule_export]
@@ -46,12 +42,10 @@ mod native {
     #[pymodule_export]
     const VERSION: &str = env!("CARGO_PKG_VERSION");
 
-    /// Has the kernel send SIGTERM when the thread that started this process ends. Says whether the process
-    /// with this `pid` is still the parent, since otherwise that has happened already.
+    /// Has SIGTERM sent when the process with this `pid` ends, and says whether that is still the parent.
     #[pyfunction]
     fn stop_with_parent(pid: i32) -> PyResult<bool> {
-        prctl::set_pdeathsig(Signal::SIGTERM).map_err(io::Error::from)?;
-        Ok(getppid().as_raw() == pid)
+        Ok(ranvier_run::stop_with_parent(pid)?)
     }
 
     /// Carries out the command line `args`, where `command` starts this same command again.

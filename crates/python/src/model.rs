@@ -30,13 +30,13 @@ pub fn check_launch(py: Python, path: PathBuf, stores: Vec<String>) -> Result<()
     wait(py, async || Ok(ModelSource::open(&path, &stores).await?.model.check().map(drop)?))
 }
 
-/// Removes the run in `store` as `ranvier run --overwrite` would, for the model file at `path`.
+/// Removes the run in `store` as `ranvier run --overwrite` would, for the model at `path`. The launch must have passed
+/// `--check-overwrite`.
 #[pyfunction]
-pub fn clear_for(py: Python, store: String, path: PathBuf, parent: Option<String>) -> Result<()> {
+pub fn clear_for(py: Python, store: String, path: PathBuf) -> Result<()> {
     wait(py, async || {
-        let network = ModelSource::open(&path, &[&store]).await?.model.check()?;
-        let parent = parent.as_deref().map(Store::open).transpose()?;
-        Ok(ranvier_run::clear_for(&Store::open(&store)?, &network, parent.as_ref()).await?)
+        let (source, store) = (ModelSource::open(&path, &[&store]).await?, Store::open(&store)?);
+        Ok(ranvier_run::clear_for(&store, &source.model.check()?, source.is_run_in(&store)).await?)
     })
 }
 

@@ -29,6 +29,8 @@ pub const NOTE: &str = "note";
 pub const SECRET: &str = "secret";
 /// Says that a run was removed from among other files, so that the next may begin there.
 pub const REMOVED: &str = "probes/run-removed";
+/// It is hidden, so that a new run does not take it for a foreign file.
+pub const KEPT_MODEL: &str = ".kept-model.json";
 
 /// Ends the name of a heartbeat that was set aside, because its machine had long been silent.
 pub const SILENT_MARK: &str = ".silent";

@@ -199,6 +199,17 @@ impl Store {
         }
     }
 
+    /// Reads all of the state that `log` has committed, as a fork would, to see that it is sound.
+    pub async fn check_state(&self, log: &LogSummary) -> Result<()> {
+        let everything = SectionFilter::all(&[SectionKind::States, SectionKind::Spikes]);
+        for (key, part) in log.state().into_iter().flat_map(|state| state.files(STATE)).collect::<Vec<_>>() {
+            if let Err(error) = self.read_part(&key, part, &everything).await {
+                return Err(self.unless_superseded(log, error).await);
+            }
+        }
+        Ok(())
+    }
+
     /// Like [`Store::create_run`], but the run starts at the committed step of `parent`, whose log is
     /// `lineage`. The state is copied, so the parent may then be deleted. Whether the new model may
     /// continue the old one is for the caller to check.

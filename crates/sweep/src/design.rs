@@ -1,5 +1,6 @@
 //! What varies in a sweep, and the names of its runs.
 
+use std::collections::HashMap;
 use std::path::PathBuf;
 
 use ranvier_model::Seeds;
@@ -34,6 +35,8 @@ pub struct SweepPoint {
     pub set: Vec<String>,
     /// The model that those apply to, if it is not the sweep's.
     pub model: Option<PathBuf>,
+    /// Whether the names of its runs have whole paths, since their ends would give another point the same names.
+    has_long_names: bool,
 }
 
 impl SweepPoint {
@@ -45,7 +48,7 @@ impl SweepPoint {
                 if parameters.len() > 1 {
                     parameters.shift_remove("model");
                 }
-                Self { parameters, set: Vec::new(), model: Some(model) }
+                Self { parameters, set: Vec::new(), model: Some(model), has_long_names: false }
             }
             None => parameters.iter().fold(Self::default(), |point, (path, value)| point.with(path, value)),
         }
@@ -75,7 +78,7 @@ impl SweepPoint {
         let ends = path.rmatch_indices('.').map(|(dot, _)| &path[dot + 1..]);
         let is_unique =
             |end: &&str| self.parameters.keys().filter(|it| it.ends_with(&format!(".{end}"))).count() == 1;
-        let label = ends.into_iter().find(is_unique).unwrap_or(path);
+        let label = ends.into_iter().find(is_unique).filter(|_| !self.has_long_names).unwrap_or(path);
         label.replace(|letter| !is_plain(letter), "-").trim_start_matches(['-', '.']).to_owned()
     }
 }
@@ -89,8 +92,17 @@ impl Design {
         self.points = self.points().iter().flat_map(combine).collect();
     }
 
-    pub(crate) fn points(&self) -> Vec<SweepPoint> {
+    fn points(&self) -> Vec<SweepPoint> {
         if self.points.is_empty() { vec![SweepPoint::default()] } else { self.points.clone() }
+    }
+
+    /// The same, each with names of its own as far as their parameters differ.
+    pub(crate) fn named_points(&self) -> Vec<SweepPoint> {
+        let name = |point: &SweepPoint| point.name_of_run(Seeds { seed: 0, trial: 0 });
+        let (mut points, mut uses) = (self.points(), HashMap::<String, usize>::new());
+        points.iter().for_each(|point| *uses.entry(name(point)).or_default() += 1);
+        points.iter_mut().for_each(|point| point.has_long_names = uses[&name(point)] > 1);
+        points
     }
 
     /// The seed and trial of each run of one point.
@@ -134,6 +146,15 @@ mod tests {
         );
         let weights = json!({"projections.E->I.weight": 2, "projections.I->E.weight": -4});
         assert_eq!(name(weights, 0), "E--I.weight=2_I--E.weight=-4_seed=2");
+    }
+
+    #[test]
+    fn points_that_change_one_parameter_of_different_populations_have_names_of_their_own() {
+        let points = json!([{"populations.E.I_e": 5}, {"populations.I.I_e": 5}, {"populations.I.I_e": 6}]);
+        let points = from_value::<Vec<_>>(points).unwrap().into_iter().map(SweepPoint::new).collect();
+        let points = Design { points, ..Design::default() }.named_points();
+        let names: Vec<_> = points.iter().map(|it| it.name_of_run(Seeds { seed: 1, trial: 0 })).collect();
+        assert_eq!(names, ["populations.E.I_e=5_seed=1", "populations.I.I_e=5_seed=1", "I_e=6_seed=1"]);
     }
 
     #[test]

@@ -1,9 +1,14 @@
 //! The hidden folder in which a sweep keeps what its runs read, and what Slurm's tasks print.
+//!
+//! Colleagues may be able to write there. So no link in it is followed, and what is read from it is checked.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{self, Path, PathBuf};
 
+use nix::libc::{O_NOFOLLOW, O_NONBLOCK};
+use ranvier_model::Model;
 use ranvier_run::Error;
 
 /// While this lasts, no other sweep can use the same stores.
@@ -19,8 +24,18 @@ impl WorkFolder {
             true => path::absolute(format!(".ranvier-sweep-{}", short_hash(out)))?,
             false => Path::new(out).join(".sweep"),
         };
-        let lock = fs::create_dir_all(&path).and_then(|()| File::create(path.join("lock")));
-        let lock = lock.map_err(|error| cannot_write(&path, &error))?;
+        if path.is_symlink() {
+            return Err(Error::Refused(format!(
+                "{} is a link, and must be a folder; delete it",
+                path.display()
+            )));
+        }
+        let open_lock = |()| {
+            let mut options = File::options();
+            options.write(true).create(true).custom_flags(O_NOFOLLOW | O_NONBLOCK).open(path.join("lock"))
+        };
+        let lock = fs::create_dir_all(&path).and_then(open_lock);
+        let lock = lock.map_err(|error| cannot_write(&path.join("lock"), &error))?;
         // A file system without locks gives another error, and is no reason to stop.
         if let Err(TryLockError::WouldBlock) = lock.try_lock() {
             return Err(Error::Refused(format!(
@@ -34,14 +49,41 @@ impl WorkFolder {
         self.path.join(name)
     }
 
-    /// Keeps a text under a name that follows from it, so that no later sweep changes what a queued run will read.
-    pub fn keep(&self, text: &str, extension: &str) -> Result<PathBuf, Error> {
-        let path = self.path(&format!("{}.{extension}", &blake3::hash(text.as_bytes()).to_hex()[..32]));
-        if !path.exists() {
+    /// Keeps a model under a name that follows from it, so that no later sweep changes what a queued run will read.
+    pub fn keep(&self, model: &Model) -> Result<PathBuf, Error> {
+        let text = model.to_json();
+        let path = self.path(&name_of_copy(&text));
+        if read_plain_file(&path).ok().is_none_or(|kept| kept != text) {
             replace(&path, text.as_bytes())?;
         }
         Ok(path)
     }
+
+    /// The text of one of its files.
+    pub fn read(&self, name: &str) -> Option<String> {
+        read_plain_file(&self.path(name)).ok()
+    }
+}
+
+/// The model that a sweep has kept for its runs. It names its connection lists by their contents, and reads none.
+pub fn read_copy(path: &Path) -> Result<Model, Error> {
+    match read_plain_file(path) {
+        Ok(text) if path.ends_with(name_of_copy(&text)) => Ok(Model::from_json(&text)?),
+        _ => Err(Error::Refused(format!(
+            "the sweep's copy of the model, {}, is gone or was changed; give the sweep's command again",
+            path.display()
+        ))),
+    }
+}
+
+fn name_of_copy(text: &str) -> String {
+    format!("{}.json", &blake3::hash(text.as_bytes()).to_hex()[..32])
+}
+
+fn read_plain_file(path: &Path) -> io::Result<String> {
+    let mut bytes = Vec::new();
+    File::options().read(true).custom_flags(O_NOFOLLOW | O_NONBLOCK).open(path)?.read_to_end(&mut bytes)?;
+    Ok(String::from_utf8_lossy(&bytes).into_owned())
 }
 
 /// Writes a file that appears whole or not at all.

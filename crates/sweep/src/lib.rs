@@ -10,16 +10,20 @@ mod local;
 mod packing;
 mod prepare;
 mod slurm;
+mod stores;
 mod table;
 
 use std::ffi::OsString;
 use std::path::PathBuf;
+use std::sync::Arc;
 
-use ranvier_model::Seeds;
+use ranvier_epoch::Parent;
+use ranvier_model::{Model, Network, Seeds};
 use serde::Serialize;
 
 pub use self::design::{Design, PointParameters, SweepPoint};
 use self::folder::WorkFolder;
+pub use self::folder::read_copy;
 use self::packing::Threads;
 pub use self::slurm::SlurmOptions;
 pub use self::table::ResultTable;
@@ -42,6 +46,8 @@ pub struct SweepRequest {
     pub parent: Option<String>,
     /// Whether to remove the runs in the way, which have another model or parent.
     pub overwrite: bool,
+    /// The note of every run.
+    pub note: Option<String>,
     /// The threads of each run. By default they are chosen.
     pub threads: Option<u32>,
     /// The cores that the runs share on this machine.
@@ -58,7 +64,16 @@ pub struct SweepRequest {
 pub struct Sweep {
     request: SweepRequest,
     folder: WorkFolder,
+    /// The warm-up, pinned as it was when the sweep began.
+    parent: Option<Parent>,
     runs: Vec<SweepRun>,
+}
+
+/// The model at one point, which is known to be valid.
+struct Variant {
+    model: Model,
+    network: Arc<Network>,
+    threads: Threads,
 }
 
 /// One point, with one seed and one trial.
@@ -69,6 +84,10 @@ struct SweepRun {
     seeds: Seeds,
     /// The arguments of `ranvier run` that decide its results.
     arguments: Vec<String>,
+    /// `None` if its model is not valid.
+    variant: Option<Arc<Variant>>,
+    /// Whether another run is in its store, which it is to replace.
+    overwrites: bool,
     threads: Threads,
     state: RunState,
 }
@@ -148,12 +167,19 @@ impl Sweep {
 
     /// The whole command line of a run, but for how many threads it has.
     fn command_of(&self, run: &SweepRun) -> Vec<OsString> {
-        let arguments = run.arguments.iter().chain(&self.request.options).map(OsString::from);
+        let note = self.request.note.as_ref().map(|note| format!("--note={note}"));
+        let overwrite = run.overwrites.then(|| "--overwrite-another".to_owned());
+        let arguments = run.arguments.iter().chain(&self.request.options).chain(&note).chain(&overwrite);
+        let arguments = arguments.map(OsString::from);
         self.request.command.iter().cloned().chain(["run".into()]).chain(arguments).collect()
     }
 }
 
 impl SweepRun {
+    fn warning(&self, message: String) -> SweepEvent {
+        SweepEvent::Warning { run: self.name.clone(), message }
+    }
+
     fn fail(&mut self, why: String) -> SweepEvent {
         self.state = RunState::Failed(why.clone());
         SweepEvent::Failed { run: self.name.clone(), message: why }

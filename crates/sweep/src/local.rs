@@ -136,6 +136,7 @@ impl LocalScheduler<'_> {
             .args(&words[1..])
             .arg(format!("--threads={threads}"))
             .arg(format!("--memory={}", self.sweep.request.memory_of(threads)))
+            .arg(format!("--stop-with={}", std::process::id()))
             .arg("--progress=json")
             .stdin(Stdio::null())
             .stdout(Stdio::null())

@@ -1,68 +1,56 @@
-//! From a request to its runs: checks the model at each point, and looks at what the stores hold already.
+//! From a request to its runs. It reads each model and the warm-up once, and pins them for all runs.
 
-use std::collections::HashSet;
-use std::path::{self, Path};
+use std::collections::{HashMap, HashSet};
+use std::path::{self, Path, PathBuf};
 use std::sync::Arc;
 
-use ranvier_engine::NUMERICS_VERSION;
-use ranvier_epoch::check_rate_limit;
-use ranvier_model::{Model, Network, Seeds};
-use ranvier_run::{Error, LayoutRequest, ModelSource, RunEstimate, clear_for};
-use ranvier_store::{ParentMatch, RunHeader, Store};
-use serde::Deserialize;
+use ranvier_epoch::{Parent, ParentPin};
+use ranvier_model::{Network, Seeds};
+use ranvier_run::{Error, LayoutRequest, ModelSource, RunEstimate};
+use ranvier_store::{RunHeader, Store, StoreError};
 
 use crate::folder::WorkFolder;
 use crate::packing::Threads;
-use crate::{RunState, Sweep, SweepEvent, SweepPoint, SweepRequest, SweepRun};
+use crate::{RunState, Sweep, SweepEvent, SweepPoint, SweepRequest, SweepRun, Variant};
 
 const DEFAULT_SEEDS: Seeds = Seeds { seed: 1, trial: 0 };
 
-/// The model at one point, which is known to be valid.
-struct Variant {
-    model: Model,
-    network: Arc<Network>,
-    threads: Threads,
-}
-
 impl Sweep {
-    /// Works out the runs and their states. It refuses a sweep whose model is valid at no point. If the model is
-    /// invalid only at some points, their runs count as failed.
+    /// Works out the runs and their states, and removes none. It refuses a sweep whose model is valid at no point. If
+    /// the model is invalid only at some points, their runs count as failed.
     pub async fn prepare(
         mut request: SweepRequest,
         mut on_event: impl FnMut(SweepEvent),
     ) -> Result<Self, Error> {
         request.out = absolute(&request.out)?;
-        request.parent = request.parent.as_deref().map(absolute).transpose()?;
         if Store::open(&request.out)?.header().await?.is_some() {
             return Err(Error::Refused(format!(
                 "{} holds a run; give a sweep a folder of its own",
                 request.out
             )));
         }
-        if let Some(parent) = &request.parent {
-            Store::open(parent)?.existing_summary().await?;
-        }
-        let (points, shared) = (request.design.points(), ModelSource::open(&request.model, &[]).await?);
+        let (points, shared) = (request.design.named_points(), ModelSource::open(&request.model, &[]).await?);
         let all_seeds = request.design.all_seeds(shared.seeds.unwrap_or(DEFAULT_SEEDS));
-        refuse_repeats(
-            points.iter().flat_map(|point| all_seeds.iter().map(|&seeds| point.name_of_run(seeds))),
-        )?;
-        request.refuse_if_never_valid(&points, &shared).await?;
+        let names =
+            || points.iter().flat_map(|point| all_seeds.iter().map(|&seeds| point.name_of_run(seeds)));
+        refuse_repeats(names())?;
+        let (parent, from) = request.pin_parent(names()).await?.unzip();
+        let sources = Sources::open(&points, shared).await?;
+        request.refuse_if_never_valid(&points, &sources)?;
 
-        let (folder, mut runs) = (WorkFolder::open(&request.out)?, Vec::new());
+        let mut sweep = Self { folder: WorkFolder::open(&request.out)?, request, parent, runs: Vec::new() };
         for point in &points {
-            let own = own_model(point).await?;
-            let source = own.as_ref().unwrap_or(&shared);
-            let variant = request.variant(point, source);
-            let model = variant
-                .as_ref()
-                .map_or(Ok(Vec::new()), |it| request.name_model(point, source, it, &folder))?;
+            let source = sources.of(point);
+            let kept = match sweep.request.variant(point, source) {
+                Ok(variant) => Ok((sweep.folder.keep(&variant.model)?, Arc::new(variant))),
+                Err(error) => Err(error),
+            };
             for &seeds in &all_seeds {
-                let mut run = request.run(point, model.clone(), seeds);
-                let state = match &variant {
-                    Ok(variant) => {
-                        run.threads = variant.threads;
-                        request.look_at(&run, variant, &mut on_event).await.map_err(|error| error.to_string())
+                let mut run = sweep.request.run(point, seeds);
+                let state = match &kept {
+                    Ok((copy, variant)) => {
+                        run.take(variant, copy, source, from.as_deref().unwrap_or_default());
+                        sweep.look_at(&mut run, &sources, &mut on_event).await.map_err(|it| it.to_string())
                     }
                     Err(error) => Err(error.to_string()),
                 };
@@ -70,21 +58,102 @@ impl Sweep {
                     Ok(state) => run.state = state,
                     Err(why) => on_event(run.fail(why)),
                 }
-                runs.push(run);
+                if !sweep.parent.as_ref().is_some_and(|parent| source.is_run_in(&parent.store)) {
+                    source.caveats().for_each(|message| on_event(run.warning(message)));
+                }
+                sweep.runs.push(run);
             }
             // Checking never yields by itself, so it could not be interrupted otherwise.
             tokio::task::yield_now().await;
         }
-        Ok(Self { request, folder, runs })
+        Ok(sweep)
+    }
+}
+
+/// The models that a sweep's points begin with.
+pub(crate) struct Sources {
+    shared: ModelSource,
+    own: HashMap<PathBuf, ModelSource>,
+}
+
+impl Sources {
+    async fn open(points: &[SweepPoint], shared: ModelSource) -> Result<Self, Error> {
+        let mut own = HashMap::new();
+        for path in points.iter().filter_map(|point| point.model.as_ref()) {
+            if !own.contains_key(path) {
+                own.insert(path.clone(), ModelSource::open(path, &[]).await?);
+                tokio::task::yield_now().await;
+            }
+        }
+        Ok(Self { shared, own })
+    }
+
+    fn of(&self, point: &SweepPoint) -> &ModelSource {
+        point.model.as_ref().map_or(&self.shared, |path| &self.own[path])
+    }
+
+    /// Whether one of them is the model of the run in `store`.
+    pub(crate) fn include(&self, store: &Store) -> bool {
+        self.own.values().chain([&self.shared]).any(|source| source.is_run_in(store))
+    }
+}
+
+impl SweepRun {
+    /// Gives it its model, which is kept in the file `copy`, and the arguments that name the warm-up.
+    fn take(&mut self, variant: &Arc<Variant>, copy: &Path, source: &ModelSource, from: &[String]) {
+        let lists_in = source.lists_in.as_ref().map_or(self.store.clone(), Store::to_string);
+        self.arguments.extend([copy.display().to_string(), format!("--copy-with-lists-in={lists_in}")]);
+        self.arguments.extend_from_slice(from);
+        (self.variant, self.threads) = (Some(variant.clone()), variant.threads);
     }
 }
 
 impl SweepRequest {
+    /// The warm-up as it is now, and the arguments that give `ranvier run` just that. If it has been deleted, it is the
+    /// one that the first of the runs with these `names` began from.
+    async fn pin_parent(
+        &self,
+        names: impl Iterator<Item = String>,
+    ) -> Result<Option<(Parent, Vec<String>)>, Error> {
+        let Some(location) = self.parent.as_deref().map(absolute).transpose()? else { return Ok(None) };
+        let mut parent = Parent { store: Store::open(&location)?, location, pin: ParentPin::default() };
+        let (grid, step, fingerprint) = match parent.store.summary().await? {
+            Some(log) => {
+                let fingerprint = parent.store.fingerprint(&log, log.committed()).await?;
+                (log.header().time_grid(), log.committed(), Some(fingerprint))
+            }
+            None => {
+                let fork = self.first_fork_of(&parent, names).await?;
+                (fork.time_grid(), fork.start(), fork.parent.and_then(|recorded| recorded.fingerprint))
+            }
+        };
+        parent.pin = ParentPin { step: Some(step), fingerprint };
+        let mut arguments =
+            vec![format!("--from={}", parent.location), format!("--from-time={}", grid.ms(step))];
+        arguments.extend(fingerprint.map(|fingerprint| format!("--from-fingerprint={fingerprint}")));
+        Ok(Some((parent, arguments)))
+    }
+
+    async fn first_fork_of(
+        &self,
+        parent: &Parent,
+        names: impl Iterator<Item = String>,
+    ) -> Result<RunHeader, Error> {
+        for name in names {
+            if let Ok(Some(header)) = Store::open(&self.store_of(&name))?.header().await
+                && header.parent.as_ref().is_some_and(|recorded| parent.is_where(recorded))
+            {
+                return Ok(header);
+            }
+        }
+        Err(StoreError::NoRun(parent.store.to_string()).into())
+    }
+
     /// A model that is valid at no point most likely comes from a misspelt path, so nothing should be written.
-    async fn refuse_if_never_valid(&self, points: &[SweepPoint], shared: &ModelSource) -> Result<(), Error> {
+    fn refuse_if_never_valid(&self, points: &[SweepPoint], sources: &Sources) -> Result<(), Error> {
         let mut first_error = None;
         for point in points {
-            match self.variant(point, own_model(point).await?.as_ref().unwrap_or(shared)) {
+            match self.variant(point, sources.of(point)) {
                 Ok(_) => return Ok(()),
                 Err(error) => first_error = first_error.or(Some(error)),
             }
@@ -126,97 +195,30 @@ impl SweepRequest {
         self.memory_bytes / u64::from(self.cores) * u64::from(threads.min(self.cores))
     }
 
-    /// The arguments that give `ranvier run` a variant. It is written to a file of its own, so that editing the user's
-    /// does not change a sweep that is under way. But a store is named as it is, since it holds its connection lists.
-    fn name_model(
-        &self,
-        point: &SweepPoint,
-        source: &ModelSource,
-        variant: &Variant,
-        folder: &WorkFolder,
-    ) -> Result<Vec<String>, Error> {
-        let Some(store) = &source.lists_in else {
-            return Ok(vec![folder.keep(&variant.model.to_json(), "json")?.display().to_string()]);
-        };
-        let overrides = self.set.iter().chain(&point.set).map(|assignment| format!("--set={assignment}"));
-        let scale = self.scale.map(|factor| format!("--scale={factor}"));
-        Ok([store.to_string()].into_iter().chain(overrides).chain(scale).collect())
+    fn store_of(&self, name: &str) -> String {
+        format!("{}/{name}", self.out)
     }
 
-    fn run(&self, point: &SweepPoint, mut arguments: Vec<String>, seeds: Seeds) -> SweepRun {
+    fn run(&self, point: &SweepPoint, seeds: Seeds) -> SweepRun {
         let name = point.name_of_run(seeds);
-        let store = format!("{}/{name}", self.out);
-        arguments.extend([
+        let store = self.store_of(&name);
+        let arguments = vec![
             format!("--out={store}"),
             format!("--duration={}", self.duration_ms),
             format!("--seed={}", seeds.seed),
             format!("--trial={}", seeds.trial),
-        ]);
-        arguments.extend(self.parent.as_ref().map(|parent| format!("--from={parent}")));
-        let parameters = point.parameters.clone();
+        ];
         SweepRun {
             name,
             store,
-            parameters,
+            parameters: point.parameters.clone(),
             seeds,
             arguments,
+            variant: None,
+            overwrites: false,
             threads: Threads::exactly(1),
             state: RunState::Unfinished,
         }
-    }
-
-    /// Whatever is not plainly finished is left to `ranvier run`, which also says why it refuses a store.
-    async fn look_at(
-        &self,
-        run: &SweepRun,
-        variant: &Variant,
-        on_event: &mut impl FnMut(SweepEvent),
-    ) -> Result<RunState, Error> {
-        let store = Store::open(&run.store)?;
-        let Ok(Some(log)) = store.summary().await else { return Ok(RunState::Unfinished) };
-        let is_ours =
-            log.change().is_none() && self.is_same_run(log.header(), run.seeds, &variant.model).await?;
-        if !is_ours && self.overwrite {
-            let parent = self.parent.as_deref().map(Store::open).transpose()?;
-            clear_for(&store, &variant.network, parent.as_ref()).await?;
-        }
-        if !is_ours {
-            return Ok(RunState::Unfinished);
-        }
-        // A run that passed the rate limit has failed. Each new attempt would take it one window further, until it
-        // seemed to be finished.
-        check_rate_limit(&store, &log, &variant.network).await?;
-        let end = variant.network.ceil_to_steps(self.duration_ms);
-        if log.committed() > end {
-            let message =
-                "it is longer than --duration already, so its row covers the whole of the longer run"
-                    .to_owned();
-            on_event(SweepEvent::Warning { run: run.name.clone(), message });
-        }
-        Ok(if log.committed() >= end { RunState::Finished } else { RunState::Unfinished })
-    }
-
-    async fn is_same_run(&self, header: &RunHeader, seeds: Seeds, model: &Model) -> Result<bool, Error> {
-        let has_same_parent = match (&self.parent, &header.parent) {
-            (Some(wanted), Some(parent)) => {
-                let wanted = Store::open(wanted)?;
-                parent.compare(&wanted, &wanted.existing_summary().await?).await? == ParentMatch::Same
-            }
-            (wanted, parent) => wanted.is_none() && parent.is_none(),
-        };
-        let has_same_model =
-            Model::deserialize(&header.model).is_ok_and(|stored| model.differences(&stored).is_empty());
-        Ok(has_same_parent
-            && has_same_model
-            && header.seeds() == seeds
-            && header.numerics == NUMERICS_VERSION)
-    }
-}
-
-async fn own_model(point: &SweepPoint) -> Result<Option<ModelSource>, Error> {
-    match &point.model {
-        Some(model) => Ok(Some(ModelSource::open(model, &[]).await?)),
-        None => Ok(None),
     }
 }
 

@@ -3,7 +3,7 @@
 //! The tasks need nothing of this process. A later sweep finds them in the work folder, and does not submit them again.
 
 use std::collections::{BTreeMap, HashMap};
-use std::fs;
+use std::io::Write;
 use std::os::unix::ffi::OsStrExt;
 use std::pin::pin;
 use std::time::{Duration, Instant};
@@ -70,7 +70,7 @@ impl Sweep {
             // A busy server often fails to answer. That says nothing of the tasks.
             let Ok(queue) = queue().await else { continue };
             for (&index, task) in &tasks {
-                let log = || fs::read_to_string(self.folder.path(&format!("{task}.log"))).unwrap_or_default();
+                let log = || self.folder.read(&format!("{task}.log")).unwrap_or_default();
                 let run = &mut self.runs[index];
                 match queue.get(task).map(String::as_str).ok_or_else(|| outcome(&log())) {
                     Ok("RUNNING") => run.state = RunState::Running(0.0),
@@ -96,8 +96,11 @@ impl Sweep {
         on_event: &mut impl FnMut(SweepEvent),
     ) -> Result<BTreeMap<usize, String>, Error> {
         let record = self.folder.path(SUBMISSIONS);
-        let mut submissions: BTreeMap<String, Submission> =
-            fs::read(&record).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok()).unwrap_or_default();
+        let mut submissions: BTreeMap<String, Submission> = self
+            .folder
+            .read(SUBMISSIONS)
+            .and_then(|text| serde_json::from_str(&text).ok())
+            .unwrap_or_default();
         let queue = queue().await?;
         submissions.retain(|_, submission| queue.contains_key(&submission.task));
 
@@ -140,8 +143,9 @@ impl Sweep {
             format!("  {number}) run=({}) ;;\n", String::from_utf8_lossy(&line))
         };
         let cases: String = array.iter().enumerate().map(case).collect();
-        let script =
-            self.folder.keep(&include_str!("task.sbatch").replace("  # CASES\n", &cases), "sbatch")?;
+        // Only this user can write to the script, and Slurm keeps a copy of its own.
+        let mut script = tempfile::NamedTempFile::with_suffix(".sbatch")?;
+        script.write_all(include_str!("task.sbatch").replace("  # CASES\n", &cases).as_bytes())?;
         let logs = self.folder.path("").display().to_string().replace('%', "%%");
         let mut sbatch = Command::new("sbatch");
         sbatch.arg(format!(
@@ -152,7 +156,7 @@ impl Sweep {
         sbatch.args(&options.sbatch).args(["--parsable", "--ntasks=1", "--open-mode=append"]);
         sbatch.args([format!("--array=0-{}", array.len() - 1), format!("--output={logs}%A_%a.log")]);
         sbatch.arg(format!("--error={logs}%A_%a.log"));
-        let answer = output_of(sbatch.arg(script)).await?;
+        let answer = output_of(sbatch.arg(script.path())).await?;
         Ok(answer.trim().split(';').next().unwrap_or_default().to_owned())
     }
 }

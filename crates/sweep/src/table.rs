@@ -4,7 +4,8 @@ use std::io::Write;
 use std::path::Path;
 
 use ranvier_export::{AtomicFile, ExportError};
-use ranvier_run::Results;
+use ranvier_model::Step;
+use ranvier_run::{Error, Results};
 use ranvier_statistics::{Binning, NeuronGroup, Statistics};
 use ranvier_store::{LogSummary, Store, StoreError};
 use serde::Serialize;
@@ -28,17 +29,37 @@ impl Sweep {
     /// Reads the results from the stores. Spikes are read only for statistics, which begin at the given time.
     pub async fn table(&mut self, statistics_from_ms: Option<f64>) -> ResultTable {
         let mut rows = Vec::new();
-        for run in &mut self.runs {
+        for index in 0..self.runs.len() {
             let mut results = TableRow::new();
-            if run.state == RunState::Finished {
-                match results_in(&run.store, statistics_from_ms).await {
+            if self.runs[index].state == RunState::Finished {
+                match self.results_of(&self.runs[index], statistics_from_ms).await {
                     Ok(found) => results = found,
-                    Err(error) => run.state = RunState::Failed(error.to_string()),
+                    Err(error) => self.runs[index].state = RunState::Failed(error.to_string()),
                 }
             }
-            rows.push(row(run, results));
+            rows.push(row(&self.runs[index], results));
         }
         ResultTable { parameters: keys_of(self.runs.iter().map(|run| &run.parameters)), runs: rows }
+    }
+
+    /// The store is asked again whose run it holds, since days may have passed since that run finished.
+    async fn results_of(&self, run: &SweepRun, statistics_from_ms: Option<f64>) -> Result<TableRow, Error> {
+        let store = Store::open(&run.store)?;
+        let log = store.existing_summary().await?;
+        let Some(last) = self.last_commit_of(run, &store, &log).await? else {
+            return Err(Error::Refused(
+                "its store no longer holds all of it; the same command runs it again".into(),
+            ));
+        };
+        let Results { committed_ms, spike_digest, mean_rate_hz, rates_hz, .. } =
+            Results::through(&log, Some(&last));
+        let mut row = entries(json!({ "committed_ms": committed_ms, "mean_rate_hz": mean_rate_hz }));
+        row.extend(rates_hz.into_iter().map(|(population, hz)| (format!("rate_hz.{population}"), hz.into())));
+        if let Some(from_ms) = statistics_from_ms {
+            row.extend(statistics(&store, &log, from_ms, last.end()).await?);
+        }
+        row.insert("spike_digest".into(), json!(spike_digest));
+        Ok(row)
     }
 }
 
@@ -85,24 +106,15 @@ fn row(SweepRun { parameters, seeds, state, store, .. }: &SweepRun, results: Tab
     row
 }
 
-async fn results_in(location: &str, statistics_from_ms: Option<f64>) -> Result<TableRow, StoreError> {
-    let store = Store::open(location)?;
-    let log = store.existing_summary().await?;
-    let Results { committed_ms, spike_digest, mean_rate_hz, rates_hz, .. } = Results::of(&log);
-    let mut row = entries(json!({ "committed_ms": committed_ms, "mean_rate_hz": mean_rate_hz }));
-    row.extend(rates_hz.into_iter().map(|(population, hz)| (format!("rate_hz.{population}"), hz.into())));
-    if let Some(from_ms) = statistics_from_ms {
-        row.extend(statistics(&store, &log, from_ms).await?);
-    }
-    row.insert("spike_digest".into(), json!(spike_digest));
-    Ok(row)
-}
-
 /// Columns such as `statistics.cv.E`, for each recorded population.
-async fn statistics(store: &Store, log: &LogSummary, from_ms: f64) -> Result<TableRow, StoreError> {
+async fn statistics(
+    store: &Store,
+    log: &LogSummary,
+    from_ms: f64,
+    end: Step,
+) -> Result<TableRow, StoreError> {
     let header = log.header();
-    let span =
-        header.time_grid().last_step_by(from_ms).clamp(header.start(), log.committed())..log.committed();
+    let span = header.time_grid().last_step_by(from_ms).clamp(header.start(), end)..end;
     let recorded = || header.populations.iter().filter(|population| population.recorded);
     let groups: Vec<_> = recorded().map(|population| NeuronGroup::recorded([population])).collect();
     let statistics = Statistics::of(store, log, span, &groups, Binning::default()).await?;

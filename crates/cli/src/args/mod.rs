@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use clap::{Args, Parser, Subcommand, ValueEnum, value_parser};
 use ranvier_engine::SynapseMode;
+use ranvier_model::Digest;
 use ranvier_plan::{ExchangeMode, Pattern, Placement};
 use ranvier_statistics::Binning;
 
@@ -170,6 +171,31 @@ pub struct RunArgs {
     pub no_shared_memory: bool,
     #[command(flatten)]
     pub cluster: ClusterArgs,
+    #[command(flatten)]
+    pub caller: CallerArgs,
+}
+
+/// What only a script or a sweep tells the runs that it starts.
+#[derive(Debug, Args)]
+pub struct CallerArgs {
+    /// The time of the run in --from at which this one has to begin
+    #[arg(long, hide = true, requires = "from")]
+    pub from_time: Option<f64>,
+    /// The fingerprint that the run in --from has to have
+    #[arg(long, hide = true, requires = "from_time")]
+    pub from_fingerprint: Option<Digest>,
+    /// Replace the run in the store only if it is another
+    #[arg(long, hide = true, requires = "out", conflicts_with_all = ["overwrite", "change_at"])]
+    pub overwrite_another: bool,
+    /// Only make the checks that come before --overwrite removes a run
+    #[arg(long, hide = true, requires = "out", conflicts_with_all = ["overwrite", "change_at"])]
+    pub check_overwrite: bool,
+    /// MODEL is a sweep's copy, whose connection lists this store has, unless their own files still hold them
+    #[arg(long, hide = true, value_name = "STORE")]
+    pub copy_with_lists_in: Option<String>,
+    /// Stop when the parent process, which has this id, ends
+    #[arg(long, hide = true, value_name = "PID")]
+    pub stop_with: Option<i32>,
 }
 
 #[derive(Debug, Args)]
@@ -183,6 +209,9 @@ pub struct ProvenanceArgs {
     /// The file of that script, or that sweep's model
     #[arg(long, hide = true)]
     pub called_from: Option<PathBuf>,
+    /// What the git repository of that file held when the sweep began, as JSON
+    #[arg(long, hide = true)]
+    pub called_at: Option<String>,
 }
 
 #[derive(Debug, Args)]

@@ -64,14 +64,20 @@ pub fn axis(text: &str) -> Result<(String, Vec<Value>), &'static str> {
         Err(_) if values.contains(':') => {
             evenly_spaced(values).ok_or("give FIRST:LAST:STEP, such as 0:1:0.25")?
         }
-        Err(_) => values
-            .split(',')
-            .map(|word| word.trim().parse().map_or(word.trim().into(), |it: f64| it.into()))
-            .collect(),
+        Err(_) => values.split(',').map(|word| number_or_word(word.trim())).collect::<Result<_, _>>()?,
     };
     Some((path.trim().to_owned(), values))
         .filter(|(_, values)| !values.is_empty())
         .ok_or("give at least one value")
+}
+
+fn number_or_word(word: &str) -> Result<Value, &'static str> {
+    match word.parse::<f64>() {
+        // JSON would make `null` of it, which stands for the default.
+        Ok(number) if !number.is_finite() => Err("give finite numbers"),
+        Ok(number) => Ok(number.into()),
+        Err(_) => Ok(word.into()),
+    }
 }
 
 /// Parses `FIRST:LAST:STEP`. The values include `LAST` if a step lands on it, and are the numbers that one would type:
@@ -107,5 +113,6 @@ mod tests {
         );
         assert_eq!(values("[[1,2],[3,4]]"), Ok(json!([[1, 2], [3, 4]])));
         assert!(["", "0:1", "0:1:0", "1:0:1", "{a}"].iter().all(|text| values(text).is_err()));
+        assert!(["-50,inf", "nan", "1e999", "[1e999]", "0:inf:1"].iter().all(|text| values(text).is_err()));
     }
 }

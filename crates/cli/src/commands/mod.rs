@@ -4,6 +4,7 @@ mod catalog;
 mod diff;
 mod events;
 mod files;
+mod interrupts;
 mod new_store;
 mod plan;
 mod positions;
@@ -45,7 +46,10 @@ impl ModelArgs {
     /// Loads the model. Overrides refer to the model as it is written, so they are applied before scaling. A connection
     /// list whose file is gone is looked for in `stores`.
     async fn load(&self, stores: &[&str]) -> Result<ModelSource> {
-        let mut source = ModelSource::open(&self.path, stores).await?;
+        self.apply_to(ModelSource::open(&self.path, stores).await?)
+    }
+
+    fn apply_to(&self, mut source: ModelSource) -> Result<ModelSource> {
         self.set.iter().try_for_each(|assignment| source.model.set(assignment))?;
         source.model.ignored_keys().iter().for_each(|warning| note(format_args!("warning: {warning}")));
         if let Some(factor) = self.scale {

@@ -2,7 +2,7 @@
 
 use std::ffi::OsString;
 use std::io;
-use std::path::{self, Path};
+use std::path::Path;
 
 use ranvier_run::Invocation;
 
@@ -18,19 +18,18 @@ impl ProvenanceArgs {
         Invocation {
             command: self.called_as.unwrap_or_else(own_command),
             source: self.called_from.unwrap_or_else(|| model.to_owned()),
+            git: self.called_at.and_then(|json| serde_json::from_str(&json).ok()),
             note: self.note,
         }
     }
+}
 
-    /// The options that make the runs of a sweep record the sweep's command.
-    pub(super) fn for_runs(self, typed: &[OsString], model: &Path) -> io::Result<Vec<String>> {
-        let Invocation { command, source, note } = self.invocation(typed, model);
-        let options = [
-            format!("--called-as={command}"),
-            format!("--called-from={}", path::absolute(source)?.display()),
-        ];
-        Ok(options.into_iter().chain(note.map(|note| format!("--note={note}"))).collect())
-    }
+/// The options that make the runs of a sweep record the sweep's command, and the git commit as it is now.
+pub(super) fn options_for_runs(invocation: &Invocation) -> io::Result<Vec<String>> {
+    Ok(vec![
+        format!("--called-as={}", invocation.command),
+        format!("--called-at={}", serde_json::to_string(&invocation.git_state())?),
+    ])
 }
 
 fn quoted(word: &str) -> String {

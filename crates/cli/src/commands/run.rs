@@ -1,21 +1,23 @@
 //! `ranvier run`
 
 use std::ffi::OsString;
-use std::io;
-use std::path::Path;
+use std::pin::pin;
 use std::sync::Arc;
-use std::task::Poll;
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
-use futures::{Stream, stream};
+use futures::{Stream, StreamExt};
 use ranvier_epoch::{Ending, Event, Interrupt};
-use ranvier_model::Seeds;
-use ranvier_run::{Launch, Launcher, MpiJob, MpiNode, ProvenanceWriter, RunSummary};
+use ranvier_model::{Network, Seeds};
+use ranvier_run::{
+    CheckedLaunch, Downloads, Invocation, Launch, Launcher, LayoutRequest, ModelSource, MpiJob, MpiNode,
+    Overwrite, ProvenanceWriter, RunSummary,
+};
 use ranvier_store::Store;
 use serde::Serialize;
-use tokio::signal::unix::{SignalKind, signal};
+use serde_json::json;
 
+use super::interrupts::{aside, exit_after, interrupts};
 use super::new_store::NewStore;
 use crate::args::{ClusterArgs, ProgressStyle, RunArgs, TransportChoice};
 use crate::exit::Exit;
@@ -28,20 +30,43 @@ pub async fn run(
     typed: &[OsString],
     launched: Instant,
 ) -> Result<Exit> {
-    // From here on, signals are caught and no longer end the process. That also holds for MPI ranks, which ignore them.
-    let interrupts = interrupts()?;
+    // MPI ranks catch signals too, and ignore them.
+    let mut interrupts = pin!(interrupts()?);
+    if let Some(pid) = args.caller.stop_with
+        && !ranvier_run::stop_with_parent(pid)?
+    {
+        return Ok(Exit::Unfinished);
+    }
     let launcher = Launcher::detect();
     let is_mpirun = launcher.is_some_and(|launcher| !launcher.is_srun);
-    if args.transport.map_or(!is_mpirun, |transport| transport == TransportChoice::Tcp) {
-        return machine(args, StartedBy::Tcp(launcher), interrupts, command, typed, launched).await;
+    let (job, started_by) =
+        if args.transport.map_or(!is_mpirun, |transport| transport == TransportChoice::Tcp) {
+            (None, Some(StartedBy::Tcp(launcher)))
+        } else {
+            let purpose = format!("{:?}", (&args.model, args.trial, &args.from, &args.out, args.duration));
+            let (job, node) = MpiJob::join(launcher.and_then(|launcher| launcher.tasks), &purpose)?;
+            (Some(job), node.map(StartedBy::Mpi))
+        };
+    let mut exit = Exit::Done;
+    if let Some(started_by) = started_by {
+        let is_only_a_check = args.caller.check_overwrite;
+        let machine = tokio::select! {
+            biased;
+            // An MPI job cannot end cleanly while its ranks wait for their machine, so its launcher is left to end it.
+            Some(interrupt) = interrupts.next() => {
+                note(format_args!("stopped before the run began; the same command starts it"));
+                return Ok(exit_after(interrupt));
+            }
+            machine = prepare(args, started_by, command, typed, launched) => machine?,
+        };
+        if is_only_a_check {
+            // Not every launcher passes on the exit codes of its tasks.
+            note(json!({ "event": "checked" }));
+        } else {
+            exit = take_part(machine, interrupts).await?;
+        }
     }
-    let purpose = format!("{:?}", (&args.model, args.trial, &args.from, &args.out, args.duration));
-    let (job, node) = MpiJob::join(launcher.and_then(|launcher| launcher.tasks), &purpose)?;
-    let exit = match node {
-        Some(node) => machine(args, StartedBy::Mpi(node), interrupts, command, typed, launched).await?,
-        None => Exit::Done,
-    };
-    job.leave()?;
+    job.map(MpiJob::leave).transpose()?;
     Ok(exit)
 }
 
@@ -49,6 +74,20 @@ pub async fn run(
 enum StartedBy {
     Tcp(Option<Launcher>),
     Mpi(MpiNode),
+}
+
+/// A launch that is ready to begin, and how to report on it.
+struct Machine {
+    launch: CheckedLaunch,
+    store: String,
+    /// A launcher merges the output of all its tasks, so only the first one reports on the run.
+    is_reporter: bool,
+    progress: RunProgress,
+    invocation: Invocation,
+    how_to_resume: String,
+    json: bool,
+    _downloads: Downloads,
+    _new_store: Option<NewStore>,
 }
 
 /// What `--json` prints.
@@ -59,16 +98,21 @@ struct JsonSummary<'a> {
     store: &'a str,
 }
 
-async fn machine(
+/// Reads the model, checks the launch, and only then removes what it overwrites. It may be dropped at any time.
+async fn prepare(
     args: RunArgs,
     started_by: StartedBy,
-    interrupts: impl Stream<Item = Interrupt>,
     command: Vec<OsString>,
     typed: &[OsString],
     launched: Instant,
-) -> Result<Exit> {
-    let mut layout: ranvier_run::LayoutRequest = args.layout.into();
-    // A launcher merges the output of all its tasks, so only the first one reports on the run.
+) -> Result<Machine> {
+    let (args, loaded) = aside(async move || {
+        let loaded = load(&args).await;
+        (args, loaded)
+    })
+    .await;
+    let (source, network, _downloads) = loaded?;
+    let mut layout: LayoutRequest = args.layout.into();
     let (is_reporter, node) = match started_by {
         StartedBy::Tcp(None) => (true, None),
         StartedBy::Tcp(Some(launcher)) => {
@@ -87,46 +131,46 @@ async fn machine(
     }
     let is_alone = node.is_none() && layout.machines == 1 && !args.cluster.spare;
     ensure!(is_alone || args.out.is_some(), "several machines meet through their store; name one with --out");
-    let stores: Vec<_> = args.out.iter().chain(&args.from).map(String::as_str).collect();
-    let source = args.model.load(&stores).await?;
-    let (network, _downloads) = source.network().await?;
-    let network = Arc::new(network);
-    if let Some(store) = source.lists_in.as_ref().filter(|_| is_reporter && args.model.path.is_file()) {
-        note(format_args!("a connection list of the model is gone, so the copy in {store} is used"));
-    }
-    if let Some(difference) = source.other_numerics.as_ref().filter(|_| is_reporter) {
-        note(format_args!("warning: {difference}"));
-    }
-    if let Some(ms) = source
-        .changed_at_ms
-        .filter(|_| is_reporter && !stores.iter().any(|it| args.model.path == Path::new(it)))
-    {
-        note(format_args!(
-            "warning: that run's model was last changed at {ms} ms, and this one takes only the latest"
-        ));
-    }
-    let ClusterArgs { min_machines, spare, timeout, interface, address, ports } = args.cluster;
+    let overwrite = match &args.caller {
+        _ if args.overwrite => Overwrite::Always,
+        caller if caller.overwrite_another => Overwrite::IfDifferent,
+        caller if caller.check_overwrite => Overwrite::ByCaller,
+        _ => Overwrite::Never,
+    };
     let trial = args.trial.or(source.seeds.map(|seeds| seeds.trial)).unwrap_or(0);
-    if is_reporter && trial != 0 && !network.has_noise() {
-        note(format_args!(
-            "warning: the model has no drive, random source or noise, so all its trials are the same; \
-             add one of those, or change --seed for another network"
-        ));
+    if is_reporter {
+        let is_users_file = args.caller.copy_with_lists_in.is_none() && args.model.path.is_file();
+        if let Some(store) = source.lists_in.as_ref().filter(|_| is_users_file) {
+            note(format_args!("a connection list of the model is gone, so the copy in {store} is used"));
+        }
+        let mut continued = args.out.iter().filter(|_| overwrite == Overwrite::Never).chain(&args.from);
+        if !continued.any(|it| Store::open(it).is_ok_and(|store| source.is_run_in(&store))) {
+            source.caveats().for_each(|caveat| note(format_args!("warning: {caveat}")));
+        }
+        if trial != 0 && !network.has_noise() {
+            note(format_args!(
+                "warning: the model has no drive, random source or noise, so all its trials are the same; \
+                 add one of those, or change --seed for another network"
+            ));
+        }
     }
-    let (store, new_store) = match args.out {
+    let (store, _new_store) = match args.out {
         Some(store) => (store, None),
         None => NewStore::for_model(&args.model.path).map(|new| (new.name.clone(), Some(new)))?,
     };
-    let how_to_resume = match (new_store.is_some(), args.overwrite) {
+    let how_to_resume = match (_new_store.is_some(), args.overwrite) {
         (true, _) => format!("the same command with --out {store} resumes"),
         (_, true) => "the same command without --overwrite resumes".to_owned(),
         _ => "the same command resumes".to_owned(),
     };
+    let ClusterArgs { min_machines, spare, timeout, interface, address, ports } = args.cluster;
     let launch = Launch {
         seeds: Seeds { seed: args.model.seed(&source), trial },
         store: store.clone(),
-        overwrite: args.overwrite,
+        overwrite,
         parent: args.from,
+        parent_time_ms: args.caller.from_time,
+        parent_fingerprint: args.caller.from_fingerprint,
         change_at_ms: args.change_at,
         duration_ms: args.duration,
         window_ms: args.window,
@@ -139,20 +183,50 @@ async fn machine(
         launched,
     };
 
-    let mut progress = RunProgress::new(
-        if is_reporter { args.progress } else { ProgressStyle::None },
-        &network,
-        args.duration,
-    );
-    // If the store cannot be opened, the launch will report that.
-    let invocation = args.provenance.invocation(typed, &args.model.path);
+    let style = if is_reporter { args.progress } else { ProgressStyle::None };
+    let mut progress = RunProgress::new(style, &network, args.duration);
+    let cleared = async {
+        let launch = aside(async move || launch.check(node, source, network).await).await?;
+        launch.clear_store().await.map(|()| launch)
+    };
+    let launch = cleared.await.inspect_err(|error| progress.fail(error))?;
+    let (invocation, json) = (args.provenance.invocation(typed, &args.model.path), args.json);
+    Ok(Machine {
+        launch,
+        store,
+        is_reporter,
+        progress,
+        invocation,
+        how_to_resume,
+        json,
+        _downloads,
+        _new_store,
+    })
+}
+
+async fn load(args: &RunArgs) -> Result<(ModelSource, Arc<Network>, Downloads)> {
+    let source = match &args.caller.copy_with_lists_in {
+        Some(store) => {
+            let model = ranvier_sweep::read_copy(&args.model.path)?;
+            args.model.apply_to(ModelSource::of_file(model, Some(Store::open(store)?)))?
+        }
+        None => {
+            args.model.load(&Vec::from_iter(args.out.iter().chain(&args.from).map(String::as_str))).await?
+        }
+    };
+    let (network, downloads) = source.network().await?;
+    Ok((source, Arc::new(network), downloads))
+}
+
+async fn take_part(machine: Machine, interrupts: impl Stream<Item = Interrupt>) -> Result<Exit> {
+    let Machine { launch, store, is_reporter, mut progress, invocation, how_to_resume, json, .. } = machine;
     let mut provenance =
         Store::open(&store).ok().filter(|_| is_reporter).map(|it| ProvenanceWriter::new(it, invocation));
     let on_event = |event| {
         provenance.iter_mut().for_each(|writer| writer.see(&event));
         progress.show(event);
     };
-    let outcome = launch.run(node, source.model, network, interrupts, on_event).await;
+    let outcome = launch.run(interrupts, on_event).await;
     if let Some(writer) = provenance
         && let Err(warning) = writer.finish(outcome.as_ref().ok()).await
     {
@@ -163,13 +237,13 @@ async fn machine(
         if is_reporter {
             note(format_args!("{error}; {how_to_resume}"));
         }
-        return Ok(exit_after(*ending));
+        return Ok(exit_at(*ending));
     }
     let outcome = outcome.inspect_err(|error| progress.fail(error))?;
     drop(progress);
 
     let summary = RunSummary::of(&outcome);
-    let exit = exit_after(outcome.ending);
+    let exit = exit_at(outcome.ending);
     if !is_reporter {
         return Ok(exit);
     }
@@ -180,7 +254,7 @@ async fn machine(
     if !summary.finished {
         note(format_args!("stopped with {} ms committed; {how_to_resume}", summary.results.committed_ms));
     }
-    let printed = if args.json {
+    let printed = if json {
         print_json(&JsonSummary { summary: &summary, store: &store })
     } else {
         print_table([table(&summary), vec![("store", store)]].concat())
@@ -189,25 +263,12 @@ async fn machine(
     if summary.finished { Ok(printed.map(|()| exit)?) } else { Ok(exit) }
 }
 
-fn exit_after(ending: Ending) -> Exit {
+fn exit_at(ending: Ending) -> Exit {
     match ending {
         Ending::Finished => Exit::Done,
         Ending::Stopped => Exit::Unfinished,
         Ending::Aborted => Exit::Interrupted,
     }
-}
-
-pub(super) fn interrupts() -> io::Result<impl Stream<Item = Interrupt>> {
-    let mut signals = [
-        (signal(SignalKind::interrupt())?, Interrupt::Abort),
-        (signal(SignalKind::terminate())?, Interrupt::Stop),
-        (signal(SignalKind::user_defined1())?, Interrupt::Stop),
-    ];
-    Ok(stream::poll_fn(move |context| {
-        let mut raised =
-            signals.iter_mut().filter_map(|(signal, it)| signal.poll_recv(context).is_ready().then_some(*it));
-        raised.next().map_or(Poll::Pending, |interrupt| Poll::Ready(Some(interrupt)))
-    }))
 }
 
 fn table(summary: &RunSummary) -> Vec<(&'static str, String)> {

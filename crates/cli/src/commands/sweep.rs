@@ -6,10 +6,10 @@ use std::pin::pin;
 
 use anyhow::{Result, anyhow, ensure};
 use futures::StreamExt;
-use ranvier_epoch::Interrupt;
 use ranvier_sweep::{Design, PointParameters, ResultTable, SlurmOptions, Sweep, SweepPoint, SweepRequest};
 
-use super::run::interrupts;
+use super::interrupts::{exit_after, interrupts};
+use super::provenance::options_for_runs;
 use crate::args::{self, SweepPlacementArgs};
 use crate::exit::Exit;
 use crate::output::{note, print_columns, print_json};
@@ -23,8 +23,10 @@ pub async fn sweep(args: args::SweepArgs, command: Vec<OsString>, typed: &[OsStr
     let SweepPlacementArgs { threads, cores, memory, slurm, sbatch, detach } = args.placement;
     let csv =
         args.table.or_else(|| (!args.out.contains("://")).then(|| Path::new(&args.out).join("results.csv")));
+    let invocation = args.provenance.invocation(typed, &args.model.path);
     let request = SweepRequest {
-        options: args.provenance.for_runs(typed, &args.model.path)?,
+        options: options_for_runs(&invocation)?,
+        note: invocation.note,
         model: args.model.path,
         set: args.model.set,
         scale: args.model.scale,
@@ -115,10 +117,6 @@ fn read_points(file: &Path) -> Result<Vec<SweepPoint>> {
     Ok(points.into_iter().map(SweepPoint::new).collect())
 }
 
-fn exit_after(interrupt: Interrupt) -> Exit {
-    if interrupt == Interrupt::Stop { Exit::Unfinished } else { Exit::Interrupted }
-}
-
 /// The columns that fit on a terminal.
 fn print_briefly(table: &ResultTable) -> std::io::Result<()> {
     let columns =
@@ -126,10 +124,19 @@ fn print_briefly(table: &ResultTable) -> std::io::Result<()> {
     let columns: Vec<_> = columns.collect();
     let cell = |row: &PointParameters, column: &str| match row.get(column).and_then(|value| value.as_f64()) {
         Some(hz) if column == "mean_rate_hz" => format!("{hz:.3}"),
-        _ => ResultTable::cell(row, column),
+        _ => shortened(ResultTable::cell(row, column)),
     };
     print_columns(
         &columns,
         table.runs.iter().map(|row| columns.iter().map(|column| cell(row, column)).collect()),
     )
+}
+
+/// A value for each neuron would fill the screen. The table's file has it whole.
+fn shortened(cell: String) -> String {
+    const MOST_LETTERS: usize = 60;
+    match cell.char_indices().nth(MOST_LETTERS) {
+        Some((end, _)) => format!("{}...", &cell[..end]),
+        None => cell,
+    }
 }

@@ -38,6 +38,8 @@ fn the_same_commands_resume_a_changed_run_and_others_are_refused() {
 
     for (options, reason) in [
         ("--duration 50".to_owned(), "its model was changed at 40 ms"),
+        (format!("--duration 70 {SLOWER}"), "its model was changed at 40 ms, and before that"),
+        (format!("--duration 200 {KICKED}"), "give --change-at=70"),
         (format!("--duration 70 --change-at 30 {SLOWER}"), "its model was changed at 40 ms"),
         (
             format!("--duration 200 --change-at 100 {SLOWER}"),
@@ -62,7 +64,7 @@ fn the_same_commands_resume_a_changed_run_and_others_are_refused() {
     run_in_stages(&lab, "other", [1, 1, 1]);
     assert_eq!(
         results(&lab.json("run store --out store --duration 150")),
-        results(&lab.run("other", 150.0, KICKED))
+        results(&lab.run("other", 150.0, &format!("--change-at 70 {KICKED}")))
     );
 }
 
@@ -78,7 +80,11 @@ fn a_changed_run_is_repaired_with_each_of_its_models() {
     lab.stdout("verify store --repair");
     assert_eq!(lab.stdout("spikes store"), spikes);
     run_in_stages(&lab, "other", [1, 1, 1]);
-    assert_eq!(results(&lab.run("store", 150.0, KICKED)), results(&lab.run("other", 150.0, KICKED)));
+    let last_stage = format!("--change-at 70 {KICKED}");
+    assert_eq!(
+        results(&lab.run("store", 150.0, &last_stage)),
+        results(&lab.run("other", 150.0, &last_stage))
+    );
 }
 
 #[test]
@@ -109,4 +115,55 @@ fn a_change_tells_two_parents_apart_even_without_a_spike() {
         lab.refusal("run model --out fork --duration 5 --from strong")
             .contains("is not the run that it began")
     );
+}
+
+#[test]
+fn a_new_spike_in_the_past_is_reported_whichever_stage_it_falls_in() {
+    let lab = Lab::with_model(
+        "[[populations]]\nname = 'S'\nsize = 1\nmodel = 'spike_source'\nparams.times = [[10]]",
+    );
+    let times = |times: &str| format!("--set populations.S.params.times=[[{times}]]");
+    lab.run("store", 100.0, "");
+    lab.run("store", 200.0, &format!("--change-at 100 {}", times("110")));
+    let message =
+        lab.refusal(&format!("run model --out store --duration 300 --change-at 200 {}", times("20")));
+    assert!(message.contains("a new spike at 20 ms"), "{message}");
+    let fork = format!("run model --out fork --duration 300 --from store {}", times("20"));
+    let said = String::from_utf8(lab.command(&fork).output().unwrap().stderr).unwrap();
+    assert!(said.contains("a new spike at 20 ms"), "{said}");
+    // The first stage did fire this one.
+    lab.run("store", 300.0, &format!("--change-at 200 {}", times("10")));
+}
+
+#[test]
+fn a_run_does_not_resume_with_another_record_of_a_union() {
+    let lab = Lab::with_model(
+        r#"
+        populations = [{ name = "A", size = 4, model = "iaf_psc_exp" }, { name = "B", size = 6, model = "iaf_psc_exp" }]
+        [[projections]]
+        source = "A"
+        target = ["A", "B"]
+        rule = "all_to_all"
+        weight = 1
+        delay = 1
+        synapse_model = "stdp_synapse"
+        record.weights.interval = 10
+        "#,
+    );
+    lab.run("store", 20.0, r#"--set projections.0.record.weights.targets={"stop":4}"#);
+    assert!(lab.refusal("run model --out store --duration 40").contains(".record is"));
+}
+
+#[test]
+fn a_run_resumes_with_a_default_spelt_out_or_other_spaces_in_a_formula() {
+    let lab = Lab::with_model(
+        r#"
+        populations = [{ name = "E", size = 4, model = "iaf_cond_exp", positions.extent = [1, 1] }]
+        projections = [{ source = "E", target = "E", rule = "all_to_all", weight = 1, delay = "0.5 + distance" }]
+        "#,
+    );
+    lab.run("store", 1.0, "");
+    lab.run("store", 2.0, "--set populations.E.initial.V_m=-70 --set projections.0.delay=0.5+distance");
+    let message = lab.refusal("run model --out store --duration 3 --set populations.E.initial.V_m=0");
+    assert!(message.contains("initial.V_m is -70, not 0"), "{message}");
 }

@@ -4,6 +4,10 @@ use std::fs;
 use std::path::Path;
 
 use nix::sys::signal::Signal;
+use nix::sys::stat::Mode;
+use nix::unistd::mkfifo;
+use ranvier_run::{ModelSource, clear_for};
+use ranvier_store::Store;
 
 use crate::lab::{Lab, eventually, results};
 
@@ -70,6 +74,10 @@ fn a_place_without_a_run_loses_nothing() {
 fn a_launch_that_is_refused_keeps_the_old_run() {
     let lab = Lab::new();
     lab.run("store", 10.0, "");
+    lab.run("warm", 10.0, "");
+    lab.run("long", 20.0, "");
+    lab.run("damaged", 10.0, "");
+    fs::remove_dir_all(lab.path("damaged/state")).unwrap();
     let before = files(&lab.path("store"));
     for (options, reason) in [
         ("--set populations.A/E.params.tau_mm=10", "tau_m"),
@@ -77,6 +85,11 @@ fn a_launch_that_is_refused_keeps_the_old_run() {
         ("--from ./store/", "the run to start from"),
         ("--from nowhere", "nowhere"),
         ("--machines 2", "ranvier remove"),
+        ("--from warm --seed 2", "its seed is 1, not 2"),
+        ("--from warm --set projections.0.delay=3", "cannot continue"),
+        ("--from long", "give a later one"),
+        ("--from damaged", "state/"),
+        ("--trace model/trace", "--trace"),
     ] {
         let message = lab.refusal(&format!("run model --out store --duration 20 --overwrite {options}"));
         assert!(message.contains(reason), "{options} gave: {message}");
@@ -129,4 +142,40 @@ fn a_run_without_a_store_gets_a_new_one() {
         assert_eq!(summary["store"], format!("model-run{seed}"));
         assert_eq!(results(&lab.status(&format!("model-run{seed}"))), results(&summary));
     }
+}
+
+#[test]
+fn a_signal_while_the_model_is_read_ends_the_launch_and_leaves_the_old_run() {
+    let lab = Lab::new();
+    lab.run("store", 10.0, "");
+    let before = files(&lab.path("store"));
+    mkfifo(&lab.path("slow"), Mode::S_IRWXU).unwrap();
+    for (signal, code) in [(Signal::SIGINT, 130), (Signal::SIGTERM, 75)] {
+        let mut job = lab.start("run slow --out store --duration 20 --overwrite", "summary");
+        // This returns once the launch reads, and it will never get its model.
+        let _pipe = fs::File::create(lab.path("slow")).unwrap();
+        job.signal(signal);
+        assert_eq!(job.exit_code(), Some(code));
+        assert_eq!(files(&lab.path("store")), before);
+    }
+}
+
+#[test]
+fn a_run_that_replaces_the_run_of_its_own_model_finds_that_model_after_a_crash() {
+    let lab = Lab::new();
+    lab.run("store", 10.0, "--seed 3");
+    lab.run("store", 20.0, "--seed 3 --change-at 10 --set populations.A/E.params.I_e=300");
+    let expected = lab.json("run store --out expected --duration 30 --threads 1");
+    // This is all that a launch has done if it dies just before it writes its first record.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(async {
+        let store = Store::open(lab.path("store").to_str().unwrap()).unwrap();
+        let network = ModelSource::open(&lab.path("store"), &[]).await.unwrap().model.check().unwrap();
+        clear_for(&store, &network, true).await.unwrap();
+    });
+    assert!(lab.status("store").is_null());
+    let again = lab.json("run store --out store --duration 30 --threads 1 --overwrite");
+    assert_eq!(results(&again), results(&expected));
+    lab.stdout("remove store");
+    assert!(lab.refusal("run store --out store --duration 30").contains("there is no run"));
 }

@@ -86,6 +86,30 @@ fn the_same_parent_is_accepted_wherever_it_is_and_however_it_was_computed() {
 }
 
 #[test]
+fn a_fork_is_not_taken_for_a_run_from_time_0() {
+    let lab = with_child();
+    for duration_ms in [60, 200] {
+        let message = lab.refusal(&format!("run model --out child --duration {duration_ms}"));
+        assert!(message.contains("warm at 40 ms, not at time 0"), "{message}");
+    }
+    // A store that is its own model goes on, whatever it began from.
+    assert_eq!(
+        results(&lab.json("run child --out child --duration 80")),
+        results(&lab.run("other", 80.0, "--from warm"))
+    );
+}
+
+#[test]
+fn a_fork_begins_only_at_the_time_that_its_caller_means() {
+    let lab = with_child();
+    lab.run("warm", 50.0, "");
+    assert_eq!(warnings(&lab, "--from warm --from-time 40"), "");
+    assert_refused(&lab, "warm --from-time 50", "at 40 ms, not at 50 ms");
+    let message = lab.refusal("run model --out late --duration 60 --from warm --from-time 40");
+    assert!(message.contains("no longer has the state at 40 ms"), "{message}");
+}
+
+#[test]
 fn a_fork_says_where_it_began_unless_the_command_does() {
     let lab = with_child();
     let origin = format!("warning: this run began from {} at 40 ms", lab.path("warm").display());
@@ -94,7 +118,6 @@ fn a_fork_says_where_it_began_unless_the_command_does() {
         assert!(warnings.starts_with(&origin) && warnings.contains(reason), "{warnings}");
         assert_eq!(warnings.lines().count(), 1);
     };
-    assert_warns("", "not at time 0");
     lab.run("warm", 50.0, "");
     assert_warns("--from warm", "has since gone on to 50 ms");
     fs::remove_dir_all(lab.path("warm")).unwrap();
@@ -110,4 +133,11 @@ fn a_machine_with_another_parent_does_not_join() {
     eventually("a run", || !lab.status("shared").is_null());
     let message = lab.refusal(&format!("run model --out shared {options} --from other"));
     assert!(message.contains("other is not the run that it began from"), "{message}");
+}
+
+#[test]
+fn a_parent_that_was_run_again_in_another_spelling_is_the_same() {
+    let lab = with_child();
+    redo(&lab, "warm", 40.0, "--set name=other --set populations.A/E.params.V_th=-55");
+    assert_eq!(warnings(&lab, "--from warm"), "");
 }

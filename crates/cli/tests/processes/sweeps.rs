@@ -1,6 +1,8 @@
 //! A sweep gives what its runs would give one by one, however it is interrupted.
 
 use std::fs;
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::process::Command;
 
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
@@ -156,4 +158,203 @@ fn the_cores_of_runs_that_have_ended_go_to_one_that_has_not() {
     let end_ms = lab.committed_ms(store);
     lab.run("alone", end_ms, "");
     assert_eq!(lab.json(&format!("diff {store} alone"))["spikes"].get("first_at_ms"), None);
+}
+
+/// Stands in for Slurm. It keeps the script of each array in `submitted`, and runs no task.
+fn with_slurm(lab: &Lab, options: &str) -> Command {
+    fs::create_dir_all(lab.path("bin")).unwrap();
+    for (name, text) in
+        [("squeue", ""), ("sbatch", "for last; do :; done; cat \"$last\" > submitted; echo 7")]
+    {
+        fs::write(lab.path("bin").join(name), format!("#!/bin/sh\n{text}\n")).unwrap();
+        fs::set_permissions(lab.path("bin").join(name), fs::Permissions::from_mode(0o755)).unwrap();
+    }
+    let mut command = lab.command(&format!("sweep model --out runs --slurm --detach --threads 1 {options}"));
+    command.env("PATH", format!("{}:{}", lab.path("bin").display(), std::env::var("PATH").unwrap()));
+    command
+}
+
+/// Runs the first task of the last array, however much has changed since it was submitted, and gives what it printed.
+fn run_queued_task(lab: &Lab) -> String {
+    let script = format!("srun() {{ \"${{@:2}}\" --threads=1; }}; . {}", lab.path("submitted").display());
+    let mut task = Command::new("bash");
+    let output = task
+        .args(["-c", &script])
+        .env("SLURM_ARRAY_TASK_ID", "0")
+        .current_dir(lab.path(""))
+        .output()
+        .unwrap();
+    String::from_utf8([output.stderr, output.stdout].concat()).unwrap()
+}
+
+#[test]
+fn a_run_with_another_past_is_refused_or_overwritten_and_never_reported() {
+    let stronger = format!("--set {CURRENT}=90");
+    type Past<'a> = &'a dyn Fn(&Lab);
+    let pasts: [(&str, Past); 3] = [
+        ("", &|lab| _ = lab.run("runs/seed=1", 100.0, "--from warm")),
+        ("--from warm", &|lab| {
+            lab.run("runs/seed=1", 100.0, "--from warm");
+            lab.run("warm", 60.0, &stronger);
+        }),
+        ("", &|lab| {
+            lab.run("runs/seed=1", 50.0, &stronger);
+            lab.run("runs/seed=1", 100.0, "--change-at 50");
+        }),
+    ];
+    for (options, make_past) in pasts {
+        let lab = Lab::with_model(MODEL);
+        lab.run("warm", 30.0, &stronger);
+        make_past(&lab);
+        let line = format!("--duration 100 {options}");
+        assert_eq!(column(&with_failures(&lab, &line).0, "state"), json!(["failed"]));
+        assert_eq!(with_slurm(&lab, &line).output().unwrap().status.code(), Some(1));
+        let table = lab.json(&sweep(&format!("{line} --overwrite")));
+        assert_eq!(table["runs"][0]["spike_digest"], lab.run("fresh", 100.0, options)["spike_digest"]);
+    }
+}
+
+#[test]
+fn a_row_ends_with_the_sweep_however_far_its_run_has_gone() {
+    let lab = Lab::with_model(MODEL);
+    let line = "--duration 100 --statistics-from 20";
+    let first = lab.json(&sweep(line));
+    lab.run("runs/seed=1", 200.0, &format!("--window 100 --change-at 100 --set {CURRENT}=90"));
+    assert_eq!(lab.json(&sweep(line)), first);
+    assert_eq!(lab.json(&sweep(&format!("{line} --overwrite"))), first);
+
+    lab.run("runs/seed=2", 200.0, "--seed 2 --window 200");
+    let (_, said) = with_failures(&lab, "--duration 100 --seed 2 --overwrite");
+    assert!(said.contains("has no totals for 100 ms"), "{said}");
+    assert_eq!([1, 2].map(|seed| lab.committed_ms(&format!("runs/seed={seed}"))), [200.0; 2]);
+}
+
+#[test]
+fn a_sweep_removes_no_run_that_it_cannot_replace() {
+    let lab = Lab::with_model(MODEL);
+    lab.run("warm", 50.0, "");
+    lab.run("runs/seed=2", 100.0, "--seed 2");
+    lab.run("private", 100.0, "--seed 3");
+    symlink(lab.path("private"), lab.path("runs/seed=3")).unwrap();
+    let before = ["runs/seed=2", "private"].map(|store| lab.status(store));
+    for words in ["model --seed 2 --from warm", "runs/seed=2", "model --seed 2 --slurm", "model --seed 3"] {
+        let line = format!("sweep {words} --out runs --duration 100 --set {CURRENT}=90 --overwrite");
+        assert_eq!(lab.command(&line).env("PATH", "").output().unwrap().status.code(), Some(1), "{words}");
+        assert_eq!(["runs/seed=2", "private"].map(|store| lab.status(store)), before, "{words}");
+    }
+}
+
+#[test]
+fn a_run_whose_turn_comes_late_has_the_warm_up_that_the_sweep_began_with_or_fails() {
+    for (duration_ms, options, reason) in [
+        (60.0, String::new(), "no longer has the state at 50 ms"),
+        (50.0, format!("--overwrite --set {CURRENT}=90"), "another run has taken its place"),
+    ] {
+        let lab = Lab::with_model(MODEL);
+        lab.run("warm", 50.0, "");
+        assert!(with_slurm(&lab, "--duration 100 --from warm").output().unwrap().status.success());
+        lab.run("warm", duration_ms, &options);
+        let said = run_queued_task(&lab);
+        assert!(said.contains(reason) && said.contains("exit code 1"), "{said}");
+    }
+}
+
+#[test]
+fn a_run_whose_turn_comes_late_has_the_model_that_a_store_had_when_the_sweep_began() {
+    let lab = Lab::with_model(MODEL);
+    let expected = lab.run("first", 50.0, "");
+    fs::remove_file(lab.path("model")).unwrap();
+    fs::rename(lab.path("first"), lab.path("model")).unwrap();
+    assert!(with_slurm(&lab, "--duration 50").output().unwrap().status.success());
+    lab.run("model", 50.0, &format!("--overwrite --set {CURRENT}=90"));
+    run_queued_task(&lab);
+    assert_eq!(lab.status("runs/seed=1")["spike_digest"], expected["spike_digest"]);
+}
+
+#[test]
+fn a_run_whose_turn_comes_late_records_the_commit_that_its_model_came_from() {
+    let lab = Lab::with_model(MODEL);
+    let git = |words: &str| {
+        let mut git = Command::new("git");
+        git.args(["-c", "user.name=ada", "-c", "user.email=ada@example.org"]).args(words.split(' '));
+        String::from_utf8(git.current_dir(lab.path("")).output().unwrap().stdout).unwrap()
+    };
+    let [.., first] = ["init", "add model", "commit -m first", "rev-parse HEAD"].map(git);
+    assert!(with_slurm(&lab, "--duration 10").output().unwrap().status.success());
+    fs::write(lab.path("model"), MODEL.replace("-5", "-50")).unwrap();
+    git("commit -a -m second");
+    run_queued_task(&lab);
+    assert_eq!(
+        lab.status("runs/seed=1")["launches"][0]["git"],
+        json!({"commit": first.trim(), "modified": false})
+    );
+}
+
+#[test]
+fn who_can_write_to_a_sweeps_folder_chooses_neither_its_script_nor_its_model() {
+    let lab = Lab::with_model(MODEL);
+    let plant = || {
+        for file in fs::read_dir(lab.path("runs/.sweep")).unwrap() {
+            let planted = "{\"name\": \"planted\", \"populations\": [{\"name\": \"E\", \"size\": 1, \"model\": \"iaf_psc_exp\"}]}";
+            fs::write(file.unwrap().path(), planted).unwrap();
+        }
+    };
+    let submit = || assert!(with_slurm(&lab, "--duration 50").output().unwrap().status.success());
+    submit();
+    plant();
+    assert!(run_queued_task(&lab).contains("is gone or was changed"));
+    submit();
+    assert!(!fs::read_to_string(lab.path("submitted")).unwrap().contains("planted"));
+    run_queued_task(&lab);
+    assert_eq!(lab.status("runs/seed=1")["spike_digest"], lab.run("alone", 50.0, "")["spike_digest"]);
+}
+
+#[test]
+fn a_link_in_the_place_of_the_lock_is_not_followed() {
+    let lab = Lab::with_model(MODEL);
+    fs::create_dir_all(lab.path("runs/.sweep")).unwrap();
+    symlink(lab.path("model"), lab.path("runs/.sweep/lock")).unwrap();
+    assert!(lab.refusal(&sweep("--duration 10")).contains("lock"));
+    assert_eq!(fs::read_to_string(lab.path("model")).unwrap(), MODEL);
+}
+
+#[test]
+fn a_finished_sweep_takes_a_note() {
+    let lab = Lab::with_model(MODEL);
+    lab.json(&sweep("--duration 10"));
+    lab.json(&sweep("--duration 10 --note figure-2"));
+    assert_eq!(lab.status("runs/seed=1")["note"], "figure-2");
+}
+
+#[test]
+fn a_sweep_goes_on_after_its_warm_up_was_deleted() {
+    let lab = Lab::with_model(MODEL);
+    lab.run("warm", 50.0, "");
+    let expected = lab.run("alone", 200.0, "--from warm");
+    lab.json(&sweep("--duration 100 --from warm"));
+    fs::remove_dir_all(lab.path("warm")).unwrap();
+    assert_eq!(
+        lab.json(&sweep("--duration 200 --from warm"))["runs"][0]["spike_digest"],
+        expected["spike_digest"]
+    );
+    assert!(lab.refusal(&sweep("--duration 200 --from typo")).contains("there is no run"));
+}
+
+#[test]
+fn a_value_for_each_neuron_can_be_swept_over_a_store() {
+    let lab = Lab::with_model("[[populations]]\nname = 'E'\nsize = 20000\nmodel = 'iaf_psc_exp'");
+    lab.run("first", 1.0, "");
+    let currents: Vec<_> = (0..20_000).map(|neuron| f64::from(neuron) / 97.0).collect();
+    fs::write(lab.path("points"), json!([{ CURRENT: currents }]).to_string()).unwrap();
+    assert!(lab.stdout("sweep first --points points --out runs --duration 1 --cores 1").contains("finished"));
+}
+
+#[test]
+fn the_runs_of_a_sweep_that_is_killed_end_too() {
+    let lab = Lab::with_model(MODEL);
+    let mut job = lab.start(&sweep(&format!("--duration {FOR_EVER_MS} --progress none")), "table");
+    lab.await_commit("runs/seed=1");
+    job.signal(Signal::SIGKILL);
+    job.exit_code();
+    eventually("the end of all processes", || job.processes().is_empty());
 }

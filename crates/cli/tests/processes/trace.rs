@@ -72,3 +72,18 @@ fn a_trace_of_two_machines_accounts_for_all_of_each_rank_s_time() {
     }
     assert!(named_waits > 0);
 }
+
+#[test]
+fn a_link_with_the_name_of_the_timeline_is_not_followed() {
+    let lab = Lab::new();
+    fs::create_dir(lab.path("timeline")).unwrap();
+    fs::write(lab.path("private"), "thesis").unwrap();
+    let line = format!(
+        "ln -s ../private timeline/$(uname -n)-$$.json && exec {} run model --out run --duration 10 --threads 1 --trace timeline",
+        env!("CARGO_BIN_EXE_ranvier")
+    );
+    assert!(
+        Command::new("sh").args(["-c", &line]).current_dir(lab.path("")).output().unwrap().status.success()
+    );
+    assert_eq!(fs::read_to_string(lab.path("private")).unwrap(), "thesis");
+}

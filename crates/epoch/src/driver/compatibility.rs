@@ -1,9 +1,12 @@
-//! Whether a store holds the run that this launch is for.
+//! Whether a store holds the run that was asked for, up to the time that was asked for. Only this decides that, for
+//! the command, for the stages of a script and for sweeps.
 
 use std::path::Path;
 
 use ranvier_model::{Model, ModelError, Seeds, Step};
-use ranvier_store::{Appended, LogSummary, ModelChange, ParentMatch, RunHeader, RunId, Store, StoreError};
+use ranvier_store::{
+    Appended, LogSummary, ModelChange, ParentMatch, ParentRun, RunHeader, RunId, Store, StoreError,
+};
 
 use crate::{Error, Experiment, Parent};
 
@@ -46,73 +49,141 @@ impl Experiment {
         found
     }
 
-    /// Refuses a store that holds another run, and gives warnings for the user. Our model has to be the one that
-    /// computes the step `until`. Where we may change the model, that is done here.
+    /// Gives [`Error::Different`] unless the run in `store` is ours through the step `until`, as far as it has come. So
+    /// it has our seed, trial, numerics and parent, and no other model than ours since its start or our `change_at`.
+    /// Otherwise it gives warnings for the user. It writes nothing.
+    pub async fn recognise(
+        &self,
+        store: &Store,
+        log: &LogSummary,
+        until: Step,
+    ) -> Result<Vec<String>, Error> {
+        let mut differences = self.other_seeds(log.header());
+        let mut warning = None;
+        if differences.is_empty() {
+            warning = self.recognise_origin(log.header()).await?;
+        }
+        differences.extend(self.other_models(store, log, until).await?);
+        if differences.is_empty() { Ok(Vec::from_iter(warning)) } else { Err(Error::Different(differences)) }
+    }
+
+    /// As [`Experiment::recognise`], but first changes the model, if the run has just come to our `change_at`.
     pub(super) async fn accept(
         &self,
         store: &Store,
         log: &mut LogSummary,
         until: Step,
     ) -> Result<Vec<String>, Error> {
-        let mut differences = self.other_seeds(log.header());
-        if let (Some(parent), None) = (&self.parent, &log.header().parent) {
-            differences.push(format!("it began at time 0, not from {}", parent.location));
-        }
-        let mut warnings = Vec::new();
-        if let Some(recorded) = log.header().parent.as_ref().filter(|_| differences.is_empty()) {
-            warnings.extend(self.accept_parent(recorded).await?);
-        }
-        let change = loop {
-            let change = store.change_in_force(log, until).await?;
-            let of_model = self.other_model(log.header(), change.as_ref());
-            if let Some(step) = self.change_at.filter(|_| differences.is_empty() && !of_model.is_empty()) {
-                if step == log.committed() {
-                    match self.offer_change(store, log).await? {
-                        Appended::Won => break log.change().cloned(),
-                        Appended::Lost => continue,
-                    }
-                }
-                let reached_ms = self.network.time_ms(log.committed());
-                differences.push(format!("it has come to {reached_ms} ms, and can be changed only there"));
-            }
-            differences.extend(of_model);
-            break change;
-        };
-        if let Some(ModelChange { step, .. }) = change {
-            let remark = format!("model was changed at {} ms", self.network.time_ms(step));
-            match self.change_at {
-                Some(ours) if ours >= step => {}
-                None if differences.is_empty() => {
-                    warnings.push(format!("this run's {remark}, and was another before"))
-                }
-                _ => differences.push(format!("its {remark}")),
+        while self.change_at == Some(log.committed())
+            && self.other_seeds(log.header()).is_empty()
+            && !self.other_model(log.header(), log.change()).is_empty()
+        {
+            self.recognise_origin(log.header()).await?;
+            if let Appended::Won = self.offer_change(store, log).await? {
+                break;
             }
         }
-        if differences.is_empty() { Ok(warnings) } else { Err(Error::Different(differences)) }
+        self.recognise(store, log, until).await
     }
 
-    /// Compares the parent that this launch names with the `recorded` one, from which the run did begin.
-    async fn accept_parent(&self, recorded: &ranvier_store::ParentRun) -> Result<Option<String>, Error> {
-        let origin = format!("{} at {} ms", recorded.location, self.network.time_ms(recorded.state.end));
+    /// What tells our model from the latest other one that has computed, or would compute, one of our steps.
+    async fn other_models(&self, store: &Store, log: &LogSummary, until: Step) -> Result<Vec<String>, Error> {
+        let since = if self.takes_any_past { until } else { log.header().start() };
+        let since = self.change_at.map_or(since, |step| step.max(log.header().start()));
+        let ms = |step| self.network.time_ms(step);
+        let mut end = until;
+        loop {
+            let change = store.change_in_force(log, end).await?;
+            let mut found = self.other_model(log.header(), change.as_ref());
+            let changed_at = change.map(|change| change.step);
+            if found.is_empty() {
+                match changed_at.filter(|&step| since < step && step < end) {
+                    Some(step) => end = step,
+                    None => return Ok(found),
+                }
+            } else if end < until {
+                return Ok(vec![format!(
+                    "its model was changed at {} ms, and before that {}; to go on with that run, give --change-at={0}",
+                    ms(end),
+                    found.join("; ")
+                )]);
+            } else {
+                if self.change_at.is_some() {
+                    let reached_ms = ms(log.committed());
+                    found.insert(0, format!("it has come to {reached_ms} ms, and can be changed only there"));
+                }
+                let unexpected = changed_at.filter(|&step| self.change_at.is_none_or(|ours| ours < step));
+                found.extend(unexpected.map(|step| format!("its model was changed at {} ms", ms(step))));
+                return Ok(found);
+            }
+        }
+    }
+
+    /// Refuses a run that began from something else than we name. It may give a warning.
+    async fn recognise_origin(&self, header: &RunHeader) -> Result<Option<String>, Error> {
+        let difference = match (&self.parent, &header.parent) {
+            (Some(parent), Some(recorded)) => return self.recognise_parent(parent, recorded).await,
+            (Some(parent), None) => format!("it began at time 0, not from {}", parent.location),
+            // A launch with `change_at` says nothing of earlier times.
+            (None, Some(recorded)) if !self.takes_any_past && self.change_at.is_none() => {
+                format!("it began from {}, not at time 0", self.describe(recorded))
+            }
+            (None, _) => return Ok(None),
+        };
+        Err(Error::Different(vec![difference]))
+    }
+
+    /// Compares the `parent` that this launch names with the `recorded` one, from which the run did begin.
+    async fn recognise_parent(&self, parent: &Parent, recorded: &ParentRun) -> Result<Option<String>, Error> {
+        let (Parent { store, location, pin }, origin) = (parent, self.describe(recorded));
         let warn = |remark: &str| Ok(Some(format!("this run began from {origin}, {remark}")));
-        let Some(Parent { store, location }) = &self.parent else { return warn("not at time 0") };
+        let refuse = |difference| Err(Error::Different(vec![difference]));
+        if let Some(step) = pin.step.filter(|&step| step != recorded.state.end) {
+            return refuse(format!("it began from {origin}, not at {} ms", self.network.time_ms(step)));
+        }
+        if pin.fingerprint.is_some() && pin.fingerprint == recorded.fingerprint {
+            return Ok(None);
+        }
         let Some(log) = store.summary().await? else {
             // A fork has its own copy of the state, so the same command resumes it after the parent is deleted.
-            if Path::new(&store.to_string()) == Path::new(&recorded.location) {
+            if pin.fingerprint.is_none() && parent.is_where(recorded) {
                 return warn("and that run is no longer there to compare with");
             }
             let reason = StoreError::NoRun(store.to_string()).to_string();
             return Err(Error::Parent { location: location.clone(), reason });
         };
+        parent.refuse_if_replaced(&log, recorded.state.end).await?;
         match recorded.compare(store, &log).await? {
-            ParentMatch::Same => Ok(None),
-            ParentMatch::Advanced => warn(&format!(
+            ParentMatch::Advanced if pin.step.is_none() => warn(&format!(
                 "although that run has since gone on to {} ms",
                 self.network.time_ms(log.committed())
             )),
-            ParentMatch::Different => Err(Error::Different(vec![format!(
+            ParentMatch::Same | ParentMatch::Advanced => Ok(None),
+            ParentMatch::Different => refuse(format!(
                 "the one now in {location} is not the run that it began from, which was in {origin}"
-            )])),
+            )),
+        }
+    }
+
+    fn describe(&self, parent: &ParentRun) -> String {
+        format!("{} at {} ms", parent.location, self.network.time_ms(parent.state.end))
+    }
+}
+
+impl Parent {
+    /// Whether this is the place from which a fork began.
+    pub fn is_where(&self, recorded: &ParentRun) -> bool {
+        Path::new(&self.store.to_string()) == Path::new(&recorded.location)
+    }
+
+    /// Refuses the run with this `log`, unless it is the pinned one through `step`.
+    pub(super) async fn refuse_if_replaced(&self, log: &LogSummary, step: Step) -> Result<(), Error> {
+        match self.pin.fingerprint {
+            Some(pinned) if pinned != self.store.fingerprint(log, step).await? => Err(Error::Parent {
+                location: self.location.clone(),
+                reason: "another run has taken its place since this one was asked for".into(),
+            }),
+            _ => Ok(()),
         }
     }
 }

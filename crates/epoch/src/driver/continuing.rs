@@ -1,9 +1,7 @@
 //! Going on from a saved state with another model: in a new store, or by a change in the same one.
 
-use std::ops::Range;
-
 use ranvier_model::{Continuation, Digest, Network, Relisted, Step, Synapse};
-use ranvier_store::{Appended, LogSummary, ModelChange, Record, Store};
+use ranvier_store::{Appended, LogSummary, Record, Store};
 use ranvier_wiring::{synapse_digest, synapses};
 
 use super::calls::test_store;
@@ -12,11 +10,18 @@ use crate::{Error, Experiment, Parent};
 
 impl Experiment {
     /// The log of the `parent`, if a run to the step `until` can start from its last commit.
-    pub(super) async fn parent_log(&self, parent: &Parent, until: Step) -> Result<LogSummary, Error> {
+    pub async fn parent_log(&self, parent: &Parent, until: Step) -> Result<LogSummary, Error> {
         let refuse = |reason| Err(Error::Parent { location: parent.location.clone(), reason });
         let Some(log) = parent.store.summary().await?.filter(|log| log.state().is_some()) else {
             return refuse("it holds no committed window".into());
         };
+        if let Some(step) = parent.pin.step.filter(|&step| step != log.committed()) {
+            let [reached_ms, wanted_ms] = [log.committed(), step].map(|step| self.network.time_ms(step));
+            return refuse(format!(
+                "it has come to {reached_ms} ms, and no longer has the state at {wanted_ms} ms that this run is to begin with"
+            ));
+        }
+        parent.refuse_if_replaced(&log, log.committed()).await?;
         let mut obstacles = self.other_numbers(log.header());
         if obstacles.is_empty() {
             obstacles.extend(self.obstacle(&parent.store, &log, Continuation::Fork).await?);
@@ -49,11 +54,10 @@ impl Experiment {
             Ok(compared) => compared,
             Err(error) => return Ok(Some(error.to_string())),
         };
-        if continuation == Continuation::Change {
-            let earlier = earlier.check().map_err(cannot_compare)?;
-            if let Some(reason) = self.network.missed_event(&earlier, steps_since(change.as_ref(), log)) {
-                return Ok(Some(reason));
-            }
+        if continuation == Continuation::Change
+            && let Some(reason) = self.missed_event(store, log).await?
+        {
+            return Ok(Some(reason));
         }
         if let Some(reason) =
             self.network.missed_rate(&earlier.check().map_err(cannot_compare)?, log.committed())
@@ -88,10 +92,25 @@ impl Experiment {
         ))
     }
 
-    /// A warning if our model adds an assignment or a spike before the state that `log` has committed, from which it starts.
-    pub(super) fn missed_event(&self, log: &LogSummary) -> Option<String> {
-        let earlier = stored_model(log.header(), log.change()).ok()?.check().ok()?;
-        self.network.missed_event(&earlier, steps_since(log.change(), log))
+    /// Describes an assignment or a spike that our model adds before the state that `log` has committed.
+    pub(super) async fn missed_event(
+        &self,
+        store: &Store,
+        log: &LogSummary,
+    ) -> Result<Option<String>, Error> {
+        let committed = log.committed();
+        let (mut earlier, mut since) = network_in_force(store, log, committed).await?;
+        if let Some(missed) = self.network.missed_assignment(&earlier, committed) {
+            return Ok(Some(missed));
+        }
+        // A spike that the latest model lacks is not missed if an earlier one has fired it.
+        let mut spikes = self.network.spikes_not_in(&earlier, committed);
+        while spikes.iter().any(|spike| spike.step <= since) {
+            let end = since;
+            (earlier, since) = network_in_force(store, log, end).await?;
+            spikes.retain(|spike| !(since < spike.step && spike.step <= end && earlier.fires(spike)));
+        }
+        Ok(spikes.first().map(|spike| self.network.missed_spike(spike, committed)))
     }
 
     /// Offers our model to `log` for the steps after the committed one.
@@ -107,9 +126,12 @@ impl Experiment {
     }
 }
 
-/// The committed steps `(start, end]` since a `change`, or else since the run began.
-fn steps_since(change: Option<&ModelChange>, log: &LogSummary) -> Range<Step> {
-    change.map_or(log.header().start(), |change| change.step)..log.committed()
+/// The network that computed `step`, and the step after which it took over. The first one stands for all that came
+/// before a fork, too.
+async fn network_in_force(store: &Store, log: &LogSummary, step: Step) -> Result<(Network, Step), Error> {
+    let change = store.change_in_force(log, step).await?.filter(|change| change.step < step);
+    let model = stored_model(log.header(), change.as_ref()).map_err(cannot_compare)?;
+    Ok((model.check_populations().map_err(cannot_compare)?, change.map_or(0, |change| change.step)))
 }
 
 fn only_projection(mut network: Network, number: usize) -> Network {

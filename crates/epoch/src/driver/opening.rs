@@ -103,7 +103,9 @@ impl<'a, S> Opening<'a, S> {
         let Self { store, experiment, host, .. } = self;
         let is_ours = |it: &RunHeader| {
             experiment.other_seeds(it).is_empty()
-                && (experiment.change_at.is_some() || experiment.other_model(it, None).is_empty())
+                && (experiment.change_at.is_some()
+                    || experiment.takes_any_past
+                    || experiment.other_model(it, None).is_empty())
         };
         if self.announced_in.get().is_none() {
             self.announced_in.set(store.header().await?.filter(is_ours).map(|header| header.id));
@@ -221,9 +223,10 @@ impl<'a, S> Opening<'a, S> {
         let secret = secret?;
         // Another machine may have created the run first, with another model or another parent.
         let mut warnings = experiment.accept(store, &mut log, settings.until).await?;
-        if let Some((_, parent)) = parent {
-            warnings.extend(experiment.unused_initial_values(&parent));
-            warnings.extend(experiment.missed_event(&parent));
+        if let Some((parent, its_log)) = parent {
+            warnings.extend(experiment.unused_initial_values(&its_log));
+            // The fork has its state by now, so nothing that becomes of the parent may stop it.
+            warnings.extend(experiment.missed_event(parent, &its_log).await.unwrap_or_default());
         }
         if log.run() != self.new_run() {
             store.keep_lists(log.run(), &experiment.network).await?;

@@ -36,6 +36,7 @@ pub fn experiment(rng: &mut Rng) -> Experiment {
         numerics: 1,
         parent: None,
         change_at: None,
+        takes_any_past: false,
     }
 }
 

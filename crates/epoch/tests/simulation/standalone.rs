@@ -127,7 +127,8 @@ fn a_run_starts_from_the_state_of_another() {
         world.settle().await;
         let warm_up = Medium::new(0);
         warm_up.disk().visible = world.medium.wipe();
-        let parent = Some(Parent { store: warm_up.store(0), location: "warm-up".into() });
+        let parent =
+            Some(Parent { store: warm_up.store(0), location: "warm-up".into(), pin: Default::default() });
         let child = Experiment { parent, ..world.experiment.clone() };
 
         let refused =

@@ -67,13 +67,21 @@ pub struct TraceFile {
 }
 
 impl TraceFile {
+    /// Finds out whether [`TraceFile::create`] will succeed, and leaves only the directory.
+    pub fn check(directory: &Path) -> Result<(), String> {
+        let probe = fs::create_dir_all(directory).and_then(|()| tempfile::NamedTempFile::new_in(directory));
+        probe.map(drop).map_err(|error| cannot_write(directory, &error))
+    }
+
     /// Makes a file in `directory` whose name no other machine has.
     pub fn create(directory: &Path) -> Result<Self, String> {
         let host = host::name();
         let path = directory.join(format!("{host}-{}.json", std::process::id()));
-        let created = fs::create_dir_all(directory).and_then(|()| File::create(&path));
+        // Anyone can foresee the name. So what has it already is never opened, since it may be a link.
+        _ = fs::remove_file(&path);
+        let created = fs::create_dir_all(directory).and_then(|()| File::create_new(&path));
         let begun = created.and_then(|mut file| writeln!(file, "[").map(|()| Self { file, host }));
-        begun.map_err(|error| format!("--trace: cannot write {}: {error}", path.display()))
+        begun.map_err(|error| cannot_write(&path, &error))
     }
 
     /// A rank's number means something only within an epoch, so each epoch is shown as a process of its own.
@@ -99,4 +107,8 @@ impl TraceFile {
         // Write all lines in one call, so that a crash is unlikely to leave half a line.
         self.file.write_all(&lines)
     }
+}
+
+fn cannot_write(path: &Path, error: &io::Error) -> String {
+    format!("--trace: cannot write {}: {error}", path.display())
 }

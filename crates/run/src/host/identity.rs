@@ -1,10 +1,11 @@
 //! Who this launch is, and what has become of another that ran here.
 
-use std::fs;
+use std::{fs, io};
 
 use nix::errno::Errno;
-use nix::sys::signal::kill;
-use nix::unistd::{Pid, User, getuid};
+use nix::sys::prctl;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::{Pid, User, getppid, getuid};
 use procfs::process::Process;
 use ranvier_epoch::ProcessState;
 
@@ -51,6 +52,13 @@ pub fn state_of(other: &ranvier_epoch::Process) -> ProcessState {
 /// Whether `other` certainly ran on this machine and has ended.
 pub fn has_ended(other: &ranvier_epoch::Process) -> bool {
     state_of(other) == ProcessState::Ended
+}
+
+/// Has the kernel send SIGTERM when the thread that started this process ends. Says whether the process with this `pid`
+/// is still the parent, since otherwise that has happened already.
+pub fn stop_with_parent(pid: i32) -> io::Result<bool> {
+    prctl::set_pdeathsig(Signal::SIGTERM)?;
+    Ok(getppid().as_raw() == pid)
 }
 
 fn pid_space() -> Option<String> {

@@ -1,42 +1,37 @@
 //! One machine's part in a run: check all that can be checked, start the ranks, and follow the protocol.
 
+mod checked;
 mod cluster;
 mod git;
 mod hint_socket;
 mod launcher;
 mod mpi_node;
+mod overwrite;
 mod provenance;
 mod secret;
 
 use std::ffi::OsString;
-use std::io;
 use std::net::{IpAddr, Ipv4Addr, TcpListener};
 use std::path::PathBuf;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Instant;
 
-use futures::Stream;
 use ranvier_engine::NUMERICS_VERSION;
-use ranvier_epoch::{
-    Event, Experiment, Host, Interrupt, Outcome, Parent, Settings, Timeouts, WindowLength, take_part,
-};
-use ranvier_model::{Model, Network, Seeds, Step};
+use ranvier_epoch::{Experiment, Parent, ParentPin, Settings, Timeouts, WindowLength};
+use ranvier_model::{Digest, Network, Seeds, Step};
 use ranvier_plan::Carrier;
 use ranvier_store::Store;
-use tokio::sync::watch;
 
+pub use self::checked::CheckedLaunch;
 pub use self::cluster::ClusterOptions;
-use self::hint_socket::UdpHintSocket;
 pub use self::launcher::Launcher;
-use self::mpi_node::missing_nodes_error;
+pub use self::overwrite::Overwrite;
 pub use self::provenance::{Invocation, ProvenanceWriter};
-use crate::Error;
-use crate::control::{Setup, TraceFile};
-use crate::host::{self, address};
-use crate::local_ranks::{MpiNode, RankProcesses};
+use crate::control::TraceFile;
+use crate::host::address;
+use crate::local_ranks::MpiNode;
 use crate::resources::{LayoutRequest, Resources, end_step, kept_state_bytes, part_bytes};
-use crate::results::clear_for;
+use crate::{Error, ModelSource};
 
 /// Everything that `ranvier run` is told, except the model.
 #[derive(Clone, Debug)]
@@ -46,9 +41,13 @@ pub struct Launch {
     /// A directory or an `s3://` URL.
     pub store: String,
     /// Whether to remove the run that is in the store, in the place of resuming it.
-    pub overwrite: bool,
+    pub overwrite: Overwrite,
     /// The store of a run whose last commit this one starts from.
     pub parent: Option<String>,
+    /// The time of that commit, if it must be a certain one.
+    pub parent_time_ms: Option<f64>,
+    /// The fingerprint that the parent must have.
+    pub parent_fingerprint: Option<Digest>,
     /// The time from which the model replaces the one that the store has come that far with.
     pub change_at_ms: Option<f64>,
     /// The end time, which is rounded up to the grid.
@@ -73,18 +72,15 @@ pub struct Launch {
 }
 
 impl Launch {
-    /// Runs `network`, which is `model` checked, until the end is committed or `interrupts` says to leave.
-    /// No process is left when this returns, or when the future is dropped.
+    /// Does all that can refuse a run of `network`, which is the model of `source` checked. It deletes nothing.
     ///
     /// With a `node`, the ranks are those that an MPI launcher started there.
-    pub async fn run(
+    pub async fn check(
         mut self,
         node: Option<MpiNode>,
-        model: Model,
+        source: ModelSource,
         network: Arc<Network>,
-        interrupts: impl Stream<Item = Interrupt>,
-        mut on_event: impl FnMut(Event),
-    ) -> Result<Outcome, Error> {
+    ) -> Result<CheckedLaunch, Error> {
         node.iter().try_for_each(|node| mpi_node::shape(node, &mut self.layout, &mut self.cluster))?;
         let carrier = if node.is_some() { Carrier::Mpi } else { Carrier::Tcp };
         let mut settings = Settings { carrier, ..self.settings(&network)? };
@@ -105,10 +101,11 @@ impl Launch {
             ));
         }
         let store = Store::open(&self.store)?;
-        let parent = self
-            .parent
-            .clone()
-            .map(|location| Store::open(&location).map(|store| Parent { store, location }));
+        let step = self.parent_time_ms.map(|ms| network.whole_steps("--from-time", ms)).transpose()?;
+        let pin = ParentPin { step, fingerprint: self.parent_fingerprint };
+        let parent = self.parent.clone();
+        let parent =
+            parent.map(|location| Store::open(&location).map(|store| Parent { store, location, pin }));
         let parent = parent.transpose()?;
         let addresses = node.as_ref().map_or_else(|| self.addresses(), |node| Ok(vec![node.ip]))?;
         if self.is_alone() {
@@ -116,71 +113,26 @@ impl Launch {
             resources.check_fit(&network, &plan).map_err(Error::Refused)?;
             settings.first_plan = Some(plan);
         }
-        if self.overwrite {
-            clear_for(&store, &network, parent.as_ref().map(|parent| &parent.store)).await?;
-        }
-        secret::renew_if_unreadable(&store).await?;
+        self.trace.as_deref().map(TraceFile::check).transpose().map_err(Error::Refused)?;
 
-        let mut setup = Setup {
-            network: network.clone(),
-            lists_folder: store.lists_folder(),
-            seeds: self.seeds,
-            numerics: NUMERICS_VERSION,
-            resources,
-            ip: addresses[0],
-            ports: self.cluster.ports.clone(),
-            shared_memory: self.shared_memory,
-            timeout: settings.timeouts.store,
-            restarts: 0,
-            is_traced: self.trace.is_some(),
-            command: self.command.clone(),
-            slots: 0..self.layout.ranks,
-        };
-        let mut externals = node.map(|node| node.externals);
         let Seeds { seed, trial } = self.seeds;
+        let is_own_model = source.is_run_in(&store);
+        let takes_any_past = is_own_model && self.overwrite == Overwrite::Never;
+        let (model, numerics) = (source.model, NUMERICS_VERSION);
         let experiment =
-            Experiment { model, network, seed, trial, numerics: NUMERICS_VERSION, parent, change_at };
-        let (lacking, lack) = watch::channel(None);
-        let mut on_event = |event: Event| {
-            if matches!(event, Event::Waiting(_) | Event::Resumed) {
-                lacking.send_replace(event.lack_of_machines().map(str::to_owned));
-            }
-            on_event(event);
-        };
-        let (mut interrupts, mut tried) = (pin!(interrupts), 0);
-        loop {
-            let trace = self.trace.as_deref().map(TraceFile::create).transpose().map_err(Error::Refused)?;
-            // Under MPI the ranks have no address, so hints take the likeliest one.
-            let hint_ip = if carrier == Carrier::Mpi { self.addresses()?[0] } else { setup.ip };
-            let host = self.host(&setup.resources, hint_ip, settings.timeouts, &addresses[..tried])?;
-            let mut local_ranks = RankProcesses::start(setup.clone(), externals.take(), trace)?;
-            let taking_part = take_part(
-                &store,
-                &experiment,
-                &settings,
-                &host,
-                &mut local_ranks,
-                &mut interrupts,
-                &mut on_event,
-            );
-            let shared = tokio::select! {
-                outcome = taking_part => match outcome {
-                    Err(shared @ ranvier_epoch::Error::SharedAddress { .. }) => shared,
-                    outcome => return Ok(outcome?),
-                },
-                error = missing_nodes_error(lack.clone(), settings.timeouts.store), if carrier == Carrier::Mpi => return Err(error),
-            };
-            // The machine joins again as a new one, with its next address.
-            tried += 1;
-            setup.ip = *addresses.get(tried).ok_or_else(|| {
-                Error::Refused(format!(
-                    "{shared}; give each machine an --interface or --address that the others can reach. This one \
-                     has {}",
-                    address::interfaces()
-                ))
-            })?;
-            on_event(Event::Warning(format!("{shared}; listening on {} instead", setup.ip)));
-        }
+            Experiment { model, network, seed, trial, numerics, parent, change_at, takes_any_past };
+        let replaces = self.overwrite.check(&store, &experiment, settings.until).await?;
+        Ok(CheckedLaunch {
+            request: self,
+            node,
+            store,
+            experiment,
+            settings,
+            resources,
+            addresses,
+            replaces,
+            is_own_model,
+        })
     }
 
     fn is_alone(&self) -> bool {
@@ -195,7 +147,7 @@ impl Launch {
                 "--min-machines {min_machines} exceeds --machines {machines}; {fix}"
             )));
         }
-        if self.overwrite && !self.is_alone() {
+        if matches!(self.overwrite, Overwrite::Always | Overwrite::IfDifferent) && !self.is_alone() {
             return Err(Error::Refused(format!(
                 "with --overwrite each machine would remove what the others have begun; give the command `ranvier \
                  remove {}` once, before they start",
@@ -239,30 +191,5 @@ impl Launch {
             )));
         }
         Ok(addresses)
-    }
-
-    fn host(
-        &self,
-        resources: &Resources,
-        hint_ip: IpAddr,
-        timeouts: Timeouts,
-        shared_addresses: &[IpAddr],
-    ) -> io::Result<Host<Option<UdpHintSocket>>> {
-        let mut secret = [0; 32];
-        getrandom::fill(&mut secret)?;
-        let mut process = host::this_process(getrandom::u64()?);
-        process.network.shared_addresses = shared_addresses.to_vec();
-        // A machine that finds no port for hints does without them.
-        let bind = || UdpHintSocket::bind(hint_ip, self.cluster.ports.clone(), timeouts).ok();
-        let hint_socket = (!self.is_alone()).then(bind).flatten();
-        process.hint_address = hint_socket.as_ref().and_then(UdpHintSocket::address);
-        Ok(Host {
-            hint_socket,
-            process,
-            capacity: resources.machine,
-            launched: self.launched.into(),
-            wall_clock: Box::new(host::unix_ms),
-            secret,
-        })
     }
 }

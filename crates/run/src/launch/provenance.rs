@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use ranvier_epoch::{Ending, Event, Outcome};
-use ranvier_store::{LaunchRecord, RunId, Store, StoreError};
+use ranvier_store::{GitState, LaunchRecord, RunId, Store, StoreError};
 use tokio::task::JoinHandle;
 
 use super::git::git_state;
@@ -21,6 +21,8 @@ pub struct Invocation {
     pub command: String,
     /// The script or the model file, whose git repository is recorded.
     pub source: PathBuf,
+    /// What that repository held when a sweep took its model from there. Otherwise it is read now.
+    pub git: Option<Option<GitState>>,
     /// Replaces the run's note.
     pub note: Option<String>,
 }
@@ -88,15 +90,22 @@ async fn write_note(store: &Store, run: RunId, note: Option<String>) -> Result<(
 }
 
 impl Invocation {
+    /// The state of the source's repository, or else of the working directory's.
+    pub fn git_state(&self) -> Option<GitState> {
+        self.git.clone().unwrap_or_else(|| {
+            let directory = std::env::current_dir().unwrap_or_default();
+            directory.join(&self.source).parent().and_then(git_state).or_else(|| git_state(&directory))
+        })
+    }
+
     fn record(self) -> LaunchRecord {
         let directory = std::env::current_dir().unwrap_or_default();
-        let source = directory.join(self.source);
         LaunchRecord {
             user: host::user(),
             host: host::name(),
             unix_ms: host::unix_ms(),
+            git: self.git_state(),
             command: self.command,
-            git: source.parent().and_then(git_state).or_else(|| git_state(&directory)),
             directory: directory.display().to_string(),
             version: env!("CARGO_PKG_VERSION").into(),
         }

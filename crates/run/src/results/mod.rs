@@ -7,7 +7,7 @@ mod status;
 mod summary;
 mod wiring;
 
-pub use removal::{SilentMachines, clear_for, remove_chosen_run, remove_run};
+pub use removal::{SilentMachines, clear_for, is_same_place, remove_chosen_run, remove_run};
 pub use repair::repair;
 pub use source::{Downloads, ModelSource, other_numerics, other_wiring};
 pub use status::{MachineStatus, StatusReport, is_over};

@@ -19,7 +19,9 @@ pub enum SilentMachines {
 
 /// Removes the run in a store, and tells whether there was one. All else in that place stays.
 pub async fn remove_run(store: &Store, silent: SilentMachines) -> Result<bool, Error> {
-    remove_run_except(store, &[], silent).await
+    let had_run = remove_run_except(store, &[], silent).await?;
+    store.forget_kept_model().await?;
+    Ok(had_run)
 }
 
 /// Removes a run that was chosen earlier, and fails if another has taken its place since.
@@ -27,19 +29,17 @@ pub async fn remove_chosen_run(store: &Store, run: RunId) -> Result<(), Error> {
     let objects = store.run_objects(&[]).await?.filter(|objects| objects.run() == Some(run));
     let objects = objects.ok_or_else(|| StoreError::RunGone(store.to_string()))?;
     refuse_if_in_use(store, run, SilentMachines::MayReturn).await?;
-    Ok(store.remove_run(objects).await?)
+    store.remove_run(objects).await?;
+    Ok(store.forget_kept_model().await?)
 }
 
-/// Removes the run in a store, if there is one, so that a run of `network` can take its place.
-pub async fn clear_for(store: &Store, network: &Network, parent: Option<&Store>) -> Result<(), Error> {
-    if parent.is_some_and(|parent| is_same_place(store, parent)) {
-        return Err(Error::Refused(format!(
-            "{store} holds the run to start from, so it cannot be overwritten; give another --out"
-        )));
-    }
-    if let Some(parent) = parent {
-        // A mistyped parent must not cost the old run.
-        parent.existing_summary().await?;
+/// Removes the run in a store, if there is one, so that a run of `network` can take its place. That run's launch must
+/// have passed its checks. If it `takes_its_model` from the old run, the same command finds that model after a crash.
+pub async fn clear_for(store: &Store, network: &Network, takes_its_model: bool) -> Result<(), Error> {
+    if takes_its_model {
+        store.keep_model().await?
+    } else {
+        store.forget_kept_model().await?
     }
     // The model may have been read from this very store, whose copies of its lists may be the only ones.
     let lists: Vec<_> = network.lists().map(|list| list.id).collect();
@@ -77,7 +77,8 @@ async fn refuse_if_in_use(store: &Store, run: RunId, silent: SilentMachines) -> 
     problem.map_or(Ok(()), |problem| Err(Error::Refused(problem)))
 }
 
-fn is_same_place(a: &Store, b: &Store) -> bool {
+/// Whether two stores are one, however they were named.
+pub fn is_same_place(a: &Store, b: &Store) -> bool {
     let [a, b] = [a, b].map(|store| {
         let location = store.to_string();
         Path::new(&location).canonicalize().unwrap_or_else(|_| location.into())

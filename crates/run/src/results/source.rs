@@ -8,7 +8,7 @@ use ranvier_store::{ModelChange, RunHeader, Store};
 use serde::Deserialize;
 use tempfile::TempDir;
 
-use crate::Error;
+use crate::{Error, is_same_place};
 
 /// A model, and what else its origin tells.
 pub struct ModelSource {
@@ -78,14 +78,15 @@ impl ModelSource {
         Err(error.into())
     }
 
-    fn of_file(model: Model, lists_in: Option<Store>) -> Self {
+    /// A model that is not that of a run.
+    pub fn of_file(model: Model, lists_in: Option<Store>) -> Self {
         Self { model, seeds: None, other_numerics: None, other_wiring: None, changed_at_ms: None, lists_in }
     }
 
     async fn of_store(location: &str) -> Result<Self, Error> {
         let store = Store::open(location)?;
-        let log = store.existing_summary().await?;
-        Self::of_run(&store, log.header(), log.change())
+        let latest = store.latest_model().await?;
+        Self::of_run(&store, &latest.header, latest.change.as_ref())
     }
 
     /// The model of a `change`, or else the first one of the run.
@@ -100,6 +101,19 @@ impl ModelSource {
             changed_at_ms: change.map(|change| header.time_grid().ms(change.step)),
             lists_in: Some(store.clone()),
         })
+    }
+
+    /// Whether this is the model of the run in `store`, which was named in the place of a file.
+    pub fn is_run_in(&self, store: &Store) -> bool {
+        self.seeds.is_some() && self.lists_in.as_ref().is_some_and(|origin| is_same_place(origin, store))
+    }
+
+    /// Why a new run of this model may not give what the run gave from which it was taken.
+    pub fn caveats(&self) -> impl Iterator<Item = String> {
+        let changed = self.changed_at_ms.map(|ms| {
+            format!("that run's model was last changed at {ms} ms, and this one takes only the latest")
+        });
+        self.other_numerics.clone().into_iter().chain(changed)
     }
 
     /// Checks the model. The network's lists can be read on this machine for as long as the downloads are kept.

@@ -3,7 +3,7 @@
 use indexmap::IndexMap;
 use ranvier_epoch::{Ending, Epoch, Outcome, Timing};
 use ranvier_model::Digest;
-use ranvier_store::LogSummary;
+use ranvier_store::{Commit, LogSummary};
 use serde::Serialize;
 
 /// What is committed. All but `epochs` depends only on the model, the seed, the trial and the time.
@@ -36,16 +36,22 @@ pub struct Results {
 impl Results {
     /// Sums up a log.
     pub fn of(log: &LogSummary) -> Self {
-        let (header, totals) = (log.header(), log.totals());
-        let simulated_s = header.time_grid().seconds(log.committed() - header.start());
+        Self::through(log, log.last_commit())
+    }
+
+    /// Sums up a log as far as one of its commits.
+    pub fn through(log: &LogSummary, commit: Option<&Commit>) -> Self {
+        let header = log.header();
+        let (end, totals) = commit.map_or((log.committed(), log.totals()), |it| (it.end(), &it.totals));
+        let simulated_s = header.time_grid().seconds(end - header.start());
         let rate_hz = |spikes: u64, neurons: usize| ratio(spikes as f64, neurons as f64 * simulated_s);
         let rates = header.populations.iter().zip(&totals.counts);
         Self {
-            committed_ms: header.time_grid().ms(log.committed()),
+            committed_ms: header.time_grid().ms(end),
             spikes: totals.spikes(),
             spike_digest: totals.digest,
             neurons: header.neuron_count(),
-            synapses: log.last_commit().map_or(0, |commit| Timing::of(commit).synapses),
+            synapses: commit.map_or(0, |commit| Timing::of(commit).synapses),
             rates_hz: rates
                 .map(|(it, &spikes)| (it.name.clone(), rate_hz(spikes, it.neurons.len())))
                 .collect(),

@@ -1,6 +1,7 @@
 //! Recognising the run from which another was forked with `--from`, even if its store has been moved.
 
-use ranvier_model::{Digest, Step};
+use ranvier_model::{Digest, Model, Step};
+use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::{Commit, LogSummary, ParentRun, Parts, RunHeader};
@@ -24,6 +25,7 @@ impl ParentRun {
             location: store.to_string(),
             digest: log.totals().digest,
             fingerprint: Some(store.fingerprint(log, log.committed()).await?),
+            meaning: store.meaning(log, log.committed()).await?,
             until: store.until_when_committed(log, log.last_commit()).await?,
             state,
         })
@@ -36,7 +38,8 @@ impl ParentRun {
             store.commits(log, step.saturating_sub(1)..step).await?.pop().filter(|it| it.end() == step);
         // The spikes alone are not enough: two warm-ups that stay below threshold have the same.
         let theirs = store.fingerprint(log, step).await?;
-        let same_header = self.fingerprint.is_none_or(|ours| ours == theirs);
+        let same_header = self.fingerprint.is_none_or(|ours| ours == theirs)
+            || self.meaning.is_some() && self.meaning == store.meaning(log, step).await?;
         let same_spikes = match &commit {
             Some(commit) => commit.totals.digest == self.digest,
             None => step == header.start() && self.digest == Digest::default(),
@@ -87,9 +90,24 @@ pub(super) fn without_list_files(mut model: Value) -> Value {
 
 impl Store {
     /// A digest of all that has decided the results through `step`.
-    async fn fingerprint(&self, log: &LogSummary, step: Step) -> Result<Digest> {
+    pub async fn fingerprint(&self, log: &LogSummary, step: Step) -> Result<Digest> {
         let change = self.change_in_force(log, step).await?;
         Ok(log.header().fingerprint() + change.map(|change| change.fingerprint).unwrap_or_default())
+    }
+
+    /// As the fingerprint, but it is the same however the models are spelt. `None` if this release cannot read one.
+    async fn meaning(&self, log: &LogSummary, mut step: Step) -> Result<Option<Digest>> {
+        let meaning = |model: &Value| Model::deserialize(model).ok()?.meaning().ok();
+        let (header, mut changes) = (log.header(), Vec::new());
+        while let Some(change) = self.change_in_force(log, step).await?.filter(|change| change.step < step) {
+            step = change.step;
+            changes.push(meaning(&change.model).map(|meaning| (step, meaning)));
+        }
+        let models = meaning(&header.model).zip(changes.into_iter().collect::<Option<Vec<_>>>());
+        let parent =
+            header.parent.as_ref().map(|it| (it.meaning.or(it.fingerprint), it.digest, it.state.end));
+        let RunHeader { seed, trial, numerics, .. } = header;
+        Ok(models.map(|models| digest_of_text(&json!([models, seed, trial, numerics, parent]).to_string())))
     }
 
     /// The step at which the run was to end when it made this commit.

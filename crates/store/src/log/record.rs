@@ -158,6 +158,9 @@ pub struct ParentRun {
     pub digest: Digest,
     /// The digest of its model, seed, trial, numerics version and own parent. Older stores lack it.
     pub fingerprint: Option<Digest>,
+    /// The same, of what its models mean and not of how they are written. Only the release that made it need agree.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub meaning: Option<Digest>,
     /// The step at which it was to end. Older stores lack it, as do forks of a run without a commit.
     pub until: Option<Step>,
     /// Our copy of its state, kept for ever.

@@ -1,0 +1,58 @@
+//! The model of a run that is being replaced by a new run of that very model. Between the removal of the one and the
+//! first record of the other, the store has no other copy.
+
+use serde::{Deserialize, Serialize};
+
+use crate::layout::KEPT_MODEL;
+use crate::{ModelChange, Result, RunHeader, RunId, Store, StoreError};
+
+/// What a log says of the latest model of its run.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LatestModel {
+    /// The run's header, which has its seeds and its first model.
+    pub header: RunHeader,
+    /// The latest change, if there was one.
+    pub change: Option<ModelChange>,
+    /// Whose log it is, and its length.
+    run: RunId,
+    records: u64,
+}
+
+impl Store {
+    /// The latest model of the run, also if its removal has begun since the model was [kept](Store::keep_model).
+    pub async fn latest_model(&self) -> Result<LatestModel> {
+        let logged = self.existing_summary().await.map(|log| LatestModel {
+            header: log.header().clone(),
+            change: log.change().cloned(),
+            run: log.run(),
+            records: log.records(),
+        });
+        if logged.as_ref().is_err_and(StoreError::is_transient) {
+            return logged;
+        }
+        let kept = self.backend.get(KEPT_MODEL).await?;
+        let Some(kept) = kept.and_then(|bytes| serde_json::from_slice::<LatestModel>(&bytes).ok()) else {
+            return logged;
+        };
+        // The removal of a store of format 1 or 2 may leave a damaged log, or a shorter one with an earlier model.
+        let is_whole = logged.as_ref().is_ok_and(|logged| logged.records >= kept.records);
+        match self.run_id().await? {
+            Some(run) if run != kept.run || is_whole => logged,
+            _ => Ok(kept),
+        }
+    }
+
+    /// Makes the latest model outlast the removal of its run.
+    pub async fn keep_model(&self) -> Result<()> {
+        let json = serde_json::to_vec(&self.latest_model().await?).expect("it was read from JSON");
+        Ok(self.backend.put(KEPT_MODEL, vec![json.into()]).await?)
+    }
+
+    /// Deletes the model that was kept, if there is one.
+    pub async fn forget_kept_model(&self) -> Result<()> {
+        if self.backend.get_range(KEPT_MODEL, 0..1).await?.is_some() {
+            self.backend.delete(KEPT_MODEL).await?;
+        }
+        Ok(())
+    }
+}

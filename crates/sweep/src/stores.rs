@@ -1,0 +1,102 @@
+//! What the stores of a sweep's runs hold. Whether that is the run that is asked for, [`Experiment`] decides.
+
+use std::path::Path;
+
+use ranvier_engine::NUMERICS_VERSION;
+use ranvier_epoch::{Experiment, check_rate_limit};
+use ranvier_model::{Seeds, Step};
+use ranvier_run::Error;
+use ranvier_store::{Commit, LogSummary, Store};
+
+use crate::prepare::Sources;
+use crate::{RunState, Sweep, SweepEvent, SweepRun};
+
+impl Sweep {
+    /// The state of a run before anything is launched. A run that is in the way is only marked: the launch that
+    /// replaces it removes it, once that has passed its own checks.
+    pub(crate) async fn look_at(
+        &self,
+        run: &mut SweepRun,
+        sources: &Sources,
+        on_event: &mut impl FnMut(SweepEvent),
+    ) -> Result<RunState, Error> {
+        let store = Store::open(&run.store)?;
+        // `ranvier run` waits for a store that is away, and says what is wrong with any other.
+        let Ok(Some(log)) = store.summary().await else { return Ok(RunState::Unfinished) };
+        match self.last_commit_of(run, &store, &log).await {
+            Err(Error::Run(ranvier_epoch::Error::Different(_))) if self.request.overwrite => {
+                refuse_to_overwrite(&store, sources)?;
+                run.overwrites = true;
+                Ok(RunState::Unfinished)
+            }
+            Ok(Some(_)) => {
+                if let Err(error) = self.keep_note(&store, &log).await {
+                    on_event(run.warning(format!("the store may lack the note: {error}")));
+                }
+                Ok(RunState::Finished)
+            }
+            unfinished => unfinished.map(|_| RunState::Unfinished),
+        }
+    }
+
+    /// The commit with which a run reached the sweep's end, if it has. It is an error if the store holds another run.
+    pub(crate) async fn last_commit_of(
+        &self,
+        run: &SweepRun,
+        store: &Store,
+        log: &LogSummary,
+    ) -> Result<Option<Commit>, Error> {
+        let Some((experiment, end)) = self.experiment(run) else { return Ok(None) };
+        experiment.recognise(store, log, end).await?;
+        if log.committed() <= end {
+            // A run that passed the rate limit has failed. Each new attempt would take it one window further, until it
+            // seemed to be finished.
+            check_rate_limit(store, log, &experiment.network).await?;
+            return Ok(log.last_commit().filter(|commit| commit.end() == end).cloned());
+        }
+        match store.commits(log, end - 1..end).await?.pop().filter(|commit| commit.end() == end) {
+            Some(commit) => Ok(Some(commit)),
+            None => Err(Error::Refused(format!(
+                "it has come to {} ms already, and has no totals for {} ms; give that longer duration, or another --out",
+                experiment.network.time_ms(log.committed()),
+                self.request.duration_ms
+            ))),
+        }
+    }
+
+    /// A finished run is not launched, and so would not get the sweep's note.
+    async fn keep_note(&self, store: &Store, log: &LogSummary) -> Result<(), Error> {
+        match &self.request.note {
+            Some(note) => Ok(store.set_note(log.run(), note).await?),
+            None => Ok(()),
+        }
+    }
+
+    /// What a run's command asks for, and its last step.
+    fn experiment(&self, run: &SweepRun) -> Option<(Experiment, Step)> {
+        let (variant, Seeds { seed, trial }) = (run.variant.as_ref()?, run.seeds);
+        let experiment = Experiment {
+            model: variant.model.clone(),
+            network: variant.network.clone(),
+            seed,
+            trial,
+            numerics: NUMERICS_VERSION,
+            parent: self.parent.clone(),
+            change_at: None,
+            takes_any_past: false,
+        };
+        Some((experiment, variant.network.ceil_to_steps(self.request.duration_ms).max(1)))
+    }
+}
+
+fn refuse_to_overwrite(store: &Store, sources: &Sources) -> Result<(), Error> {
+    let problem = if sources.include(store) {
+        "holds a model of this sweep; give a copy of that run as the model"
+    } else if Path::new(&store.to_string()).is_symlink() {
+        // The user did not name this store, and a colleague may have made the link.
+        "is a link; delete the link"
+    } else {
+        return Ok(());
+    };
+    Err(Error::Refused(format!("{store} is not overwritten, since it {problem}, or give another --out")))
+}

@@ -1,0 +1,13 @@
+# A run that overwrote the store of its own model could lose that model
+
+**How it showed.** `ranvier run store --out store --overwrite` was killed before it wrote its first record, and the same command then found no run.
+Killed a moment earlier, it silently ran the model from before the run's last change.
+
+**Cause.** The removal deleted the only copy of the model before the new header held it.
+
+**Fix.** The latest model and its seeds are first written to `.kept-model.json` in the store. A store that is named as a model gives that copy if it
+has no run, or only a shorter log of the same run. The copy is deleted when the new run finishes, and by any other removal.
+
+**Test.** `a_run_that_replaces_the_run_of_its_own_model_finds_that_model_after_a_crash` in `overwriting.rs`.
+
+**Cost.** One more write, and one more read whenever a store is named as a model or removed.
