@@ -107,14 +107,10 @@ def sweep(
         "detach": detach,
         **_command.caller(),
     }
-<<<<<<< HEAD
-    model = model.model if isinstance(model, Run) else model
     if not callable(model):
         spelt = (model if isinstance(model, Model) else Model())._spelt
         all_points = list(map(spelt, all_points))
         paths = {path: [spelt({path: it})[path] for it in values] for path, values in paths.items()}
-=======
->>>>>>> a0b455d (Refuse a store that is not the run that was asked for, check a launch before it overwrites, and pin what a sweep reads)
     sbatch = [] if isinstance(slurm, bool) else [f"--sbatch={option}" for option in slurm]
     with TemporaryDirectory(prefix="ranvier-sweep-") as folder:
         # Queued tasks outlive this call, and read the connection lists on other machines.
