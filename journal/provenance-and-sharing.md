@@ -13,7 +13,7 @@ launcher's umask, so after a colleague's turn the owner could not collect old st
 
 1. Let the umask decide, as for other files. Then everyone who may read a run could also join it.
 2. A secret for each user. Two users' machines in one live run would fail each other's handshakes.
-3. Readable for those who may write the directory, who could replace it anyway. If it is older than their right, they replace it, unless the run is live.
+3. Readable for those who may write the directory, who could replace it anyway. If it is older than their right, or mere readers may read it, they replace it, unless the run is live.
 
 The third was built. Machines that start together must agree on the replacement, and deleting and creating would race. So they create a successor that is named after
 the old file, and each copies the winner over it.

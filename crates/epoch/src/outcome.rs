@@ -159,6 +159,9 @@ pub enum Error {
         /// One of the others.
         other: String,
     },
+    /// The other machines no longer know this one.
+    #[error("another launch gave the run a new secret while this one was silent; give the command again")]
+    SecretRenewed,
     /// The rate limit was passed. The window that passed it is committed.
     #[error(
         "{population} fired at {rate_hz:.1} Hz over the {span_ms} ms ending at {end_ms} ms, above the limit of {limit_hz} Hz"

@@ -28,12 +28,13 @@ mod reader;
 mod removal;
 mod repair;
 mod seal;
+mod secret;
 mod share;
 mod state;
 mod store;
 mod verify;
 
-pub use backend::{Backend, BackendError, Creation};
+pub use backend::{Access, Backend, BackendError, Creation};
 pub use collect::EndedEpochs;
 pub use error::{LogViolation, Result, StoreError};
 pub use finding::FoundStores;

@@ -5,6 +5,7 @@
 use std::env;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -65,8 +66,11 @@ impl Store {
         let run = self.run_id().await?.unwrap_or_default();
         let mut keys = self.keys_where(LISTS, |name| is_copy_of(&list.id, name)).await?;
         keys.sort_by_key(|key| *key != list_key(run, &list.id));
-        let copies = keys.iter().filter_map(|key| self.backend.local_path(key));
-        if let Some(path) = copies.chain([list.path.clone()]).find(|path| list.id.is_in(path)) {
+        let mut copies = Vec::new();
+        for key in &keys {
+            copies.extend(self.plain_file(key).await.ok().flatten());
+        }
+        if let Some(path) = copies.into_iter().chain([list.path.clone()]).find(|path| list.id.is_in(path)) {
             return Ok(path);
         }
         for key in keys.iter().filter(|_| !self.is_directory()) {
@@ -81,10 +85,18 @@ impl Store {
     }
 
     pub(crate) async fn has_sound_list(&self, run: RunId, id: &ListId) -> Result<bool> {
-        match self.list_path(run, id) {
+        let key = list_key(run, id);
+        match self.plain_file(&key).await? {
             Some(copy) => holds(&copy, id),
-            None => Ok(self.download_list(&list_key(run, id), id, &env::temp_dir()).await?.is_some()),
+            None => Ok(self.download_list(&key, id, &env::temp_dir()).await?.is_some()),
         }
+    }
+
+    /// The path of an object in a directory, once the backend has seen that it is no link, and no pipe to wait on.
+    async fn plain_file(&self, key: &str) -> Result<Option<PathBuf>> {
+        let Some(path) = self.backend.local_path(key) else { return Ok(None) };
+        self.backend.get_range(key, 0..1).await?;
+        Ok(Some(path))
     }
 
     async fn replace_list(&self, run: RunId, list: &ConnectionList) -> Result<()> {
@@ -99,9 +111,16 @@ impl Store {
 
     async fn upload_list(&self, run: RunId, list: &ConnectionList) -> Result<()> {
         let key = list_key(run, &list.id);
-        self.backend.upload(&key, &list.path).await?;
-        // Someone may have written to the file since the model was read.
-        if !holds(self.list_path(run, &list.id).as_ref().unwrap_or(&list.path), &list.id)? {
+        // The list may be a colleague's, who can make its name a link to a private file at any moment. So the file is
+        // opened once, and what is checked and then copied for all readers is that very file.
+        let file = File::open(&list.path).map_err(|error| BackendError::unreadable(&list.path, &error))?;
+        let opened = PathBuf::from(format!("/proc/self/fd/{}", file.as_raw_fd()));
+        if !holds(&opened, &list.id)? {
+            return Err(self.lost(run, list));
+        }
+        self.backend.upload(&key, &opened).await?;
+        // Someone may have written to the file meanwhile.
+        if !holds(&self.list_path(run, &list.id).unwrap_or(opened), &list.id)? {
             self.backend.delete(&key).await?;
             return Err(self.lost(run, list));
         }

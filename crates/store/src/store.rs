@@ -1,15 +1,12 @@
 //! Opening a store, and making sure that it is fit for a run.
 
-use std::fs::{self, File};
-use std::io::ErrorKind;
-use std::os::unix::fs::MetadataExt;
 use std::{fmt, path::Path, sync::Arc};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 
 use crate::backend::{Directory, S3};
-use crate::layout::{FOLDERS, PROBES, REMOVED, SECRET, TEMP_MARK, is_secret, target_of};
+use crate::layout::{FOLDERS, PROBES, REMOVED, is_secret, target_of};
 use crate::{Backend, BackendError, Creation, Result, RunId, StoreError};
 
 /// A handle on a run's store. It caches nothing, is cheap to clone, and displays as its location.
@@ -87,37 +84,6 @@ impl Store {
         Ok(())
     }
 
-    /// The secret with which the run's processes authenticate each other. The first caller's `fresh` value becomes the
-    /// secret.
-    pub async fn secret(&self, run: RunId, fresh: [u8; 32]) -> Result<[u8; 32]> {
-        let key = run.name(SECRET);
-        // A read is much cheaper than a creation that loses, and all machines but one would lose.
-        let is_absent = self.backend.get(&key).await?.is_none();
-        if is_absent && self.backend.create(&key, fresh.to_vec().into()).await? == Creation::Created {
-            return Ok(fresh);
-        }
-        let found = self.read_back(&key).await?;
-        found[..].try_into().map_err(|_| self.unfit(format!("its `{key}` is damaged; delete that file")))
-    }
-
-    /// If there is a secret that this user may not read, a number that tells that file from any before it.
-    pub fn unreadable_secret(&self, run: RunId) -> Option<u64> {
-        let path = self.backend.local_path(&run.name(SECRET))?;
-        let file = fs::metadata(&path).ok()?;
-        let is_closed = File::open(&path).is_err_and(|error| error.kind() == ErrorKind::PermissionDenied);
-        is_closed
-            .then(|| file.ino() ^ (file.mtime().cast_unsigned() << 32) ^ file.mtime_nsec().cast_unsigned())
-    }
-
-    /// Replaces an [unreadable secret](Self::unreadable_secret). All who replace the same `old` one agree on its
-    /// successor by creating a file that is named after it, so it does not matter whose replacement comes last.
-    pub async fn renew_secret(&self, run: RunId, old: u64, fresh: [u8; 32]) -> Result<()> {
-        let key = run.name(SECRET);
-        let successor = format!("{key}{TEMP_MARK}{old:016x}");
-        self.backend.create(&successor, fresh.to_vec().into()).await?;
-        Ok(self.backend.put(&key, vec![self.read_back(&successor).await?]).await?)
-    }
-
     /// Reads an object that another writer created first, and makes it durable.
     pub(crate) async fn read_back(&self, key: &str) -> Result<Bytes> {
         let bytes = self.backend.get(key).await?.ok_or_else(|| self.vanished(key))?;
@@ -136,7 +102,7 @@ impl Store {
         BackendError::Transient(format!("{key} in {self} was there, but cannot be read yet")).into()
     }
 
-    fn unfit(&self, why: String) -> StoreError {
+    pub(crate) fn unfit(&self, why: String) -> StoreError {
         StoreError::Unfit { location: self.to_string(), why }
     }
 }

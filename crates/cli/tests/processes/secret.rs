@@ -1,7 +1,8 @@
 //! Ranks know each other by a secret that only the run's store holds.
 
-use std::fs;
+use std::fs::{self, Permissions};
 use std::net::{Ipv4Addr, SocketAddr};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::time::Duration;
 
 use nix::sys::signal::{Signal, kill};
@@ -25,6 +26,47 @@ fn each_run_has_a_random_secret_of_its_own() {
     });
     // Random secrets agree in half of their bytes once in 10³⁰ times.
     assert!(first.iter().zip(&second).filter(|(a, b)| a == b).count() < 16, "{first:?} {second:?}");
+}
+
+#[test]
+fn a_secret_is_renewed_if_mere_readers_may_have_it_and_else_kept() {
+    let lab = Lab::new();
+    lab.run("store", 1.0, "");
+    let set_mode = |path, mode| fs::set_permissions(path, Permissions::from_mode(mode)).unwrap();
+    let cases = [
+        (0o755, 0o600, false),
+        (0o755, 0o644, true),
+        (0o775, 0o660, false),
+        (0o755, 0o640, true),
+        (0o775, 0o664, true),
+    ];
+    for (duration_ms, (of_store, of_secret, is_open)) in (2..).zip(cases) {
+        set_mode(lab.path("store"), of_store);
+        set_mode(lab.of_run("store", "secret"), of_secret);
+        let before = secret_of(&lab, "store");
+        lab.run("store", duration_ms.into(), "");
+        assert_eq!(secret_of(&lab, "store") != before, is_open, "{of_secret:o} in {of_store:o}");
+        let group_and_others = fs::metadata(lab.of_run("store", "secret")).unwrap().mode() & 0o077;
+        assert_eq!(group_and_others, if of_store == 0o775 { 0o060 } else { 0 });
+    }
+}
+
+#[test]
+fn a_machine_that_slept_through_a_renewal_leaves_and_holds_nobody_up() {
+    let lab = Lab::new();
+    let options =
+        "--machines 2 --min-machines 1 --address 127.0.0.1 --timeout 2 --placement interleaved --no-replan";
+    let [mut sleeper, other] = [(); 2].map(|()| lab.start_run("store", options));
+    lab.await_commit("store");
+    sleeper.signal_group(Signal::SIGSTOP);
+    drop(other);
+    fs::set_permissions(lab.of_run("store", "secret"), Permissions::from_mode(0o644)).unwrap();
+    let old = secret_of(&lab, "store");
+    let _next = lab.start_run("store", options);
+    eventually("a new secret", || secret_of(&lab, "store") != old);
+    sleeper.signal_group(Signal::SIGCONT);
+    assert_eq!(sleeper.exit_code(), Some(1));
+    lab.await_commit("store");
 }
 
 /// The latest epoch in `store`, if it has members.

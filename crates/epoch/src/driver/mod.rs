@@ -11,9 +11,9 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::{FutureExt, Stream, StreamExt};
-use ranvier_store::{LogSummary, Store};
+use ranvier_store::{LogSummary, RunId, Store};
 use tokio::sync::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use self::calls::{CallKind, PendingStoreCalls};
 use self::hints::Hints;
@@ -72,7 +72,11 @@ pub async fn take_part(
         ranks,
         on_event: &mut on_event,
     };
-    let ending = driver.serve(interrupts).await;
+    let ending = tokio::select! {
+        biased;
+        ending = driver.serve(interrupts) => ending,
+        error = loss_of_secret(store, run, &secret, settings.timeouts.store), if store.is_directory() => Err(error),
+    };
     driver.carry_out_actions();
     let cost = driver.protocol.known.log.meter.cost;
     driver.leave(matches!(ending, Ok(Ending::Aborted))).await;
@@ -82,6 +86,17 @@ pub async fn take_part(
         _ = timeout(Duration::from_secs(1), store.refresh(&mut log)).await;
     }
     Ok(Outcome { ending, log, cost })
+}
+
+/// A launch that finds no live machine may renew the secret. If this one was only silent, nobody would take its calls any
+/// more, and an epoch with it would never begin.
+async fn loss_of_secret(store: &Store, run: RunId, secret: &[u8; 32], interval: Duration) -> Error {
+    loop {
+        sleep(interval).await;
+        if store.is_secret_renewed(run, secret).await == Ok(true) {
+            return Error::SecretRenewed;
+        }
+    }
 }
 
 struct Driver<'a, R, S> {

@@ -54,7 +54,7 @@ impl CheckedLaunch {
     ) -> Result<Outcome, Error> {
         let Self { request, node, store, experiment, settings, resources, addresses, is_own_model, .. } =
             self;
-        secret::renew_if_unreadable(&store).await?;
+        secret::renew_if_unfit(&store).await?;
 
         let mut setup = Setup {
             network: experiment.network.clone(),

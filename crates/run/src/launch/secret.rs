@@ -1,25 +1,35 @@
-//! Lets a colleague extend a run, even if the store was shared with them only after its secret was written.
+//! Keeps the run's secret for those who may write its store, although they can change after the secret was written.
 
 use ranvier_epoch::live_machine;
-use ranvier_store::Store;
+use ranvier_store::{Access, RunId, Store};
 
 use crate::{Error, host};
 
-/// Replaces the run's secret if this user may not read it. Only live machines have any use for the old one.
-pub async fn renew_if_unreadable(store: &Store) -> Result<(), Error> {
+/// Replaces the run's secret if this user may not read it, or mere readers may. Only live machines need the old one.
+pub async fn renew_if_unfit(store: &Store) -> Result<(), Error> {
     // Only a directory has such rights. What is wrong with a store is for the launch to report.
     let run = if store.is_directory() { store.run_id().await.ok().flatten() } else { None };
-    let Some(run) = run.filter(|&run| store.unreadable_secret(run).is_some()) else { return Ok(()) };
+    let Some(run) = run else { return Ok(()) };
+    if fault_of_secret(store, run).await.is_none() {
+        return Ok(());
+    }
     let live = live_machine(store, run, host::state_of).await?;
     // Check again, and only after reading the heartbeats: a machine that was launched together with this one renews the
     // secret before it writes its first heartbeat.
-    let Some(old) = store.unreadable_secret(run) else { return Ok(()) };
-    if let Some(process) = live {
-        return Err(Error::Refused(format!(
+    match (fault_of_secret(store, run).await, live) {
+        (Some((_, old)), None) => {
+            let mut fresh = [0; 32];
+            getrandom::fill(&mut fresh).map_err(std::io::Error::from)?;
+            Ok(store.renew_secret(run, old, fresh).await?)
+        }
+        (Some((Access::ClosedToUs, _)), Some(process)) => Err(Error::Refused(format!(
             "another user's launch is live in {store}, on {process}; wait for its end"
-        )));
+        ))),
+        // A live run would be no safer without this machine.
+        _ => Ok(()),
     }
-    let mut fresh = [0; 32];
-    getrandom::fill(&mut fresh).map_err(std::io::Error::from)?;
-    Ok(store.renew_secret(run, old, fresh).await?)
+}
+
+async fn fault_of_secret(store: &Store, run: RunId) -> Option<(Access, u64)> {
+    store.secret_access(run).await.ok().flatten().filter(|(access, _)| *access != Access::ForWriters)
 }

@@ -38,6 +38,12 @@ pub trait Backend: fmt::Display + Send + Sync {
         None
     }
 
+    /// Who may read an object, and a number that tells it from any that had its key before. `None` if it is not there, or
+    /// the medium does not tell.
+    async fn access(&self, _key: &str) -> Result<Option<(Access, u64)>, BackendError> {
+        Ok(None)
+    }
+
     /// The time on the medium's own clock, if it tells. It is known once a call has been answered.
     fn unix_ms(&self) -> Option<u64> {
         None
@@ -97,6 +103,17 @@ pub enum Creation {
     Created,
     /// The key was taken, perhaps by an earlier try of our own.
     Exists,
+}
+
+/// Who may read an object: see [`Backend::access`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// This user, and nobody who may not write the store.
+    ForWriters,
+    /// Also someone who may not write the store.
+    OpenToReaders,
+    /// Not this user.
+    ClosedToUs,
 }
 
 /// A failed call, which may all the same have taken effect, or do so later.

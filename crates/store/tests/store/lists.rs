@@ -92,6 +92,26 @@ async fn a_list_that_changed_since_the_model_was_read_is_not_kept() {
 }
 
 #[tokio::test]
+async fn a_file_that_took_the_place_of_a_list_is_never_written_to_the_store() {
+    for setup in Setup::on_each_medium() {
+        fs::write(&setup.original, "private").unwrap();
+        assert!(setup.store.keep_lists(RUN, &setup.network).await.is_err());
+        assert!(!setup.folder.path().join("run").exists());
+    }
+}
+
+#[tokio::test]
+async fn a_pipe_in_the_place_of_a_copy_holds_nobody_up() {
+    let [setup, _] = Setup::on_each_medium();
+    setup.create_run().await;
+    let copy = setup.copies().remove(0);
+    fs::remove_file(&copy).unwrap();
+    nix::unistd::mkfifo(&copy, nix::sys::stat::Mode::S_IRWXU).unwrap();
+    assert!(setup.store.verify().await.unwrap_err().to_string().contains("no plain file"));
+    assert_eq!(setup.fetch().await.unwrap(), fs::read(&setup.original).unwrap());
+}
+
+#[tokio::test]
 async fn a_damaged_copy_is_found_and_gives_way_only_to_the_very_list() {
     for setup in Setup::on_each_medium() {
         setup.create_run().await;

@@ -7,7 +7,7 @@ use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
 use nix::dir::{Dir, Type};
@@ -53,6 +53,12 @@ impl Folder {
             true => Ok(file),
             false => Err(refusal(name, "is no plain file")),
         }
+    }
+
+    /// A number that tells a file from any that had its name before. This takes no right to read it.
+    pub fn version_of(&self, name: &str) -> io::Result<u64> {
+        let file = self.open_entry(name, OFlag::O_PATH, 0)?.metadata()?;
+        Ok(file.ino() ^ (file.mtime().cast_unsigned() << 32) ^ file.mtime_nsec().cast_unsigned())
     }
 
     /// Fails if the name is taken.

@@ -21,9 +21,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 
 use self::folder::Folder;
-use self::sharing::{Readers, share};
+use self::sharing::{Readers, is_open_to_readers, share};
 use self::temp_file::TempFile;
-use super::{Backend, BackendError, Creation};
+use super::{Access, Backend, BackendError, Creation};
 use crate::layout::is_secret;
 
 /// Linux's number for the error that ceph-fuse gives once its server has evicted it.
@@ -176,6 +176,23 @@ impl Backend for Directory {
 
     fn local_path(&self, key: &str) -> Option<PathBuf> {
         Some(self.root.join(key))
+    }
+
+    async fn access(&self, key: &str) -> Result<Option<(Access, u64)>, BackendError> {
+        let look = |this: &Self, names: &[&str]| {
+            let (folder, name) = this.locate(names)?;
+            // In this order, a file that is replaced meanwhile does not pass its fault on to its successor.
+            let version = folder.version_of(name)?;
+            let access = match folder.open_file(name) {
+                Err(error) if error.kind() == ErrorKind::PermissionDenied => Access::ClosedToUs,
+                file => match is_open_to_readers(&file?, this.open_folder(&[])?.as_file())? {
+                    true => Access::OpenToReaders,
+                    false => Access::ForWriters,
+                },
+            };
+            Ok((access, version))
+        };
+        self.at("read", key, move |this, names| if_found(look(this, names))).await
     }
 
     async fn modified_unix_ms(&self, key: &str) -> Result<Option<u64>, BackendError> {

@@ -1,0 +1,43 @@
+//! The secret by which a run's processes know each other. Whoever has it can pose as a rank, so it is for writers only.
+
+use crate::layout::{SECRET, TEMP_MARK};
+use crate::{Access, Creation, Result, RunId, Store};
+
+impl Store {
+    /// The run's secret. The first caller's `fresh` value becomes the secret.
+    pub async fn secret(&self, run: RunId, fresh: [u8; 32]) -> Result<[u8; 32]> {
+        let key = run.name(SECRET);
+        // A read is much cheaper than a creation that loses, and all machines but one would lose.
+        let is_absent = self.backend.get(&key).await?.is_none();
+        if is_absent && self.backend.create(&key, fresh.to_vec().into()).await? == Creation::Created {
+            return Ok(fresh);
+        }
+        let found = self.read_back(&key).await?;
+        found[..].try_into().map_err(|_| self.unfit(format!("its `{key}` is damaged; delete that file")))
+    }
+
+    /// Who may read the secret, and a number that tells its file from any before it. `None` if there is none, or the
+    /// medium does not tell.
+    pub async fn secret_access(&self, run: RunId) -> Result<Option<(Access, u64)>> {
+        Ok(self.backend.access(&run.name(SECRET)).await?)
+    }
+
+    /// Replaces the secret whose file has the number `old`. All who replace the same one agree on its successor by
+    /// creating a file that is named after it, so it does not matter whose replacement comes last.
+    pub async fn renew_secret(&self, run: RunId, old: u64, fresh: [u8; 32]) -> Result<()> {
+        let key = run.name(SECRET);
+        let successor = format!("{key}{TEMP_MARK}{old:016x}");
+        self.backend.create(&successor, fresh.to_vec().into()).await?;
+        // This file system keeps no rights. Machines that start together would replace each other's secrets, for nothing.
+        if matches!(self.backend.access(&successor).await?, Some((Access::OpenToReaders, _))) {
+            return Ok(self.backend.delete(&successor).await?);
+        }
+        Ok(self.backend.put(&key, vec![self.read_back(&successor).await?]).await?)
+    }
+
+    /// Whether another secret has taken the place of the one that is `held`.
+    pub async fn is_secret_renewed(&self, run: RunId, held: &[u8; 32]) -> Result<bool> {
+        let found = self.backend.get(&run.name(SECRET)).await?;
+        Ok(found.is_some_and(|found| found.len() == held.len() && found != held[..]))
+    }
+}
