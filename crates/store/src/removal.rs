@@ -7,16 +7,19 @@ use std::collections::HashSet;
 use std::fs;
 use std::path::PathBuf;
 
+use bytes::Bytes;
 use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use ranvier_model::{Digest, ListId, Network};
+use serde::de::IgnoredAny;
 
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::layout::{
     FIRST_RECORD, HEADERS, HEARTBEATS, LISTS, LOG, LOG_CHECKPOINTS, NOTE, PROBES, PROVENANCE, REMOVED,
     SECRET, SILENT_MARK, SPIKES, STATE, TEMP_MARK, bare, header_key, is_copy_of, name_in, owner_of,
-    parse_part_name, parse_record_name, record_name,
+    parse_part_name, parse_record_name, record_key, record_name,
 };
+use crate::seal::unseal;
 use crate::{Author, Result, RunId, Store};
 
 /// Whether a run could have given this name, after its identity, to an object in some folder.
@@ -50,6 +53,10 @@ impl Store {
             return Err(self.gone());
         }
         keys.retain(|key| !kept.iter().any(|id| is_copy_of(id, name_in(key))));
+        let run = match run {
+            None if found.first_record.is_some() => self.old_run_by_second_record().await?,
+            run => run,
+        };
         let Some(run) = run else {
             keep_only_of_ended_runs(&mut keys);
             return Ok((!keys.is_empty()).then_some(RunObjects { run, headers: Vec::new(), keys, folders }));
@@ -61,6 +68,12 @@ impl Store {
             [FIRST_RECORD.into()].into_iter().chain(copied.into_iter().map(header_key)).collect();
         keys.retain(|key| !headers.contains(key));
         Ok(Some(RunObjects { run: Some(run), headers, keys, folders }))
+    }
+
+    /// A run of format 1 or 2 has no copy of its header. If that is damaged, a sound second record shows that it is a run.
+    async fn old_run_by_second_record(&self) -> Result<Option<RunId>> {
+        let (run, is_sound) = (RunId::default(), |bytes: &Bytes| unseal::<IgnoredAny>(bytes).is_ok());
+        Ok(self.backend.get(&record_key(run, 1)).await?.filter(is_sound).map(|_| run))
     }
 
     /// Deletes a run. Whoever still writes or reads it gets [`StoreError::RunGone`](crate::StoreError::RunGone).

@@ -71,6 +71,27 @@ fn a_place_without_a_run_loses_nothing() {
 }
 
 #[test]
+fn a_run_whose_first_record_is_torn_is_removed() {
+    let lab = Lab::new();
+    let store = lab.path("store");
+    for has_old_names in [false, true] {
+        lab.run("store", 10.0, "");
+        if has_old_names {
+            let copy = files(&store.join("headers")).remove(0);
+            let identity = copy.strip_suffix("0000000000.json").unwrap();
+            fs::remove_dir_all(store.join("headers")).unwrap();
+            for name in files(&store) {
+                fs::rename(store.join(&name), store.join(name.replace(identity, ""))).unwrap();
+            }
+        }
+        let first = store.join("log/0000000000.json");
+        fs::write(&first, &fs::read(&first).unwrap()[..100]).unwrap();
+        lab.stdout("remove store");
+        assert_eq!(files(&store), [""; 0]);
+    }
+}
+
+#[test]
 fn a_launch_that_is_refused_keeps_the_old_run() {
     let lab = Lab::new();
     lab.run("store", 10.0, "");
