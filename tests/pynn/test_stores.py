@@ -32,6 +32,20 @@ def stores() -> list[str]:
     return sorted(Path(it["store"]).name for it in rv.list_runs("store"))
 
 
+@pytest.mark.parametrize(
+    ("old", "edited"),
+    [
+        ([(1, 30), (2, 30), (1, 40)], [(1, 100)]),
+        ([(1, 50), (2, 50)], [(2, 100)]),
+        ([(1, 50), (2, 50)], [(2, 150)]),
+    ],
+)
+def test_an_edited_script_does_not_get_the_results_of_the_old_one(old: Any, edited: Any) -> None:
+    staged(*old)
+    with pytest.raises(rv.DifferentRunError):
+        staged(*edited)
+
+
 def test_overwrite_removes_all_old_segments_once_the_new_script_runs() -> None:
     staged((1, 10)).record("v")
     sim.run(10)
