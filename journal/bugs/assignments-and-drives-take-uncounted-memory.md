@@ -6,7 +6,7 @@
 
 **Fix.** An assignment's values are drawn when its time comes, and take no memory. The weights of the drives that are on together are counted.
 
-**Test.** `the_footprint_counts_the_drawn_weights_of_the_drives_that_are_on_together` in `crates/engine/tests/engine/extremes.rs`. The assignments
-have no test of their memory, since nothing is left that could hold any.
+**Test.** `the_footprint_counts_the_drawn_weights_of_the_drives_that_are_on_together` in `crates/engine/tests/engine/extremes.rs`, and
+`test_assignments_take_no_memory_for_each_neuron` in `tests/package/test_changes.py`.
 
 **Cost.** None in bits.

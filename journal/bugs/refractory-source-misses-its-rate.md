@@ -6,11 +6,12 @@ effect.
 **Cause.** A neuron's state holds the chance that it is dead, but not when that came about. The engine takes it to have been spread evenly over the
 last dead time.
 
-**Fix.** `Network::missed_rate` works out from both models how far off the rate would be, for a sample of 64 neurons. Above 2% the change or the fork
+**Fix.** `Network::missed_rate` works out from the run's latest models how far off the rate would be, for a sample of 64 neurons. Above 2% the change or the fork
 is refused. The message names the remedies, of which one is exact: a schedule that has the earlier rates too. The right answer in all cases would need
 a number for each step of the dead time in each neuron's state.
 
 **Test.** `a_refractory_source_goes_on_only_where_it_keeps_its_rate` in `crates/model/tests/model/continuing.rs`, and
 `test_a_refractory_source_is_not_changed_where_it_would_miss_its_rate` in `tests/package/test_changes.py`.
 
-**Cost.** No bit changes. An error of up to 2% for one dead time remains.
+**Cost.** No bit changes. An error of up to 2% for one dead time remains. A script that changes the rate steeply and more often than once in a dead time is refused too.
+The check looks back over three dead times, and not beyond the start of a fork's store.

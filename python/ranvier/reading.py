@@ -115,7 +115,8 @@ class Run:
         return [(step, text) for step, text in self._log.models() if step < self._step_limit]
 
     def _model(self, tree: Tree) -> Model:
-        model = Model.from_dict(point_to_store(tree, self.store))
+        # It is not checked again, since this release may refuse to run what an older one ran.
+        model = Model()._adopt(point_to_store(tree, self.store))
         model._lists_store = self._temporary if model._lists else None
         model._other_wiring = self._log.origin()["other_numerics"]
         return model

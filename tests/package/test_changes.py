@@ -1,10 +1,12 @@
 """A simulation that is changed between its runs."""
 
+import json
 import os
 import pickle
 import shutil
 import signal
 import subprocess
+import sysconfig
 import time
 from pathlib import Path
 
@@ -425,3 +427,13 @@ def test_a_branch_is_refused_once_the_script_takes_it_from_a_later_stage() -> No
     rv.run(learning(), "branch", 100, start_from=trunk.run(20), progress=False)
     with pytest.raises(rv.DifferentRunError, match="at 20 ms, not at 40 ms"):
         rv.run(learning(), "branch", 100, start_from=trunk.run(20), progress=False)
+
+
+def test_assignments_take_no_memory_for_each_neuron(tmp_path: Path) -> None:
+    assignments = [{"time": 100 * nth, "variable": "V_m", "value": -70} for nth in range(500)]
+    cells = {"name": "E", "size": 100_000, "model": "iaf_psc_exp", "assignments": assignments}
+    rv.Model.from_dict({"populations": [cells]}).save(model := tmp_path / "model.json")
+    command = Path(sysconfig.get_path("scripts"), "ranvier")
+    options = ["--out", str(tmp_path / "store"), "--duration", "0.5", "--threads", "1", "--json"]
+    printed = subprocess.check_output([command, "run", model, *options])
+    assert json.loads(printed.splitlines()[-1])["peak_rss_mib"] < 400  # Their values would take 800.

@@ -4,13 +4,19 @@
 //! it came about. So where two models disagree on it, the engine lets the difference fade evenly, which is exact if
 //! they disagree evenly.
 
+use std::collections::BTreeMap;
 use std::f64::consts::TAU;
+use std::ops::Range;
 
 use crate::{Dynamics, IntervalDistribution, Network, NeuronValue, Population, Span, Step, Waveform};
 
 /// By this share a neuron's rate may be off, for one dead time.
 const TOLERANCE: f64 = 0.02;
 const SAMPLED_NEURONS: u32 = 64;
+/// Changes that come within a dead time of each other act on each other. Older ones than this are left out.
+const REMEMBERED_DEAD_TIMES: Step = 3;
+/// A chance that is smaller has been left by adding up and taking away.
+const ROUNDING: f64 = 1e-12;
 
 /// One neuron of a source, which has the same `rank`, from 0 to 1, in all distributions.
 struct SampledNeuron<'a> {
@@ -22,48 +28,78 @@ struct SampledNeuron<'a> {
 }
 
 impl Network {
-    /// Describes a source that would miss its rate, if this network went on from the state of `earlier` at `step`.
-    pub fn missed_rate(&self, earlier: &Self, step: Step) -> Option<String> {
-        let mut changed =
-            self.populations.iter().zip(&earlier.populations).filter(|(a, b)| a.dynamics != b.dynamics);
-        changed.find_map(|(ours, theirs)| {
-            let errors = (0..SAMPLED_NEURONS).map_while(|nth| {
-                Some(greatest_error(&SampledNeuron::of(self, ours, nth)?, &SampledNeuron::of(earlier, theirs, nth)?, step))
-            });
-            let error = errors.fold(0.0, f64::max);
-            (error > TOLERANCE).then(|| {
-                format!(
-                    "the rate of {} would be off by up to {:.0}% for a dead time, since it was not steady during the \
-                     last one, or the dead_time is another; keep the dead_time and give the earlier rates too, \
-                     as a schedule, or make the change after the rate has been steady, or 0, for that long",
-                    ours.name,
-                    100.0 * error
-                )
-            })
+    /// How many steps of a run's past [`Self::missed_rate`] has to know. It is 0 if there is no `refractory_source`.
+    pub fn steps_of_rates_remembered(&self) -> Step {
+        let sources = self.populations.iter().filter_map(|it| SampledNeuron::of(self, it, 0));
+        let longest = sources.map(|it| self.ceil_to_steps(it.dead_time_ms.extremes().1).max(1)).max();
+        longest.unwrap_or(0).saturating_mul(REMEMBERED_DEAD_TIMES)
+    }
+
+    /// Describes a source that would miss its rate, if this network went on after the step `last`. The `earlier`
+    /// networks of the run ascend, each with the step after which it took over.
+    pub fn missed_rate(&self, earlier: &[(Step, Self)], last: Step) -> Option<String> {
+        let (_, latest) = earlier.last()?;
+        let stages = || earlier.iter().map(|(since, network)| (*since, network)).chain([(last, self)]);
+        let changed = (0..self.populations.len())
+            .filter(|&at| self.populations[at].dynamics != latest.populations[at].dynamics);
+        let errors = changed.map(|at| {
+            let neuron = |nth| {
+                stages()
+                    .map(|(since, it)| Some((since, SampledNeuron::of(it, &it.populations[at], nth)?)))
+                    .collect::<Option<Vec<_>>>()
+            };
+            (
+                at,
+                (0..SAMPLED_NEURONS)
+                    .map_while(neuron)
+                    .map(|stages| greatest_error(&stages))
+                    .fold(0.0, f64::max),
+            )
+        });
+        errors.into_iter().find(|&(_, error)| error > TOLERANCE).map(|(at, error)| {
+            format!(
+                "the rate of {} would be off by up to {:.0}% for a dead time, since it was not steady during the \
+                 last one, or the dead_time is another; keep the dead_time and give the earlier rates too, \
+                 as a schedule, or make the change after the rate has been steady, or 0, for that long",
+                self.populations[at].name,
+                100.0 * error
+            )
         })
     }
 }
 
-/// The greatest share by which the rate of a neuron is off, if it is `old` through `last` and `new` afterwards.
-fn greatest_error(new: &SampledNeuron, old: &SampledNeuron, last: Step) -> f64 {
-    let ([new_dead, old_dead], first) = ([new, old].map(SampledNeuron::dead_steps), last + 1);
-    let before = |neuron: &SampledNeuron, dead| {
-        (first.saturating_sub(dead)..first).map(|step| neuron.spikes(step)).sum::<f64>()
-    };
-    // The chance of being dead: in truth, and by the new model alone.
-    let (mut actual, mut modelled) = (before(old, old_dead), before(new, new_dead));
-    let (difference, mut greatest) = (actual - modelled, 0f64);
-    for step in first..first.saturating_add(new_dead.max(old_dead).min(last.saturating_add(new_dead))) {
-        let left = (1.0 - f64::from(step - first) / f64::from(new_dead.max(1))).max(0.0);
-        let (assumed, spikes) = (modelled + difference * left, new.spikes(step));
-        if spikes > 0.0 {
-            greatest = greatest.max((actual - assumed).abs() / (1.0 - assumed).max(spikes));
+/// Follows a neuron's chance of being dead through some `stages`, as it is and as the engine takes it to be. Gives the
+/// greatest share by which its rate is off in the last stage.
+fn greatest_error(stages: &[(Step, SampledNeuron)]) -> f64 {
+    let [(_, oldest), (first_change, _), ..] = stages else { return 0.0 };
+    // The chances of the spikes that keep it dead, by the last step in which they do.
+    let mut dead = BTreeMap::<Step, f64>::new();
+    dead.extend(
+        oldest
+            .dead_time_before(first_change + 1)
+            .map(|step| (step.saturating_add(oldest.dead_steps()), oldest.spikes(step))),
+    );
+    let mut actual: f64 = dead.values().sum();
+    let (mut assumed, mut fading_through, mut greatest) = (actual, 0, 0f64);
+    let longest = stages.iter().map(|(_, neuron)| neuron.dead_steps()).max().unwrap_or(0);
+    for (nth, (since, neuron)) in stages.iter().enumerate().skip(1) {
+        let end = stages.get(nth + 1).map_or(since.saturating_add(longest), |(next, _)| *next);
+        let dead_steps = neuron.dead_steps();
+        let mut modelled: f64 = neuron.dead_time_before(since + 1).map(|step| neuron.spikes(step)).sum();
+        for step in since + 1..=end {
+            let (spikes, difference) = (neuron.spikes(step), assumed - modelled);
+            if spikes > 0.0 && nth + 1 == stages.len() {
+                greatest = greatest.max((actual - assumed).abs() / (1.0 - assumed).max(spikes));
+            }
+            *dead.entry(step.saturating_add(dead_steps)).or_default() += spikes;
+            actual += spikes - dead.remove(&step).unwrap_or(0.0);
+            modelled += spikes - neuron.spikes(step.saturating_sub(dead_steps));
+            if difference.abs() > ROUNDING && fading_through < step {
+                fading_through = step.saturating_add(dead_steps.saturating_sub(1));
+            }
+            let steps_left = f64::from(fading_through.saturating_sub(step));
+            assumed = modelled + difference * steps_left / (steps_left + 1.0);
         }
-        let [new_revival, old_revival] = [new_dead, old_dead].map(|dead| step.saturating_sub(dead));
-        modelled += spikes - new.spikes(new_revival);
-        actual += spikes;
-        actual -= if new_revival > last { new.spikes(new_revival) } else { 0.0 };
-        actual -= if old_revival <= last { old.spikes(old_revival) } else { 0.0 };
     }
     greatest
 }
@@ -84,6 +120,11 @@ impl<'a> SampledNeuron<'a> {
 
     fn dead_steps(&self) -> Step {
         self.network.ceil_to_steps(self.own(self.dead_time_ms))
+    }
+
+    /// The steps whose spikes leave it dead in `step`.
+    fn dead_time_before(&self, step: Step) -> Range<Step> {
+        step.saturating_sub(self.dead_steps())..step
     }
 
     /// The chance that it fires in a `step`.

@@ -50,7 +50,7 @@ impl ChosenWeights {
         wait(py, async || {
             let (store, log) = (Store::open(&self.location)?, &self.log);
             let (network, _downloads) =
-                ModelSource::of_run(&store, log.header(), log.change())?.network().await?;
+                ModelSource::of_run(&store, log.header(), log.change())?.network_for_reading().await?;
             question(WeightReader::new(&store, log, &network, self.filter.clone())?).await
         })
     }

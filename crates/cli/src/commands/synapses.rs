@@ -17,11 +17,14 @@ pub async fn synapses(args: SynapsesArgs) -> Result<Exit> {
             Error::Refused(format!("{difference}; list its synapses with the release that made it")).into()
         );
     }
-    let (network, _downloads) = source.network().await?;
-    match source.seeds {
-        // A run had these synapses, even if its model would now be refused.
-        Some(_) => network.check_partners()?,
-        None => ranvier_engine::check(&network).map_err(Error::from)?,
+    // A run had its synapses, even if its model would now be refused.
+    let was_run = source.seeds.is_some();
+    let (network, _downloads) =
+        if was_run { source.network_for_reading().await? } else { source.network().await? };
+    if was_run {
+        network.check_partners()?;
+    } else {
+        ranvier_engine::check(&network).map_err(Error::from)?;
     }
     let wiring = Connectivity::new(&network, args.model.seed(&source), args.ranks);
     if args.digest {

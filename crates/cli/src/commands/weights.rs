@@ -20,7 +20,8 @@ pub async fn weights(args: args::WeightsArgs) -> Result<Exit> {
     let store = Store::open(&args.store)?;
     let log = store.existing_summary().await?;
     let (header, grid) = (log.header(), log.header().time_grid());
-    let (network, _downloads) = ModelSource::of_run(&store, header, log.change())?.network().await?;
+    let (network, _downloads) =
+        ModelSource::of_run(&store, header, log.change())?.network_for_reading().await?;
     let chosen = |names: &[String]| {
         let ranges = names.iter().map(|name| neurons(name, header, false)).collect::<Result<Vec<_>>>();
         ranges.map(|ranges| (!names.is_empty()).then(|| ranges.concat()))

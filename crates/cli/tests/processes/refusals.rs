@@ -58,6 +58,21 @@ fn the_synapses_of_a_run_with_other_numerics_are_not_made_up() {
 }
 
 #[test]
+fn a_run_can_be_read_although_its_model_would_now_be_refused() {
+    let lab = Lab::new();
+    lab.run("store", 1.0, "");
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(async {
+        let [new, old] = ["store", "old"].map(|name| Store::open(lab.path(name).to_str().unwrap()).unwrap());
+        let mut header = new.header().await.unwrap().unwrap();
+        header.model["projections"][0]["stream"] = 1.into();
+        old.create_run(RunHeader { numerics: 5, ..header }).await.unwrap();
+    });
+    assert!(lab.refusal("run old --out again --duration 1").contains("the stream 1"));
+    assert!(!lab.stdout("synapses old --digest").is_empty());
+}
+
+#[test]
 fn a_place_that_is_no_store_is_refused() {
     let lab = Lab::new();
     for place in [

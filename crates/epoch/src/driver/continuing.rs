@@ -59,9 +59,7 @@ impl Experiment {
         {
             return Ok(Some(reason));
         }
-        if let Some(reason) =
-            self.network.missed_rate(&earlier.check().map_err(cannot_compare)?, log.committed())
-        {
+        if let Some(reason) = self.missed_rate(store, log).await? {
             return Ok(Some(reason));
         }
         for number in numbers {
@@ -111,6 +109,18 @@ impl Experiment {
             spikes.retain(|spike| !(since < spike.step && spike.step <= end && earlier.fires(spike)));
         }
         Ok(spikes.first().map(|spike| self.network.missed_spike(spike, committed)))
+    }
+
+    /// Describes a `refractory_source` that would miss its rate after the state that `log` has committed.
+    async fn missed_rate(&self, store: &Store, log: &LogSummary) -> Result<Option<String>, Error> {
+        let (committed, mut stages) = (log.committed(), Vec::new());
+        let (mut end, mut remembered) = (committed, self.network.steps_of_rates_remembered());
+        while end > committed.saturating_sub(remembered) {
+            let (network, since) = network_in_force(store, log, end).await?;
+            (end, remembered) = (since, remembered.max(network.steps_of_rates_remembered()));
+            stages.insert(0, (since, network));
+        }
+        Ok(self.network.missed_rate(&stages, committed))
     }
 
     /// Offers our model to `log` for the steps after the committed one.

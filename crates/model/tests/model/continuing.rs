@@ -232,11 +232,14 @@ fn a_refractory_source_goes_on_only_where_it_keeps_its_rate() {
         ),
     ] {
         assert_eq!(
-            source(after).missed_rate(&source(before), 200).is_some(),
+            source(after).missed_rate(&[(0, source(before))], 200).is_some(),
             is_missed,
             "{before} to {after}"
         );
     }
+    // Each of these models is steady, but the pause lies within a dead time of the second change, or does not.
+    let stages = [(0, source(steady)), (150, source(r#""dead_time": 10, "rate": 0"#))];
+    assert_eq!([200, 250].map(|last| source(steady).missed_rate(&stages, last).is_some()), [true, false]);
 }
 
 #[test]

@@ -118,7 +118,15 @@ impl ModelSource {
 
     /// Checks the model. The network's lists can be read on this machine for as long as the downloads are kept.
     pub async fn network(&self) -> Result<(Network, Downloads), Error> {
-        let mut network = self.model.check()?;
+        self.with_lists(self.model.check()?).await
+    }
+
+    /// The same for reading the results of a run, whose model this release might refuse to run.
+    pub async fn network_for_reading(&self) -> Result<(Network, Downloads), Error> {
+        self.with_lists(self.model.check_for_reading()?).await
+    }
+
+    async fn with_lists(&self, mut network: Network) -> Result<(Network, Downloads), Error> {
         let Some(store) = self.lists_in.as_ref().filter(|_| network.lists().next().is_some()) else {
             return Ok((network, Downloads::default()));
         };
