@@ -6,7 +6,7 @@
 //! parts that the log names. `docs/store-format.md` describes the bytes.
 //!
 //! Above the [`Backend`] nothing spawns a task or reads the wall clock, so all of it can be simulated.
-//! Nothing retries either: after a [transient](StoreError::is_transient) error, make the same call again.
+//! Nothing there retries either: after a [transient](StoreError::is_transient) error, make the same call again.
 
 mod age;
 pub mod backend;
@@ -14,6 +14,7 @@ mod collect;
 mod copy;
 mod error;
 mod finding;
+mod fork;
 mod heartbeats;
 mod identity;
 mod kept_model;
@@ -38,6 +39,7 @@ pub use backend::{Access, Backend, BackendError, Creation};
 pub use collect::EndedEpochs;
 pub use error::{LogViolation, Result, StoreError};
 pub use finding::FoundStores;
+pub use fork::{CopyProgress, StateCopy};
 pub use identity::RunId;
 pub use kept_model::LatestModel;
 pub use layout::{Author, SILENT_MARK};

@@ -23,6 +23,8 @@ pub(crate) struct Headers {
     pub copied: Vec<RunId>,
     /// The run that counts.
     pub occupant: Option<RunId>,
+    /// Whether several runs have a copy and none has begun, so that the first to begin will count.
+    is_contested: bool,
 }
 
 impl Headers {
@@ -71,12 +73,16 @@ impl Store {
     }
 
     /// Gives the run the copy of its header, if it has none yet. Call it before adding anything to the run.
-    pub async fn keep_header(&self, run: RunId) -> Result<()> {
-        let headers = self.headers_of(run).await?;
-        if self.copy_header(&headers).await? {
-            self.headers_of(run).await?;
+    ///
+    /// Tells whether another run may still take the place by beginning first. That takes a late deletion of the first
+    /// record between the creations of two launches.
+    pub async fn keep_header(&self, run: RunId) -> Result<bool> {
+        let mut headers = self.headers().await?;
+        if headers.occupant == Some(run) && self.copy_header(&headers).await? {
+            headers = self.headers().await?;
         }
-        Ok(())
+        let is_in_contest = headers.is_contested && headers.copied.contains(&run);
+        if is_in_contest || headers.occupant == Some(run) { Ok(is_in_contest) } else { Err(self.gone()) }
     }
 
     /// Makes the occupant's copy durable, and tells whether it was missing.
@@ -107,23 +113,19 @@ impl Store {
         let first = first_record.as_deref().and_then(run_of);
         let copied: Vec<_> =
             names.iter().filter(|name| is_header_copy(name)).filter_map(|name| owner_of(name)).collect();
-        let mut rivals: Vec<_> =
-            copied.iter().copied().chain(first.filter(|run| !copied.contains(run))).collect();
-        if rivals.len() > 1 {
-            rivals = self.prefer_those_begun(rivals).await?;
-        }
-        let occupant = rivals.into_iter().max_by_key(|&run| (copied.contains(&run), first == Some(run), run));
-        Ok(Headers { first_record, first, copied, occupant })
+        let rivals: Vec<_> = copied.iter().copied().chain(first.filter(|run| !copied.contains(run))).collect();
+        // A header that comes late must not hide a run that has begun.
+        let begun = if rivals.len() > 1 { self.those_begun(&rivals).await? } else { Vec::new() };
+        let rank = |run: &RunId| (begun.contains(run), copied.contains(run), first == Some(*run), *run);
+        let (occupant, is_contested) = (rivals.into_iter().max_by_key(rank), copied.len() > 1 && begun.is_empty());
+        Ok(Headers { first_record, first, copied, occupant, is_contested })
     }
 
-    /// Those of the `runs` that have a second record, if any has. So a header that comes late hides no run that has begun.
-    async fn prefer_those_begun(&self, runs: Vec<RunId>) -> Result<Vec<RunId>> {
-        let if_begun = |run| async move {
-            self.backend.get_range(&record_key(run, 1), 0..1).await.map(|it| it.map(|_| run))
-        };
-        let begun: Vec<_> =
-            try_join_all(runs.iter().copied().map(if_begun)).await?.into_iter().flatten().collect();
-        Ok(if begun.is_empty() { runs } else { begun })
+    /// Those of the `runs` that have a record after their header.
+    async fn those_begun(&self, runs: &[RunId]) -> Result<Vec<RunId>> {
+        let keys: Vec<_> = runs.iter().map(|&run| record_key(run, 1)).collect();
+        let found = try_join_all(keys.iter().map(|key| self.backend.get_range(key, 0..1))).await?;
+        Ok(runs.iter().zip(found).filter_map(|(&run, record)| record.map(|_| run)).collect())
     }
 
     /// An object that is missing is no damage, and a write that fails no outage, if the whole run is gone.

@@ -1,4 +1,4 @@
-//! Loading saved state to resume from it, or copying it to start another run.
+//! Loading saved state to resume from it.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -8,11 +8,9 @@ use ranvier_model::{NeuronId, NeuronStates, Spike, Step};
 use serde::{Deserialize, Serialize};
 
 use crate::backend::CALLS_IN_FLIGHT;
-use crate::layout::{STATE, part_name, window_glob};
+use crate::layout::{STATE, window_glob};
 use crate::part::{Section, SectionFilter, SectionKind, damaged, malformed};
-use crate::{
-    Author, EncodedPart, History, LogSummary, ParentRun, Part, Parts, Result, RunHeader, Store, StoreError,
-};
+use crate::{EncodedPart, LogSummary, Part, Parts, Result, Store, StoreError};
 
 /// The checkpoint of some neurons, or a piece of it: all that they need to go on from a step.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -208,33 +206,5 @@ impl Store {
             }
         }
         Ok(())
-    }
-
-    /// Like [`Store::create_run`], but the run starts at the committed step of `parent`, whose log is
-    /// `lineage`. The state is copied, so the parent may then be deleted. Whether the new model may
-    /// continue the old one is for the caller to check.
-    pub async fn fork(&self, mut header: RunHeader, parent: &Store, lineage: &LogSummary) -> Result<History> {
-        if let Some(history) = self.history().await? {
-            return Ok(history);
-        }
-        if let Some(original) = lineage.state() {
-            let author = Author::Fork(self.writer);
-            let everything = SectionFilter::all(&[SectionKind::States, SectionKind::Spikes]);
-            let mut copies = Vec::new();
-            // One part at a time, since all of them need not fit in this machine's memory.
-            for (key, part) in original.files(STATE).collect::<Vec<_>>() {
-                let sections = match parent.read_part(&key, part, &everything).await {
-                    Ok(sections) => sections,
-                    Err(error) => return Err(parent.unless_superseded(lineage, error).await),
-                };
-                let name = part_name(header.id, original.end, 0, copies.len());
-                let copy = EncodedPart::new(STATE, author, name, sections).ok_or_else(|| malformed(&key))?;
-                self.write(&copy).await?;
-                copies.push(copy.description);
-            }
-            let state = Parts { author, end: original.end, shares: vec![copies] };
-            header.parent = Some(ParentRun::new(parent, lineage, state).await?);
-        }
-        self.create_run(header).await
     }
 }

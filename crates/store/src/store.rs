@@ -17,11 +17,12 @@ pub struct Store {
 }
 
 impl Store {
-    /// The store in a directory, or at an `s3://BUCKET/PREFIX`. Nothing is read or written yet.
+    /// The store in a directory, or at an `s3://BUCKET/PREFIX`. Nothing is read or written yet. A call on S3 that fails
+    /// for the moment is tried again for a few seconds.
     pub fn open(location: &str) -> Result<Self> {
         let unfit = |why| StoreError::Unfit { location: format!("`{location}`"), why };
         let backend: Arc<dyn Backend> = match location.split_once("://") {
-            Some(("s3", place)) => Arc::new(S3::from_env(place).map_err(unfit)?),
+            Some(("s3", place)) => Arc::new(S3::from_env(place).map_err(unfit)?.with_retries()),
             None if !location.is_empty() => Arc::new(Directory::new(Path::new(location))),
             _ => return Err(unfit("give a directory or an s3:// URL".into())),
         };
@@ -31,6 +32,11 @@ impl Store {
     /// A store on any backend. No other process may use the same `writer` id.
     pub fn new(backend: Arc<dyn Backend>, writer: u64) -> Self {
         Self { backend, writer }
+    }
+
+    /// The same store, for a caller that decides itself when to try again.
+    pub fn without_retries(&self) -> Self {
+        Self::new(self.backend.without_retries().unwrap_or_else(|| self.backend.clone()), self.writer)
     }
 
     /// Whether the store is in a file system, and not on S3.

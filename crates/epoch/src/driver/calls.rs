@@ -245,7 +245,7 @@ impl<'a, T> PendingStoreCalls<'a, T> {
 pub(super) async fn test_store(store: &Store, log: &LogSummary) -> Result<(), StoreError> {
     store.check_old_records(log).await?;
     store.probe().await?;
-    store.keep_header(log.run()).await
+    store.keep_header(log.run()).await.map(drop)
 }
 
 /// Whether trying again may help. Superseded state means that the log has moved on, which the next look at it will show.

@@ -3,6 +3,7 @@
 mod calls;
 mod compatibility;
 mod continuing;
+mod forking;
 mod hints;
 mod opening;
 mod requests;
@@ -41,6 +42,8 @@ pub async fn take_part(
     let mut interrupts = pin!(interrupts.chain(futures::stream::pending()));
     let mut heartbeat = Heartbeat::new(host, settings);
     let opening = Opening::new(store, experiment, settings, host);
+    // The protocol decides itself when to try again, and says meanwhile what is wrong.
+    let store = &store.without_retries();
     let opened = tokio::select! {
         biased;
         Some(interrupt) = interrupts.next() => {

@@ -1,15 +1,16 @@
 //! Before a machine takes part: creating the run, or joining the one that is in the store.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{join, try_join};
 use ranvier_store::{History, LogSummary, RunHeader, RunId, Store, StoreError};
-use tokio::sync::Notify;
-use tokio::time::timeout;
+use tokio::sync::{Mutex, Notify};
+use tokio::time::{Instant, timeout};
 
 use super::calls::{may_pass, test_store, too_slow};
+use super::forking::Forking;
 use crate::heartbeat::{Heartbeat, name_of, sign_off};
 use crate::intervals::Intervals;
 use crate::rate_limit::RateLimit;
@@ -24,7 +25,10 @@ const BETWEEN_WAVES: Duration = Duration::from_millis(200);
 
 /// What one launch brings to a store.
 pub(super) struct Opening<'a, S> {
-    store: &'a Store,
+    /// It makes each call once.
+    store: Store,
+    /// For the lists, whose upload would begin again after one failed piece.
+    patient_store: &'a Store,
     experiment: &'a Experiment,
     settings: &'a Settings,
     host: &'a Host<S>,
@@ -32,6 +36,8 @@ pub(super) struct Opening<'a, S> {
     new_run: Cell<u64>,
     /// The run in which it has posted a heartbeat.
     announced_in: Cell<Option<RunId>>,
+    contested_since: OnceCell<Instant>,
+    forking: Mutex<Option<Forking>>,
 }
 
 /// A store that this machine may take part in.
@@ -51,12 +57,26 @@ impl<'a, S> Opening<'a, S> {
         settings: &'a Settings,
         host: &'a Host<S>,
     ) -> Self {
-        Self { store, experiment, settings, host, new_run: host.process.id.into(), announced_in: None.into() }
+        Self {
+            store: store.without_retries(),
+            patient_store: store,
+            contested_since: OnceCell::new(),
+            forking: None.into(),
+            experiment,
+            settings,
+            host,
+            new_run: host.process.id.into(),
+            announced_in: None.into(),
+        }
     }
 
     /// The identity of the run, if this launch creates it.
     pub fn new_run(&self) -> RunId {
         RunId::new(self.new_run.get())
+    }
+
+    fn take_another_identity(&self) {
+        self.new_run.set(self.new_run.get().wrapping_add(1 << 32));
     }
 
     /// Waits for as long as the store is away. It writes nothing to a store that is refused, or that has nothing left
@@ -85,7 +105,7 @@ impl<'a, S> Opening<'a, S> {
     /// Takes down the heartbeat that [`open`](Self::open) may have posted. Nothing depends on this getting done.
     pub async fn withdraw(&self) {
         if let Some(run) = self.announced_in.get() {
-            _ = timeout(Duration::from_secs(1), sign_off(self.store, run, self.host.process.id)).await;
+            _ = timeout(Duration::from_secs(1), sign_off(&self.store, run, self.host.process.id)).await;
         }
     }
 
@@ -122,7 +142,7 @@ impl<'a, S> Opening<'a, S> {
         // Copying connection lists into the store takes longer the more synapses they hold: allow 2 µs for each.
         let listed_synapses: u64 = self.experiment.network.lists().map(|list| list.synapses).sum();
         let mut time_limit = self.settings.timeouts.store + 2 * Duration::from_micros(listed_synapses);
-        // Copying a parent's state can take any time.
+        // A try must have time for one part of a parent's state. The next goes on from there.
         let longest = time_limit * if self.experiment.parent.is_some() { 256 } else { 8 };
         let (mut pause, mut has_waited, mut read_so_far) = (Duration::from_millis(50), false, None);
         loop {
@@ -140,7 +160,7 @@ impl<'a, S> Opening<'a, S> {
                     if read_so_far.as_ref().is_none_or(|log| log.records() == 1) =>
                 {
                     // An identity that has had a header once is never used again.
-                    self.new_run.set(self.new_run.get().wrapping_add(1 << 32));
+                    self.take_another_identity();
                     read_so_far = None;
                     error
                 }
@@ -162,6 +182,19 @@ impl<'a, S> Opening<'a, S> {
         }
     }
 
+    /// Makes sure that a run which has not begun is the one that counts here. If two are in contest, the machines of one
+    /// may have found it alone, and be about to begin. So they are given a timeout for that, in which we look again.
+    async fn settle_on(&self, log: &LogSummary) -> Result<(), StoreError> {
+        if log.records() == 1 && self.store.keep_header(log.run()).await? {
+            let since = *self.contested_since.get_or_init(Instant::now);
+            if since.elapsed() < self.settings.timeouts.store || self.store.run_id().await? != Some(log.run())
+            {
+                return Err(StoreError::RunGone(self.store.to_string()));
+            }
+        }
+        Ok(())
+    }
+
     async fn join_run(&self, mut log: LogSummary) -> Result<Opened, Error> {
         let Self { store, experiment, settings, host, .. } = self;
         let (network, records) = (&experiment.network, log.records());
@@ -177,9 +210,7 @@ impl<'a, S> Opening<'a, S> {
         if log.committed() >= settings.until {
             return Ok(Opened { log, rate_limit: None, secret: host.secret, is_tested: false, warnings });
         }
-        if records == 1 {
-            store.keep_header(log.run()).await?;
-        }
+        self.settle_on(&log).await?;
         // The store has been tested if a change was offered to it.
         let (was_tested, tests) = (log.records() > records, self.wave() == 0);
         let checks = async {
@@ -189,7 +220,7 @@ impl<'a, S> Opening<'a, S> {
         };
         let (((), secret), rate_limit) =
             try_join(checks, RateLimit::read(store, &log, network, settings)).await?;
-        store.keep_lists(log.run(), network).await?;
+        self.patient_store.keep_lists(log.run(), network).await?;
         Ok(Opened { log, rate_limit, secret, is_tested: tests || was_tested, warnings })
     }
 
@@ -208,12 +239,9 @@ impl<'a, S> Opening<'a, S> {
         let mut log = match created {
             Ok(history) => LogSummary::from(history),
             // Whoever creates the run first deletes the copies that the others are making.
-            Err(error) => {
-                let log = store.summary().await?.ok_or(error)?;
-                store.keep_header(log.run()).await?;
-                log
-            }
+            Err(error) => store.summary().await?.ok_or(error)?,
         };
+        self.settle_on(&log).await?;
         // Leftovers only take room, so the run begins even if they cannot be deleted.
         let (_, secret) = join(
             store.remove_leftovers(log.run(), Some(&experiment.network)),
@@ -237,11 +265,22 @@ impl<'a, S> Opening<'a, S> {
 
     /// Creates the run, once the store has its lists and the state of any `parent`.
     async fn create_with_copies(&self, parent: Option<&(&Store, LogSummary)>) -> Result<History, StoreError> {
-        let (store, header) = (self.store, self.experiment.header(self.new_run()));
-        store.keep_lists(header.id, &self.experiment.network).await?;
-        match parent {
-            Some((parent, its_log)) => store.fork(header, parent, its_log).await,
-            None => store.create_run(header).await,
+        let Self { store, patient_store, experiment, settings, .. } = self;
+        let mut forking = self.forking.lock().await;
+        if let Some((_, its_log)) = parent
+            && forking.take_if(|it| !it.serves(self.new_run(), its_log)).is_some()
+        {
+            // The parent has gone on, and the names of what was copied are not used again.
+            self.take_another_identity();
         }
+        let header = experiment.header(self.new_run());
+        patient_store.keep_lists(header.id, &experiment.network).await?;
+        let Some((parent, its_log)) = parent else { return store.create_run(header).await };
+        let is_alone = settings.machines == 1 && !settings.spare;
+        let patience = if is_alone { Duration::ZERO } else { 2 * settings.timeouts.store };
+        forking
+            .get_or_insert_with(|| Forking::new(header.id, parent, its_log))
+            .finish(store, header, patience)
+            .await
     }
 }

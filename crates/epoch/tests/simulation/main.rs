@@ -7,6 +7,7 @@
 mod auditor;
 mod datagrams;
 mod detection;
+mod forks;
 mod local_ranks;
 mod machines;
 mod medium;

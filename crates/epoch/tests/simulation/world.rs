@@ -142,7 +142,9 @@ impl World {
     pub fn beside(&self, seed: u64) -> Rc<Self> {
         let mut rng = Rng::with_seed(seed);
         let experiment = experiment(&mut rng);
-        Self::new(rng, self.physics, self.bug, experiment, self.medium.clone(), self.began)
+        // Its model may have too few neurons to give some to as many machines as ours needs.
+        let physics = Physics { machines_for_memory: 1, ..self.physics };
+        Self::new(rng, physics, self.bug, experiment, self.medium.clone(), self.began)
     }
 
     pub fn now(&self) -> Duration {

@@ -4,7 +4,7 @@ mod directory;
 mod s3;
 
 use std::path::{Path, PathBuf};
-use std::{fmt, fs, ops::Range};
+use std::{fmt, fs, ops::Range, sync::Arc};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -42,6 +42,11 @@ pub trait Backend: fmt::Display + Send + Sync {
     /// the medium does not tell.
     async fn access(&self, _key: &str) -> Result<Option<(Access, u64)>, BackendError> {
         Ok(None)
+    }
+
+    /// If this handle tries a failed call again, one on the same medium that does not.
+    fn without_retries(&self) -> Option<Arc<dyn Backend>> {
+        None
     }
 
     /// The time on the medium's own clock, if it tells. It is known once a call has been answered.

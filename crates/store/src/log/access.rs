@@ -85,7 +85,7 @@ impl Store {
                     Some(record) => record,
                     None => self.existing_record(run, number).await?,
                 };
-                apply_to(log, record)?;
+                self.apply_read(log, record).await?;
             }
             reach = match reach - (last as u64 + 1) {
                 0 => reach * 4,
@@ -205,9 +205,19 @@ impl Store {
             if numbers.end == records {
                 self.sync_record(run, &record_key(run, records - 1)).await?;
             }
-            found.into_iter().try_for_each(|record| apply_to(log, record))?;
+            for record in found {
+                self.apply_read(log, record).await?;
+            }
         }
         Ok(())
+    }
+
+    /// Once a run is removed its numbers are free again, and what its machines still write need not fit together.
+    async fn apply_read(&self, log: &mut impl LogFold, record: Record) -> Result<()> {
+        match apply_to(log, record) {
+            Ok(()) => Ok(()),
+            Err(error) => Err(self.unless_gone(log.summary().run(), error).await),
+        }
     }
 
     /// Reads a record whose name, or whose successor, has been seen.

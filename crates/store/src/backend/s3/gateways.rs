@@ -41,6 +41,8 @@ pub enum Failure {
     /// Even though the request was signed by the service's clock, as far as that was known.
     WrongTime,
     Rejected(String),
+    /// A listing has a key that the client cannot take, such as one with two slashes in a row.
+    OddKey(String),
     Full,
     /// A multipart upload was aborted, or was completed by a call whose answer was lost.
     NoUpload,
@@ -51,6 +53,9 @@ pub enum Failure {
 impl Failure {
     /// The client keeps the response to itself, except in the text of its error.
     pub fn of(error: &Error) -> Self {
+        if let Error::InvalidPath { source } = error {
+            return Self::OddKey(source.to_string());
+        }
         let text = error.to_string();
         let between = |open, close| Some(text.split_once(open)?.1.split_once(close)?.0);
         let status = between("status code: ", ' ').and_then(|status| status.parse::<u16>().ok());

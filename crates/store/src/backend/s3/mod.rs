@@ -6,7 +6,7 @@ mod multipart;
 #[cfg(test)]
 mod tests;
 
-use std::{fmt, ops::Range, sync::Arc};
+use std::{fmt, ops::Range, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -15,20 +15,27 @@ use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{ClientConfigKey, Error, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig};
+use tokio::time::{Instant, sleep};
 
 use self::clock::ServiceClock;
 use self::gateways::{Failure, Gateways, root_cause};
 use super::{Backend, BackendError, Creation};
 use crate::backend::CALLS_IN_FLIGHT;
 
+/// A busy service refuses a request now and then, and expects another try. A command makes those for so long.
+const PATIENCE: Duration = Duration::from_secs(5);
+const FIRST_PAUSE: Duration = Duration::from_millis(50);
+
 /// The objects under a prefix. It needs a runtime with I/O and time enabled.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct S3 {
     bucket: String,
     prefix: Path,
-    gateways: Gateways,
+    gateways: Arc<Gateways>,
     clock: Arc<ServiceClock>,
     has_key: bool,
+    /// For how long a call that no gateway has served is tried again.
+    patience: Duration,
 }
 
 impl S3 {
@@ -73,7 +80,19 @@ impl S3 {
         let clients = clients.into_iter().map(|(name, settings)| Ok((name, clock.client(settings)?)));
         let clients = clients.collect::<Result<_, Error>>().map_err(|error| root_cause(&error))?;
         let gateways = Gateways::new(clients, prefix.clone().join("ping"));
-        Ok(Self { bucket: bucket.into(), prefix, gateways, clock, has_key })
+        Ok(Self {
+            bucket: bucket.into(),
+            prefix,
+            gateways: gateways.into(),
+            clock,
+            has_key,
+            patience: Duration::ZERO,
+        })
+    }
+
+    /// Makes it outlast a passing error, such as a 503.
+    pub fn with_retries(self) -> Self {
+        Self { patience: PATIENCE, ..self }
     }
 
     fn path(&self, key: &str) -> Path {
@@ -93,9 +112,14 @@ impl S3 {
         bytes: u64,
         request: impl Fn(&'a AmazonS3) -> F,
     ) -> Result<T, BackendError> {
-        let failure = match self.gateways.call(bytes, request).await {
-            Ok(answer) => return Ok(answer),
-            Err(failure) => failure,
+        let (began, mut pause) = (Instant::now(), FIRST_PAUSE);
+        let failure = loop {
+            match self.gateways.call(bytes, &request).await {
+                Ok(answer) => return Ok(answer),
+                Err(Failure::Unanswered(_)) if began.elapsed() + pause < self.patience => sleep(pause).await,
+                Err(failure) => break failure,
+            }
+            pause *= 2;
         };
         Err(match failure {
             Failure::NoBucket => BackendError::Permanent(format!(
@@ -108,6 +132,9 @@ impl S3 {
             Failure::WrongTime => BackendError::Permanent(format!(
                 "{self} refuses requests because this machine's clock is too far from its own, and does not tell \
                  its time correctly; set the clock, for example by NTP"
+            )),
+            Failure::OddKey(why) => BackendError::Permanent(format!(
+                "{self} cannot be listed, because of an object's key ({why}); rename or delete that object"
             )),
             Failure::Rejected(why) => BackendError::Permanent(format!("{self} rejects a request ({why})")),
             Failure::Full => BackendError::Transient(format!("the store {self} is full; free some space")),
@@ -166,6 +193,10 @@ impl Backend for S3 {
         let (path, bytes) = (&self.path(key), &bytes);
         self.call(bytes.len() as u64, |s3| async move {
             match s3.put_opts(path, bytes.clone().into(), PutMode::Create.into()).await {
+                // Another creation of the key is under way, and may yet fail. Whoever can wait does.
+                Err(error) if !self.patience.is_zero() && error.to_string().contains("status code: 409") => {
+                    Err(error)
+                }
                 Err(Error::AlreadyExists { .. }) => Ok(Creation::Exists),
                 outcome => outcome.map(|_| Creation::Created),
             }
@@ -179,6 +210,10 @@ impl Backend for S3 {
 
     async fn overwrite(&self, key: &str, bytes: Bytes) -> Result<(), BackendError> {
         self.put(key, vec![bytes]).await
+    }
+
+    fn without_retries(&self) -> Option<Arc<dyn Backend>> {
+        Some(Arc::new(Self { patience: Duration::ZERO, ..self.clone() }))
     }
 
     fn unix_ms(&self) -> Option<u64> {

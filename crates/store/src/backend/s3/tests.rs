@@ -16,6 +16,8 @@ const NEVER_S: f64 = 1e6;
 /// After how many seconds a gateway answers, with which status, and with which S3 error code.
 type Reply = (f64, u16, &'static str);
 
+const ODD_LISTING: &str = "a listing with two slashes";
+
 const OK: Reply = (0.0, 200, "");
 const SILENT: Reply = (NEVER_S, 200, "");
 
@@ -46,9 +48,10 @@ impl Service {
             S3 {
                 bucket: "bucket".into(),
                 prefix: Path::default(),
-                gateways,
+                gateways: gateways.into(),
                 clock: Arc::default(),
                 has_key: true,
+                patience: Duration::ZERO,
             },
         )
     }
@@ -80,6 +83,9 @@ impl HttpService for Service {
         sleep(Duration::from_secs_f64(delay_s)).await;
         let body = match code {
             "" => "<Result><UploadId>7</UploadId><ETag>tag</ETag></Result>".to_owned(),
+            ODD_LISTING => {
+                "<Result><CommonPrefixes><Prefix>run//</Prefix></CommonPrefixes></Result>".to_owned()
+            }
             code => format!("<Error><Code>{code}</Code></Error>"),
         };
         let mut response = HttpResponse::new(body.into());
@@ -253,4 +259,26 @@ async fn a_transfer_outlasts_a_congested_link_but_not_a_dead_gateway() {
             Service::with(2, move |at, request| if at == alive { reply(request, 0.0, 0.0) } else { SILENT });
         assert!(matches!(timed_put(&s3, "part", BYTES).await, (true, 0..=2)));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_command_outlasts_a_passing_error_and_the_protocol_hears_of_it_at_once() {
+    for status in [409, 500, 503] {
+        let refusals = Mutex::new(0..4);
+        let (service, s3) = Service::with(1, move |_, _| {
+            refusals.lock().unwrap().next().map_or(OK, |_| (0.0, status, "Busy"))
+        });
+        let s3 = s3.with_retries();
+        assert!(matches!(s3.without_retries().unwrap().delete("key").await, Err(BackendError::Transient(_))));
+        assert_eq!(service.take_requests().1.len(), 1);
+        assert_eq!(s3.create("key", Bytes::new()).await, Ok(Creation::Created));
+    }
+    let (_, s3) = Service::with(1, |_, _| (0.0, 503, "SlowDown"));
+    assert_eq!(timed_put(&s3.with_retries(), "key", 1).await, (false, 3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_with_two_slashes_is_named_and_not_waited_for() {
+    let (_, s3) = Service::with(1, |_, _| (0.0, 200, ODD_LISTING));
+    assert!(matches!(s3.list("run").await, Err(BackendError::Permanent(why)) if why.contains("run//")));
 }

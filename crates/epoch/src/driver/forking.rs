@@ -1,0 +1,64 @@
+//! Making one copy of a parent's state, however many machines are launched and however often a call fails.
+
+use std::time::Duration;
+
+use ranvier_store::{CopyProgress, History, LogSummary, RunHeader, RunId, StateCopy, Store, StoreError};
+use tokio::time::{Instant, sleep};
+
+const BETWEEN_LOOKS: Duration = Duration::from_millis(250);
+
+/// What a launch keeps of its fork from one try to the next.
+pub(super) struct Forking {
+    run: RunId,
+    copy: StateCopy,
+    /// The copy that this machine is waiting for, and since when that has not grown.
+    awaited: Option<(CopyProgress, Instant)>,
+    /// Those that it has waited for in vain.
+    stalled: Vec<CopyProgress>,
+}
+
+impl Forking {
+    pub fn new(run: RunId, parent: &Store, lineage: &LogSummary) -> Self {
+        Self { run, copy: StateCopy::new(run, parent, lineage), awaited: None, stalled: Vec::new() }
+    }
+
+    /// Whether it is of any use to this `run`, from the state that `lineage` has committed.
+    pub fn serves(&self, run: RunId, lineage: &LogSummary) -> bool {
+        self.run == run && self.copy.is_of(lineage)
+    }
+
+    /// Copies the rest, and creates the run. It leaves both to a machine that is further along, unless that makes no
+    /// progress for as long as our `patience` lasts. A wrong guess only costs a second copy.
+    pub async fn finish(
+        &mut self,
+        store: &Store,
+        header: RunHeader,
+        patience: Duration,
+    ) -> Result<History, StoreError> {
+        while !self.copy.is_whole() {
+            if store.run_id().await?.is_some() {
+                return store.history().await?.ok_or_else(|| StoreError::RunGone(store.to_string()));
+            }
+            if !patience.is_zero() && self.is_behind(store.rival_copies().await?, patience) {
+                sleep(BETWEEN_LOOKS).await;
+            } else {
+                store.copy_next_part(&mut self.copy).await?;
+            }
+        }
+        store.create_fork(header, &self.copy).await
+    }
+
+    fn is_behind(&mut self, rivals: Vec<CopyProgress>, patience: Duration) -> bool {
+        let ahead = rivals.into_iter().filter(|it| *it > self.copy.progress() && !self.stalled.contains(it));
+        let Some(furthest) = ahead.max() else { return false };
+        let since = self
+            .awaited
+            .filter(|(awaited, _)| *awaited == furthest)
+            .map_or_else(Instant::now, |(_, since)| since);
+        self.awaited = Some((furthest, since));
+        if since.elapsed() >= patience {
+            self.stalled.push(furthest);
+        }
+        true
+    }
+}

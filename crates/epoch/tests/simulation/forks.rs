@@ -1,0 +1,81 @@
+//! Beginning a run from a large state. All times are simulated.
+
+use std::rc::Rc;
+
+use ranvier_epoch::{Experiment, Parent, Settings};
+use tokio::time::sleep;
+
+use crate::machines::{Fate, Machine};
+use crate::medium::Medium;
+use crate::recovery::{CLUSTER, SECOND, settings};
+use crate::world::{World, scenario};
+
+/// Makes a parent in another store. Gives the experiment that starts from it, and the number of its state's parts.
+async fn warm_up(world: &Rc<World>) -> (Experiment, usize) {
+    (0..8).for_each(|_| _ = world.launch(&Settings { until: 20, part_bytes: 1, ..settings(8) }));
+    world.settle().await;
+    let parts = world.history().await.state().unwrap().shares.iter().flatten().count();
+    assert!(parts >= 8);
+    let elsewhere = Medium::new(0);
+    elsewhere.disk().visible = world.medium.wipe();
+    let parent = Some(Parent { store: elsewhere.store(0), location: "warm-up".into() });
+    (Experiment { parent, ..world.experiment.clone() }, parts)
+}
+
+fn launch(world: &Rc<World>, fork: &Experiment, machines: usize) -> Vec<Rc<Machine>> {
+    let settings = Settings { until: 40, ..settings(machines) };
+    (0..machines)
+        .map(|it| Machine::launch(world, format!("fork{it}"), 1, fork.clone(), settings.clone()))
+        .collect()
+}
+
+fn copied(world: &World) -> usize {
+    world.medium.disk().visible.keys().filter(|key| key.starts_with("state/fork-")).count()
+}
+
+#[test]
+fn a_fork_begins_although_the_store_never_lasts_for_its_whole_copy() {
+    scenario(CLUSTER, async |world| {
+        let (fork, parts) = warm_up(world).await;
+        world.medium.disk().weather.part_time = SECOND;
+        launch(world, &fork, 1);
+        for _ in 0..2 * parts {
+            sleep(3 * SECOND).await;
+            world.medium.disk().weather.is_away = true;
+            sleep(2 * SECOND).await;
+            world.medium.disk().weather.is_away = false;
+        }
+        assert!(world.medium.log_records() > 0);
+        world.settle().await;
+        assert_eq!((world.history().await.committed(), copied(world)), (40, parts));
+    });
+}
+
+#[test]
+fn the_machines_of_a_fork_make_one_copy_between_them() {
+    scenario(CLUSTER, async |world| {
+        let (fork, parts) = warm_up(world).await;
+        world.medium.disk().weather.part_time = SECOND / 4;
+        launch(world, &fork, 4);
+        let is_within_bounds = || {
+            assert!(copied(world) <= parts + 2 * 3, "{} copies of {parts} parts", copied(world));
+            world.alive().is_empty()
+        };
+        assert!(world.within(100 * SECOND, is_within_bounds).await);
+        assert_eq!((world.history().await.committed(), copied(world)), (40, parts));
+    });
+}
+
+#[test]
+fn a_copy_that_was_given_up_is_not_waited_for_long() {
+    scenario(CLUSTER, async |world| {
+        let (fork, parts) = warm_up(world).await;
+        world.medium.disk().weather.part_time = SECOND / 4;
+        let first = launch(world, &fork, 1);
+        assert!(world.within(100 * SECOND, || copied(world) > parts / 2).await);
+        first[0].end(Fate::Vanished);
+        launch(world, &fork, 2);
+        world.settle().await;
+        assert_eq!((world.history().await.committed(), copied(world)), (40, parts));
+    });
+}
