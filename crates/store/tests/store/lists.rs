@@ -142,3 +142,17 @@ async fn a_launch_replaces_a_damaged_copy_in_a_directory() {
     setup.store.keep_lists(RUN, &setup.network).await.unwrap();
     assert_eq!(setup.damage().await, []);
 }
+
+#[tokio::test]
+async fn a_removal_that_ends_late_leaves_the_next_run_its_copy() {
+    for setup in Setup::on_each_medium() {
+        let (store, next) = (&setup.store, RunId::new(2));
+        setup.create_run().await;
+        let late = store.run_objects(&[]).await.unwrap().unwrap();
+        store.remove_run(store.run_objects(&[]).await.unwrap().unwrap()).await.unwrap();
+        store.keep_lists(next, &setup.network).await.unwrap();
+        store.create_run(RunHeader::new(next, Value::Null, &setup.network, 1, 1)).await.unwrap();
+        store.remove_run(late).await.unwrap();
+        assert_eq!((setup.damage().await, setup.copies().len()), (vec![], 1));
+    }
+}

@@ -111,7 +111,7 @@ impl fmt::Display for Gate {
 /// Gives a new handle on one place each time, as each process has its own.
 pub type Place = Box<dyn Fn() -> Arc<dyn Backend>>;
 
-pub fn directory() -> Place {
+fn directory() -> Place {
     let folder = TempDir::new().unwrap();
     Box::new(move || Arc::new(Directory::new(folder.path())))
 }
@@ -292,7 +292,7 @@ pub async fn pause_at_each_call(new_place: impl Fn() -> Place, process: Process,
     }
 }
 
-pub const FATES: [Fate; 3] = [Fate::Overwritten, Fate::Removed, Fate::Wiped];
+const FATES: [Fate; 3] = [Fate::Overwritten, Fate::Removed, Fate::Wiped];
 
 #[tokio::test]
 async fn a_paused_launch_leaves_the_next_run_alone() {

@@ -11,6 +11,7 @@ use ranvier_store::*;
 use tokio::sync::RwLock;
 
 use crate::fixture::*;
+use crate::replacing::{Fate, Place, Process, pause_at_each_call};
 
 /// A test that harms the cluster has it to itself.
 static CLUSTER: RwLock<()> = RwLock::const_new(());
@@ -39,6 +40,19 @@ async fn one_racer_wins_each_number_across_gateways() {
 async fn a_log_that_is_lost_from_its_end_is_noticed() {
     let _shared = CLUSTER.read().await;
     lose_the_log(Arc::new(S3::from_env(&fresh_location()["s3://".len()..]).unwrap())).await;
+}
+
+#[tokio::test]
+#[ignore = "needs Ceph"]
+async fn a_process_that_is_paused_at_any_call_leaves_the_next_run_alone() {
+    let _shared = CLUSTER.read().await;
+    let place = || -> Place {
+        let bucket = Arc::new(bucket_at(&fresh_location()).with_retries());
+        Box::new(move || bucket.clone())
+    };
+    for process in [Process::Launch, Process::Leader, Process::Repair, Process::Removal, Process::Reader] {
+        pause_at_each_call(place, process, RUN, &[Fate::Overwritten]).await;
+    }
 }
 
 #[tokio::test]

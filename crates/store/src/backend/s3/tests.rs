@@ -73,7 +73,7 @@ impl HttpService for Service {
             ("POST", Some(_)) => "complete".into(),
             ("DELETE", Some(_)) => "abort".into(),
             _ if uri.path().ends_with(".upload") => format!("{method} marker"),
-            _ => format!("{method} {}", &uri.path()["/bucket/".len()..]),
+            _ => format!("{method} {}", uri.path().trim_start_matches("/bucket/")),
         };
         let gateway = uri.port_u16().unwrap().into();
         let (delay_s, status, code) = (self.behaviour)(gateway, &summary);
