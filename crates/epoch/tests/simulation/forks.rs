@@ -18,7 +18,8 @@ async fn warm_up(world: &Rc<World>) -> (Experiment, usize) {
     assert!(parts >= 8);
     let elsewhere = Medium::new(0);
     elsewhere.disk().visible = world.medium.wipe();
-    let parent = Some(Parent { store: elsewhere.store(0), location: "warm-up".into() });
+    let parent =
+        Some(Parent { store: elsewhere.store(0), location: "warm-up".into(), pin: Default::default() });
     (Experiment { parent, ..world.experiment.clone() }, parts)
 }
 

@@ -1,0 +1,12 @@
+# A fork might never begin
+
+**How it showed.** On a store that refused one part in ten, or where the copy took longer than 256 timeouts, a fork waited for ever. On N machines it needed room for N copies of the parent's state.
+
+**Cause.** The whole copy was one call, which began again after any error, and which each machine made until a run was there.
+
+**Fix.** A launch keeps its `StateCopy` from one try to the next, so a failure costs one part. Before each part it looks at the copies of others, and waits for one that is further along for as long as that grows.
+Lists are uploaded with [retries](one-passing-error-ended-a-command.md) for each piece.
+
+**Test.** The three in `crates/epoch/tests/simulation/forks.rs`.
+
+**Cost.** A few listings for each part. After a launch was killed in its copy, the next one on several machines waits two timeouts for it. Each machine that starts in the first wave still uploads the lists itself.

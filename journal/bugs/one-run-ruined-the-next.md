@@ -1,0 +1,32 @@
+# A process of one run could ruin the next run in the same place
+
+**How it showed.** A machine that was paused woke after `--overwrite`, and the new, finished run became unreadable. If both logs were equally long, a store of seed 2 held the spikes
+of seed 1, and `verify` passed. The same came of `mv` on a live store, of `verify --repair` beside an overwrite, and of a removal's DELETE that landed late on S3. A reader behind
+a slow pipe printed half of one run and half of the next, with exit code 0. A follower did the same, or waited for ever.
+
+**Cause.** Records, parts and all else had the same names in every run. No check before a write can mend that, since a process can pause between the two.
+
+**Fix.** Format 3. A run has a random identity, which is in its header and begins the name of each of its objects. A `LogSummary` carries it, and the calls that take no log take the
+identity, so no call on the store can be made without naming its run. A writer looks after each record whether its run is still there, and a reader whenever it looks for news or misses a file. Otherwise
+it ends with `RunGone`. `prune` removes only the run that it chose.
+
+One name has to be shared, `log/0000000000.json`, because launches that start together agree on a run by creating it. So nothing rests on it afterwards: the run copies it to `headers/`, under its own name, and
+exists for as long as that copy does. A removal deletes the copy before all data, so one that is cut short leaves the whole run or none. What has an identity and no header is a leftover. It is ignored, and
+the next run deletes it. A lost `log/` is still told from that, since the copy lies outside it.
+
+**Test.** `crates/store/tests/store/replacing.rs` pauses a launch, a leader, a repair, a removal and a reader before each of their calls in turn, while the run is overwritten, removed or wiped. That is done in formats 2 and 3 on a
+directory, and for an overwrite on Ceph. `so_do_schedules_that_replace_a_run_whose_processes_go_on` plays 2,000 schedules of faults beside the machines and the late deletions of an earlier run, and
+`names_without_the_identity_of_their_run_are_caught` plants the old bug. `a_launch_whose_store_was_moved_away_ends_and_leaves_the_next_run_alone` has real processes.
+
+The reproducers that wait for a record by its old name, such as `log/0000000005.json`, pass once they wait for `log/*0000000005.json`. The project's tests that spelt out names were changed in the same way.
+
+**Cost.** Scripts that spell out a file's name must change. The folders are the same, and a sorted `log/*.json` still gives the log unless an earlier run has left a record. Each record costs one more read and one more
+listing, in one more round trip, and each look for news one more small read. On S3 a run of 100 windows made 742 calls in place of 480, one of a single window 63 in place of 38, and `status` 24 in place of 19. With 50 ms a call,
+that short run took 2.0 s in place of 1.6. The log grew by 3%, and the header is stored twice. A run that overwrites the store from which it reads its lists copies them, and keeps the old copies until `verify --repair`.
+A launch whose directory is away, as when its file system is unmounted, now ends where it used to wait. The same command resumes it.
+
+**Tried in vain.** At first a launch copied the header whenever a listing showed no copy. Paused between its two reads, it brought a removed run back without its log. It now reads the original again after the listing.
+And in 5 of 2,000 schedules a late deletion took the header before it was copied, so that a follower was told of a run's end that had never begun. A follower now waits for the first epoch, and a launch begins again.
+
+**What is left.** A launch that is paused while it creates its run, and wakes in an empty place, creates it there as if it had been started late. If it is a fork, a removal may have taken its copy of the state meanwhile, and it then fails.
+If a late deletion falls between two launches' creations of the header, both may begin. One of them then ends with `RunGone`. A copy of a store has the identity of its original, so putting a copy back under a paused process is not noticed.
