@@ -113,11 +113,13 @@ impl Store {
         let first = first_record.as_deref().and_then(run_of);
         let copied: Vec<_> =
             names.iter().filter(|name| is_header_copy(name)).filter_map(|name| owner_of(name)).collect();
-        let rivals: Vec<_> = copied.iter().copied().chain(first.filter(|run| !copied.contains(run))).collect();
+        let rivals: Vec<_> =
+            copied.iter().copied().chain(first.filter(|run| !copied.contains(run))).collect();
         // A header that comes late must not hide a run that has begun.
         let begun = if rivals.len() > 1 { self.those_begun(&rivals).await? } else { Vec::new() };
         let rank = |run: &RunId| (begun.contains(run), copied.contains(run), first == Some(*run), *run);
-        let (occupant, is_contested) = (rivals.into_iter().max_by_key(rank), copied.len() > 1 && begun.is_empty());
+        let (occupant, is_contested) =
+            (rivals.into_iter().max_by_key(rank), copied.len() > 1 && begun.is_empty());
         Ok(Headers { first_record, first, copied, occupant, is_contested })
     }
 

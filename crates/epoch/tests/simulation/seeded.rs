@@ -62,13 +62,6 @@ fn so_do_schedules_that_replace_a_run_whose_processes_go_on() {
     play_all(REPLACEMENTS..REPLACEMENTS + number("SCHEDULES").unwrap_or(2_000), &REPLACEMENT_OUTCOMES);
 }
 
-#[test]
-fn so_do_the_rare_ones_in_which_a_removed_log_is_rewritten_or_two_runs_are_created() {
-    for seed in [3159, 5681] {
-        assert_eq!(play(REPLACEMENTS + seed, None).breaches, []);
-    }
-}
-
 /// Between them the schedules must meet every fault and every reason for an epoch, and have these `features`.
 fn play_all(seeds: Range<u64>, features: &[&str]) {
     let summarise = |seed| {

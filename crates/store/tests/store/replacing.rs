@@ -372,3 +372,35 @@ async fn a_launch_that_makes_the_first_record_anew_does_not_hide_the_run() {
         assert_eq!(store.existing_history().await.as_ref(), Ok(&history));
     }
 }
+
+#[tokio::test]
+async fn of_two_runs_that_were_both_created_the_first_to_begin_counts() {
+    let (place, elsewhere, script) = (directory(), directory(), Script::small());
+    let (store, rival) = (Store::new(place(), 1), RunId::new(0xb2));
+    let mut history = store.create_run(script.header()).await.unwrap();
+    assert_eq!(store.keep_header(RUN).await, Ok(false));
+    Store::new(elsewhere(), 2).create_run(RunHeader { id: rival, ..script.header() }).await.unwrap();
+    for (key, bytes) in objects(&*elsewhere()).await {
+        place().put(&key, vec![bytes]).await.unwrap();
+    }
+    assert_eq!([store.keep_header(RUN).await, store.keep_header(rival).await], [Ok(true), Ok(true)]);
+    begin(&store, &mut history, 1).await;
+    let gone = StoreError::RunGone(store.to_string());
+    assert_eq!([store.keep_header(RUN).await, store.keep_header(rival).await], [Ok(false), Err(gone)]);
+}
+
+#[tokio::test]
+async fn records_that_a_removed_run_still_got_are_no_damage() {
+    let (place, script) = (directory(), Script::small());
+    let store = Store::new(place(), 1);
+    let mut reader = store.create_run(script.header()).await.unwrap();
+    let (mut first, mut second) = (reader.clone(), reader.clone());
+    begin(&store, &mut first, 1).await;
+    let commit = script.save(&store, &first, 1).await.unwrap();
+    remove(&store).await;
+    let claim = Record::Epoch(epoch(&second, 0));
+    let gone = StoreError::RunGone(store.to_string());
+    assert_eq!(store.append(&mut second, claim).await, Err(gone.clone()));
+    assert_eq!(store.append(&mut first, commit).await, Err(gone.clone()));
+    assert_eq!(store.read_through(&mut reader, 3).await, Err(gone));
+}
