@@ -9,15 +9,14 @@ earlier ones and of a parent that was not named. The sweep had a stricter test o
 code. So `sweep --overwrite` also deleted runs that a plain sweep called right.
 
 **Fix.** `Experiment::recognise` is the only answer, and it refuses. It compares every model that holds between the start, or `--change-at`, and the
-end. A parent must be named, and a stage or a sweep also says at which time. A sweep asks it before it launches, each of its runs asks before it
-overwrites, and the table asks again and takes its totals from the commit at the sweep's end. A store that is named as its own model is taken with any
-past. A `ranvier run` whose parent has gone further or is deleted still resumes with a warning.
+end. A parent must be named, and a sweep, or a script that ran it, also says at which time. A sweep asks it before it launches, each of its runs asks
+before it overwrites, and the table asks again and takes its totals from the commit at the sweep's end. A store that is named as its own model is
+taken with any past. A `ranvier run` whose parent has gone further or is deleted still resumes with a warning.
 
 **Test.** `a_first_stage_is_refused_if_the_store_had_another_model_during_it` and `a_branch_is_refused_once_the_script_takes_it_from_a_later_stage` in
 `test_changes.py`. In `crates/cli/tests/processes`: `a_fork_is_not_taken_for_a_run_from_time_0`,
 `the_same_commands_resume_a_changed_run_and_others_are_refused`, `a_run_with_another_past_is_refused_or_overwritten_and_never_reported` and
 `a_row_ends_with_the_sweep_however_far_its_run_has_gone`.
 
-**Cost.** A fork now needs `--from` to resume, and a changed run `--change-at`, unless the store is the model. Three older tests relied on the
-warning, and now give the option or expect the refusal. A sweep with a shorter duration than a run has reached fails that row unless a window ended
-there.
+**Cost.** A fork now needs `--from` to resume, and a changed run `--change-at`, unless the store is the model. Five older tests relied on the warning,
+and now give the option or expect the refusal. A sweep with a shorter duration than a run has reached fails that row unless a window ended there.

@@ -187,7 +187,7 @@ def _launch(
     is_cleared_here = bool(launcher) and options.pop("overwrite", False)
     if trace := options.get("trace"):
         options["trace"] = _command.location(trace)
-    origin = {"from": parent, "from_time": parent_run._end if isinstance(parent_run, Run) else None}
+    origin = {"from": parent, "from_time": None if "change_at" in options else _time_meant(parent_run)}
     flags = _command.flags({"out": store, "duration": duration, **origin, **options, **_command.caller()})
     # Other machines must see the model file, and may not share this one's temporary folder.
     shared = Path.cwd() if "://" in store else Path(store)
@@ -214,6 +214,13 @@ def start_of(parent: Run | Place | None, store: str | None = None) -> float:
         if store and (begun := Run(store)).parent is not None:
             return begun.start
     return (parent if isinstance(parent, Run) else Run(parent)).committed
+
+
+def _time_meant(parent: Run | Place | None) -> float | None:
+    """Return the time of a `parent` that the script has run itself. Any other may have gone on unnoticed."""
+    if not isinstance(parent, Run):
+        return None
+    return parent.committed if parent._end is None and parent.summary else parent._end
 
 
 def _clear_for(command: list[str], store: str, model_file: str) -> None:

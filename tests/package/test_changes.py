@@ -437,3 +437,14 @@ def test_assignments_take_no_memory_for_each_neuron(tmp_path: Path) -> None:
     options = ["--out", str(tmp_path / "store"), "--duration", "0.5", "--threads", "1", "--json"]
     printed = subprocess.check_output([command, "run", model, *options])
     assert json.loads(printed.splitlines()[-1])["peak_rss_mib"] < 400  # Their values would take 800.
+
+
+def test_a_fork_is_refused_once_its_script_has_a_longer_warm_up() -> None:
+    def script(warm_up: float) -> float:
+        warm = rv.run(pair(), "warm", warm_up, progress=False)
+        return rv.run(pair(), "fork", 10, start_from=warm, progress=False).start
+
+    assert script(2) == 2
+    with pytest.raises(rv.DifferentRunError, match="at 2 ms, not at 4 ms"):
+        script(4)
+    assert script(2) == 2

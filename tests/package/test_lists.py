@@ -87,7 +87,7 @@ def test_a_moved_store_needs_nothing_else(given_as: str, temporary: Path) -> Non
     moved.model.save("saved.json")
     shutil.rmtree("moved")
     assert_same_synapses(rv.Model.load("saved.json"))
-    rv.run(pickle.loads(pickle.dumps(child.model)), "child", 100, threads=1)
+    rv.run(pickle.loads(pickle.dumps(child.model)), "child", 100, start_from="moved", threads=1)
     np.testing.assert_array_equal(child.spikes().neurons, whole.spikes(start=45).neurons)
     assert list(temporary.iterdir()) == []
 

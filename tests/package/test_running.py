@@ -85,15 +85,14 @@ def test_a_run_starts_from_anothers_state(model: rv.Model, finished: rv.Run) -> 
     assert child.spikes("V2/E").rate > 1.5 * finished.spikes("V2/E").rate
 
 
-def test_a_fork_is_resumed_only_from_its_parent(
-    model: rv.Model, finished: rv.Run, capsys: pytest.CaptureFixture[str]
-) -> None:
+def test_a_fork_is_resumed_only_from_its_parent(model: rv.Model, finished: rv.Run) -> None:
     rv.run(model, "child", 210, start_from=finished, threads=1)
     for other in rv.run(model, "other", 10, threads=1), "absent":
         with pytest.raises(rv.DifferentRunError):
             rv.run(model, "child", 210, start_from=other, threads=1)
-    rv.run(model, "child", 210, threads=1, progress=False)
-    assert f"this run began from {finished.store} at 200 ms" in capsys.readouterr().err
+    with pytest.raises(rv.DifferentRunError) as refusal:
+        rv.run(model, "child", 210, threads=1, progress=False)
+    assert f"it began from {finished.store} at 200 ms" in str(refusal.value)
 
 
 def test_a_launcher_moves_the_same_model_to_several_machines(model: rv.Model, finished: rv.Run) -> None:

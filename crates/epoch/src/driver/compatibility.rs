@@ -126,7 +126,10 @@ impl Experiment {
             (Some(parent), None) => format!("it began at time 0, not from {}", parent.location),
             // A launch with `change_at` says nothing of earlier times.
             (None, Some(recorded)) if !self.takes_any_past && self.change_at.is_none() => {
-                format!("it began from {}, not at time 0", self.describe(recorded))
+                let origin = self.describe(recorded);
+                format!(
+                    "it began from {origin}, not at time 0; to go on with it, name that run again, even if it is gone"
+                )
             }
             (None, _) => return Ok(None),
         };
