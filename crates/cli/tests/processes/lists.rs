@@ -5,6 +5,8 @@ use std::path::PathBuf;
 
 use nix::sys::signal::{Signal, kill};
 use ranvier_model::ListColumns;
+use ranvier_run::{ModelSource, clear_for};
+use ranvier_store::Store;
 
 use crate::lab::{Lab, results};
 
@@ -132,4 +134,19 @@ fn a_damaged_copy_is_named_never_used_and_replaced_from_the_original() {
     fs::write(&unfinished_copy, "").unwrap();
     lab.finish_and_compare("store", "");
     assert!(!unfinished_copy.exists());
+}
+
+#[test]
+fn a_list_that_only_the_overwritten_run_had_is_found_after_a_crash() {
+    let lab = lab_with_list();
+    let expected = lab.run("store", 20.0, "");
+    fs::remove_file(lab.path(LIST)).unwrap();
+    // This is all that a launch has done if it dies just before it writes its first record.
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+        let location = lab.path("store").display().to_string();
+        let source = ModelSource::open(&lab.path("model"), &[&location]).await.unwrap();
+        let store = Store::open(&location).unwrap();
+        clear_for(&store, &source.model.check().unwrap(), source.relies_on(&store)).await.unwrap();
+    });
+    assert_eq!(results(&lab.run("store", 20.0, "--overwrite")), results(&expected));
 }

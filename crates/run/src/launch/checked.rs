@@ -32,8 +32,8 @@ pub struct CheckedLaunch {
     pub(super) addresses: Vec<IpAddr>,
     /// Whether the run in the store is to be removed.
     pub(super) replaces: bool,
-    /// Whether the store was named as the model.
-    pub(super) is_own_model: bool,
+    /// Whether the model, or a connection list whose file is gone, comes from the store.
+    pub(super) relies_on_store: bool,
 }
 
 impl CheckedLaunch {
@@ -42,7 +42,7 @@ impl CheckedLaunch {
         if !self.replaces {
             return Ok(());
         }
-        clear_for(&self.store, &self.experiment.network, self.is_own_model).await
+        clear_for(&self.store, &self.experiment.network, self.relies_on_store).await
     }
 
     /// Runs until the end is committed or `interrupts` says to leave. No process is left when this returns, or when the
@@ -52,8 +52,9 @@ impl CheckedLaunch {
         interrupts: impl Stream<Item = Interrupt>,
         mut on_event: impl FnMut(Event),
     ) -> Result<Outcome, Error> {
-        let Self { request, node, store, experiment, settings, resources, addresses, is_own_model, .. } =
-            self;
+        let Self {
+            request, node, store, experiment, settings, resources, addresses, relies_on_store, ..
+        } = self;
         secret::renew_if_unfit(&store).await?;
 
         let mut setup = Setup {
@@ -99,7 +100,7 @@ impl CheckedLaunch {
             let shared = tokio::select! {
                 outcome = taking_part => match outcome {
                     Err(shared @ ranvier_epoch::Error::SharedAddress { .. }) => shared,
-                    Ok(outcome) if is_own_model && outcome.ending == Ending::Finished => {
+                    Ok(outcome) if relies_on_store && outcome.ending == Ending::Finished => {
                         // The log has the model now, and a copy that stays does no harm.
                         _ = store.forget_kept_model().await;
                         return Ok(outcome);

@@ -116,8 +116,8 @@ impl Launch {
         self.trace.as_deref().map(TraceFile::check).transpose().map_err(Error::Refused)?;
 
         let Seeds { seed, trial } = self.seeds;
-        let is_own_model = source.is_run_in(&store);
-        let takes_any_past = is_own_model && self.overwrite == Overwrite::Never;
+        let relies_on_store = source.relies_on(&store);
+        let takes_any_past = source.is_run_in(&store) && self.overwrite == Overwrite::Never;
         let (model, numerics) = (source.model, NUMERICS_VERSION);
         let experiment =
             Experiment { model, network, seed, trial, numerics, parent, change_at, takes_any_past };
@@ -131,7 +131,7 @@ impl Launch {
             resources,
             addresses,
             replaces,
-            is_own_model,
+            relies_on_store,
         })
     }
 

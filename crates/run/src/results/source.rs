@@ -105,7 +105,12 @@ impl ModelSource {
 
     /// Whether this is the model of the run in `store`, which was named in the place of a file.
     pub fn is_run_in(&self, store: &Store) -> bool {
-        self.seeds.is_some() && self.lists_in.as_ref().is_some_and(|origin| is_same_place(origin, store))
+        self.seeds.is_some() && self.relies_on(store)
+    }
+
+    /// Whether the model or its connection lists were looked for in `store`.
+    pub fn relies_on(&self, store: &Store) -> bool {
+        self.lists_in.as_ref().is_some_and(|origin| is_same_place(origin, store))
     }
 
     /// Why a new run of this model may not give what the run gave from which it was taken.
