@@ -235,18 +235,39 @@ def test_a_block_raises_the_failure_of_a_job_that_is_already_over(model: rv.Mode
         pass
 
 
+# No read of a part ever returns. Half a second into one, the process gets SIGINT.
+HANGING_READ = r"""
+#include <signal.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+ssize_t read(int file, void *bytes, size_t count) {
+    char link[32], path[4096] = "";
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, ".part")) {
+        usleep(500000);
+        kill(getpid(), SIGINT);
+        for (;;) pause();
+    }
+    return syscall(SYS_read, file, bytes, count);
+}
+"""
+
+
 def test_a_signal_ends_a_read_that_hangs(finished: rv.Run) -> None:
+    Path("hang.c").write_text(HANGING_READ)
+    subprocess.run(["cc", "-shared", "-fPIC", "-U_FORTIFY_SOURCE", "hang.c", "-o", "hang.so"], check=True)
     script = """if True:
-        import os, pathlib, shutil, signal, sys, threading, ranvier
+        import signal, sys, ranvier
         signal.signal(signal.SIGINT, signal.default_int_handler)
-        run = ranvier.open(shutil.copytree(sys.argv[1], "copy"))
-        part = min(path for path in pathlib.Path("copy/spikes").rglob("*") if path.is_file())
-        part.unlink()
-        os.mkfifo(part)
-        threading.Timer(0.5, os.kill, [os.getpid(), signal.SIGINT]).start()
-        run.spikes()
+        ranvier.open(sys.argv[1]).spikes()
     """
-    done = subprocess.run([sys.executable, "-c", script, finished.store], capture_output=True, timeout=300)
+    env = os.environ | {"LD_PRELOAD": str(Path("hang.so").resolve())}
+    command = [sys.executable, "-c", script, str(finished.store)]
+    done = subprocess.run(command, env=env, capture_output=True, timeout=300)
+    assert b"in spikes" in done.stderr
     assert done.stderr.endswith(b"KeyboardInterrupt\n")
 
 
