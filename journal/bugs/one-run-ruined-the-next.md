@@ -28,6 +28,7 @@ A launch whose directory is away, as when its file system is unmounted, now ends
 **Tried in vain.** At first a launch copied the header whenever a listing showed no copy. Paused between its two reads, it brought a removed run back without its log. It now reads the original again after the listing.
 And in 5 of 2,000 schedules a late deletion took the header before it was copied, so that a follower was told of a run's end that had never begun. A follower now waits for the first epoch, and a launch begins again.
 In 1 of 6,000 such a deletion let two machines of one launch each create a run. A launch that sees two headers now waits a timeout for one of the runs to begin, and joins that.
+And in 1 of 8,000 a power cut brought a removed run back, since the removal had passed over a failed sync. It now fails, and the next one syncs again.
 
 **What is left.** A launch that is paused while it creates its run, and wakes in an empty place, creates it there as if it had been started late. If it is a fork, a removal may have taken its copy of the state meanwhile, and it then fails.
 If a late deletion lets two launches each create a run, and one is then paused for more than a timeout, both may begin. One ends with `RunGone`, and which one is not certain. A copy of a store has the identity of its original, so putting a copy back under a paused process is not noticed.

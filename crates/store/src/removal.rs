@@ -3,7 +3,7 @@
 //! Only objects whose names a run could have made are deleted. Whatever else lies in that place stays. The objects are
 //! listed first and the headers are read second, so a later run's objects are never among those to delete.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::fs;
 use std::path::PathBuf;
 
@@ -89,10 +89,14 @@ impl Store {
         if run.is_some() && self.first_foreign_name().await?.is_some() {
             self.backend.put(REMOVED, Vec::new()).await?;
         }
-        for key in headers {
-            self.backend.delete(&key).await?;
-            // Otherwise a power cut could bring back a run without its parts. Another removal may have taken the folder.
-            _ = self.backend.make_durable(&key).await;
+        for key in &headers {
+            self.backend.delete(key).await?;
+        }
+        // Otherwise a power cut could bring back a run without its parts. An earlier try may not have got this far.
+        let owners: BTreeSet<_> = keys.iter().filter_map(|key| owner_of(name_in(key))).chain(run).collect();
+        let copies = owners.into_iter().filter(|owner| !owner.is_old()).map(header_key);
+        for key in copies.chain([FIRST_RECORD.into()]) {
+            self.make_deletion_durable(&key).await?;
         }
         let (drafts, others) = keys.into_iter().partition(|key| may_precede_header(key));
         self.delete_all(drafts).await?;
@@ -101,6 +105,14 @@ impl Store {
             self.backend.remove_empty_folder(&folder).await;
         }
         Ok(())
+    }
+
+    async fn make_deletion_durable(&self, key: &str) -> Result<()> {
+        let Err(error) = self.backend.make_durable(key).await else { return Ok(()) };
+        // Another removal may have taken the whole folder.
+        let folder = key.split('/').next().unwrap_or_default();
+        let is_gone = self.is_directory() && !self.backend.list("").await?.iter().any(|name| name == folder);
+        if is_gone { Ok(()) } else { Err(error.into()) }
     }
 
     /// Deletes what other runs have left beside this one, but for the files from which `reader` takes its lists. That

@@ -62,7 +62,7 @@ impl EarlierRun {
 
         world.trace("FAULT the earlier run is removed".into());
         medium.disk().weather.flakiness = 0.02 * rng.f64();
-        while !try_to_remove(&medium.store(0)).await {}
+        while remove(&medium.store(0)).await.is_err() {}
         medium.disk().weather.flakiness = 0.0;
         Self { world: earlier, sleepers }
     }
@@ -98,10 +98,9 @@ fn has_opened(machine: &Machine) -> bool {
     machine.events.borrow().iter().any(|event| matches!(event, Event::Epoch { .. }))
 }
 
-/// Whether the run is gone. The rest of a removal that fails is left for the next run.
-async fn try_to_remove(store: &Store) -> bool {
-    if let Ok(Some(objects)) = store.run_objects(&[]).await {
-        _ = store.remove_run(objects).await;
+async fn remove(store: &Store) -> Result<(), StoreError> {
+    match store.run_objects(&[]).await? {
+        Some(objects) => store.remove_run(objects).await,
+        None => Ok(()),
     }
-    store.run_id().await == Ok(None)
 }
