@@ -7,7 +7,7 @@ PYNN_VERSION := 0.13.0
 PYNN := $(CURDIR)/target/pynn-$(PYNN_VERSION)
 CORES ?= $(shell nproc)
 
-.PHONY: demo test test-rust test-python test-pynn test-s3 test-cephfs test-mpi test-mpich test-slurm mutants lint docs pages pictures validate bench bench-brian bench-mpi wheel test-wheel build package
+.PHONY: demo test test-rust test-python test-known-issues test-pynn test-s3 test-cephfs test-mpi test-mpich test-slurm mutants lint docs pages pictures validate bench bench-brian bench-mpi wheel test-wheel build package
 
 demo: build
 	$(RANVIER) run examples/microcircuit.json --out scratch/demo --overwrite --duration 1000
@@ -22,8 +22,12 @@ test-rust:
 # One worker for each 8 cores, since most tests start a simulation with several threads. Those with faults rest on timeouts,
 # so they get the machine to themselves.
 test-python: build package
-	$(BIN)/pytest --ignore tests/under_faults --numprocesses $$(( $(CORES) / 8 )) --dist loadfile
+	$(BIN)/pytest --ignore tests/under_faults --ignore tests/known_issues --numprocesses $$(( $(CORES) / 8 )) --dist loadfile
 	$(BIN)/pytest tests/under_faults
+
+# The open bugs, as expected failures. Most of their time is waiting, so there is a worker for each 4 cores.
+test-known-issues: build package
+	$(BIN)/pytest tests/known_issues --ignore tests/known_issues/test_mpi.py --numprocesses $$(( ($(CORES) + 3) / 4 )) --dist worksteal
 
 # PyNN's own scenarios and examples, which only its source distribution has.
 test-pynn: package $(PYNN)
@@ -46,9 +50,10 @@ test-cephfs: build package
 	tools/ceph/with-cephfs.sh 3 $(BIN)/pytest tests/under_faults/test_cephfs.py
 
 # These three take Open MPI and libclang, and the last two also MPICH and Slurm: see docs/clusters.md.
-test-mpi:
+test-mpi: package
 	cargo test --locked --workspace --features mpi --test mpi
 	cargo test --locked --workspace --features mpi --test processes mpi::
+	RANVIER_MPI=$(CURDIR)/target/debug/ranvier $(BIN)/pytest tests/known_issues/test_mpi.py
 
 test-mpich:
 	MPICC=mpicc.mpich cargo build --locked --release -p ranvier-cli --features mpi --target-dir target/mpich

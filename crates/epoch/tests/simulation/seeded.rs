@@ -62,6 +62,15 @@ fn so_do_schedules_that_replace_a_run_whose_processes_go_on() {
     play_all(REPLACEMENTS..REPLACEMENTS + number("SCHEDULES").unwrap_or(2_000), &REPLACEMENT_OUTCOMES);
 }
 
+/// A known issue. The model needs the memory of all five machines, and the leader waits for more.
+#[test]
+#[should_panic(expected = "the run never finishes")]
+fn a_schedule_that_needs_the_memory_of_all_its_machines_finishes() {
+    let breaches = play(3_004_722, None).breaches;
+    assert!(breaches.iter().all(|(promise, _)| *promise == Promise::Progress), "{breaches:?}");
+    assert!(breaches.is_empty(), "the run never finishes: {breaches:?}");
+}
+
 /// Between them the schedules must meet every fault and every reason for an epoch, and have these `features`.
 fn play_all(seeds: Range<u64>, features: &[&str]) {
     let summarise = |seed| {

@@ -1,0 +1,6 @@
+"""The bugs that are still open, as expected failures. The README describes them under "Known issues".
+
+A test asserts the right behaviour with `require`, and its docstring says what happens instead, and why.
+A control is the same test without the trigger. Once a bug is fixed, its test moves beside the others of
+its subject, and its entry leaves the README.
+"""

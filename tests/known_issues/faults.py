@@ -1,0 +1,50 @@
+"""Ways to put a machine on another host, or to give it a wrong clock or a poor store."""
+
+import os
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+
+from .lab import Machine
+
+# Before a command, this makes each of its syncs take 0.3 s, as on a busy shared file system.
+SLOW_DISK = ["strace", "-DD", "-f", "--seccomp-bpf", "-o", os.devnull, "-e", "trace=fsync,fdatasync"]
+SLOW_DISK += ["-e", "inject=fsync,fdatasync:delay_enter=300ms"]
+
+
+def on_host(name: str) -> list[str]:
+    """What to put before a command, so that it seems to run on another machine."""
+    prefix = ["unshare", "--map-root-user", "--uts", "sh", "-c", 'hostname "$0" && exec "$@"', name]
+    if subprocess.run([*prefix, "true"]).returncode:
+        pytest.skip("there are no user namespaces here")
+    return prefix
+
+
+def with_clock(offset: str) -> list[str]:
+    """What to put before a command, so that its wall clock is off. The dates of files stay as they are."""
+    (library,) = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
+    settings = [f"FAKETIME={offset}", "FAKETIME_DONT_FAKE_MONOTONIC=1", "NO_FAKE_STAT=1"]
+    return ["env", f"LD_PRELOAD={library}", *settings]
+
+
+@contextmanager
+def calls_fail(machine: Machine, calls: str) -> Iterator[None]:
+    """Meanwhile these system calls of the command fail with EIO. Those of its ranks do not."""
+    errors = ["strace", "-fq", "-o", os.devnull, "-e", f"trace={calls}", "-e", f"inject={calls}:error=EIO"]
+    with subprocess.Popen([*errors, "-p", str(machine.pid)]) as tracer:
+        try:
+            yield
+            if tracer.poll():
+                pytest.skip("strace may not attach to a process here")
+        finally:
+            tracer.kill()
+
+
+def with_a_poor_store(folder: Path, **variables: str) -> dict[str, str]:
+    """The environment of a command whose writes go through `poor_store.c`."""
+    source, library = Path(__file__).with_name("poor_store.c"), folder / "poor_store.so"
+    subprocess.run(["cc", "-shared", "-fPIC", source, "-o", library], check=True)
+    return os.environ | {"LD_PRELOAD": str(library)} | variables

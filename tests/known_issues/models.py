@@ -1,0 +1,57 @@
+"""Pieces of model files."""
+
+from typing import Any
+
+Tree = dict[str, Any]
+
+
+def network(populations: list[Tree], projections: list[Tree], **more: Any) -> Tree:
+    return {"populations": populations, "projections": projections, **more}
+
+
+def cells(name: str, size: int, **more: Any) -> Tree:
+    return {"name": name, "size": size, "model": "iaf_psc_delta", **more}
+
+
+def driven(name: str, size: int, **more: Any) -> Tree:
+    return cells(name, size, poisson=[{"rate": 12_000, "weight": 0.15}], **more)
+
+
+def sources(name: str, size: int, rate: object, **more: Any) -> Tree:
+    return {"name": name, "size": size, "model": "poisson_source", "params": {"rate": rate}, **more}
+
+
+def synapses(source: str, target: str, indegree: int, **more: Any) -> Tree:
+    rule = {"fixed_indegree": indegree}
+    return {"source": source, "target": target, "rule": rule, "weight": 1e-5, "delay": 1.5, **more}
+
+
+def stdp(weight: float, most: float) -> Tree:
+    return {"weight": weight, "synapse_model": "stdp_synapse", "params": {"Wmax": most}}
+
+
+def fast(source: str, target: str, indegree: int, **more: Any) -> Tree:
+    """Weak synapses with a delay of 1 ms."""
+    return synapses(source, target, indegree, weight=1e-4, delay=1.0) | more
+
+
+def plastic(source: str, target: str, indegree: int) -> Tree:
+    return fast(source, target, indegree, **stdp(1e-4, 0.001))
+
+
+def small() -> Tree:
+    return network([driven("E", 500)], [synapses("E", "E", 50)])
+
+
+def pair(size: int = 400, indegree: int = 20, **synapse: Any) -> Tree:
+    """Two populations that depend on each other, so that two machines can share them."""
+    drive = [{"rate": 8000, "weight": 25}]
+    return network(
+        [cells(name, size, model="iaf_psc_exp", poisson=drive) for name in "AB"],
+        [synapses(a, b, indegree, weight=-10, delay=2) | synapse for a in "AB" for b in "AB"],
+    )
+
+
+def learning() -> Tree:
+    """It needs 180 MiB on one machine or 90 on each of two, and is quicker on two machines than on one."""
+    return network([driven("E", 4000)], [synapses("E", "E", 4000, **stdp(1e-4, 2e-4))])
