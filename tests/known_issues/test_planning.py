@@ -59,7 +59,7 @@ def test_a_leader_that_plans_for_longer_than_the_timeout_is_not_deposed_for_ever
 
 @mostly_fails
 def test_ctrl_c_ends_the_command_at_once_while_the_leader_plans(lab: Lab) -> None:
-    """The leader of several machines waits for its plan: seconds here, and minutes with 16,000 populations."""
+    """The leader of several machines waits for its plan, which takes seconds here."""
     model = many_populations(4000)
     options = ["--machines", 2, "--timeout", 60]
     machines = [lab.launch(model, *options, "--memory", f"{at}GiB", duration_ms=1e6) for at in (1, 2)]
