@@ -1,4 +1,4 @@
-"""Runs that are taken for stopped or for old, and a store that is put back under a launch."""
+"""Runs that are taken for stopped, old or gone, and a store that is put back under a launch."""
 
 import json
 import os
@@ -87,3 +87,15 @@ def test_prune_does_not_take_a_new_run_for_old_by_its_leaders_clock(
             os.utime(file, (then, then))
     call("prune", "runs", "--older-than", "90d", "--delete")
     require(lab.committed(), "a run of a moment ago was deleted")
+
+
+@mostly_fails
+def test_a_run_waits_for_a_directory_that_is_away_for_a_moment(lab: Lab) -> None:
+    """As when its file system is unmounted. The launch misses its header, and takes the run for removed."""
+    machine = lab.launch(pair(20))
+    lab.wait_for(lab.committed)
+    away = lab.store.rename(lab.folder / "away")
+    time.sleep(2)
+    shutil.rmtree(lab.store, ignore_errors=True)
+    away.rename(lab.store)
+    require(lab.commits_again(15) and machine.exit_code(1) is None, machine.last_words())
