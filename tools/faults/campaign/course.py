@@ -1,0 +1,149 @@
+"""The course of a scenario: rounds of faults, changes and a fork between them, and a hard end."""
+
+import time
+from collections.abc import Callable, Iterator
+from functools import partial
+from signal import SIGKILL
+
+from . import link_faults, machine_faults, stops, store_faults
+from .lab import first_step
+from .processes import now, wait_for
+from .scenario import FOR_EVER_MS, Scenario, Stage
+
+FAULTS: dict[str, Callable[[Scenario], None]] = {
+    name: function
+    for module in (machine_faults, link_faults, store_faults, stops)
+    for name, function in vars(module).items()
+    if getattr(function, "__module__", None) == module.__name__
+}
+
+
+def live_through(run: Scenario, seconds: float) -> None:
+    stages = [partial(fork, run)] * run.settings.fork
+    stages += [partial(change, run, number + 1) for number in range(run.settings.changes)]
+    run.clients.follow_all()
+    run.relaunch()
+    run.insist_on_commit("after the launch")
+    names, began = rounds(run), now()
+    for part, next_stage in enumerate([*stages, None]):
+        while now() < began + seconds * (part + 1) / (len(stages) + 1):
+            strike(run, names)
+        if next_stage:
+            run.insist_on_commit("before a stage")
+            next_stage()
+            run.relaunch()
+            run.insist_on_commit("in a new stage")
+    finish(run)
+
+
+def rounds(run: Scenario) -> Iterator[str]:
+    while True:
+        yield from run.shuffled(run.settings.faults.split())
+
+
+def strike(run: Scenario, names: Iterator[str]) -> None:
+    run.relaunch()
+    name = next(names)
+    if name == "long_pause":
+        long_pause(run, (other for other in names if other not in ("long_pause", "blackout")))
+    else:
+        FAULTS[name](run)
+    run.relaunch()
+    if run.random.random() < 0.6:
+        run.insist_on_commit(f"after {name}")
+
+
+def long_pause(run: Scenario, names: Iterator[str]) -> None:
+    """A machine sleeps through the next faults."""
+    if len(run.alive()) <= max(2, run.settings.least):
+        return
+    sleeper = run.lab.live.pop(run.victim())
+    run.hosts.remove(sleeper.host)
+    run.lab.begin("long_pause", [sleeper.host])
+    sleeper.pause()
+    end = now() + run.random.choice([10, 40])
+    while now() < end:
+        strike(run, names)
+    run.lab.trace(f"{sleeper.host} wakes")
+    sleeper.wake()
+    run.lab.live[sleeper.host] = sleeper
+    run.hosts.append(sleeper.host)
+
+
+def overrides(run: Scenario, number: int) -> list[str]:
+    return [word for override in run.network.change(number) for word in ("--set", override)]
+
+
+def change(run: Scenario, number: int) -> None:
+    """Changes the model while the leader or a member of the last launch is only paused."""
+    lab, sleeper = run.lab, run.lab.live.pop(run.victim())
+    lab.begin("change_at", [sleeper.host])
+    sleeper.pause()
+    sleeper.may_fail = True
+    run.kill(run.alive())
+    time.sleep(1 if lab.s3 else 0.1)
+    step, kept = run.committed(), run.arguments
+    run.stages.append(Stage(step, kept, lab.store))
+    if "--change-at" in kept:
+        kept = kept[: kept.index("--change-at")]
+    run.arguments = [*kept, "--change-at", run.ms(step), *overrides(run, number)]
+    run.relaunch()
+    time.sleep(run.random.uniform(0, 0.1))
+    run.kill(run.random.sample(run.alive(), 1))
+    wait_for(lambda: lab.last("change").get("step") == step, 20)
+    time.sleep(run.random.choice([0, 3]))
+    sleeper.wake()
+    if not sleeper.wait(30):
+        lab.complain("I3", "a machine with the old model stays after the change")
+
+
+def fork(run: Scenario) -> None:
+    """Forks from the run while it is live, on machines of which one is killed at once."""
+    lab, parent, before = run.lab, run.lab.store, run.arguments
+    lab.begin("fork_of_a_live_run")
+    old, lab.live, run.earlier_logs[parent] = lab.live, {}, lab.log
+    lab.use("fork")
+    run.arguments = ["--seed", str(run.seed), "--from", parent, "--trial", "2", *overrides(run, 9)]
+    run.clients.follow_all()
+    run.relaunch()
+    run.kill(run.random.sample(run.alive(), 1))
+    assert wait_for(lambda: lab.log, 60), "the fork did not begin"
+    run.stages.append(Stage(first_step(lab.log), before, parent))
+    run.relaunch()
+    time.sleep(3)
+    for launch in old.values():
+        launch.signal(SIGKILL)
+    run.clients.kill_followers(parent)
+
+
+def finish(run: Scenario) -> None:
+    """The run must end though a partition stays, and a paused machine wakes only after that."""
+    lab, settings, clients = run.lab, run.settings, run.clients
+    stops.ask_to_stop(run, run.alive(), "any")
+    run.until_ms = run.ms(run.committed() + run.random.randint(30000, 40000))
+    run.relaunch()
+
+    def is_under_way() -> bool:
+        epoch = lab.last("epoch")
+        return bool(epoch["members"] and epoch["until"] < run.step(float(FOR_EVER_MS)))
+
+    sleepers = []
+    if settings.machines > settings.least and wait_for(is_under_way, 30):
+        sleepers.append(lab.live[run.victim()])
+        lab.begin("pause_past_the_end", [sleepers[0].host])
+        sleepers[0].pause()
+    if settings.least == 1:
+        side = run.random.sample(run.hosts, run.random.randint(1, len(run.hosts) // 2))
+        lab.begin("partition_that_stays", side)
+        run.cut_off(side, run.all_but(side, with_store=False), both_ways=run.random.random() < 0.5)
+    for launch in sorted(lab.live.values(), key=sleepers.__contains__):
+        if launch in sleepers:
+            launch.wake()
+        if not launch.wait(120):
+            lab.complain("G1", f"{launch.host} does not finish")
+            launch.signal(SIGKILL)
+    run.stages.append(Stage(run.committed(), run.arguments, lab.store))
+    wait_for(lambda: all(follower["code"] is not None for follower in clients.followers), 60)
+    clients.close()
+    for ask in clients.status, clients.verify, clients.weights:
+        ask()

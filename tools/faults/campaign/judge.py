@@ -1,0 +1,161 @@
+"""Holds a scenario's log and launches to the undisturbed run."""
+
+import re
+import zlib
+from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from signal import SIGINT, SIGKILL, SIGTERM, SIGUSR1
+
+from tools.faults.record import Entry
+from tools.simulators.commands import RANVIER, output_of
+
+from .lab import first_step, record_key
+from .launch import Launch
+from .oracle import Oracle, run_calmly
+from .scenario import Scenario
+
+CODE_AFTER: dict[int, int] = {SIGTERM: 75, SIGUSR1: 75, SIGINT: 130, SIGKILL: -SIGKILL}
+HARMLESS = ("store_stalled", "store_full", "udp_blocked", "gateway_paused")
+Commit = tuple[str, int]
+
+
+def replay(
+    run: Scenario, name: str, stops: Iterable[Commit] = ()
+) -> tuple[dict[str, Path], dict[Commit, bytes]]:
+    """Runs the stages in one process. Gives its stores, and the weights' digest at each stop and end."""
+    stores: dict[str, Path] = {}
+    digests, start = {}, 0
+    for stage in run.stages:
+        own = stores.setdefault(stage.store, run.lab.folder / f"{name}{len(stores)}")
+        arguments = [stores.get(word, word) for word in stage.arguments]
+        within = {step for store, step in stops if store == stage.store and start < step < stage.end}
+        for step in sorted(within | {stage.end}):
+            run_calmly(run.model, own, "--duration", run.ms(step), *arguments)
+            if run.clients.learns:
+                digests[stage.store, step] = output_of(RANVIER, "weights", own, "--digest").strip()
+        start = stage.end
+    return stores, digests
+
+
+class Judge:
+    """Making one computes the undisturbed run, and compares the weights that were read."""
+
+    def __init__(self, run: Scenario) -> None:
+        self.run, self.lab, self.counts, self.complain = run, run.lab, run.lab.counts, run.lab.complain
+        self.logs = run.earlier_logs | {run.lab.store: run.lab.log}
+        self.reach = {stage.store: stage.end for stage in run.stages}
+        self.ends = {store: [first_step(log)] for store, log in self.logs.items()}
+        # When anyone was told that a step of a store is committed.
+        self.told: list[tuple[float, str, int]] = []
+        read = [it for it in run.clients.answers if it["kind"] == "weights" and it["code"] == 0]
+        commits = [(answer["store"], self._step_of_weights(answer)) for answer in read]
+        with ThreadPoolExecutor() as pool:
+            stepped = pool.submit(replay, run, "stepped", commits) if commits else None
+            stores, digests = replay(run, "calm")
+            self.oracles = {store: Oracle(own, run.network.outputs) for store, own in stores.items()}
+            digests = (stepped.result()[1] if stepped else {}) | digests
+        for commit, answer in zip(commits, read, strict=True):
+            if commit in digests:
+                self.counts["weights compared"] += 1
+                if answer["path"].read_bytes().strip() != digests[commit]:
+                    self.complain("R2", f"other weights at step {commit[1]}", answer["asked"])
+
+    def _step_of_weights(self, answer: Entry) -> int:
+        told = re.search(r"weights at ([\d.]+) ms", answer["said"])
+        return self.run.step(float(told[1])) if told else self.reach[answer["store"]]
+
+    def log(self, store: str) -> None:
+        log, ends, oracle, number = self.logs[store], self.ends[store], self.oracles[store], None
+        for place, record in enumerate(log):
+            data, time_s = record["bytes"], record["t"]
+            is_sealed = zlib.crc32(data[27:-2]) == int(data[10:18], 16)
+            if not is_sealed or self.lab.medium.get(store, record_key(log, place)) != data:
+                self.complain("D1", f"record {place} has changed", time_s)
+            if record["kind"] == "epoch":
+                number, members = record["number"], record["members"]
+                self.counts.update(epochs=1, handovers=int("handover" in record))
+                if record["start"] != ends[-1]:
+                    self.complain("B4", "an epoch does not start at the last commit", time_s)
+                if members and len(members + record["plan"].get("standing_by", [])) < self.run.settings.least:
+                    self.complain("G10", "an epoch has too few machines", time_s)
+            elif record["kind"] == "commit":
+                if record["start"] != ends[-1] or record["epoch"] != number:
+                    self.complain("D1", "a commit is out of turn", time_s)
+                ends.append(record["spikes"]["end"])
+                if ends[-1] <= self.reach[store]:
+                    self.counts["commits compared"] += 1
+                    if (sum(record["totals"]["counts"]), record["totals"]["digest"]) != oracle.totals(
+                        ends[-1]
+                    ):
+                        self.complain("B1", f"the commit at step {ends[-1]} has other spikes", time_s)
+        self.counts["spikes"] += oracle.totals(self.reach[store])[0]
+
+    def statement(self, time_s: float, store: str, said: Entry, who: str) -> None:
+        step = self.run.step(said["committed_ms"])
+        self.told.append((time_s, store, step))
+        if store == self.lab.store and step not in self.ends[store] and (step or "spikes" in said):
+            self.complain("T2", f"{who} calls step {step} committed, which ends no window", time_s)
+        elif "spikes" in said and step <= self.reach[store]:
+            self.counts["statements compared"] += 1
+            if (said["spikes"], said["spike_digest"]) != self.oracles[store].totals(step):
+                self.complain("B1", f"{who} gives other totals at step {step}", time_s)
+
+    def launch(self, launch: Launch) -> None:
+        store, host, last_ms = launch.option("--out"), launch.host, 0
+        self.counts["launches"] += 1
+        allowed = {0, int(launch.may_fail), *(CODE_AFTER.get(number, 0) for _, number in launch.signals)}
+        if launch.code not in allowed or any("panic" in line for line in launch.lines):
+            self.complain("G20", f"{host} exits with {launch.code}: {launch.lines[-3:]}", launch.began)
+        for event in launch.events:
+            if event["event"] == "progress" and event["committed_ms"] != last_ms:
+                if event["committed_ms"] < last_ms:
+                    self.complain("T2", f"{host} goes back from {last_ms} ms", event["t"])
+                last_ms = event["committed_ms"]
+                self.statement(event["t"], store, event, host)
+        if not (summary := launch.summary):
+            return
+        self.statement(launch.ended, store, summary, f"{host}'s summary")
+        step, until = (
+            self.run.step(summary["committed_ms"]),
+            self.run.step(float(launch.option("--duration"))),
+        )
+        if not (launch.code == 0) == summary["finished"] == (step >= until):
+            self.complain("S7", f"{host} exits with {launch.code} at step {step}", launch.ended)
+        earlier = [it for it in self.logs[store] if it["kind"] == "commit" and it["t"] < launch.began]
+        if earlier and step < earlier[-1]["spikes"]["end"]:
+            self.complain("S4", f"{host} names step {step}, older than its launch", launch.ended)
+
+    def stop(self, stop: Entry) -> None:
+        launch: Launch = stop["launch"]
+        self.counts["stop signals"] += 1
+        if launch.summary and stop["is_judged"]:
+            self.counts["stop signals judged"] += 1
+            step, took_s = self.run.step(launch.summary["committed_ms"]), launch.ended - stop["t"]
+            if step < stop["reported"]:
+                text = f"{launch.host} had reported step {stop['reported']}, and left with {step}"
+                promise = "S2" if stop["together"] > 1 else "S1"
+                self.complain(promise, f"{text} after {took_s:.2f} s ({stop['moment']})", stop["t"])
+
+    def evictions(self) -> None:
+        """A store that stalls or is full, or blocked UDP, evicts nobody. Only lone faults are judged."""
+        faults = self.lab.faults
+        for before, fault, after in zip(faults, faults[1:], faults[2:], strict=False):
+            log, since = self.logs[fault["place"]], max(before["t"] + 3, fault["t"] - 3)
+            was_calm = any(it["kind"] == "commit" and since < it["t"] < fault["t"] for it in log)
+            if fault["name"] in HARMLESS and was_calm and "--timeout" not in self.run.settings.options:
+                self.counts["outages judged for evictions"] += 1
+                for it in log:
+                    is_within = it["kind"] == "epoch" and fault["t"] < it["t"] < min(after["t"], fault["end"])
+                    if is_within and re.search("silent|cannot save", it["plan"]["reason"]):
+                        self.complain("G14", f"{it['plan']['reason']} during {fault['name']}", it["t"])
+
+    def power_cuts(self) -> None:
+        """This comes last, when all that anyone was told is known."""
+        for cut in self.lab.faults:
+            if "kept" in cut:
+                heard = [step for t, store, step in self.told if t < cut["end"] and store == cut["place"]]
+                if max(heard, default=0) > cut["kept"]:
+                    self.complain(
+                        "B3", f"step {max(heard)} was committed, and {cut['kept']} is left", cut["t"]
+                    )

@@ -1,0 +1,159 @@
+"""Faults of machines and their ranks. Like all faults, each is healed when it returns."""
+
+import json
+import time
+from signal import SIGKILL, SIGSTOP
+
+from .lab import record_key
+from .media import Disk
+from .processes import now, ranvier, send
+from .scenario import Scenario
+
+
+def kill(run: Scenario) -> None:
+    moment, host = run.aim(), run.victim()
+    fault = run.lab.begin("kill", [host], moment=moment)
+    run.kill([host])
+    run.outage(fault, run.relaunch)
+
+
+def kill_many(run: Scenario) -> None:
+    moment = run.aim()
+    hosts = run.random.sample(run.alive(), run.random.randint(1, len(run.alive())))
+    fault = run.lab.begin("kill_many", hosts, moment=moment)
+    run.kill(hosts)
+    run.outage(fault, run.relaunch)
+
+
+def rank(run: Scenario) -> None:
+    moment, host = run.aim(), run.victim()
+    if ranks := run.lab.live[host].ranks():
+        number = run.random.choice([SIGKILL, SIGKILL, SIGSTOP])
+        run.lab.begin("rank_killed" if number == SIGKILL else "rank_stopped", [host], moment=moment)
+        send([run.random.choice(ranks)], number)
+        time.sleep(1)
+
+
+def power(run: Scenario) -> None:
+    """Unlike a kill, this closes no connection."""
+    moment, host = run.aim(), run.victim()
+    run.lab.live[host].pause()
+    fault = run.lab.begin("power", [host], moment=moment)
+    heal = run.cut_off([host], run.all_but([host]))
+    run.kill([host])
+    run.outage(fault, heal)
+
+
+def pause(run: Scenario) -> None:
+    moment, host = run.aim(), run.victim()
+    launch, with_ranks = run.lab.live[host], run.random.random() < 0.75
+    fault = run.lab.begin("pause" if with_ranks else "pause_without_ranks", [host], moment=moment)
+    launch.signal(SIGSTOP, with_ranks)
+    run.outage(fault, launch.wake)
+
+
+def flap(run: Scenario) -> None:
+    launch = run.lab.live[run.victim()]
+    for _ in range(4):
+        run.lab.begin("repeated_pause", [launch.host])
+        launch.pause()
+        time.sleep(run.random.uniform(1.5, 3.5))
+        launch.wake()
+        time.sleep(run.random.uniform(0.1, 2))
+
+
+def pause_all(run: Scenario) -> None:
+    run.lab.begin("pause_all", run.alive(), moment=run.aim())
+    for host in run.alive():
+        run.lab.live[host].pause()
+    time.sleep(run.random.choice([3, 10]))
+    for host in run.shuffled(run.alive()):
+        run.lab.live[host].wake()
+        time.sleep(run.random.uniform(0, 3 / run.settings.machines))
+
+
+def silence(run: Scenario) -> None:
+    """Within a long timeout the run may only wait: no commit, and no step of the others."""
+    lab = run.lab
+    run.await_commit(30)
+    if len(lab.working()) < 2:
+        return
+
+    def reached() -> list[float]:
+        return [
+            lab.committed(),
+            *(lab.live[it].last("progress").get("simulated_ms", 0) for it in run.alive()),
+        ]
+
+    launch, epoch = lab.live[run.random.choice(lab.working())], lab.last("epoch")
+    lab.begin("silence_within_the_timeout", [launch.host])
+    launch.pause()
+    time.sleep(2)
+    before = reached()
+    time.sleep(2)
+    awaited = json.loads(ranvier("status", lab.store, "--json").stdout)["waiting_for_machine"]
+    if lab.last("epoch") is epoch:
+        if reached() != before:
+            lab.complain("B6", f"the others went from {before} to {reached()} while {launch.host} was paused")
+        if launch.host not in (awaited or ""):
+            lab.complain("T3", f"status names {awaited} while {launch.host} is paused")
+    elif "silent" in lab.last("epoch")["plan"]["reason"]:
+        lab.complain("G7", "a brief pause ended an epoch")
+    launch.wake()
+
+
+def blackout(run: Scenario) -> None:
+    """All machines, all followers and the disk lose power in the same instant."""
+    lab, moment = run.lab, run.aim()
+    fault = lab.begin("power_cut_of_all", run.alive(), moment=moment, store=True)
+    with lab.lock:
+        for launch in lab.launches:
+            launch.may_fail |= launch.code is None
+        if isinstance(lab.medium, Disk):
+            lab.medium.cut_power()
+        run.kill(run.alive())
+        if isinstance(lab.medium, Disk):
+            run.clients.kill_followers(lab.store)
+            lab.medium.restore_power()
+            log = lab.log
+            lab.log = [
+                it for n, it in enumerate(log) if lab.medium.get(lab.store, record_key(log, n)) == it["bytes"]
+            ]
+            lab.counts["unsynced records lost to power cuts"] += len(log) - len(lab.log)
+            fault["kept"] = lab.refresh()
+            run.clients.follow("spikes")
+    fault["end"] = now()
+    run.relaunch()
+    if not run.is_flaky and (commit := run.await_commit(60)):
+        fault["commit_s"] = commit["t"] - fault["end"]
+
+
+def clock(run: Scenario) -> None:
+    """Wall clocks jump, as after a sleep. Machines that began without skew have no false clock."""
+    hosts = [host for host in run.hosts if run.skews_s[host] and run.random.random() < 0.7]
+    run.lab.begin("clock_jump", hosts)
+    for host in hosts:
+        run.skews_s[host] = run.random.choice([-7200, -1000, -40, 40, 1000, 86400])
+        run.lab.dials.set_clock(host, run.skews_s[host])
+    time.sleep(3)
+
+
+def little_memory(run: Scenario) -> None:
+    host, memory = run.victim(), run.random.choice(["1MiB", "12MiB", "20MiB", "40MiB"])
+    fault = run.lab.begin("little_memory", [host], memory=memory)
+    run.kill([host])
+    run.launch(host, memory=memory).may_fail = True
+    time.sleep(3)
+    run.must_go_on("G1", fault, 25)
+    run.kill([host])
+
+
+def short(run: Scenario) -> None:
+    """One machine comes back with an end that is near, and leaves there."""
+    host = run.victim()
+    run.lab.begin("shorter_duration", [host])
+    run.kill([host])
+    run.await_commit(15)
+    ends = [commit["spikes"]["end"] for commit in run.lab.records("commit")][-3:]
+    if not run.launch(host, run.ms(ends[-1] + run.random.randint(1, 3 * (ends[-1] - ends[0]) + 2))).wait(60):
+        run.lab.complain("G17", f"{host} does not leave at its own end")

@@ -1,0 +1,132 @@
+"""The models of the scenarios. All record every spike, so that the digest is known at any step."""
+
+import json
+import sys
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+import pyarrow
+import pyarrow.parquet
+
+from tools.faults import models
+from tools.faults.record import Entry
+from tools.simulators.activity import ROOT
+from tools.simulators.commands import output_of
+
+
+@dataclass
+class Network:
+    """A model, the commands that read more of it than spikes, and the `--set`s of its n-th change."""
+
+    tree: Entry
+    outputs: list[str]
+    change: Callable[[int], list[str]]
+
+
+def make(name: str, folder: Path) -> Network:
+    match name.split("-"):
+        case ["mixed"]:
+            return mixed(4, 500)
+        case ["wide"]:
+            return mixed(12, 250)
+        case ["listed"]:
+            return with_lists(mixed(4, 500), folder)
+        case ["bursts"]:
+            return with_bursts(mixed(4, 250))
+        case ["sheet"]:
+            outputs = ["samples V_m", "samples w", "weights --traces"]
+            return Network(models.sheet(3000), outputs, lambda n: [f"populations.I.params.I_e={5 * n}"])
+        case ["family", seed]:
+            return ordinary(seed)
+    raise ValueError(name)
+
+
+def mixed(count: int, size: int) -> Network:
+    """Areas that learn, and pools with NMDA receptors behind depressing and failing synapses."""
+    tree, hosts = models.areas(count, size, 100), [f"A{area}/E" for area in range(0, count, count // 4)]
+
+    def link(source: str, target: str, indegree: int, weight: float, **more: object) -> None:
+        rule, delay = {"fixed_indegree": indegree}, {"uniform": {"min": 0.5, "max": 6}}
+        tree["projections"].append(
+            dict(source=source, target=target, rule=rule, weight=weight, delay=delay, **more)
+        )
+
+    for place, host in enumerate(hosts):
+        pool, after = f"N{place}", f"N{(place + 1) % len(hosts)}"
+        tree["populations"].append(
+            {
+                "name": pool,
+                "size": 120,
+                "model": "iaf_bw_2001",
+                "method": "euler",
+                "params": {"V_th": -50, "V_reset": -55, "tau_decay_NMDA": 60 + 20 * place},
+                "initial": {"V_m": {"uniform": {"min": -60, "max": -50}}},
+                "poisson": [{"rate": 2400, "weight": 2.1, "receptor": "AMPA"}],
+                "record": {"s_NMDA": {"neurons": {"step": 50}, "interval": 13.7}},
+            }
+        )
+        depressing = {"U": 0.3, "u": 0.3, "tau_rec": 90, "tau_fac": 200}
+        link(pool, after, 20, 0.4, receptor="NMDA")
+        link(after, pool, 10, 0.6, receptor="NMDA", synapse_model="tsodyks2_synapse", params=depressing)
+        link(
+            pool,
+            pool,
+            10,
+            0.4,
+            receptor="NMDA",
+            synapse_model="bernoulli_synapse",
+            params={"p_transmit": 0.6},
+        )
+        link(host, pool, 10, 1.0, receptor="GABA")
+        link(pool, host, 5, 12)
+
+    def change(n: int) -> list[str]:
+        return [
+            f"populations.A1/I.params.I_e={10 * n}",
+            f"populations.N0.params.tau_decay_NMDA={60 + 7 * n}",
+            f"projections.N1->A*.weight={12 + n}",
+        ]
+
+    return Network(tree, ["samples V_m", "samples s_NMDA", "weights --traces", "weights --histogram"], change)
+
+
+def with_lists(network: Network, folder: Path) -> Network:
+    draw, count = np.random.default_rng(1), 8000
+    kinds: list[Entry] = [{}, {"synapse_model": "stdp_synapse", "params": {"Wmax": 20}}]
+    for area, kind in enumerate(kinds):
+        rows = {
+            "source": draw.integers(0, 400, count),
+            "target": np.sort(draw.integers(0, 400, count)),
+            "weight": draw.uniform(0, 8, count),
+            "delay": draw.integers(1, 300, count) / 10,
+        }
+        name = f"list{area}.parquet"
+        pyarrow.parquet.write_table(pyarrow.table(rows), folder / name, row_group_size=1000)
+        ends = {"source": f"A{area}/E", "target": f"A{area + 2}/E"}
+        network.tree["projections"].append({**ends, "rule": {"list": name}, **kind})
+    return network
+
+
+def with_bursts(network: Network) -> Network:
+    """Sources that fire several times in a step, into every kind of synapse that has a state."""
+    params = {"rate": 40, "order": 0.2}
+    network.tree["populations"].append({"name": "G", "size": 40, "model": "gamma_source", "params": params})
+    kinds: list[Entry] = [
+        {"synapse_model": "stdp_synapse", "params": {"Wmax": 20}},
+        {"synapse_model": "tsodyks2_synapse", "params": {"U": 0.3, "tau_rec": 90}},
+        {"synapse_model": "bernoulli_synapse", "params": {"p_transmit": 0.6}},
+    ]
+    for area, kind in enumerate(kinds):
+        wiring = {"rule": {"fixed_indegree": 4}, "weight": 5, "delay": {"uniform": {"min": 0.5, "max": 9}}}
+        network.tree["projections"].append({"source": "G", "target": f"A{area}/E", **wiring, **kind})
+    return network
+
+
+def ordinary(seed: str) -> Network:
+    """A small member of the family of ordinary networks, with a trace in its first population."""
+    options = ["--neurons", 3000, "--duration", 60000]
+    tree = json.loads(output_of(sys.executable, "-B", ROOT / "examples/family.py", seed, *options))
+    tree["populations"][0]["record"] = {"V_m": {"neurons": [0, 1], "interval": 37 * tree["dt"]}}
+    return Network(tree, ["samples V_m"], lambda n: [f"populations.*.params.I_e={0.1 * n:.1f}"])

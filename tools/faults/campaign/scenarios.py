@@ -1,0 +1,95 @@
+"""The scenarios by name. Those that begin with `s3` have their store on Ceph."""
+
+from collections.abc import Callable
+from functools import partial
+
+from . import course, judge_readers
+from .editing import edit_and_repeat
+from .judge import Judge
+from .lab import Lab
+from .replacing import replace_runs
+from .scenario import Scenario, Settings
+
+NODE = "kill kill kill_many rank power pause pause pause_all cut deaf partition one_way one_link"
+NODE += " stop stop stop_all ctrl_c"
+AREA, SLICES = "--placement area", "--placement interleaved"
+
+ONE_RUN = {
+    "mixed": Settings(f"{NODE} blackout blackout udp loss flap long_pause remove", ranks=(1, 1, 2)),
+    "default": Settings(f"{NODE} blackout stall udp garble", "sheet", machines=5, options=""),
+    "stops": Settings("stop stop stop_all", machines=3, ranks=(1, 2)),
+    "early": Settings("early_stop early_stop stop_all", "listed", machines=3, ranks=(1, 2)),
+    "stages": Settings("kill kill_many pause stop repair repair blackout partition", changes=3, fork=True),
+    "store": Settings(
+        "stall full full blackout blackout garble kill pause repair", "family-14", 3, spares=1, least=3
+    ),
+    "flaky": Settings("flaky flaky flaky repair", ranks=(1, 2), changes=1, fork=True),
+    "one-store": Settings("broken_store", machines=3),
+    "unmounted": Settings("unmount kill", machines=3),
+    "bursts": Settings(f"{NODE} blackout", "bursts", ranks=(1, 2, 3), options=SLICES, changes=2, fork=True),
+    "repairs": Settings("repair_state repair kill", "listed", machines=3, changes=2, fork=True),
+    "spares": Settings(f"{NODE} flap long_pause", "family-1", machines=3, spares=2, least=3, options=SLICES),
+    "memory": Settings("little_memory little_memory kill", machines=3),
+    "clocks": Settings(
+        f"{NODE} remove long_pause clock", "family-8", options=f"{AREA} --window 37.3", skew=True
+    ),
+    "force": Settings("force force clock kill", "sheet", machines=3, skew=True),
+    "frames": Settings("flip flip flip kill stop", ranks=(1, 2)),
+    "links": Settings("large_packets one_connection one_connection kill", machines=3, ranks=(1, 2)),
+    "ports": Settings(
+        "kill kill kill_many rank power pause stop_all blackout garbage",
+        "listed",
+        ranks=(1, 2, 3),
+        options=f"{AREA} --ports 5000-5002",
+    ),
+    "hasty": Settings(
+        "kill pause pause pause_all stop rank blackout",
+        "family-7",
+        ranks=(1, 2),
+        options=f"{AREA} --timeout 0.3 --window 5",
+    ),
+    "patient": Settings(
+        "silence silence silence short garbage stop", ranks=(1, 2), options=f"{SLICES} --timeout 20"
+    ),
+    "durations": Settings("short short kill pause stop garbage", "sheet"),
+    "tree": Settings("rank rank rank kill pause stop stop_all ctrl_c", "sheet", machines=2, ranks=(1, 34)),
+    "twelve": Settings(f"{NODE} blackout udp flap", "wide", machines=12),
+    "many": Settings(f"{NODE} blackout", "wide", machines=24, least=8),
+    "forty": Settings("kill kill_many pause partition one_way stop_all blackout", "sheet", 40, options=""),
+    "s3": Settings(
+        f"{NODE} blackout udp stall gateway no_store repair long_pause remove", spares=1, skew=True
+    ),
+    "s3-clocks": Settings("clock clock clock kill stop gateway remove", "listed", skew=True),
+    "s3-stages": Settings(
+        "kill kill_many pause cut stop repair stall no_store", "sheet", changes=2, fork=True
+    ),
+    "s3-force": Settings(
+        "force clock one_connection large_packets early_stop", "sheet", machines=3, skew=True
+    ),
+}
+
+
+def one_run(settings: Settings, lab: Lab, seed: int, seconds: float) -> None:
+    run = Scenario(lab, seed, settings)
+    course.live_through(run, seconds)
+    judge = Judge(run)
+    for store in judge.logs:
+        judge.log(store)
+    for launch in lab.launches:
+        judge.launch(launch)
+    for stop in run.stops:
+        judge.stop(stop)
+    for answer in run.clients.answers:
+        judge_readers.answer(judge, answer)
+    for follower in run.clients.followers:
+        judge_readers.follower(judge, follower)
+    judge.evictions()
+    judge.power_cuts()
+
+
+SCENARIOS: dict[str, Callable[[Lab, int, float], None]] = {
+    "replace": replace_runs,
+    "s3-replace": replace_runs,
+    "edits": edit_and_repeat,
+    **{name: partial(one_run, settings) for name, settings in ONE_RUN.items()},
+}

@@ -1,0 +1,83 @@
+"""Signals that ask a machine to leave."""
+
+import re
+import time
+from functools import partial
+from pathlib import Path
+from signal import SIGINT, SIGTERM, SIGUSR1
+
+from .launch import Launch
+from .processes import now, wait_for
+from .scenario import Scenario
+
+
+def catches_signals(launch: Launch) -> bool:
+    """Before that, no program can do anything about them."""
+    try:
+        status = Path(f"/proc/{launch.pid}/status").read_text()
+    except OSError:
+        return True
+    caught = int(re.findall(r"SigCgt:\s*(\w+)", status)[0], 16)
+    return "ranvier" in status and all(caught >> number - 1 & 1 for number in (SIGTERM, SIGUSR1))
+
+
+def is_window_doomed(run: Scenario) -> bool:
+    """If another fault has struck the window in progress, no stop can commit it."""
+    commits = [0, 0, *(commit["t"] for commit in run.lab.records("commit"))]
+    return run.is_flaky or any(
+        fault["t"] > commits[-1 if fault["name"] == "kill_to_provoke_an_epoch" else -2]
+        for fault in run.lab.faults
+        if not fault["name"].startswith("stop")
+    )
+
+
+def ask_to_stop(run: Scenario, hosts: list[str], moment: str, gap_s: float = 0) -> None:
+    lab, is_doomed = run.lab, is_window_doomed(run)
+    launches = [lab.live[host] for host in hosts]
+    for launch in launches:
+        wait_for(partial(catches_signals, launch), 10, 0.0005)
+        takes_part = launch.last("epoch").get("member") or lab.leader() == launch.host
+        reported = run.step(launch.last("progress").get("simulated_ms", 0))
+        facts = {"moment": moment, "together": len(hosts), "is_judged": bool(takes_part and not is_doomed)}
+        run.stops.append({"launch": launch, "t": now(), "reported": reported, **facts})
+        launch.signal(run.random.choice([SIGTERM, SIGUSR1]), with_ranks=run.random.random() < 0.5)
+        time.sleep(run.random.uniform(0, gap_s))
+    for launch in launches:
+        if not launch.wait(40):
+            lab.complain("S4", f"{launch.host} is still there 40 s after its signal")
+            run.kill([launch.host])
+
+
+def stop(run: Scenario) -> None:
+    moment, host = run.aim(), run.victim()
+    run.lab.begin("stop", [host], moment=moment)
+    ask_to_stop(run, [host], moment)
+    time.sleep(run.random.uniform(0, 2))
+
+
+def stop_all(run: Scenario) -> None:
+    moment, gap_s = run.aim(), run.random.choice([0, 0.1, 3]) / run.settings.machines
+    hosts = run.shuffled(run.alive())
+    run.lab.begin("stop_all", hosts, moment=moment, gap_s=gap_s)
+    ask_to_stop(run, hosts, moment, gap_s)
+
+
+def early_stop(run: Scenario) -> None:
+    """Stops in the first moments of a launch."""
+    for _ in range(4):
+        host = run.victim()
+        run.lab.begin("kill_and_stop_while_launching", [host])
+        run.kill([host])
+        run.launch(host)
+        time.sleep(run.random.choice([0, 0.03, 0.2, 1]) * run.random.random())
+        ask_to_stop(run, [host], "launching")
+        run.relaunch()
+
+
+def ctrl_c(run: Scenario) -> None:
+    moment, launch = run.aim(), run.lab.live[run.victim()]
+    wait_for(lambda: now() > launch.began + 0.3 and catches_signals(launch), 10)
+    run.lab.begin("ctrl_c", [launch.host], moment=moment)
+    launch.signal(SIGINT, with_ranks=run.random.random() < 0.5)
+    if not launch.wait(5):
+        run.lab.complain("S6", f"{launch.host} outlives Ctrl-C")
