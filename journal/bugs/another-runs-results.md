@@ -20,3 +20,9 @@ taken with any past. A `ranvier run` whose parent has gone further or is deleted
 
 **Cost.** A fork now needs `--from` to resume, and a changed run `--change-at`, unless the store is the model. Five older tests relied on the warning,
 and now give the option or expect the refusal. A sweep with a shorter duration than a run has reached fails that row unless a window ended there.
+
+**Found later.** Of generated series of edited scripts, some still got an old fork: `start_from="warm"`, after the script had come to run its warm-up for
+another time. And a script that swept from a stage and then went on could not be run again, even unedited. Python now remembers how far the process has
+itself taken each run (`_parents.py`), and passes that time on, also to a sweep. A fork that the same process has launched before goes on after its parent
+was extended, which the first fix had refused. `tests/package/test_parents.py` shows these. A script that has another process extend its warm-up before the
+fork is refused when it is run again, unless it gives `rv.open("warm")`.

@@ -12,4 +12,9 @@ their place for runs from time 0.
 **Test.** `test_a_variable_that_a_simulation_has_set_is_no_part_of_the_model` and the three tests after it in `tests/package/test_changes.py`.
 
 **Cost.** A stage of a simulation that has ever set a variable copies the model's tree once. `run.model` leaves out the assignments that came with a
-change at their very time, and reads the whole log to find them. `run.models()`, and a store that is given to the command as a model, still have them.
+change at their very time, and reads the whole log to find them. `run.models()` still has them.
+
+**Found later.** A store that was given as a model still passed them on, to `ranvier run`, to sweeps and to `--overwrite`. `History::model_for_new_runs` now
+leaves them out, for the command and for `run.model` alike. Only a launch that resumes that very store keeps them
+(`test_a_store_as_the_model_gives_a_variable_that_was_set_only_to_its_own_run`). Still open is a variable that was set at the very start of a fork, since its
+header does not tell that from an assignment which the parent's model had too.

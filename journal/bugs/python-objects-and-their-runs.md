@@ -19,3 +19,7 @@ from its own store if that has begun, and checks before and after each stage tha
 some spikes were not recorded.
 
 **Tried in vain.** Ending every launch's `Run` with its duration. The docs promise, and tests insist, that it sees a later extension.
+
+**Found later.** The fix rounded a launch's duration to the nearest step, and the command rounds it up. So the results of 1.02 ms lacked their last step,
+even in a new store (`test_the_results_end_with_a_duration_that_is_rounded_up`). And each stage of a forked `Simulation` asked for its parent, and failed once
+that was removed or replaced. Only the first stage names it now (`test_a_forked_simulation_goes_on_after_its_parent_was_replaced`).

@@ -16,3 +16,7 @@ do SONATA's spike times, since NEST takes those so.
 
 **Cost.** Every parameter in single precision changes in its eighth digit, times or not. The rule does not know `dt`: a float32 time beyond 32 s on a
 grid of 1/32 ms has no bits to spare, and is still taken by its digits.
+
+**Found later.** Arithmetic in single precision leaves the last bit wrong. Of the first 999 steps, 193 came late as `k * float32(0.1)`, and 119 as seconds times
+1000. Below 32,768, a number that is next to one of six digits now means that one, which puts all 299,999 steps of 0.1 ms in 30 s right, either way
+(`test_times_that_were_computed_in_single_precision_fall_on_their_steps`). Times with more digits can still be late, and so can what `tolist()` has widened.

@@ -5,9 +5,8 @@ They are no part of the model, which other runs may use too. So they wait beside
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from dataclasses import dataclass, replace
-from itertools import pairwise
 from typing import Any
 
 from ranvier._tree import Tree, given
@@ -62,26 +61,6 @@ def split_off(tree: Tree, earlier: Tree) -> tuple[Tree, tuple[Assignment, ...]]:
     return {**tree, "populations": entries}, tuple(added)
 
 
-def made_between(history: Sequence[tuple[float, Tree]]) -> list[Assignment]:
-    """Return those that came with a change at their very time, given a run's models with their times."""
-    return [
-        it
-        for (_, earlier), (time, later) in pairwise(history)
-        for it in _all_of(later)
-        if it.entry["time"] == time and it not in _all_of(earlier)
-    ]
-
-
-def without_assignments(tree: Tree, assignments: Sequence[Assignment]) -> Tree:
-    """Return a model that does not make these."""
-
-    def without(entry: Tree) -> Tree:
-        kept = [it for it in entry.get("assignments", []) if Assignment(entry["name"], it) not in assignments]
-        return given(**{**entry, "assignments": kept or None})
-
-    return {**tree, "populations": list(map(without, tree["populations"]))}
-
-
 def without_initial_values(tree: Tree, assignments: Iterable[Assignment]) -> Tree:
     """Return a model that gives the variables of these assignments no value at time 0."""
     entries = {it["name"]: it for it in tree["populations"]}
@@ -90,9 +69,3 @@ def without_initial_values(tree: Tree, assignments: Iterable[Assignment]) -> Tre
             kept = given(**{**initial, it.variable: None})
             entries[it.population] = {**entries[it.population], "initial": kept}
     return {**tree, "populations": list(entries.values())}
-
-
-def _all_of(tree: Tree) -> list[Assignment]:
-    return [
-        Assignment(entry["name"], it) for entry in tree["populations"] for it in entry.get("assignments", [])
-    ]

@@ -25,6 +25,10 @@ class Clock:
         """Return the times at which steps end."""
         return _native.times_ms(self.dt, np.asarray(steps, np.uint32))
 
+    def end_of(self, duration: float) -> float:
+        """Return the time at which a run of this duration ends, which the command rounds up to the grid."""
+        return self.ms(math.ceil(duration / self.dt - 1e-6))
+
     def whole_steps(self, duration: float) -> int:
         """Return the steps of one stage of a run. Rounding it would add up over the stages."""
         steps = round(duration / self.dt)

@@ -17,6 +17,8 @@ from ranvier.errors import ModelError
 
 # Time steps that are powers of two are multiples of this, in ms. Times on their grids are exact in binary.
 _FINEST_BINARY_STEP = 2**-7
+# In ms. A coarser last bit may be all that tells a time from that of the step before.
+_COARSEST_LAST_BIT = 2**-9
 
 
 def has_unit(value: object) -> bool:
@@ -124,7 +126,19 @@ def as_written(value: Any) -> Any:
     # A decimal fraction fills all bits. So 10000.09375, with bits to spare, is meant as it is.
     with np.errstate(invalid="ignore", over="ignore"):
         is_exact = short % np.maximum(16 * np.spacing(abs(short)), _FINEST_BINARY_STEP) == 0
-    return np.where(is_exact, short, short.astype(bytes).astype(np.float64))[()]
+    return np.where(is_exact, short, _digits_of(short))[()]
+
+
+def _digits_of(short: NDArray[Any]) -> NDArray[np.float64]:
+    """Arithmetic leaves the last bit wrong, so a number that is next to one of six digits means that one."""
+    wide = short.astype(np.float64)
+    with np.errstate(all="ignore"):
+        scale = 10 ** (5 - np.floor(np.log10(abs(wide))))
+        rounded = np.round(wide * scale) / scale
+        last_bit = np.spacing(abs(short))
+        is_next = (abs(rounded.astype(short.dtype) - short) <= last_bit) & (last_bit <= _COARSEST_LAST_BIT)
+    is_next &= (short.dtype == np.float32) & (scale < 1e22)
+    return np.where(is_next, rounded, short.astype(bytes).astype(np.float64))
 
 
 def _before_widening(numbers: NDArray[Any]) -> Any:

@@ -15,6 +15,7 @@ from collections.abc import Iterable, Iterator
 from typing import Any, Self
 
 from ranvier import _command, _process, _progress
+from ranvier._parents import note_launch
 from ranvier._temporary import TemporaryStore
 from ranvier.activity import Spikes
 from ranvier.errors import (
@@ -168,9 +169,10 @@ class Job:
                 self._read(process.stderr)
                 printed.join()
             # By the time that the script asks for the results, another run may be in the store.
-            if self._background and self._summary.get("finished"):
+            if self._summary.get("finished"):
                 with contextlib.suppress(StoreError):
-                    self._run()
+                    run = self._run()
+                    note_launch(run, self._until(run), self._summary["committed_ms"])
         finally:
             self._over.set()
             atexit.unregister(self._end_before_its_store)
@@ -178,9 +180,13 @@ class Job:
     def _run(self) -> Run:
         """Return its results. They end with its duration, if the store had gone further already."""
         if self._results is None:
-            run = Run(self.store)._ending_at(float(_command.in_ms(self._duration)))
+            run = Run(self.store)
+            run._ending_at(self._until(run))
             self._results = run if run._is_passed() else run._ending_at(None)
         return self._results
+
+    def _until(self, run: Run) -> float:
+        return run._clock.end_of(float(_command.in_ms(self._duration)))
 
     def _end_before_its_store(self) -> None:
         """A temporary store is removed when Python ends, and the run would wait in vain to commit there."""

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any, Literal, TypeAlias, TypedDict, Unpack
 
 from ranvier import _command, _native
+from ranvier._parents import began_at, check_parent, start_of, time_meant
 from ranvier._process import Spare
 from ranvier._temporary import TemporaryStore
 from ranvier._tree import parse
@@ -178,16 +179,16 @@ def _launch(
     store = _command.location(out)
     temporary = TemporaryStore.holding(store)
     parent = parent_run.store if isinstance(parent_run, Run) else parent_run and _command.location(parent_run)
-    # A run that has begun has its own copy of its parent's state, so it resumes wherever the parent is now.
-    if isinstance(parent_run, Run) and (options.get("overwrite") or not _began_at(store, parent_run)):
-        parent_run._check_state_is_kept()
+    resumed = None if options.get("overwrite") else store
+    from_time = time_meant(parent_run, resumed)
+    if isinstance(parent_run, Run):
+        check_parent(parent_run, from_time, has_begun=began_at(resumed, from_time))
     if isinstance(model, Model) and model._waiting:
-        since = options.get("change_at") or start_of(parent_run, None if options.get("overwrite") else store)
-        model = model._for_run(plain(since, "ms"))
+        model = model._for_run(plain(options.get("change_at") or start_of(parent_run, resumed), "ms"))
     is_cleared_here = bool(launcher) and options.pop("overwrite", False)
     if trace := options.get("trace"):
         options["trace"] = _command.location(trace)
-    origin = {"from": parent, "from_time": None if "change_at" in options else _time_meant(parent_run)}
+    origin = {"from": parent, "from_time": None if "change_at" in options else from_time}
     flags = _command.flags({"out": store, "duration": duration, **origin, **options, **_command.caller()})
     # Other machines must see the model file, and may not share this one's temporary folder.
     shared = Path.cwd() if "://" in store else Path(store)
@@ -204,25 +205,6 @@ def _launch(
         return Job(command, store, duration, inputs, background=background, temporary=temporary, spare=spare)
 
 
-def start_of(parent: Run | Place | None, store: str | None = None) -> float:
-    """Return the time at which a run begins from `parent`, or at which the one in `store` has begun."""
-    if not parent:
-        return 0.0
-    if isinstance(parent, Run) and parent._end is not None:
-        return parent._end
-    with contextlib.suppress(NoRunError):
-        if store and (begun := Run(store)).parent is not None:
-            return begun.start
-    return (parent if isinstance(parent, Run) else Run(parent)).committed
-
-
-def _time_meant(parent: Run | Place | None) -> float | None:
-    """Return the time of a `parent` that the script has run itself. Any other may have gone on unnoticed."""
-    if not isinstance(parent, Run):
-        return None
-    return parent.committed if parent._end is None and parent.summary else parent._end
-
-
 def _clear_for(command: list[str], store: str, model_file: str) -> None:
     """Remove the run in `store`, once `command` has passed its checks on the machines of its launcher.
 
@@ -236,14 +218,6 @@ def _clear_for(command: list[str], store: str, model_file: str) -> None:
         check = [*command, "--check-overwrite"]
         Job(check, store, 0, contextlib.ExitStack(), background=False, temporary=None)._wait_for_checks()
     _native.clear_for(store, model_file)
-
-
-def _began_at(store: str, stage: Run) -> bool:
-    """Return whether `stage` has an end, and the run in `store` began there."""
-    try:
-        return stage._end is not None and Run(store).start == stage._end
-    except NoRunError:
-        return False
 
 
 def plan(

@@ -16,7 +16,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ranvier import _command, _native
-from ranvier._assignments import made_between, without_assignments
 from ranvier._clock import Clock
 from ranvier._indices import Indices
 from ranvier._lists import point_to_store
@@ -91,6 +90,8 @@ class Run:
         self._temporary = TemporaryStore.holding(self.store)
         # The time at which these results end, in ms, if that is not wherever the store has come to.
         self._end: float | None = None
+        # The duration of the launch that gave them, unless this process had taken the run further before.
+        self._launched_until: float | None = None
 
     @property
     def model(self) -> Model:
@@ -99,20 +100,13 @@ class Run:
         Variables that were set between two stages are no part of it, so a new run does not set them again.
         """
         self._log.refresh()
-        since, latest = self._log.model()
-        tree = parse(latest if since < self._step_limit else self._model_texts()[-1][1])
-        if since and any("assignments" in it for it in tree["populations"]):
-            history = [(self._clock.ms(step), parse(text)) for step, text in self._model_texts()]
-            tree = without_assignments(tree, made_between(history))
-        return self._model(tree)
+        return self._model(parse(self._log.model(self._step_limit)))
 
     def models(self) -> dict[float, Model]:
         """Return the first model and each changed one, by the time from which it held."""
-        return {self._clock.ms(step): self._model(parse(text)) for step, text in self._model_texts()}
-
-    def _model_texts(self) -> list[tuple[int, str]]:
         self._log.refresh()
-        return [(step, text) for step, text in self._log.models() if step < self._step_limit]
+        texts = [(step, text) for step, text in self._log.models() if step < self._step_limit]
+        return {self._clock.ms(step): self._model(parse(text)) for step, text in texts}
 
     def _model(self, tree: Tree) -> Model:
         # It is not checked again, since this release may refuse to run what an older one ran.
@@ -479,6 +473,7 @@ class Run:
     def _ending_at(self, time: float | None) -> Self:
         """Have these results end at this time, in ms, or else wherever the store has come to."""
         self._end = None if time is None else self._clock.ms(round(time / self.dt))
+        self._launched_until = None
         return self
 
     @property

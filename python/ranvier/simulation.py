@@ -7,6 +7,7 @@ from typing import Unpack
 from ranvier import _command, launch
 from ranvier._assignments import Assignment
 from ranvier._clock import Clock
+from ranvier._parents import start_of
 from ranvier._process import Spare
 from ranvier._temporary import TemporaryStore
 from ranvier._units import plain
@@ -83,6 +84,8 @@ class Simulation:
             )
         options = self._options.copy()
         if self._results is not None:
+            # The store has its own copy of a parent's state, so the parent may be gone by now.
+            options.pop("start_from", None)
             options |= {"overwrite": False, "change_at": self.time}
             self._check_store_is_ours(self._results)
         elif (start := self._start_now()) != self.start:
@@ -110,7 +113,7 @@ class Simulation:
 
     def _start_now(self) -> float:
         resumed = None if self._options.get("overwrite") else self._store
-        return launch.start_of(self._options.get("start_from"), resumed)
+        return start_of(self._options.get("start_from"), resumed)
 
     def _check_store_is_ours(self, results: Run) -> None:
         try:

@@ -13,10 +13,11 @@ from typing import Any
 
 from ranvier import _command, _progress
 from ranvier._lists import Lists
+from ranvier._parents import check_parent, start_of, time_meant
 from ranvier._table import Table
 from ranvier._tree import Tree, parse, to_json
-from ranvier.errors import StoppedError, UsageError
-from ranvier.launch import start_of
+from ranvier.catalog import list_runs
+from ranvier.errors import StoppedError, StoreError, UsageError
 from ranvier.model import Model
 from ranvier.reading import Run
 from ranvier.rules import FromArrays
@@ -77,8 +78,9 @@ def sweep(
     """
     if isinstance(slurm, str):
         raise UsageError(f"slurm is one string; give its words, as in {slurm.split()}")
+    from_time = time_meant(start_from)
     if isinstance(start_from, Run):
-        start_from._check_state_is_kept()
+        check_parent(start_from, from_time, has_begun=start_from._is_passed() and _has_runs(out))
     if isinstance(model, Run):
         seeds, trials = [model.seed] if seeds is None else seeds, [model.trial] if trials is None else trials
         model = model.model
@@ -98,6 +100,7 @@ def sweep(
         "from": start_from.store
         if isinstance(start_from, Run)
         else start_from and _command.location(start_from),
+        "from_time": from_time,
         "overwrite": overwrite,
         "note": note,
         "threads": threads,
@@ -129,6 +132,13 @@ def sweep(
         if measure and row["state"] == "finished":
             row.update(_columns(measure(Run(row["store"])._ending_at(row["committed_ms"]))))
     return table
+
+
+def _has_runs(folder: str | os.PathLike[str]) -> bool:
+    try:
+        return bool(list_runs(folder))
+    except StoreError:
+        return False
 
 
 def _axes(vary: Mapping[str, Iterable[Any]]) -> dict[str, list[Any]]:

@@ -8,28 +8,23 @@ import pytest
 import ranvier as rv
 
 from .expecting import fails, require
-from .lab import Lab, ranvier
+from .lab import Lab
 from .models import cells, fast, network, sources, synapses
 
 
-@pytest.mark.parametrize(
-    "is_from_python", [pytest.param(True, id="control"), pytest.param(False, marks=fails)]
-)
-def test_a_store_as_the_model_does_not_repeat_an_assignment_of_its_last_stage(
-    lab: Lab, is_from_python: bool
-) -> None:
-    """`Run.model` leaves out what was assigned between stages, but the command takes it from the log."""
+@pytest.mark.parametrize("stages_before", [pytest.param(1, id="control"), pytest.param(0, marks=fails)])
+def test_the_model_of_a_fork_does_not_repeat_a_variable_that_was_set_in_it(stages_before: int) -> None:
+    """A fork's header does not tell an assignment at its start from one that its parent's model had."""
     model = rv.Model()
     cell = model.add_population("cell", 1, "iaf_psc_delta")
-    simulation = rv.Simulation(model, lab.store, threads=1, progress=False)
-    simulation.run(5)
+    warm = rv.run(model, 5, threads=1, progress=False)
+    simulation = rv.Simulation(model, start_from=warm, threads=1, progress=False)
+    for _ in range(stages_before):
+        simulation.run(1)
     cell.set(V_m=-40)
-    assert simulation.run(5).spikes().times.tolist() == [5.1]
-    if is_from_python:
-        rv.run(rv.open(lab.store).model, "again", 10, threads=1, progress=False)
-    else:
-        ranvier("run", lab.store, "--out", "again", "--duration", 10, "--threads", 1)
-    times = rv.open("again").spikes().times.tolist()
+    fork = simulation.run(1)
+    assert len(fork.spikes().times) == 1
+    times = rv.run(fork.model, 10, threads=1, progress=False).spikes().times.tolist()
     require(not times, f"it fired at {times} ms")
 
 

@@ -313,6 +313,25 @@ def test_a_variable_that_a_simulation_has_set_is_no_part_of_the_model() -> None:
     assert voltages_at(rv.open(row["store"]), 4) == voltages_at(fork, 4) == [-70, -70]
 
 
+def test_a_store_as_the_model_gives_a_variable_that_was_set_only_to_its_own_run() -> None:
+    model, cells = at_rest()
+    model.set("populations.cells.assignments", [{"time": 3, "variable": "V_m", "value": -60, "neurons": [1]}])
+    simulation = rv.Simulation(model, "store", progress=False)
+    simulation.run(2)
+    cells.set(V_m=-80)
+    simulation.run(1)
+    cells.set(I_e=1e-12)
+    simulation.run(1)
+    assert voltages_at(rv.run("store", "store", 5, progress=False), 5) == [-80, -60]
+    [row] = rv.sweep("store", "swept", 5, cores=1, progress=False)
+    for run in (
+        rv.open(row["store"]),
+        rv.run("store", "other", 5, progress=False),
+        rv.run("store", "store", 5, overwrite=True, progress=False),
+    ):
+        assert voltages_at(run, 5) == [-70, -60]
+
+
 def test_a_variable_that_is_set_in_a_branch_stays_out_of_the_trunk() -> None:
     model, cells = at_rest()
     trunk = rv.Simulation(model, progress=False)

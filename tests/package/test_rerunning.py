@@ -69,6 +69,7 @@ def test_overwrite_replaces_a_run_whose_reader_then_refuses(model: rv.Model, lau
         {"launcher": ["true"]},
         {"ranks": 0},
         {"memory": "1KiB"},
+        {"memory": "1KiB", "machines": 2, "launcher": ["sh", "-c", '"$@" & "$@"; wait', "sh"]},
         {"start_from": "typo"},
     ],
 )
@@ -80,6 +81,15 @@ def test_a_launcher_that_is_refused_has_not_removed_the_old_run(
     with pytest.raises(rv.RanvierError):
         rv.run(model, "store", 20, overwrite=True, **options, **QUIET)
     assert rv.open("store").digest == digest
+
+
+@pytest.mark.parametrize(("duration", "end"), [(1.02, 1.1), (0.01, 0.1), (0.1 + 0.2, 0.3)])
+def test_the_results_end_with_a_duration_that_is_rounded_up(duration: float, end: float) -> None:
+    model = rv.Model()
+    model.add_population("cell", 1, record_V_m=True)
+    rv.run(model, "longer", 5, **QUIET)
+    for store in "new", "longer":
+        assert rv.run(model, store, duration, **QUIET).voltages().times[-1] == end
 
 
 def test_a_live_run_is_not_overwritten(model: rv.Model) -> None:

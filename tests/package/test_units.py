@@ -180,6 +180,14 @@ def test_times_fall_on_their_steps_in_any_form() -> None:
     assert [it.tolist() for it in trains] == [[10.1, 100.3]] * 2 * len(TRAINS)
 
 
+def test_times_that_were_computed_in_single_precision_fall_on_their_steps() -> None:
+    steps, model = np.arange(1, 1000), rv.Model()
+    in_seconds = (steps / 10_000).astype(np.float32)
+    model.add_spike_source("source", [steps.astype(np.float32) * np.float32(0.1), 1000 * in_seconds])
+    trains = rv.run(model, 100, progress=False).spikes().trains()
+    assert [it.tolist() for it in trains] == [(steps / 10).tolist()] * 2
+
+
 @pytest.mark.parametrize("times", [np.array([10000.09375], np.float32), [40000.09375] * pq.ms])
 def test_times_on_a_binary_grid_stay_as_they_are(times: Any) -> None:
     model = rv.Model(dt=1 / 32)

@@ -84,10 +84,13 @@ impl Log {
         plain(py, &HeaderInfo::of(self.summary(py).header()))
     }
 
-    /// The latest model, with the step after which it holds.
-    fn model(&self, py: Python) -> (Step, String) {
+    /// The model that a new run takes from this one, as far as it comes before the step `end`.
+    fn model(&self, py: Python, end: Step) -> Result<String> {
         let summary = self.summary(py);
-        (summary.change().map_or(0, |change| change.step), summary.model().to_string())
+        if summary.change().is_none_or(|change| change.step < end && !change.has_assignments()) {
+            return Ok(summary.model().to_string());
+        }
+        self.ask_history(py, |history| history.model_for_new_runs(end).to_string())
     }
 
     /// The digest of all spikes through a committed step.

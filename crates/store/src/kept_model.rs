@@ -1,10 +1,11 @@
 //! The model of a run that is being replaced by a new run of that very model. Between the removal of the one and the
 //! first record of the other, the store has no other copy.
 
+use ranvier_model::Step;
 use serde::{Deserialize, Serialize};
 
 use crate::layout::KEPT_MODEL;
-use crate::{ModelChange, Result, RunHeader, RunId, Store, StoreError};
+use crate::{History, ModelChange, Result, RunHeader, RunId, Store, StoreError};
 
 /// What a log says of the latest model of its run.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,14 +20,36 @@ pub struct LatestModel {
 }
 
 impl Store {
-    /// The latest model of the run, also if its removal has begun since the model was [kept](Store::keep_model).
+    /// The latest model of the run as it goes on, also if its removal has begun since the model was
+    /// [kept](Store::keep_model).
     pub async fn latest_model(&self) -> Result<LatestModel> {
-        let logged = self.existing_summary().await.map(|log| LatestModel {
+        self.or_kept(self.logged_model().await).await
+    }
+
+    /// The same [for a new run](History::model_for_new_runs).
+    pub async fn model_for_new_runs(&self) -> Result<LatestModel> {
+        let logged = async {
+            let mut latest = self.logged_model().await?;
+            if let Some(change) = latest.change.as_mut().filter(|it| it.has_assignments()) {
+                let mut history = History::new(latest.header.clone());
+                self.read_through(&mut history, latest.records).await?;
+                change.model = history.model_for_new_runs(Step::MAX);
+            }
+            Ok(latest)
+        };
+        self.or_kept(logged.await).await
+    }
+
+    async fn logged_model(&self) -> Result<LatestModel> {
+        self.existing_summary().await.map(|log| LatestModel {
             header: log.header().clone(),
             change: log.change().cloned(),
             run: log.run(),
             records: log.records(),
-        });
+        })
+    }
+
+    async fn or_kept(&self, logged: Result<LatestModel>) -> Result<LatestModel> {
         if logged.as_ref().is_err_and(StoreError::is_transient) {
             return logged;
         }
@@ -44,7 +67,7 @@ impl Store {
 
     /// Makes the latest model outlast the removal of its run.
     pub async fn keep_model(&self) -> Result<()> {
-        let json = serde_json::to_vec(&self.latest_model().await?).expect("it was read from JSON");
+        let json = serde_json::to_vec(&self.model_for_new_runs().await?).expect("it was read from JSON");
         Ok(self.backend.put(KEPT_MODEL, vec![json.into()]).await?)
     }
 

@@ -44,6 +44,8 @@ pub struct SweepRequest {
     pub duration_ms: f64,
     /// The store of a run from which all begin.
     pub parent: Option<String>,
+    /// The time of that run at which they begin, if that is not wherever it has come to.
+    pub parent_time_ms: Option<f64>,
     /// Whether to remove the runs in the way, which have another model or parent.
     pub overwrite: bool,
     /// The note of every run.

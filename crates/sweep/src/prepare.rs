@@ -5,7 +5,7 @@ use std::path::{self, Path, PathBuf};
 use std::sync::Arc;
 
 use ranvier_epoch::{Parent, ParentPin};
-use ranvier_model::{Network, Seeds};
+use ranvier_model::{Network, Seeds, TimeGrid};
 use ranvier_run::{Error, LayoutRequest, ModelSource, RunEstimate};
 use ranvier_store::{RunHeader, Store, StoreError};
 
@@ -109,22 +109,25 @@ impl SweepRun {
 }
 
 impl SweepRequest {
-    /// The warm-up as it is now, and the arguments that give `ranvier run` just that. If it has been deleted, it is the
-    /// one that the first of the runs with these `names` began from.
+    /// The warm-up as it is now or at the time that is asked for, and the arguments that give `ranvier run` just that. If it
+    /// has been deleted, it is the one that the first of the runs with these `names` began from.
     async fn pin_parent(
         &self,
         names: impl Iterator<Item = String>,
     ) -> Result<Option<(Parent, Vec<String>)>, Error> {
         let Some(location) = self.parent.as_deref().map(absolute).transpose()? else { return Ok(None) };
         let mut parent = Parent { store: Store::open(&location)?, location, pin: ParentPin::default() };
+        let asked = |grid: TimeGrid| self.parent_time_ms.map(|ms| grid.last_step_by(ms));
         let (grid, step, fingerprint) = match parent.store.summary().await? {
             Some(log) => {
-                let fingerprint = parent.store.fingerprint(&log, log.committed()).await?;
-                (log.header().time_grid(), log.committed(), Some(fingerprint))
+                let grid = log.header().time_grid();
+                let step = asked(grid).unwrap_or(log.committed());
+                (grid, step, Some(parent.store.fingerprint(&log, step).await?))
             }
             None => {
                 let fork = self.first_fork_of(&parent, names).await?;
-                (fork.time_grid(), fork.start(), fork.parent.and_then(|recorded| recorded.fingerprint))
+                let (grid, start) = (fork.time_grid(), fork.start());
+                (grid, asked(grid).unwrap_or(start), fork.parent.and_then(|recorded| recorded.fingerprint))
             }
         };
         parent.pin = ParentPin { step: Some(step), fingerprint };

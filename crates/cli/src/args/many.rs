@@ -34,6 +34,9 @@ pub struct SweepArgs {
     /// Begin every run where this one has come to; the trial, parameters, weights, stimulus and recording may differ
     #[arg(long, value_name = "STORE")]
     pub from: Option<String>,
+    /// The time of the run in --from at which they have to begin. Only a script gives this
+    #[arg(long, hide = true, requires = "from")]
+    pub from_time: Option<f64>,
     /// Replace the runs in the way that have another model or parent. Those that are right stay
     #[arg(long)]
     pub overwrite: bool,

@@ -211,7 +211,13 @@ async fn load(args: &RunArgs) -> Result<(ModelSource, Arc<Network>, Downloads)> 
             args.model.apply_to(ModelSource::of_file(model, Some(Store::open(store)?)))?
         }
         None => {
-            args.model.load(&Vec::from_iter(args.out.iter().chain(&args.from).map(String::as_str))).await?
+            let stores = Vec::from_iter(args.out.iter().chain(&args.from).map(String::as_str));
+            match args.out.as_ref().filter(|_| !args.overwrite && !args.caller.check_overwrite) {
+                Some(out) => {
+                    args.model.apply_to(ModelSource::open_to_resume(&args.model.path, out, &stores).await?)?
+                }
+                None => args.model.load(&stores).await?,
+            }
         }
     };
     let (network, downloads) = source.network().await?;

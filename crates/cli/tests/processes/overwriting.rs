@@ -1,6 +1,7 @@
 //! Replacing and removing runs, and runs that are given no store.
 
 use std::fs;
+use std::net::TcpListener;
 use std::path::Path;
 
 use nix::sys::signal::Signal;
@@ -100,7 +101,10 @@ fn a_launch_that_is_refused_keeps_the_old_run() {
     lab.run("damaged", 10.0, "");
     fs::remove_dir_all(lab.path("damaged/state")).unwrap();
     let before = files(&lab.path("store"));
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let taken_port = format!("--ports {0}-{0}", listener.local_addr().unwrap().port());
     for (options, reason) in [
+        (&*taken_port, "--ports are free"),
         ("--set populations.A/E.params.tau_mm=10", "tau_m"),
         ("--scale 100000 --synapses stored --memory 8GiB", "memory"),
         ("--from ./store/", "the run to start from"),

@@ -114,6 +114,9 @@ impl Experiment {
                 }
                 let unexpected = changed_at.filter(|&step| self.change_at.is_none_or(|ours| ours < step));
                 found.extend(unexpected.map(|step| format!("its model was changed at {} ms", ms(step))));
+                if unexpected.is_some() && self.change_at.is_none() && !self.takes_any_past {
+                    found.push("to go on with that run as it is, name its store as the model".into());
+                }
                 return Ok(found);
             }
         }

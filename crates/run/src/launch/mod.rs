@@ -112,6 +112,11 @@ impl Launch {
             let plan = resources.first_plan(&network, &self.layout, None);
             resources.check_fit(&network, &plan).map_err(Error::Refused)?;
             settings.first_plan = Some(plan);
+        } else if self.overwrite == Overwrite::ByCaller && !self.cluster.spare {
+            self.check_fit_of_all(&resources, &network)?;
+        }
+        if self.overwrite != Overwrite::Never && carrier == Carrier::Tcp {
+            self.check_ports_are_free(addresses[0])?;
         }
         self.trace.as_deref().map(TraceFile::check).transpose().map_err(Error::Refused)?;
 
@@ -133,6 +138,28 @@ impl Launch {
             replaces,
             relies_on_store,
         })
+    }
+
+    /// The leader finds this out only in the new run. Before the machines have met, all are taken to be like this one.
+    fn check_fit_of_all(&self, resources: &Resources, network: &Network) -> Result<(), Error> {
+        resources.check_fit(network, &resources.first_plan(network, &self.layout, None)).map_err(|lack| {
+            Error::Refused(format!(
+                "{lack}. If other machines have more memory than this one, first give the command `ranvier remove {}`",
+                self.store
+            ))
+        })
+    }
+
+    /// The ranks would find this out only once the old run is gone.
+    fn check_ports_are_free(&self, ip: IpAddr) -> Result<(), Error> {
+        let (Some(ports), ranks) = (&self.cluster.ports, self.layout.ranks as usize) else { return Ok(()) };
+        let free = ports.clone().filter(|&port| TcpListener::bind((ip, port)).is_ok()).take(ranks).count();
+        if free < ranks {
+            return Err(Error::Refused(format!(
+                "{free} of the --ports are free on {ip}, and each rank needs one; give others"
+            )));
+        }
+        Ok(())
     }
 
     fn is_alone(&self) -> bool {

@@ -83,9 +83,20 @@ impl ModelSource {
         Self { model, seeds: None, other_numerics: None, other_wiring: None, changed_at_ms: None, lists_in }
     }
 
+    /// As [`ModelSource::open`], for a launch that resumes the run in `out`. If `location` is that very store, the
+    /// model keeps the variables that were set between its stages.
+    pub async fn open_to_resume(location: &Path, out: &str, stores: &[&str]) -> Result<Self, Error> {
+        let (source, store) = (Self::open(location, stores).await?, Store::open(out)?);
+        if source.changed_at_ms.is_none() || !source.is_run_in(&store) {
+            return Ok(source);
+        }
+        let latest = store.latest_model().await?;
+        Self::of_run(&store, &latest.header, latest.change.as_ref())
+    }
+
     async fn of_store(location: &str) -> Result<Self, Error> {
         let store = Store::open(location)?;
-        let latest = store.latest_model().await?;
+        let latest = store.model_for_new_runs().await?;
         Self::of_run(&store, &latest.header, latest.change.as_ref())
     }
 

@@ -7,6 +7,7 @@ mod history;
 mod lineage;
 mod loss;
 mod record;
+mod reuse;
 mod search;
 mod summary;
 

@@ -1,0 +1,49 @@
+//! The model that a run passes on to new ones.
+
+use ranvier_model::Step;
+use serde_json::Value;
+
+use super::{History, ModelChange};
+
+impl History {
+    /// The latest model from before the step `end`, without the assignments that came with a change at their very time.
+    /// Those set a variable between two stages of this run, and are nothing that another run should repeat.
+    pub fn model_for_new_runs(&self, end: Step) -> Value {
+        let (mut latest, mut between_stages) = (&self.header().model, Vec::new());
+        for change in self.changes().iter().filter(|change| change.step < end) {
+            let time_ms = self.header().time_grid().ms(change.step);
+            let earlier = Vec::from_iter(assignments(latest));
+            between_stages.extend(
+                assignments(&change.model)
+                    .filter(|it| it.1["time"].as_f64() == Some(time_ms) && !earlier.contains(it)),
+            );
+            latest = &change.model;
+        }
+        let mut model = latest.clone();
+        let populations = model.get_mut("populations").and_then(Value::as_array_mut).into_iter().flatten();
+        for (index, population) in populations.filter_map(Value::as_object_mut).enumerate() {
+            if let Some(Value::Array(own)) = population.get_mut("assignments") {
+                own.retain(|it| !between_stages.contains(&(index, it)));
+                if own.is_empty() {
+                    population.shift_remove("assignments");
+                }
+            }
+        }
+        model
+    }
+}
+
+impl ModelChange {
+    /// Without any, its model is the one for new runs, and the log need not be read.
+    pub fn has_assignments(&self) -> bool {
+        assignments(&self.model).next().is_some()
+    }
+}
+
+/// Each comes with the index of its population.
+fn assignments(model: &Value) -> impl Iterator<Item = (usize, &Value)> {
+    let populations = model["populations"].as_array().into_iter().flatten().enumerate();
+    populations.flat_map(|(index, population)| {
+        population["assignments"].as_array().into_iter().flatten().map(move |it| (index, it))
+    })
+}
