@@ -32,6 +32,12 @@ fn number(variable: &str) -> Option<u64> {
     std::env::var(variable).ok().map(|text| text.parse().expect("a number"))
 }
 
+/// The seeds of the family that begins at `first`. `SCHEDULES` asks for another number of them, and `SKIP` for fresh ones.
+fn seeds(first: u64, usual: u64) -> Range<u64> {
+    let start = first + number("SKIP").unwrap_or(0);
+    start..start + number("SCHEDULES").unwrap_or(usual)
+}
+
 #[test]
 fn ten_thousand_fault_schedules_keep_the_promises_and_finish() {
     if let Some(seed) = number("SEED") {
@@ -39,27 +45,27 @@ fn ten_thousand_fault_schedules_keep_the_promises_and_finish() {
         println!("{}", aftermath.trace);
         return assert_eq!(aftermath.breaches, []);
     }
-    play_all(0..number("SCHEDULES").unwrap_or(10_000), &[]);
+    play_all(seeds(0, 10_000), &[]);
 }
 
 #[test]
 fn so_do_schedules_with_windows_by_the_clock_and_neurons_on_the_move() {
-    play_all(BY_CLOCK..BY_CLOCK + number("SCHEDULES").unwrap_or(5_000), &LOG_FEATURES);
+    play_all(seeds(BY_CLOCK, 5_000), &LOG_FEATURES);
 }
 
 #[test]
 fn so_do_schedules_whose_ranks_wait_for_commits() {
-    play_all(SHORT_WINDOWS..SHORT_WINDOWS + number("SCHEDULES").unwrap_or(200), &[]);
+    play_all(seeds(SHORT_WINDOWS, 200), &[]);
 }
 
 #[test]
 fn so_do_schedules_that_change_the_model_while_machines_of_the_first_launch_live() {
-    play_all(CHANGES..CHANGES + number("SCHEDULES").unwrap_or(1_000), &CHANGE_OUTCOMES);
+    play_all(seeds(CHANGES, 1_000), &CHANGE_OUTCOMES);
 }
 
 #[test]
 fn so_do_schedules_that_replace_a_run_whose_processes_go_on() {
-    play_all(REPLACEMENTS..REPLACEMENTS + number("SCHEDULES").unwrap_or(2_000), &REPLACEMENT_OUTCOMES);
+    play_all(seeds(REPLACEMENTS, 2_000), &REPLACEMENT_OUTCOMES);
 }
 
 /// A known issue. The model needs the memory of all five machines, and the leader waits for more.
