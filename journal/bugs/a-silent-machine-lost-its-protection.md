@@ -10,4 +10,4 @@ The heartbeat of a process that has ended on the leader's own host is deleted as
 **Test.** `presence::a_machine_that_is_silent_for_long_stays_present_until_it_signs_off`. The older `only_what_the_log_names_is_left_after_a_recovery` pinned the bug, by expecting nothing in `notices`.
 It now expects exactly the lost machine's trace there, and has a longer name.
 
-**Cost.** A run that has lost a machine on another host needs `ranvier remove --force` before it can be replaced, also after it has finished, and `prune` keeps it. Each machine makes one more deletion when it leaves.
+**Cost.** A run that has lost a machine on another host needs `ranvier remove --force` before it can be replaced, also after it has finished, and `prune` keeps it. A paused machine there cannot be told from a dead one, and its refusal is promised, so that stays although it can no longer harm the next run. Each machine makes one more deletion when it leaves.

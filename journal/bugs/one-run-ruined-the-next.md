@@ -23,12 +23,26 @@ The reproducers that wait for a record by its old name, such as `log/0000000005.
 **Cost.** Scripts that spell out a file's name must change. The folders are the same, and a sorted `log/*.json` still gives the log unless an earlier run has left a record. Each record costs one more read and one more
 listing, in one more round trip, and each look for news one more small read. On S3 a run of 100 windows made 742 calls in place of 480, one of a single window 63 in place of 38, and `status` 24 in place of 19. With 50 ms a call,
 that short run took 2.0 s in place of 1.6. The log grew by 3%, and the header is stored twice. A run that overwrites the store from which it reads its lists copies them, and keeps the old copies until `verify --repair`.
-A launch whose directory is away, as when its file system is unmounted, now ends where it used to wait. The same command resumes it.
+At first it also cost [the waiting for a directory that is away](a-directory-that-was-away-ended-a-run.md).
 
 **Tried in vain.** At first a launch copied the header whenever a listing showed no copy. Paused between its two reads, it brought a removed run back without its log. It now reads the original again after the listing.
 And in 5 of 2,000 schedules a late deletion took the header before it was copied, so that a follower was told of a run's end that had never begun. A follower now waits for the first epoch, and a launch begins again.
 In 1 of 6,000 such a deletion let two machines of one launch each create a run. A launch that sees two headers now waits a timeout for one of the runs to begin, and joins that.
 And in 1 of 8,000 a power cut brought a removed run back, since the removal had passed over a failed sync. It now fails, and the next one syncs again.
 
-**What is left.** A launch that is paused while it creates its run, and wakes in an empty place, creates it there as if it had been started late. If it is a fork, a removal may have taken its copy of the state meanwhile, and it then fails.
-If a late deletion lets two launches each create a run, and one is then paused for more than a timeout, both may begin. One ends with `RunGone`, and which one is not certain. A copy of a store has the identity of its original, so putting a copy back under a paused process is not noticed.
+**What broke when it was attacked.** Real processes were paused at their calls, on a directory and on Ceph, while their run was replaced. In a second pass the new launch was paused too. That, and reading the code, showed these holes.
+Their tests are in `replacing.rs`, but for the first, which is `forks::a_launch_does_not_make_a_removed_run_again_under_its_identity`.
+
+- A launch whose run was removed just after its creation, and which then met a passing error, made it again under the same identity, without a fork's state. It now takes a new identity.
+- A removal that had seen a header before its copy was made left that copy, and so a run without its lists and its first state. It now always deletes the copy.
+- A fork that was paused before its header could find its state deleted as a leftover. It now copies again what is missing once it has its header, and so does any launch with its lists.
+- If a late deletion had let two launches each create a run, the one that began late could hide the other, even if that had finished. A writer now gives up if it finds another run's record 1 beside its own, and a run with a record 2 ranks first.
+- A removal that deleted a launch's probe made that launch say that the store cannot create only if absent. It now takes a second bad race among 16 more.
+- An overwrite failed if another removal overtook it, and a late deletion could take [the model that the next run had kept](a-run-lost-its-own-model.md).
+
+See also [a release of format 2 that overwrote such a run](an-older-release-removed-half-a-run.md), and [a backup that was put back](a-paused-launch-damaged-a-backup.md).
+
+**What is left.** A launch or a removal that is paused before it has looked at the store acts as if it had been started late.
+And a launch copies its lists and a fork's state before it has a header. If it is paused then, and a second process is paused too, just before it deletes those copies as leftovers, that one can take them from the finished run.
+The spikes stay, and `verify` names the loss. `a_removal_that_wakes_late_spares_a_fork_that_was_paused_too` is expected to fail for that. Copying again cannot mend it, since the deletion may come at any time.
+A mark that the deleter takes first and the launch checks last would, but only if every machine that joins checks it too. That was not built. It needs no change of the format.

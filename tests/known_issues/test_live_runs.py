@@ -1,9 +1,7 @@
-"""Runs that are taken for stopped, old or gone, and a store that is put back under a launch."""
+"""Runs that are taken for stopped or old."""
 
 import json
 import os
-import shutil
-import signal
 import subprocess
 import time
 
@@ -11,30 +9,8 @@ import pytest
 
 from .expecting import fails, mostly_fails, mostly_passes, require
 from .faults import on_host, with_a_poor_store, with_clock
-from .lab import RANVIER, Lab, call, ranvier
+from .lab import RANVIER, Lab, call
 from .models import pair
-
-
-@pytest.mark.parametrize(
-    "wakes", [pytest.param(False, id="control", marks=mostly_passes), pytest.param(True, marks=mostly_fails)]
-)
-def test_a_paused_launch_does_not_damage_a_copy_that_was_put_back_in_its_place(lab: Lab, wakes: bool) -> None:
-    """A copy has the identity of its original. So the launch appends to its log, and leaves a gap."""
-    assert lab.launch(pair(20), "--window", 200, duration_ms=200).wait() == 0
-    backup = shutil.copytree(lab.store, lab.folder / "backup")
-    machine = lab.launch(pair(20), "--window", 200)
-    lab.wait_for(lambda: len(lab.records("commit")) > 10)
-    machine.send(signal.SIGSTOP)
-    time.sleep(0.5)
-    lab.store.rename("earlier")
-    backup.rename(lab.store)
-    ranvier("verify", lab.store)
-    if wakes:
-        machine.send(signal.SIGCONT)
-        machine.exit_code(3)
-    machine.kill()
-    verified = call("verify", lab.store)
-    require(verified.returncode == 0, verified.stderr)
 
 
 @pytest.mark.parametrize(
@@ -87,15 +63,3 @@ def test_prune_does_not_take_a_new_run_for_old_by_its_leaders_clock(
             os.utime(file, (then, then))
     call("prune", "runs", "--older-than", "90d", "--delete")
     require(lab.committed(), "a run of a moment ago was deleted")
-
-
-@mostly_fails
-def test_a_run_waits_for_a_directory_that_is_away_for_a_moment(lab: Lab) -> None:
-    """As when its file system is unmounted. The launch misses its header, and takes the run for removed."""
-    machine = lab.launch(pair(20))
-    lab.wait_for(lab.committed)
-    away = lab.store.rename(lab.folder / "away")
-    time.sleep(2)
-    shutil.rmtree(lab.store, ignore_errors=True)
-    away.rename(lab.store)
-    require(lab.commits_again(15) and machine.exit_code(1) is None, machine.last_words())

@@ -44,7 +44,7 @@ pub use host::{Host, NetworkStack, Process, ProcessState};
 pub use intervals::Timeouts;
 pub use local_ranks::*;
 pub use outcome::*;
-pub use presence::{Presence, live_machine, machines_present};
+pub use presence::{Presence, live_machine, live_machine_beyond, machines_present};
 pub use protocol::PARTS_IN_FLIGHT;
 pub use rate_limit::check_rate_limit;
 pub use settings::*;

@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
+use ranvier_model::Step;
 use ranvier_store::{RunId, Store, StoreError};
 use tokio::time::{Instant, sleep};
 
@@ -47,7 +48,29 @@ pub async fn live_machine(
     run: RunId,
     look_up: impl Fn(&Process) -> ProcessState,
 ) -> Result<Option<Process>, StoreError> {
-    let mut heartbeats = not_signed_off(store, run, &look_up).await?;
+    watch(async || not_signed_off(store, run, &look_up).await, &look_up).await
+}
+
+/// The same for the machines that are to take the run beyond `step`, and that it has not long gone on without.
+pub async fn live_machine_beyond(
+    store: &Store,
+    run: RunId,
+    step: Step,
+    look_up: impl Fn(&Process) -> ProcessState,
+) -> Result<Option<Process>, StoreError> {
+    let read = async || {
+        let mut heartbeats = read_heartbeats(store, run).await?;
+        heartbeats.retain(|it| it.until > step && look_up(&it.process) != ProcessState::Ended);
+        Ok(heartbeats)
+    };
+    watch(read, &look_up).await
+}
+
+async fn watch(
+    read: impl AsyncFn() -> Result<Vec<Heartbeat>, StoreError>,
+    look_up: impl Fn(&Process) -> ProcessState,
+) -> Result<Option<Process>, StoreError> {
+    let mut heartbeats = read().await?;
     let at_first: HashSet<_> = heartbeats.iter().map(|it| (it.id(), it.number)).collect();
     let is_alive = |it: &&Heartbeat| {
         !at_first.contains(&(it.id(), it.number)) || look_up(&it.process) == ProcessState::Running
@@ -64,7 +87,7 @@ pub async fn live_machine(
         sleep(intervals.heartbeat / 2).await;
         // A slow read may give what was true when it began.
         watched = began.elapsed();
-        heartbeats = not_signed_off(store, run, &look_up).await?;
+        heartbeats = read().await?;
     }
 }
 

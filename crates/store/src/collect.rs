@@ -38,7 +38,7 @@ impl EndedEpochs {
 impl Store {
     /// Deletes old and orphaned state, and gives the number of objects. Cheap enough to follow each commit.
     pub async fn collect_state(&self, log: &LogSummary) -> Result<usize> {
-        self.delete_garbage(log.run(), self.dead_state(log).await?).await
+        self.delete_dead(log, self.dead_state(log).await?).await
     }
 
     /// Also deletes the orphaned spikes of the `ended` epochs, and recent unfinished writes. It lists only the ends
@@ -50,7 +50,7 @@ impl Store {
             epochs.map(|(number, last_step)| self.orphans(log, number, last_step)).collect();
         dead.extend(stream::iter(listings).buffered(CALLS_IN_FLIGHT).try_concat().await?);
         dead.extend(self.dead_temp_files(log, log.records().saturating_sub(RECENT_RECORDS)).await?);
-        let deleted = self.delete_garbage(log.run(), dead).await?;
+        let deleted = self.delete_dead(log, dead).await?;
         self.remove_old_state_folders(log).await?;
         Ok(deleted)
     }
@@ -75,8 +75,15 @@ impl Store {
         let named = history.commits().iter().map(|commit| &commit.spikes);
         dead.extend(self.dead_parts(SPIKES, history, named).await?);
         dead.extend(self.dead_temp_files(history, 0).await?);
-        Ok(self.delete_garbage(history.run(), dead).await?
-            + self.remove_leftovers(history.run(), None).await?)
+        Ok(self.delete_dead(history, dead).await? + self.remove_leftovers(history.run(), None).await?)
+    }
+
+    /// What is dead by `log` may be needed by an older copy of the run, if that has been put in its place.
+    async fn delete_dead(&self, log: &LogSummary, dead: Vec<String>) -> Result<usize> {
+        if !dead.is_empty() && self.lacks_record(log.run(), log.records() - 1).await? {
+            return Err(self.gone());
+        }
+        self.delete_garbage(log.run(), dead).await
     }
 
     /// The spikes parts of an epoch beyond `last_step`, and unfinished writes at that step once it is committed.

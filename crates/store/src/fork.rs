@@ -37,7 +37,7 @@ impl StateCopy {
 
     /// Whether all parts have been copied.
     pub fn is_whole(&self) -> bool {
-        self.next_original().is_none()
+        self.original(self.copied.len()).is_none()
     }
 
     /// To compare with [that of others](Store::rival_copies).
@@ -45,8 +45,8 @@ impl StateCopy {
         CopyProgress { parts: self.copied.len(), run: self.run }
     }
 
-    fn next_original(&self) -> Option<(String, &Part)> {
-        self.lineage.state()?.files(STATE).nth(self.copied.len())
+    fn original(&self, number: usize) -> Option<(String, &Part)> {
+        self.lineage.state()?.files(STATE).nth(number)
     }
 }
 
@@ -62,27 +62,39 @@ impl Store {
         while !copy.is_whole() {
             self.copy_next_part(&mut copy).await?;
         }
-        self.create_fork(header, &copy).await
+        self.create_fork(header, &copy, || ()).await
     }
 
     /// One part at a time, since all of them need not fit in this machine's memory.
     pub async fn copy_next_part(&self, copy: &mut StateCopy) -> Result<()> {
-        let Some((key, part)) = copy.next_original() else { return Ok(()) };
+        if let Some(part) = self.copy_part(copy, copy.copied.len()).await? {
+            copy.copied.push(part);
+        }
+        Ok(())
+    }
+
+    /// `None` if the state has no part with this `number`.
+    async fn copy_part(&self, copy: &StateCopy, number: usize) -> Result<Option<Part>> {
+        let Some((key, part)) = copy.original(number) else { return Ok(None) };
         let everything = SectionFilter::all(&[SectionKind::States, SectionKind::Spikes]);
         let sections = match copy.parent.read_part(&key, part, &everything).await {
             Ok(sections) => sections,
             Err(error) => return Err(copy.parent.unless_superseded(&copy.lineage, error).await),
         };
-        let name = part_name(copy.run, copy.lineage.committed(), 0, copy.copied.len());
+        let name = part_name(copy.run, copy.lineage.committed(), 0, number);
         let part = EncodedPart::new(STATE, Author::Fork(self.writer), name, sections)
             .ok_or_else(|| malformed(&key))?;
         self.write(&part).await?;
-        copy.copied.push(part.description);
-        Ok(())
+        Ok(Some(part.description))
     }
 
-    /// The last step of [`Store::fork`], once the `copy` is whole.
-    pub async fn create_fork(&self, mut header: RunHeader, copy: &StateCopy) -> Result<History> {
+    /// The last step of [`Store::fork`], once the `copy` is whole. See [`Store::create_run_noting`] for `on_creation`.
+    pub async fn create_fork(
+        &self,
+        mut header: RunHeader,
+        copy: &StateCopy,
+        on_creation: impl FnOnce(),
+    ) -> Result<History> {
         if let Some(original) = copy.lineage.state() {
             let state = Parts {
                 author: Author::Fork(self.writer),
@@ -91,7 +103,22 @@ impl Store {
             };
             header.parent = Some(ParentRun::new(&copy.parent, &copy.lineage, state).await?);
         }
-        self.create_run(header).await
+        let history = self.create_run_noting(header, on_creation).await?;
+        if history.run() == copy.run {
+            self.copy_missing_parts(copy).await?;
+        }
+        Ok(history)
+    }
+
+    /// While a launch is paused, another run may come and go in its place, and delete its copy as a leftover.
+    async fn copy_missing_parts(&self, copy: &StateCopy) -> Result<()> {
+        let present = self.backend.list(&format!("{STATE}/{}", Author::Fork(self.writer))).await?;
+        for (number, part) in copy.copied.iter().enumerate() {
+            if part.name.as_ref().is_some_and(|name| !present.contains(name)) {
+                self.copy_part(copy, number).await?;
+            }
+        }
+        Ok(())
     }
 
     /// The copies that other launches are making here, or have given up.

@@ -4,7 +4,7 @@
 use ranvier_model::Step;
 use serde::{Deserialize, Serialize};
 
-use crate::layout::KEPT_MODEL;
+use crate::layout::{KEPT_MODEL, TEMP_MARK, kept_model_key};
 use crate::{History, ModelChange, Result, RunHeader, RunId, Store, StoreError};
 
 /// What a log says of the latest model of its run.
@@ -53,29 +53,52 @@ impl Store {
         if logged.as_ref().is_err_and(StoreError::is_transient) {
             return logged;
         }
-        let kept = self.backend.get(KEPT_MODEL).await?;
+        let mut keys = self.kept_models().await?;
+        keys.retain(|key| !key.contains(TEMP_MARK));
+        if keys.is_empty() {
+            return logged;
+        }
+        let key = match (self.run_id().await?, &keys[..]) {
+            (Some(run), _) => kept_model_key(run),
+            (None, [only]) => only.clone(),
+            // One was written late, and nothing tells which.
+            (None, _) => return logged,
+        };
+        let kept = self.backend.get(&key).await?;
         let Some(kept) = kept.and_then(|bytes| serde_json::from_slice::<LatestModel>(&bytes).ok()) else {
             return logged;
         };
         // The removal of a store of format 1 or 2 may leave a damaged log, or a shorter one with an earlier model.
         let is_whole = logged.as_ref().is_ok_and(|logged| logged.records >= kept.records);
-        match self.run_id().await? {
-            Some(run) if run != kept.run || is_whole => logged,
-            _ => Ok(kept),
-        }
+        if is_whole { logged } else { Ok(kept) }
     }
 
     /// Makes the latest model outlast the removal of its run.
     pub async fn keep_model(&self) -> Result<()> {
-        let json = serde_json::to_vec(&self.model_for_new_runs().await?).expect("it was read from JSON");
-        Ok(self.backend.put(KEPT_MODEL, vec![json.into()]).await?)
+        let (mut earlier, model) = (self.kept_models().await?, self.model_for_new_runs().await?);
+        let (key, json) =
+            (kept_model_key(model.run), serde_json::to_vec(&model).expect("it was read from JSON"));
+        self.backend.put(&key, vec![json.into()]).await?;
+        earlier.retain(|it| *it != key);
+        self.delete_all(earlier).await.map(drop)
     }
 
-    /// Deletes the model that was kept, if there is one.
+    /// Deletes any model that was kept.
     pub async fn forget_kept_model(&self) -> Result<()> {
-        if self.backend.get_range(KEPT_MODEL, 0..1).await?.is_some() {
-            self.backend.delete(KEPT_MODEL).await?;
-        }
-        Ok(())
+        self.delete_all(self.kept_models().await?).await.map(drop)
+    }
+
+    /// Deletes the model that was kept for `run`. However late this comes, it spares one that a later launch has kept.
+    pub async fn forget_model_kept_for(&self, run: RunId) -> Result<()> {
+        let mut keys = self.kept_models().await?;
+        self.confirm(run).await?;
+        keys.retain(|key| !key.starts_with(&kept_model_key(run)));
+        self.delete_all(keys).await.map(drop)
+    }
+
+    async fn kept_models(&self) -> Result<Vec<String>> {
+        let mut names = self.backend.list("").await?;
+        names.retain(|name| name.starts_with(KEPT_MODEL));
+        Ok(names)
     }
 }

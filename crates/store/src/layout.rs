@@ -29,8 +29,8 @@ pub const NOTE: &str = "note";
 pub const SECRET: &str = "secret";
 /// Says that a run was removed from among other files, so that the next may begin there.
 pub const REMOVED: &str = "probes/run-removed";
-/// It is hidden, so that a new run does not take it for a foreign file.
-pub const KEPT_MODEL: &str = ".kept-model.json";
+/// Begins the name of a kept model. It is hidden, so that a new run does not take it for a foreign file.
+pub const KEPT_MODEL: &str = ".kept-model-";
 
 /// Ends the name of a heartbeat that was set aside, because its machine had long been silent.
 pub const SILENT_MARK: &str = ".silent";
@@ -173,6 +173,10 @@ pub fn window_glob(run: RunId, folder: &str, author: Author, end: Step) -> Strin
 /// The step in a part's name.
 pub fn parse_part_name(name: &str) -> Option<Step> {
     bare(name).strip_suffix(".part")?.split_once('-')?.0.parse().ok()
+}
+
+pub fn kept_model_key(run: RunId) -> String {
+    format!("{KEPT_MODEL}{run}.json")
 }
 
 pub fn list_key(run: RunId, list: &ListId) -> String {

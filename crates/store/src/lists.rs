@@ -37,6 +37,16 @@ impl Store {
         Ok(())
     }
 
+    /// Whether the run has a copy of each list of `network`, sound or not.
+    pub async fn has_lists(&self, run: RunId, network: &Network) -> Result<bool> {
+        for list in network.lists() {
+            if self.backend.get_range(&list_key(run, &list.id), 0..1).await?.is_none() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     /// Copies those lists of `network` again whose copies are missing or damaged.
     pub async fn repair_lists(&self, run: RunId, network: &Network) -> Result<()> {
         for list in network.lists() {

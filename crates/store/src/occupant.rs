@@ -25,11 +25,22 @@ pub(crate) struct Headers {
     pub occupant: Option<RunId>,
     /// Whether several runs have a copy and none has begun, so that the first to begin will count.
     is_contested: bool,
+    /// Those that have a record 1. Nobody has looked unless there are several runs.
+    begun: Vec<RunId>,
 }
 
 impl Headers {
     pub fn has(&self, run: RunId) -> bool {
         self.first == Some(run) || self.copied.contains(&run)
+    }
+
+    /// Whether the record with this `number` counts, which `run` has just written. Two runs that were both created may
+    /// both write a record 1, but whichever looks last sees the other's. So only one can come to write a record 2.
+    pub fn admit(&self, run: RunId, number: u64) -> bool {
+        match number {
+            1 => self.occupant == Some(run) && self.begun.iter().all(|&it| it == run),
+            _ => self.occupant == Some(run),
+        }
     }
 }
 
@@ -37,7 +48,7 @@ impl Headers {
 #[derive(Deserialize)]
 struct AnyFirstRecord {
     #[serde(rename = "format")]
-    _format: u32,
+    _format: f64,
     #[serde(default)]
     writer: String,
     record: AnyRecord,
@@ -116,16 +127,19 @@ impl Store {
         let rivals: Vec<_> =
             copied.iter().copied().chain(first.filter(|run| !copied.contains(run))).collect();
         // A header that comes late must not hide a run that has begun.
-        let begun = if rivals.len() > 1 { self.those_begun(&rivals).await? } else { Vec::new() };
-        let rank = |run: &RunId| (begun.contains(run), copied.contains(run), first == Some(*run), *run);
+        let in_doubt = if rivals.len() > 1 { &rivals[..] } else { &[] };
+        let (begun, gone_on) =
+            try_join(self.those_with_record(in_doubt, 1), self.those_with_record(in_doubt, 2)).await?;
+        let rank = |run: &RunId| {
+            (gone_on.contains(run), begun.contains(run), copied.contains(run), first == Some(*run), *run)
+        };
         let (occupant, is_contested) =
             (rivals.into_iter().max_by_key(rank), copied.len() > 1 && begun.is_empty());
-        Ok(Headers { first_record, first, copied, occupant, is_contested })
+        Ok(Headers { first_record, first, copied, occupant, is_contested, begun })
     }
 
-    /// Those of the `runs` that have a record after their header.
-    async fn those_begun(&self, runs: &[RunId]) -> Result<Vec<RunId>> {
-        let keys: Vec<_> = runs.iter().map(|&run| record_key(run, 1)).collect();
+    async fn those_with_record(&self, runs: &[RunId], number: u64) -> Result<Vec<RunId>> {
+        let keys: Vec<_> = runs.iter().map(|&run| record_key(run, number)).collect();
         let found = try_join_all(keys.iter().map(|key| self.backend.get_range(key, 0..1))).await?;
         Ok(runs.iter().zip(found).filter_map(|(&run, record)| record.map(|_| run)).collect())
     }

@@ -46,14 +46,14 @@ impl RunObjects {
 impl Store {
     /// Lists what there is to remove, except the connection lists that are `kept`. `None` if there is nothing.
     pub async fn run_objects(&self, kept: &[ListId]) -> Result<Option<RunObjects>> {
-        let run = self.run_id().await?;
+        let before = self.run_id().await?;
         let (mut keys, folders) = self.objects_of_runs().await?;
         let found = self.headers().await?;
-        if found.occupant != run {
+        if found.occupant.is_some() && found.occupant != before {
             return Err(self.gone());
         }
         keys.retain(|key| !kept.iter().any(|id| is_copy_of(id, name_in(key))));
-        let run = match run {
+        let run = match found.occupant {
             None if found.first_record.is_some() => self.old_run_by_second_record().await?,
             run => run,
         };
@@ -61,11 +61,10 @@ impl Store {
             keep_only_of_ended_runs(&mut keys);
             return Ok((!keys.is_empty()).then_some(RunObjects { run, headers: Vec::new(), keys, folders }));
         };
-        // The run's own copy goes last, or another header would take its place for a moment.
-        let mut copied = found.copied;
-        copied.sort_unstable_by_key(|&it| it == run);
-        let headers: Vec<_> =
-            [FIRST_RECORD.into()].into_iter().chain(copied.into_iter().map(header_key)).collect();
+        // The run's own copy goes last, or another header would take its place for a moment. It may have yet to be made.
+        let others = found.copied.into_iter().filter(|&it| it != run);
+        let copies = others.chain((!run.is_old()).then_some(run)).map(header_key);
+        let headers: Vec<_> = [FIRST_RECORD.into()].into_iter().chain(copies).collect();
         keys.retain(|key| !headers.contains(key));
         Ok(Some(RunObjects { run: Some(run), headers, keys, folders }))
     }

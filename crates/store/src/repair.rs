@@ -26,7 +26,11 @@ impl Store {
             (history.commit_ending(end).map_or(0, |it| it.start), end == history.committed());
         let pieces =
             pieces.into_iter().map(|it| if is_last { it } else { Piece { state: Vec::new(), ..it } });
-        let share = self.save(ShareBuilder::new(history.run(), author, 0, start, PART_BYTES), pieces).await?;
+        let share =
+            match self.save(ShareBuilder::new(history.run(), author, 0, start, PART_BYTES), pieces).await {
+                Ok(share) => share,
+                Err(error) => return Err(self.unless_gone(history.run(), error).await),
+            };
         let [spikes, state] = [share.spikes, share.state].map(|it| Parts { author, end, shares: vec![it] });
         if let Err(violation) = history.check_recomputed(end, &share.activity) {
             self.delete_all(spikes.files(SPIKES).chain(state.files(STATE)).map(|(key, _)| key).collect())

@@ -9,6 +9,8 @@ use crate::backend::{Directory, S3};
 use crate::layout::{FOLDERS, PROBES, REMOVED, is_secret, target_of};
 use crate::{Backend, BackendError, Creation, Result, RunId, StoreError};
 
+const RACES_ON_SUSPICION: usize = 16;
+
 /// A handle on a run's store. It caches nothing, is cheap to clone, and displays as its location.
 #[derive(Clone)]
 pub struct Store {
@@ -48,7 +50,7 @@ impl Store {
     pub async fn probe(&self) -> Result<()> {
         let outcome = async {
             self.refuse_foreign_files().await?;
-            self.race_creations().await
+            self.test_creation().await
         };
         outcome.await.map_err(|error| match error {
             StoreError::Backend(BackendError::Permanent(why)) => self.unfit(why),
@@ -74,20 +76,30 @@ impl Store {
             .min())
     }
 
-    /// Tests create-if-absent. Four calls at once expose a backend whose check and write are not atomic, and a fifth
-    /// afterwards exposes one that does not check at all.
-    async fn race_creations(&self) -> Result<()> {
+    /// A removal that deletes the probe in the midst of a race also lets two win. So it takes a second such race.
+    async fn test_creation(&self) -> Result<()> {
+        if self.race_creations().await? {
+            return Ok(());
+        }
+        for _ in 0..RACES_ON_SUSPICION {
+            if !self.race_creations().await? {
+                let why = "it cannot create an object only if absent, so two writers could corrupt a run; \
+                           use a directory, or an S3 service that honours If-None-Match";
+                return Err(self.unfit(why.into()));
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether create-if-absent had one winner at most. Four calls at once expose a backend whose check and write are not
+    /// atomic, and a fifth afterwards exposes one that does not check at all.
+    async fn race_creations(&self) -> Result<bool> {
         let key = format!("{PROBES}/{:016x}", self.writer);
         let create = |racer: u8| self.backend.create(&key, vec![racer].into());
         let mut outcomes = try_join_all((0..4).map(create)).await?;
         outcomes.push(create(4).await?);
         self.backend.delete(&key).await?;
-        if outcomes.iter().filter(|&&outcome| outcome == Creation::Created).count() > 1 {
-            let why = "it cannot create an object only if absent, so two writers could corrupt a run; \
-                       use a directory, or an S3 service that honours If-None-Match";
-            return Err(self.unfit(why.into()));
-        }
-        Ok(())
+        Ok(outcomes.iter().filter(|&&outcome| outcome == Creation::Created).count() <= 1)
     }
 
     /// Reads an object that another writer created first, and makes it durable.

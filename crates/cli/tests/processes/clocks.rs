@@ -1,9 +1,11 @@
 //! No deletion rests on the clocks of two machines agreeing.
 
-use std::fs::File;
+use std::fs::{self, File};
+use std::process::Command;
+use std::thread;
 use std::time::{Duration, SystemTime};
 
-use crate::lab::Lab;
+use crate::lab::{Job, Lab, eventually};
 
 /// In a pid namespace of its own, a run is as good as on another host.
 const ELSEWHERE: &str = "unshare --map-root-user --pid --fork --mount-proc";
@@ -48,4 +50,37 @@ fn a_run_is_pruned_only_if_its_store_also_finds_it_old() {
     // Nor does it help if the clock of whoever prunes is ahead.
     assert!(lab.wrapped(&with_clock("+100d"), prune).status().unwrap().success());
     assert!(is_there("runs/new"));
+}
+
+#[test]
+fn a_follower_whose_clock_is_ahead_waits_for_a_longer_launch() {
+    let lab = Lab::new();
+    lab.run("store", 10.0, "");
+    // This launch is on a copy, so to the follower it is one that is alive and has yet to take over.
+    assert!(
+        Command::new("cp").arg("-r").args([lab.path("store"), lab.path("copy")]).status().unwrap().success()
+    );
+    let _longer = lab.under(ELSEWHERE).start_run("copy", "");
+    let relay_heartbeats = || {
+        let names = lab.path("copy/notices").read_dir().unwrap().map(|entry| entry.unwrap().file_name());
+        let names: Vec<_> =
+            names.flat_map(|name| name.into_string()).filter(|it| !it.contains('~')).collect();
+        for name in &names {
+            fs::copy(lab.path("copy/notices").join(name), lab.path("heartbeat")).unwrap();
+            fs::rename(lab.path("heartbeat"), lab.path("store/notices").join(name)).unwrap();
+        }
+        !names.is_empty()
+    };
+    eventually("a heartbeat", relay_heartbeats);
+
+    let mut following = lab.wrapped(&with_clock("+1h"), "spikes store --follow");
+    let mut follower = Job::of(following.stdout(File::create(lab.path("followed")).unwrap()));
+    let all = lab.stdout("spikes store");
+    eventually("the spikes", || {
+        relay_heartbeats() && fs::read_to_string(lab.path("followed")).unwrap() == all
+    });
+    thread::sleep(Duration::from_millis(500));
+    assert!(!follower.processes().is_empty());
+    fs::remove_dir_all(lab.path("store/notices")).unwrap();
+    assert_eq!(follower.exit_code(), Some(0));
 }

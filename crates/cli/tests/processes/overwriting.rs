@@ -10,7 +10,7 @@ use nix::unistd::mkfifo;
 use ranvier_run::{ModelSource, clear_for};
 use ranvier_store::Store;
 
-use crate::lab::{Lab, eventually, results};
+use crate::lab::{Job, Lab, eventually, results};
 
 /// The files below a folder, in order and relative to it.
 fn files(folder: &Path) -> Vec<String> {
@@ -155,6 +155,17 @@ fn a_launch_whose_store_was_moved_away_ends_and_leaves_the_next_run_alone() {
     job.signal_group(Signal::SIGCONT);
     assert_eq!(job.exit_code(), Some(1));
     assert_eq!(results(&lab.json("verify store")), results(&next));
+}
+
+#[test]
+fn a_launch_whose_store_is_deleted_says_that_its_run_is_gone() {
+    let lab = Lab::new();
+    let said = fs::File::create(lab.path("said")).unwrap();
+    let mut job = Job::of(lab.command("run model --out store --duration 1e8 --threads 1").stderr(said));
+    lab.await_commit("store");
+    eventually("the deletion", || fs::remove_dir_all(lab.path("store")).is_ok());
+    assert_eq!(job.exit_code(), Some(1));
+    assert!(fs::read_to_string(lab.path("said")).unwrap().contains("this run is gone"));
 }
 
 #[test]

@@ -34,6 +34,7 @@ impl Forking {
         store: &Store,
         header: RunHeader,
         patience: Duration,
+        on_creation: impl FnOnce(),
     ) -> Result<History, StoreError> {
         while !self.copy.is_whole() {
             if store.run_id().await?.is_some() {
@@ -45,7 +46,7 @@ impl Forking {
                 store.copy_next_part(&mut self.copy).await?;
             }
         }
-        store.create_fork(header, &self.copy).await
+        store.create_fork(header, &self.copy, on_creation).await
     }
 
     fn is_behind(&mut self, rivals: Vec<CopyProgress>, patience: Duration) -> bool {

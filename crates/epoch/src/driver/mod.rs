@@ -12,7 +12,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::{FutureExt, Stream, StreamExt};
-use ranvier_store::{LogSummary, RunId, Store};
+use ranvier_store::{LogSummary, RunId, Store, StoreError};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -83,6 +83,13 @@ pub async fn take_part(
     driver.carry_out_actions();
     let cost = driver.protocol.known.log.meter.cost;
     driver.leave(matches!(ending, Ok(Ending::Aborted))).await;
+    // A rank that misses its list, say, does not know why.
+    if ending.is_err()
+        && let Ok(Err(gone @ StoreError::RunGone(_))) =
+            timeout(Duration::from_secs(1), store.confirm(run)).await
+    {
+        return Err(gone.into());
+    }
     let (ending, mut log) = (ending?, log.into_inner().summary);
     if ending == Ending::Stopped {
         // A machine may see that its leader has left before it has seen the leader's last commit.

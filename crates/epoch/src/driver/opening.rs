@@ -34,6 +34,8 @@ pub(super) struct Opening<'a, S> {
     host: &'a Host<S>,
     /// The number that gives the run its identity, if this launch creates it.
     new_run: Cell<u64>,
+    /// Whether a run of that identity has had a header. Its removal may still be under way, so it is never made again.
+    has_created: Cell<bool>,
     /// The run in which it has posted a heartbeat.
     announced_in: Cell<Option<RunId>>,
     contested_since: OnceCell<Instant>,
@@ -66,6 +68,7 @@ impl<'a, S> Opening<'a, S> {
             settings,
             host,
             new_run: host.process.id.into(),
+            has_created: false.into(),
             announced_in: None.into(),
         }
     }
@@ -77,6 +80,7 @@ impl<'a, S> Opening<'a, S> {
 
     fn take_another_identity(&self) {
         self.new_run.set(self.new_run.get().wrapping_add(1 << 32));
+        self.has_created.set(false);
     }
 
     /// Waits for as long as the store is away. It writes nothing to a store that is refused, or that has nothing left
@@ -234,6 +238,9 @@ impl<'a, S> Opening<'a, S> {
             Some(parent) => Some((&parent.store, experiment.parent_log(parent, settings.until).await?)),
             None => None,
         };
+        if self.has_created.get() {
+            self.take_another_identity();
+        }
         store.probe().await?;
         let created = self.create_with_copies(parent.as_ref()).await;
         let mut log = match created {
@@ -241,6 +248,8 @@ impl<'a, S> Opening<'a, S> {
             // Whoever creates the run first deletes the copies that the others are making.
             Err(error) => store.summary().await?.ok_or(error)?,
         };
+        // The answer to the creation may have been lost.
+        self.has_created.update(|has_created| has_created || log.run() == self.new_run());
         self.settle_on(&log).await?;
         // Leftovers only take room, so the run begins even if they cannot be deleted.
         let (_, secret) = join(
@@ -256,7 +265,8 @@ impl<'a, S> Opening<'a, S> {
             // The fork has its state by now, so nothing that becomes of the parent may stop it.
             warnings.extend(experiment.missed_event(parent, &its_log).await.unwrap_or_default());
         }
-        if log.run() != self.new_run() {
+        // If this launch was paused, another run may have come and gone, and deleted our copies as leftovers.
+        if log.run() != self.new_run() || !store.has_lists(log.run(), &experiment.network).await? {
             store.keep_lists(log.run(), &experiment.network).await?;
         }
         let rate_limit = RateLimit::read(store, &log, &experiment.network, settings).await?;
@@ -275,12 +285,15 @@ impl<'a, S> Opening<'a, S> {
         }
         let header = experiment.header(self.new_run());
         patient_store.keep_lists(header.id, &experiment.network).await?;
-        let Some((parent, its_log)) = parent else { return store.create_run(header).await };
+        let on_creation = || self.has_created.set(true);
+        let Some((parent, its_log)) = parent else {
+            return store.create_run_noting(header, on_creation).await;
+        };
         let is_alone = settings.machines == 1 && !settings.spare;
         let patience = if is_alone { Duration::ZERO } else { 2 * settings.timeouts.store };
         forking
             .get_or_insert_with(|| Forking::new(header.id, parent, its_log))
-            .finish(store, header, patience)
+            .finish(store, header, patience, on_creation)
             .await
     }
 }

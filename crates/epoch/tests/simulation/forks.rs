@@ -80,3 +80,30 @@ fn a_copy_that_was_given_up_is_not_waited_for_long() {
         assert_eq!((world.history().await.committed(), copied(world)), (40, parts));
     });
 }
+
+#[test]
+fn a_launch_does_not_make_a_removed_run_again_under_its_identity() {
+    for delay in (0..100).step_by(4).map(|ms| SECOND / 1000 * ms) {
+        scenario(CLUSTER, async |world| {
+            let (fork, _) = warm_up(world).await;
+            let (machine, store) = (launch(world, &fork, 1).remove(0), world.medium.store(0));
+            while !world.medium.disk().visible.keys().any(|key| key.starts_with("headers/")) {
+                sleep(SECOND / 1000).await;
+            }
+            sleep(delay).await;
+            machine.set_paused(true);
+            world.auditor.is_dismissed.set(true);
+            let objects = store.run_objects(&[]).await.unwrap().unwrap();
+            let removed = objects.run();
+            store.remove_run(objects).await.unwrap();
+            // So the launch meets a passing error before it can see that its run is gone.
+            world.medium.disk().weather.is_away = true;
+            machine.set_paused(false);
+            sleep(2 * SECOND).await;
+            world.medium.disk().weather.is_away = false;
+            sleep(SECOND).await;
+            machine.end(Fate::Killed);
+            assert_ne!(store.run_id().await.unwrap(), removed, "{delay:?}");
+        });
+    }
+}

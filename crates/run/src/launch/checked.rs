@@ -102,7 +102,7 @@ impl CheckedLaunch {
                     Err(shared @ ranvier_epoch::Error::SharedAddress { .. }) => shared,
                     Ok(outcome) if relies_on_store && outcome.ending == Ending::Finished => {
                         // The log has the model now, and a copy that stays does no harm.
-                        _ = store.forget_kept_model().await;
+                        _ = store.forget_model_kept_for(outcome.log.run()).await;
                         return Ok(outcome);
                     }
                     outcome => return Ok(outcome?),

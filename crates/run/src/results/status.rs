@@ -111,5 +111,14 @@ pub async fn is_over(store: &Store, log: &LogSummary) -> Result<bool, StoreError
     if seen.log.run() != log.run() {
         return Err(StoreError::RunGone(store.to_string()));
     }
-    Ok(seen.state == State::Finished && seen.log.committed() <= log.committed())
+    if seen.state != State::Finished || seen.log.committed() > log.committed() {
+        return Ok(false);
+    }
+    // `status` goes by clocks. If ours is ahead, it takes a live machine for silent.
+    let longer =
+        ranvier_epoch::live_machine_beyond(store, log.run(), log.committed(), host::state_of).await?;
+    // One that has left while we watched may have committed first.
+    let mut latest = seen.log;
+    store.refresh(&mut latest).await?;
+    Ok(longer.is_none() && latest.committed() <= log.committed())
 }

@@ -44,7 +44,7 @@ pub trait Backend: fmt::Display + Send + Sync {
         Ok(None)
     }
 
-    /// If this handle tries a failed call again, one on the same medium that does not.
+    /// A handle on the same medium for a caller that tries failed calls again itself, if that makes a difference.
     fn without_retries(&self) -> Option<Arc<dyn Backend>> {
         None
     }

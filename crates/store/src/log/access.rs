@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
 use serde::{Deserialize, Serialize};
+use serde_json::Number;
 
 use super::{FORMAT_VERSION, History, LogFold, Record, RunHeader};
 use crate::backend::CALLS_IN_FLIGHT;
@@ -22,7 +23,7 @@ pub enum Appended {
 
 #[derive(Serialize, Deserialize)]
 struct LogEntry<R> {
-    format: u32,
+    format: Number,
     number: u64,
     /// A random id. It tells our own record from an equal one of another writer, if the answer to a write was lost.
     writer: String,
@@ -31,12 +32,21 @@ struct LogEntry<R> {
 
 impl Store {
     /// Creates a run, unless the store holds one already. The caller must check that the header in the returned history
-    /// is the one that it wanted. After [`StoreError::RunGone`], the next try needs a new identity.
+    /// is the one that it wanted.
     pub async fn create_run(&self, header: RunHeader) -> Result<History> {
+        self.create_run_noting(header, || ()).await
+    }
+
+    /// The same for a caller that tries again. Once `on_creation` has been called, a next try needs a new identity, since
+    /// a removal of the first run may be under way.
+    pub async fn create_run_noting(&self, header: RunHeader, on_creation: impl FnOnce()) -> Result<History> {
         let mut creation = Creation::Exists;
         if self.durable_header().await?.is_none() {
             creation =
                 self.backend.create(FIRST_RECORD, self.encode(header.id, 0, &Record::Header(header))).await?;
+        }
+        if creation == Creation::Created {
+            on_creation();
         }
         self.copy_header(&self.headers().await?).await?;
         self.history().await?.ok_or_else(|| match creation {
@@ -111,17 +121,27 @@ impl Store {
             Err(error) => return Err(self.unless_gone(run, error).await),
         };
         // The record can do no harm to another run, but it counts only if ours is still there.
-        let headers = self.headers().await?;
-        if headers.occupant != Some(run) {
-            if headers.occupant.is_some() && !headers.has(run) {
+        let (headers, is_after_gap) = try_join(self.headers(), self.lacks_record(run, number - 1)).await?;
+        if !headers.admit(run, number) {
+            // In an empty place, a record without an identity would pass for the rest of a damaged log.
+            if (headers.occupant.is_some() || run.is_old()) && !headers.has(run) {
                 _ = self.backend.delete(&key).await;
             }
+            return Err(self.gone());
+        }
+        // An older copy of the run has been put in its place, which a record beyond its end would make unreadable.
+        if is_after_gap && other.as_ref().is_none_or(|other| *other == ours) {
+            self.backend.delete(&key).await?;
             return Err(self.gone());
         }
         match other.filter(|other| *other != ours) {
             None => Ok(log.apply(record).map(|()| Appended::Won)?),
             Some(other) => apply_to(log, decode(run, number, &other)?).map(|()| Appended::Lost),
         }
+    }
+
+    pub(crate) async fn lacks_record(&self, run: RunId, number: u64) -> Result<bool> {
+        Ok(number > 0 && self.backend.get_range(&record_key(run, number), 0..1).await?.is_none())
     }
 
     /// Gives what was there, if the key was taken.
@@ -241,7 +261,13 @@ impl Store {
     }
 
     fn encode(&self, run: RunId, number: u64, record: &Record) -> Bytes {
-        seal(&LogEntry { format: format_of(run), number, writer: format!("{:016x}", self.writer), record })
+        // Releases of format 2 remove any run whose first record has an integer here. They would delete only that record,
+        // overlook live machines, and put their own run beside this one.
+        let format = match number {
+            0 if !run.is_old() => Number::from_f64(FORMAT_VERSION.into()).expect("it is finite"),
+            _ => format_of(run).into(),
+        };
+        seal(&LogEntry { format, number, writer: format!("{:016x}", self.writer), record })
     }
 }
 
@@ -257,7 +283,7 @@ pub(super) fn decode(run: RunId, number: u64, bytes: &[u8]) -> Result<Record> {
 /// The error completes a sentence about the record.
 fn parse(number: u64, bytes: &[u8]) -> Result<Record, String> {
     let entry: LogEntry<Record> = unseal(bytes)?;
-    if !(1..=FORMAT_VERSION).contains(&entry.format) {
+    if !(1..=FORMAT_VERSION).any(|known| entry.format.as_f64() == Some(known.into())) {
         return Err(format!("has format {}, and this release reads 1 to {FORMAT_VERSION}", entry.format));
     }
     if entry.number != number {

@@ -1,5 +1,6 @@
 //! The store through its public interface, on real directories and, with `tools/ceph/with-ceph.sh`, on Ceph.
 
+mod absence;
 mod changes;
 mod checkpoints;
 mod collection;

@@ -1,6 +1,7 @@
 //! A process is paused before each of its calls on the store in turn, and its run is replaced meanwhile.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::{fmt, ops::Range};
 
@@ -43,6 +44,11 @@ struct Gate {
 }
 
 impl Gate {
+    fn new(medium: Arc<dyn Backend>, calls: usize) -> Arc<Self> {
+        let (paused, woken) = Default::default();
+        Arc::new(Self { medium, calls_left: Mutex::new(Some(calls)), paused, woken })
+    }
+
     async fn pass(&self) -> MutexGuard<'_, Option<usize>> {
         let mut left = self.calls_left.lock().await;
         if *left == Some(0) {
@@ -94,6 +100,10 @@ impl Backend for Gate {
     async fn delete(&self, key: &str) -> Result<(), BackendError> {
         let _turn = self.pass().await;
         self.medium.delete(key).await
+    }
+
+    fn local_path(&self, key: &str) -> Option<PathBuf> {
+        self.medium.local_path(key)
     }
 
     async fn remove_empty_folder(&self, folder: &str) {
@@ -218,8 +228,7 @@ async fn pause_and_replace(
         lead(&old, &first, &mut history).await.unwrap();
         run = history.run();
     }
-    let (paused, woken) = Default::default();
-    let gate = Arc::new(Gate { medium: place(), calls_left: Mutex::new(Some(calls)), paused, woken });
+    let gate = Gate::new(place(), calls);
     let gated = Store::new(gate.clone(), 3);
     let mut acting = Box::pin(act(process, &old, &gated, run, parent));
     tokio::select! {
@@ -256,6 +265,7 @@ async fn pause_and_replace(
         wake().await;
         // A launch that wakes in an empty place may create its run there, as if it had been started late.
         if process == Process::Launch && store.run_id().await.unwrap().is_some() {
+            assert_eq!(store.verify().await.expect(&case).damage, [], "{case}");
             remove(&store).await;
         }
         history = begin().await;
@@ -333,8 +343,7 @@ async fn a_removal_that_is_cut_short_leaves_the_whole_run_or_none() {
         let place = directory();
         let store = Store::new(place(), 1);
         script.run(&store, 2).await;
-        let (paused, woken) = Default::default();
-        let gate = Arc::new(Gate { medium: place(), calls_left: Mutex::new(Some(calls)), paused, woken });
+        let gate = Gate::new(place(), calls);
         let gated = Store::new(gate.clone(), 2);
         tokio::select! {
             () = remove(&gated) => break,
@@ -387,6 +396,160 @@ async fn of_two_runs_that_were_both_created_the_first_to_begin_counts() {
     begin(&store, &mut history, 1).await;
     let gone = StoreError::RunGone(store.to_string());
     assert_eq!([store.keep_header(RUN).await, store.keep_header(rival).await], [Ok(false), Err(gone)]);
+}
+
+#[tokio::test]
+async fn a_run_that_begins_late_does_not_hide_one_that_has_gone_on() {
+    let (place, elsewhere, script) = (directory(), directory(), Script::small());
+    let (store, rival) = (Store::new(place(), 1), RunHeader { id: RunId::new(u64::MAX), ..script.header() });
+    let mut late = Store::new(elsewhere(), 2).create_run(rival).await.unwrap();
+    let history = script.run(&store, 1).await;
+    for (key, bytes) in objects(&*elsewhere()).await {
+        place().put(&key, vec![bytes]).await.unwrap();
+    }
+    let claim = Record::Epoch(epoch(&late, 1));
+    assert_eq!(store.append(&mut late, claim).await, Err(StoreError::RunGone(store.to_string())));
+    assert_eq!(store.existing_history().await, Ok(history));
+}
+
+#[tokio::test]
+async fn a_removal_that_saw_a_run_before_its_header_was_copied_leaves_none_of_it() {
+    let (place, script) = (directory(), Script::small());
+    let store = Store::new(place(), 1);
+    let mut history = store.create_run(script.header()).await.unwrap();
+    place().delete(&format!("headers/{RUN}-0000000000.json")).await.unwrap();
+    let listed = store.run_objects(&[]).await.unwrap().unwrap();
+    lead(&script, &store, &mut history).await.unwrap();
+    store.remove_run(listed).await.unwrap();
+    assert_eq!(store.run_id().await, Ok(None));
+}
+
+#[tokio::test]
+async fn a_removal_that_another_has_overtaken_does_not_fail() {
+    for calls in 0.. {
+        let place = directory();
+        let (store, gate) = (Store::new(place(), 1), Gate::new(place(), calls));
+        Script::small().run(&store, 1).await;
+        let gated = Store::new(gate.clone(), 2);
+        let mut removing = Box::pin(remove(&gated));
+        tokio::select! {
+            () = &mut removing => break,
+            () = gate.paused.notified() => {}
+        }
+        remove(&store).await;
+        gate.woken.notify_one();
+        removing.await;
+    }
+}
+
+/// They take it for a run, and remove it, if they can read its format as an integer.
+#[tokio::test]
+async fn releases_of_format_2_do_not_take_the_first_record_for_one_that_they_may_remove() {
+    let place = directory();
+    Store::new(place(), 1).create_run(Script::small().header()).await.unwrap();
+    let first = place().get(&record_key(0)).await.unwrap().unwrap();
+    let format = &serde_json::from_slice::<serde_json::Value>(&first).unwrap()["body"]["format"];
+    assert_eq!((format.as_u64(), format.as_f64()), (None, Some(3.0)));
+}
+
+#[tokio::test]
+async fn a_fork_makes_good_the_copy_that_was_deleted_before_it_had_a_header() {
+    let ((_folder, parent), place, script) = (temporary(), directory(), Script::small());
+    let lineage = Script { id: RunId::new(0xc3), ..Script::small() }.run(&parent, 1).await;
+    let (store, other) = (Store::new(place(), 1), Store::new(place(), 2));
+    let mut copy = StateCopy::new(RUN, &parent, &lineage);
+    while !copy.is_whole() {
+        store.copy_next_part(&mut copy).await.unwrap();
+    }
+    other.create_run(RunHeader { id: RunId::new(0xb2), ..script.header() }).await.unwrap();
+    remove(&other).await;
+    store.create_fork(script.header(), &copy, || ()).await.unwrap();
+    assert_eq!(store.verify().await.unwrap().damage, []);
+}
+
+/// A known issue. The copy is made before the header, so nothing tells it from that of a launch which has given up.
+#[tokio::test]
+#[should_panic(expected = "FirstState")]
+async fn a_removal_that_wakes_late_spares_a_fork_that_was_paused_too() {
+    let ((_folder, parent), place, script) = (temporary(), directory(), Script::small());
+    let lineage = Script { id: RunId::new(0xc3), ..Script::small() }.run(&parent, 1).await;
+    let (store, other) = (Store::new(place(), 1), Store::new(place(), 2));
+    let mut copy = StateCopy::new(RUN, &parent, &lineage);
+    while !copy.is_whole() {
+        store.copy_next_part(&mut copy).await.unwrap();
+    }
+    other.create_run(RunHeader { id: RunId::new(0xb2), ..script.header() }).await.unwrap();
+    let listed = other.run_objects(&[]).await.unwrap().unwrap();
+    remove(&other).await;
+    store.create_fork(script.header(), &copy, || ()).await.unwrap();
+    other.remove_run(listed).await.unwrap();
+    assert_eq!(store.verify().await.unwrap().damage, []);
+}
+
+#[tokio::test]
+async fn a_paused_leader_leaves_alone_an_older_copy_of_its_run() {
+    let (place, script) = (directory(), Script::small());
+    let store = Store::new(place(), 1);
+    let mut history = script.run(&store, 1).await;
+    let (backup, earlier) = (objects(&*place()).await, history.clone());
+    script.commit(&store, &mut history, 1, 1).await;
+    remove(&store).await;
+    for (key, bytes) in backup {
+        place().put(&key, vec![bytes]).await.unwrap();
+    }
+    let (commit, gone) =
+        (script.save(&store, &history, 1).await.unwrap(), StoreError::RunGone(store.to_string()));
+    assert_eq!(store.collect_state(&history).await, Err(gone.clone()));
+    assert_eq!(store.append(&mut history, commit).await, Err(gone));
+    let verification = store.verify().await.unwrap();
+    assert_eq!((verification.history, verification.damage), (earlier, Vec::new()));
+}
+
+#[tokio::test]
+async fn a_launch_that_ends_late_spares_the_model_that_the_next_has_kept() {
+    let (place, script) = (directory(), Script::small());
+    let store = Store::new(place(), 1);
+    for calls in 0.. {
+        script.run(&store, 1).await;
+        store.keep_model().await.unwrap();
+        remove(&store).await;
+        let id = RunId::new(0xb2);
+        store.create_run(RunHeader { id, seed: 2, ..script.header() }).await.unwrap();
+        let gate = Gate::new(place(), calls);
+        let gated = Store::new(gate.clone(), 2);
+        let mut forgetting = Box::pin(gated.forget_model_kept_for(id));
+        tokio::select! {
+            outcome = &mut forgetting => {
+                assert!(objects(&*place()).await.keys().all(|key| !key.contains("kept-model")));
+                return outcome.unwrap();
+            }
+            () = gate.paused.notified() => {}
+        }
+        store.keep_model().await.unwrap();
+        remove(&store).await;
+        gate.woken.notify_one();
+        _ = forgetting.await;
+        assert_eq!(store.latest_model().await.unwrap().header.seed, 2);
+    }
+}
+
+#[tokio::test]
+async fn a_probe_that_is_deleted_in_its_race_does_not_condemn_the_store() {
+    for calls in 0.. {
+        let place = directory();
+        let gate = Gate::new(place(), calls);
+        let gated = Store::new(gate.clone(), 1);
+        let mut probing = Box::pin(gated.probe());
+        tokio::select! {
+            outcome = &mut probing => return outcome.unwrap(),
+            () = gate.paused.notified() => {}
+        }
+        for key in objects(&*place()).await.keys() {
+            place().delete(key).await.unwrap();
+        }
+        gate.woken.notify_one();
+        assert_eq!(probing.await, Ok(()));
+    }
 }
 
 #[tokio::test]

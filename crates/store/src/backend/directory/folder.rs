@@ -46,6 +46,11 @@ impl Folder {
         self.open_entry(name, OFlag::O_DIRECTORY, 0).map(Self)
     }
 
+    /// The folder that these `names` lead to, one within the other.
+    pub fn open_below(self, names: &[&str]) -> io::Result<Self> {
+        names.iter().try_fold(self, |folder, name| folder.open_folder(name))
+    }
+
     /// Takes only a plain file. Opening a pipe would wait for a writer, were it not for `O_NONBLOCK`.
     pub fn open_file(&self, name: &str) -> io::Result<File> {
         let file = self.open_entry(name, OFlag::O_NONBLOCK | OFlag::O_NOCTTY, 0)?;

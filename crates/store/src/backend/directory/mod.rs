@@ -5,6 +5,8 @@
 
 mod acl;
 mod folder;
+mod landmark;
+mod root;
 mod sharing;
 mod temp_file;
 
@@ -12,15 +14,18 @@ use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 use std::{fmt, path};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 
 use self::folder::Folder;
+use self::landmark::Landmark;
+use self::root::{PATIENCE, Root, VANISHED};
 use self::sharing::{Readers, is_open_to_readers, share};
 use self::temp_file::TempFile;
 use super::{Access, Backend, BackendError, Creation};
@@ -35,13 +40,16 @@ pub struct Directory {
     root: Arc<Path>,
     /// Folders whose own names we know to be durable.
     anchored: Arc<Mutex<HashSet<PathBuf>>>,
+    seen: Arc<Root>,
+    /// Only the handle of a launch has one.
+    landmark: Option<Arc<Landmark>>,
 }
 
 impl Directory {
     /// Touches nothing.
     pub fn new(root: &Path) -> Self {
         let root = path::absolute(root).unwrap_or_else(|_| root.to_owned());
-        Self { root: root.into(), anchored: Arc::default() }
+        Self { root: root.into(), anchored: Arc::default(), seen: Arc::default(), landmark: None }
     }
 
     /// Runs `work` on the names that make up the key, on a thread that may block.
@@ -75,9 +83,24 @@ impl Directory {
         }
     }
 
+    fn open_root(&self) -> io::Result<Folder> {
+        self.seen.open(&self.root, if self.landmark.is_some() { PATIENCE } else { Duration::ZERO })
+    }
+
+    /// The root, in which the object with this `name` is about to be written or deleted.
+    fn open_root_to_change(&self, name: &str) -> io::Result<Folder> {
+        let root = self.open_root()?;
+        self.landmark.iter().try_for_each(|landmark| landmark.check(&root, name))?;
+        Ok(root)
+    }
+
+    fn note_durable(&self, names: &[&str]) {
+        self.landmark.iter().for_each(|landmark| landmark.note(names));
+    }
+
     /// Opening each folder on the way also makes an NFS client forget what it remembers of the names in them.
     fn open_folder(&self, names: &[&str]) -> io::Result<Folder> {
-        names.iter().try_fold(Folder::open(&self.root)?, |folder, name| folder.open_folder(name))
+        self.open_root()?.open_below(names)
     }
 
     /// The folder that an object is in, and its name there.
@@ -123,6 +146,8 @@ impl Directory {
                 .open_folder(name)
                 .inspect(|it| _ = share(it.as_file(), root.as_file(), Readers::Usual))?,
             Err(error) if error.kind() == ErrorKind::AlreadyExists => parent.open_folder(name)?,
+            // A removal has taken the parent since we opened it.
+            Err(error) if parent.as_file().metadata()?.nlink() == 0 => return Err(error),
             Err(error) => if_found(parent.open_folder(name))?.ok_or_else(|| as_refusal_of_names(error))?,
         };
         parent.sync()?;
@@ -134,7 +159,10 @@ impl Directory {
     fn temp_file(&self, names: &[&str]) -> io::Result<TempFile> {
         let (target, folders) = names.split_last().ok_or(ErrorKind::IsADirectory)?;
         self.anchor(&self.root)?;
-        let (root, mut path, mut folder) = (Folder::open(&self.root)?, self.root.to_path_buf(), None);
+        // The root is made only once. What was written to a second one would be missing if the first came back.
+        let root = if_found(self.open_root_to_change(target))?;
+        let root = root.ok_or_else(|| io::Error::new(ErrorKind::InvalidData, VANISHED))?;
+        let (mut path, mut folder) = (self.root.to_path_buf(), None);
         for name in folders {
             path.push(name);
             folder = Some(self.anchor_below(&root, folder.as_ref().unwrap_or(&root), name, &path)?);
@@ -157,7 +185,14 @@ impl Backend for Directory {
     }
 
     async fn create(&self, key: &str, bytes: Bytes) -> Result<Creation, BackendError> {
-        self.at("create", key, move |this, names| this.temp_file(names)?.write(&[bytes])?.link()).await
+        self.at("create", key, move |this, names| {
+            let creation = this.temp_file(names)?.write(&[bytes])?.link()?;
+            if creation == Creation::Created {
+                this.note_durable(names);
+            }
+            Ok(creation)
+        })
+        .await
     }
 
     /// A file that is there stays, because replacing it would fail a reader on another NFS client.
@@ -176,6 +211,11 @@ impl Backend for Directory {
 
     fn local_path(&self, key: &str) -> Option<PathBuf> {
         Some(self.root.join(key))
+    }
+
+    /// That caller is a launch. It waits for a directory that is moved away and back, and leaves any copy of it alone.
+    fn without_retries(&self) -> Option<Arc<dyn Backend>> {
+        Some(Arc::new(Self { landmark: Some(Arc::default()), ..self.clone() }))
     }
 
     async fn access(&self, key: &str) -> Result<Option<(Access, u64)>, BackendError> {
@@ -217,7 +257,7 @@ impl Backend for Directory {
             Err(error) if error.kind() == ErrorKind::ReadOnlyFilesystem && this.anchored().is_empty() => {
                 Ok(())
             }
-            outcome => outcome,
+            outcome => outcome.inspect(|()| this.note_durable(names)),
         })
         .await
     }
@@ -247,7 +287,9 @@ impl Backend for Directory {
 
     async fn delete(&self, key: &str) -> Result<(), BackendError> {
         self.at("delete", key, |this, names| {
-            if_found(this.locate(names).and_then(|(folder, name)| folder.remove_file(name))).map(drop)
+            let (name, folders) = names.split_last().ok_or(ErrorKind::IsADirectory)?;
+            let folder = this.open_root_to_change(name).and_then(|root| root.open_below(folders));
+            if_found(folder.and_then(|folder| folder.remove_file(name))).map(drop)
         })
         .await
     }

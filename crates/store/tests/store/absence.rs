@@ -1,0 +1,69 @@
+//! A directory that is away for a while, or gone, or replaced by its backup.
+
+use std::os::unix::fs::symlink;
+use std::path::Path;
+use std::process::Command;
+use std::{fs, io};
+
+use ranvier_store::*;
+use tempfile::TempDir;
+
+use crate::fixture::*;
+
+/// A link from another file system stands for a mount, since a test may not be allowed to make one.
+fn mount(disk: &Path, point: &Path) -> io::Result<()> {
+    _ = fs::remove_dir(point);
+    symlink(disk, point)
+}
+
+#[tokio::test]
+async fn a_file_system_that_is_unmounted_is_waited_for_and_its_mount_point_stays_empty() {
+    for below in ["", "runs/store"] {
+        let (disk, host) = (TempDir::new().unwrap(), TempDir::new_in("/dev/shm").unwrap());
+        let (point, script) = (host.path().join("mnt"), Script::small());
+        mount(disk.path(), &point).unwrap();
+        let store = open(&point.join(below));
+        let mut history = script.run(&store, 1).await;
+
+        fs::remove_file(&point).and_then(|()| fs::create_dir(&point)).unwrap();
+        assert!(store.refresh(&mut history).await.unwrap_err().is_transient());
+        assert!(script.save(&store, &history, 1).await.unwrap_err().is_transient());
+        assert_eq!(point.read_dir().unwrap().count(), 0);
+
+        mount(disk.path(), &point).unwrap();
+        script.commit(&store, &mut history, 1, 1).await;
+        assert_eq!(store.verify().await.unwrap().damage, []);
+    }
+}
+
+#[tokio::test]
+async fn a_directory_that_is_moved_is_away_to_a_launch_at_first_and_gone_to_others() {
+    let (folder, script) = (TempDir::new().unwrap(), Script::small());
+    let [here, there] = ["here", "there"].map(|name| folder.path().join(name));
+    let store = open(&here);
+    let (launch, mut history) = (store.without_retries(), script.run(&store, 1).await);
+
+    fs::rename(&here, &there).unwrap();
+    assert!(launch.set_note(RUN, "late").await.unwrap_err().is_transient());
+    assert_eq!(store.refresh(&mut history).await, Err(StoreError::RunGone(store.to_string())));
+    let refusal = store.set_note(RUN, "late").await.unwrap_err();
+    assert!(!refusal.is_transient() && !here.exists(), "{refusal}");
+
+    fs::rename(&there, &here).unwrap();
+    script.commit(&launch, &mut history, 1, 1).await;
+}
+
+#[tokio::test]
+async fn a_launch_writes_nothing_to_a_backup_that_has_replaced_its_directory() {
+    let (folder, script) = (TempDir::new().unwrap(), Script::small());
+    let [here, backup] = ["here", "backup"].map(|name| folder.path().join(name));
+    let launch = open(&here).without_retries();
+    let mut history = script.run(&launch, 1).await;
+    assert!(Command::new("cp").arg("-r").args([&here, &backup]).status().unwrap().success());
+    begin(&launch, &mut history, 1).await;
+
+    fs::remove_dir_all(&here).and_then(|()| fs::rename(&backup, &here)).unwrap();
+    let before = files(&here);
+    assert!(!script.save(&launch, &history, 1).await.unwrap_err().is_transient());
+    assert_eq!(files(&here), before);
+}
