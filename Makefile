@@ -27,7 +27,7 @@ test-python: build package
 
 # The open bugs, as expected failures. Most of their time is waiting, so there is a worker for each 4 cores.
 test-known-issues: build package
-	$(BIN)/pytest tests/known_issues --ignore tests/known_issues/test_mpi.py --numprocesses $$(( ($(CORES) + 3) / 4 )) --dist worksteal
+	$(BIN)/pytest tests/known_issues --numprocesses $$(( ($(CORES) + 3) / 4 )) --dist worksteal
 
 # PyNN's own scenarios and examples, which only its source distribution has.
 test-pynn: package $(PYNN)
@@ -50,10 +50,9 @@ test-cephfs: build package
 	tools/ceph/with-cephfs.sh 3 $(BIN)/pytest tests/under_faults/test_cephfs.py
 
 # These three take Open MPI and libclang, and the last two also MPICH and Slurm: see docs/clusters.md.
-test-mpi: package
+test-mpi:
 	cargo test --locked --workspace --features mpi --test mpi
 	cargo test --locked --workspace --features mpi --test processes mpi::
-	RANVIER_MPI=$(CURDIR)/target/debug/ranvier $(BIN)/pytest tests/known_issues/test_mpi.py
 
 test-mpich:
 	MPICC=mpicc.mpich cargo build --locked --release -p ranvier-cli --features mpi --target-dir target/mpich

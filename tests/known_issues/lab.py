@@ -185,12 +185,11 @@ class Lab:
         address: str = "127.0.0.1",
         prefix: Sequence[str] = (),
         env: Mapping[str, str] | None = None,
-        program: str = RANVIER,
     ) -> Machine:
         """A machine whose ranks have one thread each."""
         words = ["run", self.file_of(model), "--out", self.store, "--duration", duration_ms, *options]
         words += ["--threads", 1, "--address", address, "--progress", "json"]
-        self._machines.append(Machine([*prefix, program, *map(str, words)], env))
+        self._machines.append(Machine([*prefix, RANVIER, *map(str, words)], env))
         return self._machines[-1]
 
     def plan(self, model: Tree, *options: object) -> Any:

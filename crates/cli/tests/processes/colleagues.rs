@@ -106,6 +106,20 @@ fn an_access_list_lets_its_writers_and_the_owner_take_turns_and_keeps_the_secret
     }
 }
 
+/// As on a login node. The limit does not hold for root, and counts all processes of a user.
+#[test]
+fn a_limit_on_threads_gives_a_message_and_no_panic() {
+    const ONE_WITHOUT_PROCESSES: u32 = 61_004;
+    let Some(lab) = lab_with_store(0o777) else { return };
+    for most in [1, 3] {
+        let line = format!("prlimit --nproc={most} ./ranvier run model --out store --duration 10 --ranks 2");
+        let Output { status, stderr, .. } =
+            as_user(&lab, ONE_WITHOUT_PROCESSES, "022", &line).output().unwrap();
+        let words = String::from_utf8(stderr).unwrap();
+        assert!(status.code() == Some(1) && words.contains("ulimit -u"), "{words}");
+    }
+}
+
 #[test]
 fn the_secret_of_a_live_run_is_not_replaced() {
     let Some(lab) = lab_with_store(0o755) else { return };

@@ -15,10 +15,11 @@ use crate::hangs::{is_opening_a_pipe, stop_until_killed, thread_named};
 use crate::lab::{Job, Lab, eventually, results};
 use crate::lists::{first_file, lab_with_list};
 
-/// Each lab keeps MPI's files to itself, since launches race for the directory that they would share.
+/// Each lab keeps MPI's files to itself, since launches race for the directory that they would share. So do nodes, and
+/// they could not if it were given as an option, which `mpirun` passes on to them.
 fn mpirun(lab: &Lab, options: &str) -> Lab {
-    let files = format!("--mca orte_tmpdir_base {}", lab.path("").display());
-    lab.under(&format!("mpirun --allow-run-as-root --oversubscribe --bind-to none {files} {options}"))
+    let files = format!("env TMPDIR={}", lab.path("").display());
+    lab.under(&format!("{files} mpirun --allow-run-as-root --oversubscribe --bind-to none {options}"))
 }
 
 /// MPI is told that there are several nodes, and its way to reach one is a shell on this one.
@@ -180,6 +181,17 @@ fn a_thread_that_stays_blocked_is_named_and_ends_the_job() {
     assert_ne!(job.exit_code(), Some(0));
     let words = fs::read_to_string(lab.path("complaints")).unwrap();
     assert!(words.contains(&format!("(pid {victim}) was blocked for 32.2s")), "{words}");
+}
+
+#[test]
+fn a_main_thread_that_stays_blocked_is_named_and_ends_a_job_on_one_node() {
+    let lab = mpirun(&Lab::new(), "-n 2");
+    let mut job = under_way(&lab, "--timeout 2");
+    let first = ranks(&lab)[0];
+    stop_until_killed(first);
+    assert_ne!(job.exit_code(), Some(0));
+    let words = fs::read_to_string(lab.path("complaints")).unwrap();
+    assert!(words.contains(&format!("the main thread of a rank (pid {first}) was blocked")), "{words}");
 }
 
 #[test]

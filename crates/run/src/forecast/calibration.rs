@@ -21,8 +21,8 @@ const STEPS: Step = 100;
 pub fn measure_work_factor(threads: u32) -> Result<f64, Error> {
     let network = Arc::new(network()?);
     let busy = threads.clamp(1, host::cores()) as usize;
-    let factors = rayon::broadcast(|thread| (thread.index() < busy).then(|| time_one_core(&network)));
-    let factors = factors.into_iter().flatten().collect::<Result<Vec<_>, _>>()?;
+    let factors = host::map_in_parallel(busy, |_| time_one_core(&network));
+    let factors = factors.into_iter().collect::<Result<Vec<_>, _>>()?;
     Ok(factors.iter().sum::<f64>() / factors.len() as f64)
 }
 

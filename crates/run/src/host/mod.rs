@@ -3,6 +3,8 @@
 pub mod address;
 mod identity;
 mod system;
+mod threads;
 
 pub use identity::*;
 pub use system::*;
+pub use threads::*;

@@ -6,6 +6,7 @@ mod child;
 mod external;
 mod hangs;
 mod latency;
+mod main_thread;
 mod node;
 mod probe;
 mod tree;
@@ -26,6 +27,7 @@ use tokio::sync::mpsc::{Receiver, Sender, UnboundedReceiver, UnboundedSender, ch
 #[cfg(feature = "mpi")]
 pub use self::external::serve_as_external_rank;
 use self::hangs::HangDetector;
+use self::main_thread::MainThreadWatch;
 pub use self::node::{ExternalRank, MpiNode};
 use self::tree::ProcessTree;
 pub use self::worker::work;
@@ -45,6 +47,7 @@ pub struct RankProcesses {
     pieces: Receiver<RankEvent>,
     /// The probe that is under way, if any.
     probing: Fuse<BoxFuture<'static, RankEvent>>,
+    _watch: Option<MainThreadWatch>,
     /// This field is dropped last, so that the thread is joined after `commands` has closed.
     _supervisor: Joined,
 }
@@ -69,6 +72,7 @@ impl RankProcesses {
         let (piece_queue, pieces) = channel(1);
         let (network, resources) = (setup.network.clone(), setup.resources.clone());
         let ip = externals.is_none().then_some(setup.ip);
+        let watch = externals.is_some().then(|| MainThreadWatch::start(setup.timeout)).transpose()?;
         let runtime = worker::runtime()?;
         // The kernel kills the children when the thread that started them ends, so they are started by a thread of
         // their own.
@@ -84,6 +88,7 @@ impl RankProcesses {
             events,
             pieces,
             probing: Fuse::terminated(),
+            _watch: watch,
             _supervisor: Joined(Some(supervisor)),
         })
     }

@@ -8,7 +8,6 @@ use std::time::Duration;
 use ranvier_engine::{Config, SynapseMode, footprint};
 use ranvier_model::{Network, Step};
 use ranvier_plan::{Costs, Machine, Options, Plan, Rank};
-use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use self::buffers::{OutputMemory, PIECES_IN_OUTBOX};
@@ -179,9 +178,7 @@ impl Resources {
 
     /// What each rank of `plan` will hold.
     pub fn needs(&self, network: &Network, plan: &Plan, steps_left: Step) -> Vec<Need> {
-        let need = |rank| self.need(network, plan, steps_left, rank);
-        // Starting a thread for each core would be much of a small model's launch.
-        if plan.ranks() == 1 { vec![need(0)] } else { (0..plan.ranks()).into_par_iter().map(need).collect() }
+        host::map_in_parallel(plan.ranks() as usize, |rank| self.need(network, plan, steps_left, rank as u32))
     }
 
     /// Says what is lacking if the ranks of `plan` do not fit their machines.

@@ -5,7 +5,8 @@ use std::ops::Range;
 use ranvier_engine::{BuildError, synapse_digest, synapses};
 use ranvier_model::{Digest, Network, NeuronId, Synapse};
 use ranvier_plan::{Costs, Machine, Options, Plan};
-use rayon::prelude::*;
+
+use crate::host;
 
 /// Shares are cut into pieces of this many targets, so that all cores have work and a reader can stop early.
 const PIECE_NEURONS: u32 = 1 << 14;
@@ -33,14 +34,14 @@ impl<'a> Connectivity<'a> {
 
     /// Their digest, computed on all cores.
     pub fn digest(&self) -> Result<Digest, BuildError> {
-        let digests = self.pieces.par_iter().map(|targets| {
+        let digests = host::map_in_parallel(self.pieces.len(), |piece| {
             let mut digest = Digest::default();
-            synapses(self.network, self.seed, targets.clone(), |synapse| {
+            synapses(self.network, self.seed, self.pieces[piece].clone(), |synapse| {
                 digest = digest + synapse_digest(&synapse)
             })?;
             Ok(digest)
         });
-        digests.sum()
+        digests.into_iter().sum()
     }
 
     /// Gives `emit` each of them, always in the same order, until it fails.
