@@ -14,5 +14,7 @@ such a connection up after a timeout, and a reset that comes before the challeng
 
 **Test.** `a_stream_that_loses_its_packets_is_found_though_the_host_answers` and `a_handshake_that_loses_its_packets_is_found_though_the_host_answers`. In the seeded simulation
 this is a cut between two machines, which it had already.
+With three real machines under load, 14 lost connections, one after another, cost 10 to 15 s each. Ranks that were paused for all but 3 ms in each 700, receive buffers of 4 kB, a link of 1 Mbit/s and a
+loss of one packet in ten ended no epoch. At 100 kbit/s for all links together, with a short queue, links are given up, as they were before this fix.
 
 **Cost.** One system call a second for each link to another machine. The loss is found after one to two timeouts. Linux never waits more than 120 s, so with a longer `--timeout` it is left to the kernel, as before.

@@ -15,4 +15,5 @@ and leaves with a message if it is another.
 **Cost.** One small read for each machine and timeout, in a directory. A launch that renews the secret beside a silent machine first watches it for 8 s.
 
 **What is left.** A live run keeps its secret, and so does one whose file was open for a while between two launches. On S3 an object has no rights that a bucket's policy could not override, so
-`docs/clusters.md` says what the policy must do.
+`docs/clusters.md` says what the policy must do. Its first version denied only `s3:GetObject`. On Ceph, a reader who was allowed `s3:GetObjectVersion` got round that by asking for the version `null`,
+so it now denies every action. That was tried on Ceph, and so were the commands that a reader needs.

@@ -16,6 +16,8 @@ The rings in shared memory have no checksum. They are the machine's own memory, 
 **Test.** `a_bit_that_flips_in_a_socket_costs_only_time` and `a_bit_that_flips_in_the_fabric_costs_only_time` with real processes. In `exchange`,
 `a_flipped_bit_is_found_without_waiting_for_more_bytes` and `a_message_with_a_flipped_bit_or_without_its_end_is_no_piece` flip every bit in turn.
 The tests that spelt out a header's bytes, or the size of a piece, follow the new format.
+The experiment was repeated with 279 random bits: 80 between the ranks of a machine, 60 between machines, 30 in moving neurons over TCP, and 50 and 59 under MPI on one node and on two.
+Each run ended with the right digest.
 
 **Cost.** The wire format changed, so all ranks of a run need this release. A TCP message has 8 bytes more, an MPI message 9 to 17, and an MPI link two more messages in each epoch.
 Between machines, a damaged frame counts as a broken link, so one of its ends may sit out for some seconds.

@@ -9,7 +9,9 @@ had `core.fsmonitor` or a clean filter, a clone with a bare repository inside it
 on git's command line was not tried, since a filter can have any name, and the next version of git may have another such setting.
 The only other programs that Ranvier starts by name are `sbatch` and `squeue`, in the user's own working directory.
 
-**Test.** `reading_a_repository_starts_no_program_that_it_names`.
+**Test.** `reading_a_repository_starts_no_program_that_it_names`. The records were compared with those of `git` for worktrees, submodules, packed references, SHA-256, reftable, and shallow,
+partial and shared clones. The commit was always the same. But a sparse checkout and an untracked file in a submodule counted as changes, which is mended:
+`a_sparse_checkout_and_untracked_files_in_a_submodule_are_no_changes`.
 
 **Cost.** One more C library in the build. A file that a filter keeps, as in git-lfs, counts as changed once its time differs from the index's, and so does a working
-tree that libgit2 cannot compare. A repository that libgit2 cannot open is not recorded.
+tree that libgit2 cannot compare, as with a split or a sparse index. A repository that libgit2 cannot open is not recorded.

@@ -7,7 +7,7 @@ A run that was saved below its own store was copied into itself until the path w
 
 **Fix.** `Store::copy_run` lists the run's own objects first, leaves out the secret, the heartbeats and unfinished writes, and reads the rest through the backend. It syncs each file and folder.
 Nothing that a log needs is deleted before the log has grown, so the copy is whole if the run's identity and the length of its log are the same afterwards. If not, it is thrown away.
-Python then gives the copy its name, and syncs each folder that has gained a name.
+Python then gives the copy its name, and syncs each folder that has gained a name. If the copy takes the place of an empty directory, it gets no rights for others that this lacked.
 
 **Test.** `tests/package/test_saving.py`.
 

@@ -1,7 +1,8 @@
-"""Copying a run to a directory of its own."""
+"""Saving a run or a file, in a folder that colleagues may be able to write."""
 
 import errno
 import os
+import stat
 import tempfile
 from pathlib import Path
 
@@ -22,11 +23,32 @@ def save_copy(log: Log, target: Path) -> None:
             draft.mkdir()
             if not log.copy_to(str(draft)):
                 raise UsageError("the run changed while it was copied; wait for it, or stop it first")
+            if target.exists():
+                # The empty directory that the copy replaces may have been closed to others.
+                draft.chmod(draft.stat().st_mode & (target.stat().st_mode | ~0o077))
             draft.rename(target)
         for folder in named_anew:
             _sync(folder.parent)
     except OSError as error:
         raise StoreError(f"cannot save the run in {target}: {error}") from None
+
+
+def save_text(text: str, path: Path) -> None:
+    """Write a file, but not through another user's link, which could lead to any file of ours."""
+
+    def opener(name: str, flags: int) -> int:
+        try:
+            return os.open(name, flags | os.O_NOFOLLOW, 0o666)
+        except OSError as error:
+            if error.errno != errno.ELOOP:
+                raise
+        link = os.lstat(name)
+        if not stat.S_ISLNK(link.st_mode) or link.st_uid not in (0, os.geteuid()):
+            raise UsageError(f"{path} is a link that another user has made; choose another name")
+        return os.open(name, flags, 0o666)
+
+    with open(path, "w", encoding="utf-8", opener=opener) as file:
+        file.write(text)
 
 
 def _sync(folder: Path) -> None:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import html
+import re
 from typing import TYPE_CHECKING, Any
 
 from ranvier.activity import _optional
@@ -54,4 +55,6 @@ class Table(list[dict[str, Any]]):
 
 
 def _text(value: object) -> str:
-    return "" if value is None else f"{value:.6g}" if isinstance(value, float) else str(value)
+    text = "" if value is None else f"{value:.6g}" if isinstance(value, float) else str(value)
+    # A note may be a colleague's, and a terminal would obey its control characters.
+    return re.sub(r"[\x00-\x1f\x7f-\x9f]", lambda it: f"\\u{ord(it[0]):04x}", text)

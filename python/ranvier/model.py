@@ -23,6 +23,7 @@ from ranvier._entry import SOURCES, NeuronValues, Recording, by_variable, record
 from ranvier._indices import Indices, indices_tree
 from ranvier._lists import Lists
 from ranvier._positional import in_model_order, without_arrays
+from ranvier._saving import save_text
 from ranvier._tree import Tree, checked, given, parse, to_json
 from ranvier._units import as_written, has_unit, holds_unit, is_timed_array, plain
 from ranvier.equations import Method, NeuronModel
@@ -114,7 +115,7 @@ class Model:
         path = Path(path).absolute()
         folder = Path(lists).absolute() if lists else path.parent
         tree = self._lists.copy_out(self._for_run(0)._tree, folder, path.parent)
-        path.write_text(_native.text(to_json(tree), path.suffix == ".toml"), encoding="utf-8")
+        save_text(_native.text(to_json(tree), path.suffix == ".toml"), path)
 
     @property
     def name(self) -> str:

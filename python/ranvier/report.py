@@ -7,6 +7,8 @@ import os
 from dataclasses import dataclass
 from pathlib import Path
 
+from ranvier._saving import save_text
+
 
 @dataclass(frozen=True, repr=False)
 class Report:
@@ -20,7 +22,7 @@ class Report:
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Write the page to a file."""
-        Path(path).expanduser().write_text(self.html, encoding="utf-8")
+        save_text(self.html, Path(path).expanduser())
 
     def __repr__(self) -> str:
         return f"<Report: {len(self.html) / 1e3:,.0f} kB of HTML, for a notebook or for `save`>"

@@ -1,5 +1,6 @@
 """`Run.save`, and files that the command writes for a script."""
 
+import os
 import re
 import signal
 import subprocess
@@ -84,3 +85,24 @@ def test_ctrl_c_gives_a_command_the_time_to_remove_its_draft(monkeypatch: pytest
     finally:
         signal.signal(signal.SIGINT, earlier)
     assert not Path("draft").exists()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can play another user")
+def test_a_report_and_a_model_are_saved_through_no_link_but_the_user_s_own(model: rv.Model) -> None:
+    private, link = Path("private"), Path("link")
+    link.symlink_to(private)
+    for save in (rv.run(model, "store", 1, **QUIET).report().save, model.save):
+        private.write_text("mine")
+        os.lchown(link, 61_001, -1)
+        with pytest.raises(rv.UsageError, match="another user"):
+            save(link)
+        assert private.read_text() == "mine"
+        os.lchown(link, 0, -1)
+        save(link)
+        assert private.read_text() != "mine"
+
+
+def test_a_private_directory_stays_private_when_a_run_is_saved_in_it(model: rv.Model) -> None:
+    Path("private").mkdir(mode=0o700)
+    rv.run(model, "store", 1, **QUIET).save("private")
+    assert Path("private").stat().st_mode & 0o777 == 0o700

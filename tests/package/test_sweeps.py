@@ -114,3 +114,8 @@ def test_lists_of_synapses_can_be_swept(by_path: bool) -> None:
     rules = [rv.FromArrays([0], [1], [weight], [1]) for weight in (10, 900)]
     assert [rv.open(it).model.synapses().weight[0] for it in swept()] == [10, 900]
     assert swept() == swept()
+
+
+def test_a_note_in_a_table_cannot_command_the_terminal(model: rv.Model) -> None:
+    rv.run(model, "noted/theirs", 1, note="\x1b[2K\x9b1A", threads=1, progress=False)
+    assert "\\u001b[2K\\u009b1A" in repr(rv.list_runs("noted"))

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{self, Path, PathBuf};
 
@@ -14,6 +15,8 @@ use crate::{ExportError, Result};
 /// Results are for sharing, as far as the umask allows.
 const OPEN_TO_ALL: u32 = 0o666;
 const GROUP_RIGHTS: u32 = 0o070;
+/// The attribute in which Linux keeps a file's access control list.
+const ACCESS_LIST: &str = "system.posix_acl_access";
 /// As many links as Linux follows in one path.
 const MOST_LINKS: usize = 40;
 
@@ -36,8 +39,12 @@ impl AtomicFile {
         if older.as_ref().is_some_and(|older| !older.is_file()) {
             return Err(io::Error::other("it is not a plain file"));
         }
-        // Some writers open the draft again by its name, so its owner must be able to.
-        let mode = older.as_ref().map_or(OPEN_TO_ALL, |older| older.mode() & OPEN_TO_ALL | 0o600);
+        // Some writers open the draft again, so its owner must be able to.
+        let mut mode = older.as_ref().map_or(OPEN_TO_ALL, |older| older.mode() & OPEN_TO_ALL | 0o600);
+        if xattr::get(&destination, ACCESS_LIST).is_ok_and(|list| list.is_some()) {
+            // These bits are then the most that anyone in the list has, and not what the group has.
+            mode &= !GROUP_RIGHTS | mode << 3;
+        }
         let mut builder = tempfile::Builder::new();
         builder.prefix(".ranvier-").suffix(".draft").permissions(Permissions::from_mode(mode));
         let file = builder.tempfile_in(folder_of(&destination).canonicalize()?)?;
@@ -52,8 +59,9 @@ impl AtomicFile {
         self.file.as_file()
     }
 
-    pub(crate) fn path(&self) -> &Path {
-        self.file.path()
+    /// For a writer that opens the file again. Its name will not do, since a colleague can put a link in its place.
+    pub(crate) fn path(&self) -> PathBuf {
+        format!("/proc/self/fd/{}", self.file().as_raw_fd()).into()
     }
 
     /// A nameless file on the same disk: the system's temporary folder is often small, or is memory.

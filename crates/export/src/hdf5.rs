@@ -15,7 +15,7 @@ pub struct File {
 
 impl File {
     pub fn create(output: &AtomicFile) -> Result<Self> {
-        // Any HDF5 since 1.8 can read it. Nobody else knows its temporary name, and Lustre often has no locks.
+        // Any HDF5 since 1.8 can read it. Nobody else opens a draft, and Lustre often has no locks.
         let file = H5File::options().libver(LibverBound::V18).no_locking().create(output.path())?;
         Ok(Self { root: file.root_group(), open: Some(file) })
     }

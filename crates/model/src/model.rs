@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use serde_json::Value as Json;
 
 use crate::error::{ErrorKind, ModelError, Result};
@@ -115,8 +115,14 @@ impl Serialize for Model {
     }
 }
 
+/// Takes only what was serialised. A bare name of a list would be read at the next change of the model, and so whoever
+/// can write a store could have any list of ours copied into it.
 impl<'de> Deserialize<'de> for Model {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Ok(Self { tree: Json::deserialize(deserializer)?, file: None })
+        let tree = Json::deserialize(deserializer)?;
+        if !list::are_summarised(&tree) {
+            return Err(de::Error::custom("the saved model is damaged: it names a list without its summary"));
+        }
+        Ok(Self { tree, file: None })
     }
 }

@@ -3,6 +3,7 @@
 //! The tasks need nothing of this process. A later sweep finds them in the work folder, and does not submit them again.
 
 use std::collections::{BTreeMap, HashMap};
+use std::ffi::OsString;
 use std::io::Write;
 use std::os::unix::ffi::OsStrExt;
 use std::pin::pin;
@@ -138,27 +139,37 @@ impl Sweep {
     /// Gives the job's number.
     async fn submit_array(&self, array: &[usize], options: &SlurmOptions) -> Result<String, Error> {
         let case = |(number, &index): (usize, &usize)| {
-            let words = self.command_of(&self.runs[index]);
-            let line = shlex::bytes::try_join(words.iter().map(|word| word.as_bytes())).unwrap_or_default();
-            format!("  {number}) run=({}) ;;\n", String::from_utf8_lossy(&line))
+            format!("  {number}) run=({}) ;;\n", quoted(&self.command_of(&self.runs[index])))
         };
         let cases: String = array.iter().enumerate().map(case).collect();
+        let logs = format!("logs={}\n", quoted(&[self.folder.path("").into()]));
+        let text =
+            include_str!("task.sbatch").replacen("  # CASES\n", &cases, 1).replacen("# LOGS\n", &logs, 1);
         // Only this user can write to the script, and Slurm keeps a copy of its own.
         let mut script = tempfile::NamedTempFile::with_suffix(".sbatch")?;
-        script.write_all(include_str!("task.sbatch").replace("  # CASES\n", &cases).as_bytes())?;
-        let logs = self.folder.path("").display().to_string().replace('%', "%%");
+        script.write_all(text.as_bytes())?;
         let mut sbatch = Command::new("sbatch");
         sbatch.arg(format!(
             "--cpus-per-task={}",
             self.request.threads.unwrap_or(SlurmOptions::DEFAULT_THREADS)
         ));
         // The last occurrence of an option counts, so those that the sweep relies on come after the user's.
-        sbatch.args(&options.sbatch).args(["--parsable", "--ntasks=1", "--open-mode=append"]);
-        sbatch.args([format!("--array=0-{}", array.len() - 1), format!("--output={logs}%A_%a.log")]);
-        sbatch.arg(format!("--error={logs}%A_%a.log"));
+        sbatch.args(&options.sbatch).args([
+            "--parsable",
+            "--ntasks=1",
+            "--output=/dev/null",
+            "--error=/dev/null",
+        ]);
+        sbatch.arg(format!("--array=0-{}", array.len() - 1));
         let answer = output_of(sbatch.arg(script.path())).await?;
         Ok(answer.trim().split(';').next().unwrap_or_default().to_owned())
     }
+}
+
+/// Words as a shell takes them.
+fn quoted(words: &[OsString]) -> String {
+    let line = shlex::bytes::try_join(words.iter().map(|word| word.as_bytes())).unwrap_or_default();
+    String::from_utf8_lossy(&line).into_owned()
 }
 
 /// What the log of a task says, once the task has left the queue.

@@ -5,6 +5,13 @@
 #SBATCH --signal=USR1@60
 #SBATCH --requeue
 
+# LOGS
+log=$logs${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID.log
+# Slurm would follow a link that a colleague has put in the log's place. So each start of a task makes a new file.
+rm -f -- "$log"
+set -o noclobber
+exec >"$log" 2>&1
+
 case $SLURM_ARRAY_TASK_ID in
   # CASES
 esac

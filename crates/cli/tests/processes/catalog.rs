@@ -87,6 +87,47 @@ fn reading_a_repository_starts_no_program_that_it_names() {
 }
 
 #[test]
+fn a_sparse_checkout_and_untracked_files_in_a_submodule_are_no_changes() {
+    let lab = Lab::with_model(MODEL);
+    for folder in ["library", "left-out"] {
+        fs::create_dir(lab.path(folder)).unwrap();
+        fs::write(lab.path(folder).join("file"), "first").unwrap();
+    }
+    let library = ["-C library init", "-C library add file", "-C library commit -m first"];
+    let own = [
+        "init",
+        "submodule add ./library",
+        "add model left-out",
+        "commit -m first",
+        "sparse-checkout set nothing",
+    ];
+    library.iter().chain(&own).for_each(|line| drop(git(&lab, line)));
+    let is_modified = || {
+        lab.run("store", 1.0, "--overwrite");
+        lab.status("store")["launches"][0]["git"]["modified"].as_bool().unwrap()
+    };
+    fs::write(lab.path("library/cache"), "").unwrap();
+    assert!(!lab.path("left-out").exists() && !is_modified());
+    fs::write(lab.path("library/file"), "changed").unwrap();
+    assert!(is_modified());
+    git(&lab, "-C library commit -a -m second");
+    assert!(is_modified());
+    git(&lab, "commit -a -m second");
+    assert!(!is_modified());
+    fs::remove_file(lab.path(".gitmodules")).unwrap();
+    assert!(is_modified());
+}
+
+#[test]
+fn a_file_that_no_memory_holds_does_not_end_the_list_of_a_shared_folder() {
+    let lab = Lab::with_model(MODEL);
+    ["runs/ours", "runs/theirs"].iter().for_each(|store| drop(lab.run(store, 1.0, "")));
+    File::create(lab.path("runs/theirs/log/0000000000.json")).unwrap().set_len(1 << 40).unwrap();
+    let limited = lab.wrapped(&format!("prlimit --as={}", 1_u64 << 39), "list runs").output().unwrap();
+    assert!(String::from_utf8_lossy(&limited.stdout).contains("ours"), "{limited:?}");
+}
+
+#[test]
 fn text_from_a_store_cannot_command_the_terminal() {
     const NOTE: &str = "\x1b[2K\r\u{9b}1A\x07\nforged row";
     let lab = Lab::with_model(MODEL);

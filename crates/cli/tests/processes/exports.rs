@@ -2,6 +2,7 @@
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, lchown, symlink};
+use std::process::Command;
 
 use nix::unistd::geteuid;
 
@@ -78,4 +79,28 @@ fn a_private_file_stays_private_and_only_the_user_s_own_link_leads_to_it() {
     lab.stdout("report store report.html");
     assert!(link.is_symlink() && fs::read_to_string(&private).unwrap().contains("<html"));
     assert_eq!(private.metadata().unwrap().mode() & 0o777, 0o600);
+}
+
+#[test]
+fn a_file_that_a_list_opened_to_one_colleague_is_not_opened_to_its_group() {
+    let lab = lab_with_run();
+    let report = lab.path("report.html");
+    fs::write(&report, "older").unwrap();
+    let set_list = Command::new("setfacl").args(["--set", "u::rw,u:61001:r,g::-,o::-"]).arg(&report).status();
+    assert!(set_list.expect("this test needs setfacl").success());
+    lab.stdout("report store report.html");
+    assert_eq!(report.metadata().unwrap().mode() & 0o777, 0o600);
+}
+
+/// In a shared folder, a colleague can put a link in the place of a draft as soon as it appears.
+#[test]
+fn a_draft_is_never_opened_again_by_its_name() {
+    let lab = lab_with_run();
+    for (verb, file) in WRITERS {
+        let mut writer = lab.wrapped("strace -f -o calls -e trace=/^open", &format!("{verb} store {file}"));
+        assert!(writer.status().unwrap().success());
+        let calls = fs::read_to_string(lab.path("calls")).unwrap();
+        let opens: Vec<_> = calls.lines().filter(|call| call.contains(".draft\"")).collect();
+        assert!(matches!(opens[..], [only] if only.contains("O_EXCL")), "{opens:#?}");
+    }
 }

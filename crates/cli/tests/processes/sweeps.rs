@@ -178,13 +178,9 @@ fn with_slurm(lab: &Lab, options: &str) -> Command {
 fn run_queued_task(lab: &Lab) -> String {
     let script = format!("srun() {{ \"${{@:2}}\" --threads=1; }}; . {}", lab.path("submitted").display());
     let mut task = Command::new("bash");
-    let output = task
-        .args(["-c", &script])
-        .env("SLURM_ARRAY_TASK_ID", "0")
-        .current_dir(lab.path(""))
-        .output()
-        .unwrap();
-    String::from_utf8([output.stderr, output.stdout].concat()).unwrap()
+    task.args(["-c", &script]).envs([("SLURM_ARRAY_JOB_ID", "7"), ("SLURM_ARRAY_TASK_ID", "0")]);
+    task.current_dir(lab.path("")).status().unwrap();
+    fs::read_to_string(lab.path("runs/.sweep/7_0.log")).unwrap()
 }
 
 #[test]
@@ -315,6 +311,15 @@ fn a_link_in_the_place_of_the_lock_is_not_followed() {
     fs::create_dir_all(lab.path("runs/.sweep")).unwrap();
     symlink(lab.path("model"), lab.path("runs/.sweep/lock")).unwrap();
     assert!(lab.refusal(&sweep("--duration 10")).contains("lock"));
+    assert_eq!(fs::read_to_string(lab.path("model")).unwrap(), MODEL);
+}
+
+#[test]
+fn a_link_in_the_place_of_a_task_s_log_is_not_followed() {
+    let lab = Lab::with_model(MODEL);
+    assert!(with_slurm(&lab, "--duration 10").output().unwrap().status.success());
+    symlink(lab.path("model"), lab.path("runs/.sweep/7_0.log")).unwrap();
+    assert!(run_queued_task(&lab).ends_with("exit code 0\n"));
     assert_eq!(fs::read_to_string(lab.path("model")).unwrap(), MODEL);
 }
 

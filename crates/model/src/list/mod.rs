@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::path::Path;
 
 pub use summary::ListSummary;
-pub(crate) use summary::{Summarise, summarise};
+pub(crate) use summary::{Summarise, are_summarised, summarise};
 pub use writer::ListColumns;
 
 use crate::error::{ErrorKind, ModelError, Result};

@@ -115,6 +115,12 @@ pub(crate) fn summarise(model: &mut Json, folder: &Path, which: Summarise) -> Re
     Ok(())
 }
 
+/// Whether [`summarise`] would find no list in a model that is new to it.
+pub(crate) fn are_summarised(model: &Json) -> bool {
+    let projections = model["projections"].as_array().into_iter().flatten();
+    projections.filter_map(|it| it.pointer("/rule/list")).all(|list| ListSummary::deserialize(list).is_ok())
+}
+
 /// Only the path as the model file spells it is compared, since the model file may have moved.
 fn was_read_from(summary: &Json, file: &str) -> bool {
     let spelt: PathBuf = Path::new(file).components().filter(|part| *part != Component::CurDir).collect();

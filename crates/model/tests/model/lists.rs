@@ -180,3 +180,12 @@ fn a_damaged_list_causes_no_panic() {
         let _ = load(folder.path(), "").and_then(|model| read(&model, 80..100));
     }
 }
+
+/// The model in a store may be a colleague's work.
+#[test]
+fn a_saved_model_cannot_name_a_list_that_is_yet_to_be_read() {
+    for list in [serde_json::json!("private.parquet"), serde_json::json!({"file": "private.parquet"})] {
+        let saved = serde_json::json!({"projections": [{"rule": {"list": list}}]});
+        assert!(serde_json::from_value::<Model>(saved).is_err());
+    }
+}

@@ -5,7 +5,10 @@
 
 use std::path::Path;
 
-use git2::{Repository, RepositoryOpenFlags, StatusOptions};
+use git2::{
+    IndexEntryExtendedFlag, Repository, RepositoryOpenFlags, Status, StatusEntry, StatusOptions,
+    SubmoduleIgnore, SubmoduleStatus,
+};
 use ranvier_store::GitState;
 
 /// The state of the repository that holds `folder`. `None` if there is none, or before its first commit.
@@ -15,5 +18,21 @@ pub fn git_state(folder: &Path) -> Option<GitState> {
     let commit = repository.head().ok()?.target()?.to_string();
     let changes = repository.statuses(Some(StatusOptions::new().include_untracked(false)));
     // Files that could not be compared are not known to be those of the commit.
-    Some(GitState { commit, modified: !changes.is_ok_and(|changes| changes.is_empty()) })
+    let is_clean =
+        changes.is_ok_and(|changes| changes.iter().all(|it| is_no_change(&repository, &it) == Some(true)));
+    Some(GitState { commit, modified: !is_clean })
+}
+
+/// Unlike git, libgit2 reports the files that a sparse checkout leaves out, and a submodule that has untracked files.
+fn is_no_change(repository: &Repository, entry: &StatusEntry) -> Option<bool> {
+    let path = entry.index_to_workdir()?.old_file().path()?;
+    if entry.status() == Status::WT_DELETED {
+        let flags = repository.index().ok()?.get_path(path, 0)?.flags_extended;
+        return Some(IndexEntryExtendedFlag::from_bits_truncate(flags).is_skip_worktree());
+    }
+    let unchanged = SubmoduleStatus::IN_HEAD
+        | SubmoduleStatus::IN_INDEX
+        | SubmoduleStatus::IN_CONFIG
+        | SubmoduleStatus::IN_WD;
+    Some(repository.submodule_status(path.to_str()?, SubmoduleIgnore::Untracked).ok()? == unchanged)
 }

@@ -1,11 +1,11 @@
 //! Whoever may write a shared store can put links and pipes in it. They lead no call out of the store.
 
 use std::fs;
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{chown, lchown, symlink};
 use std::path::Path;
 
 use nix::sys::stat::Mode;
-use nix::unistd::mkfifo;
+use nix::unistd::{geteuid, mkfifo};
 use ranvier_store::backend::Directory;
 use ranvier_store::*;
 use serde_json::json;
@@ -102,4 +102,27 @@ async fn the_root_may_be_a_link() {
     symlink("store", top.path().join("link")).unwrap();
     Directory::new(&top.path().join("link")).put("log/0", vec!["record".into()]).await.unwrap();
     assert_eq!(directory.get("log/0").await, Ok(Some("record".into())));
+}
+
+#[tokio::test]
+async fn another_user_s_link_lets_us_change_only_a_folder_of_theirs() {
+    // Only root can play another user.
+    if !geteuid().is_root() {
+        return;
+    }
+    let (top, _) = beside_a_home();
+    let path = |name: &str| top.path().join(name);
+    for (link, target) in [("to-ours", "home"), ("to-theirs", "store")] {
+        symlink(target, path(link)).unwrap();
+        lchown(path(link), Some(61_001), None).unwrap();
+    }
+    for spelling in ["to-ours", "to-ours/", "to-ours/."] {
+        let directory = Directory::new(&path(spelling));
+        for outcome in [directory.put("a/private", Vec::new()).await, directory.delete("a/private").await] {
+            assert!(matches!(outcome, Err(BackendError::Permanent(why)) if why.contains("another user")));
+        }
+    }
+    assert_home_is_untouched(&top);
+    chown(path("store"), Some(61_001), None).unwrap();
+    Directory::new(&path("to-theirs")).put("log/0", Vec::new()).await.unwrap();
 }

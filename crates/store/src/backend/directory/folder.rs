@@ -14,7 +14,7 @@ use nix::dir::{Dir, Type};
 use nix::errno::Errno;
 use nix::fcntl::{AtFlags, OFlag, openat, renameat};
 use nix::sys::stat::{Mode, SFlag, fstatat, mkdirat};
-use nix::unistd::{UnlinkatFlags, linkat, unlinkat};
+use nix::unistd::{UnlinkatFlags, geteuid, linkat, unlinkat};
 
 pub struct Folder(File);
 
@@ -32,6 +32,23 @@ impl Folder {
             },
             (outcome, _) => outcome,
         }
+    }
+
+    /// Fails if this folder was opened at `path`, and that is another user's link to a folder that is not theirs. They
+    /// could so have our command overwrite a run that they may not touch.
+    pub fn check_link_at(&self, path: &Path) -> io::Result<()> {
+        // With a slash at its end, a name would be looked up through the link.
+        let named = path.components().as_path().symlink_metadata().map_err(io::Error::other)?;
+        let opened = self.0.metadata()?;
+        if !named.is_symlink() && (named.dev(), named.ino()) != (opened.dev(), opened.ino()) {
+            return Err(io::Error::other("the store was replaced while it was opened"));
+        }
+        if ![0, geteuid().as_raw(), opened.uid()].contains(&named.uid()) {
+            let problem =
+                "the store is another user's link to a folder that is not theirs; name that folder itself";
+            return Err(io::Error::new(ErrorKind::InvalidData, problem));
+        }
+        Ok(())
     }
 
     pub fn try_clone(&self) -> io::Result<Self> {

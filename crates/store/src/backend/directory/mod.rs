@@ -90,6 +90,7 @@ impl Directory {
     /// The root, in which the object with this `name` is about to be written or deleted.
     fn open_root_to_change(&self, name: &str) -> io::Result<Folder> {
         let root = self.open_root()?;
+        root.check_link_at(&self.root)?;
         self.landmark.iter().try_for_each(|landmark| landmark.check(&root, name))?;
         Ok(root)
     }
@@ -318,7 +319,11 @@ fn names_in(key: &str) -> io::Result<Vec<&str>> {
 
 fn read(mut file: File, range: Range<u64>) -> io::Result<Bytes> {
     let length = range.end.min(file.metadata()?.len()).saturating_sub(range.start);
-    let mut bytes = Vec::with_capacity(length as usize);
+    // A file of holes can have any length, and costs its maker nothing.
+    let mut bytes = Vec::new();
+    bytes.try_reserve_exact(length as usize).map_err(|_| {
+        io::Error::new(ErrorKind::InvalidData, format!("its {length} bytes do not fit in memory"))
+    })?;
     file.seek(SeekFrom::Start(range.start))?;
     file.take(length).read_to_end(&mut bytes)?;
     Ok(bytes.into())

@@ -1,0 +1,11 @@
+# A store's model could name a private connection list
+
+**How it showed.** In the header of a store, a list's summary was replaced by the path of a private list. `ranvier run theirs --out theirs --set name=x --overwrite` then copied that list into the store.
+
+**Cause.** A saved model was taken as it came, and any change of a model reads the lists that have no summary yet.
+
+**Fix.** A saved model with such a list counts as damaged. One with a summary can only lead to a file whose digest its writer knew.
+
+**Test.** `a_saved_model_cannot_name_a_list_that_is_yet_to_be_read`.
+
+**Cost.** None.
