@@ -94,7 +94,8 @@ struct Details {
 }
 
 impl EpochMetadata {
-    pub(crate) fn timeouts(&self) -> Timeouts {
+    /// Those of the epoch's leader.
+    pub fn timeouts(&self) -> Timeouts {
         Timeouts { direct: self.direct_timeout.unwrap_or(self.timeout), store: self.timeout }
     }
 }

@@ -32,7 +32,7 @@ pub async fn machines_present(
 ) -> Result<Vec<Presence>, StoreError> {
     let heartbeats = not_signed_off(store, run, &look_up).await?;
     let now_unix_ms = store.unix_ms().unwrap_or(now_unix_ms);
-    let timeout = default_intervals(&heartbeats).timeouts.store;
+    let timeout = Intervals::new(Timeouts::default(), run_size(&heartbeats)).timeouts.store;
     let presence = |Heartbeat { process, unix_ms, .. }| {
         let silence = Duration::from_millis(now_unix_ms.saturating_sub(unix_ms));
         let is_overdue = silence >= timeout && look_up(&process) != ProcessState::Running;
@@ -48,14 +48,16 @@ pub async fn live_machine(
     run: RunId,
     look_up: impl Fn(&Process) -> ProcessState,
 ) -> Result<Option<Process>, StoreError> {
-    watch(async || not_signed_off(store, run, &look_up).await, &look_up).await
+    watch(async || not_signed_off(store, run, &look_up).await, Timeouts::default(), &look_up).await
 }
 
 /// The same for the machines that are to take the run beyond `step`, and that it has not long gone on without.
+/// One that is silent is watched for as long as these `timeouts` allow it.
 pub async fn live_machine_beyond(
     store: &Store,
     run: RunId,
     step: Step,
+    timeouts: Timeouts,
     look_up: impl Fn(&Process) -> ProcessState,
 ) -> Result<Option<Process>, StoreError> {
     let read = async || {
@@ -63,11 +65,12 @@ pub async fn live_machine_beyond(
         heartbeats.retain(|it| it.until > step && look_up(&it.process) != ProcessState::Ended);
         Ok(heartbeats)
     };
-    watch(read, &look_up).await
+    watch(read, timeouts, &look_up).await
 }
 
 async fn watch(
     read: impl AsyncFn() -> Result<Vec<Heartbeat>, StoreError>,
+    timeouts: Timeouts,
     look_up: impl Fn(&Process) -> ProcessState,
 ) -> Result<Option<Process>, StoreError> {
     let mut heartbeats = read().await?;
@@ -75,7 +78,7 @@ async fn watch(
     let is_alive = |it: &&Heartbeat| {
         !at_first.contains(&(it.id(), it.number)) || look_up(&it.process) == ProcessState::Running
     };
-    let intervals = default_intervals(&heartbeats);
+    let intervals = Intervals::new(timeouts, run_size(&heartbeats));
     let (began, mut watched) = (Instant::now(), Duration::ZERO);
     loop {
         if let Some(heartbeat) = heartbeats.iter().find(is_alive) {
@@ -101,8 +104,4 @@ async fn not_signed_off(
     heartbeats.extend(read_heartbeats_set_aside(store, run).await?);
     heartbeats.retain(|heartbeat| look_up(&heartbeat.process) != ProcessState::Ended);
     Ok(heartbeats)
-}
-
-fn default_intervals(heartbeats: &[Heartbeat]) -> Intervals {
-    Intervals::new(Timeouts::default(), run_size(heartbeats))
 }

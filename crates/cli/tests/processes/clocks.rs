@@ -5,6 +5,8 @@ use std::process::Command;
 use std::thread;
 use std::time::{Duration, SystemTime};
 
+use nix::sys::signal::Signal;
+
 use crate::lab::{Job, Lab, eventually};
 
 /// In a pid namespace of its own, a run is as good as on another host.
@@ -50,6 +52,24 @@ fn a_run_is_pruned_only_if_its_store_also_finds_it_old() {
     // Nor does it help if the clock of whoever prunes is ahead.
     assert!(lab.wrapped(&with_clock("+100d"), prune).status().unwrap().success());
     assert!(is_there("runs/new"));
+}
+
+#[test]
+fn a_follower_does_not_wait_for_a_dead_launch_whose_clock_was_ahead() {
+    let lab = Lab::new();
+    let ahead = lab.under(&format!("{ELSEWHERE} {}", with_clock("+1d")));
+    let longer = ahead.start_run("store", "");
+    lab.await_commit("store");
+    longer.signal_group(Signal::SIGKILL);
+    eventually("its end", || longer.processes().is_empty());
+    // The next leader would set this aside, if its run were not over so soon.
+    let heartbeats = lab.path("store/notices").read_dir().unwrap().map(|entry| entry.unwrap().path());
+    let heartbeats: Vec<_> = heartbeats.map(|path| (fs::read(&path).unwrap(), path)).collect();
+    lab.run("store", lab.committed_ms("store") + 10.0, "--timeout 2");
+    heartbeats.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+
+    assert_eq!(lab.start("spikes store --follow", "followed").exit_code(), Some(0));
+    assert_eq!(fs::read_to_string(lab.path("followed")).unwrap(), lab.stdout("spikes store"));
 }
 
 #[test]

@@ -111,14 +111,18 @@ pub async fn is_over(store: &Store, log: &LogSummary) -> Result<bool, StoreError
     if seen.log.run() != log.run() {
         return Err(StoreError::RunGone(store.to_string()));
     }
-    if seen.state != State::Finished || seen.log.committed() > log.committed() {
+    if !seen.log.is_finished() || seen.log.committed() > log.committed() {
         return Ok(false);
     }
-    // `status` goes by clocks. If ours is ahead, it takes a live machine for silent.
+    // `status` goes by clocks, and may take a live machine for silent or a dead one for alive. So it only decides how
+    // long to watch: a launch that seems to be there may pause for as long as the run would let it.
+    let epoch = seen.epoch.filter(|_| seen.state != State::Finished);
+    let timeouts = epoch.map(|epoch| epoch.metadata.timeouts()).unwrap_or_default();
     let longer =
-        ranvier_epoch::live_machine_beyond(store, log.run(), log.committed(), host::state_of).await?;
+        ranvier_epoch::live_machine_beyond(store, log.run(), log.committed(), timeouts, host::state_of)
+            .await?;
     // One that has left while we watched may have committed first.
     let mut latest = seen.log;
     store.refresh(&mut latest).await?;
-    Ok(longer.is_none() && latest.committed() <= log.committed())
+    Ok(longer.is_none() && latest.is_finished() && latest.committed() <= log.committed())
 }
