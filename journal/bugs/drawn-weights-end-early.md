@@ -6,7 +6,7 @@ about a tenth too low.
 **Cause.** An entry has 19 random bits for its weight.
 
 **Fix.** The docs say so, and the engine refuses a lognormal that loses more than 2% of its mean in this way, which is one with a `std` above 3 and no
-bound. More bits would change every network and make each stored synapse larger.
+bound. More bits would change every network and make each stored synapse larger. The PyNN backend lets PyNN draw such weights, as a list.
 
 **Test.** `weights_whose_mean_lies_beyond_the_ends_of_their_tails_are_refused` in `crates/engine/tests/engine/values.rs`.
 `wide_weights_keep_their_distribution` demanded that a `std` of 4 be accepted. It now gives that case a `max` at 4.75 deviations, and compares with

@@ -77,6 +77,8 @@ class Model:
 
     # Set if this is the model of a run whose synapses this release cannot make again.
     _other_wiring: str | None = None
+    # The tree with which a run was made. It had its synapses, even if they would now be refused.
+    _tree_of_run: Tree | None = None
 
     def __init__(self, name: str = "model", *, dt: float = 0.1, rate_limit: float | None = None) -> None:
         dt, rate_limit = plain(dt, "ms"), plain(rate_limit, "Hz")
@@ -399,7 +401,8 @@ class Model:
             raise ValueError(f"{self._other_wiring}; {fix}")
         targets = bounds(select(self._populations, target))
         with TemporaryDirectory(prefix="ranvier-") as folder:
-            return Synapses(*_native.synapses(self._to_json(Path(folder)), seed, targets, source))
+            text, was_run = self._to_json(Path(folder)), self._tree is self._tree_of_run
+            return Synapses(*_native.synapses(text, seed, targets, source, was_run))
 
     def __repr__(self) -> str:
         populations, projections = len(self._populations), len(self._tree.get("projections", []))

@@ -112,7 +112,7 @@ class Run:
         # It is not checked again, since this release may refuse to run what an older one ran.
         model = Model()._adopt(point_to_store(tree, self.store))
         model._lists_store = self._temporary if model._lists else None
-        model._other_wiring = self._log.origin()["other_numerics"]
+        model._other_wiring, model._tree_of_run = self._log.origin()["other_numerics"], model._tree
         return model
 
     @cached_property

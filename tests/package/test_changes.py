@@ -267,6 +267,29 @@ def test_a_refractory_source_is_not_changed_where_it_would_miss_its_rate() -> No
         simulation.run(10)
 
 
+@pytest.mark.parametrize("forks_again", [False, True])
+def test_a_fork_remembers_the_rates_that_its_refractory_sources_had_before_it(forks_again: bool) -> None:
+    def firing(rate: float) -> rv.Model:
+        model = rv.Model()
+        model.add_population("cells", 1, "iaf_psc_exp")
+        model.add_poisson_source("source", 10, rate, dead_time=10)
+        return model
+
+    def paused_until(end: float) -> rv.Run:
+        run = rv.run(firing(90), duration=100, progress=False)
+        run = rv.run(firing(0), duration=102, start_from=run, progress=False)
+        for rate, until in (0, end), (90, end + 1):
+            if forks_again:
+                run = rv.run(firing(rate), duration=until, start_from=run, progress=False)
+            else:
+                run = rv.run(firing(rate), run.store, until, change_at=run.committed, progress=False)
+        return run
+
+    assert paused_until(110).committed == 111
+    with pytest.raises(rv.RanvierError, match="would be off by"):
+        paused_until(105)
+
+
 def test_the_nmda_conductance_follows_its_source_down_after_a_change() -> None:
     model = rv.Model()
     source = model.add_population("source", 1, "iaf_bw_2001", {"tau_rise_NMDA": 20})

@@ -174,6 +174,9 @@ def test_the_recipes_for_brian_give_its_spikes() -> None:
     assert spike_times(CHARGING, reset="v = 0*mV", refractory=refractory) == [1.4, 4.9, 8.4, 11.9]
     threshold, reset = "v > 15*mV + 20*mV*exp(-(t - lastspike)/(10*ms))", "v = 0*mV; lastspike = t"
     assert spike_times(f"{CHARGING}\nlastspike : second", threshold, reset=reset, initial=initial)[0] == 1.4
+    assert "`(lastspike - dt)`" in page
+    keys = {"reset": reset, "initial": initial, "refractory": "t - (lastspike - dt) < 2.25*ms"}
+    assert spike_times(f"{CHARGING}\nlastspike : second", **keys) == [1.4, 5.0, 8.6, 12.2]
 
 
 class EquationOfBrian(str):

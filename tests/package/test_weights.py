@@ -144,3 +144,11 @@ with multiprocessing.get_context("fork").Pool(1) as pool:
     print(pool.apply_async(count, ["store"]).get(300))
 """
     assert subprocess.check_output([sys.executable, "-c", script], text=True) == "20000\n"
+
+
+def test_weights_that_a_run_would_refuse_are_not_listed() -> None:
+    model = rv.Model()
+    sheet = model.add_population("sheet", 100, "iaf_psc_exp", positions=rv.spatial.Grid([10, 10], [10, 10]))
+    model.connect(sheet, sheet, rv.AllToAll(), weight="1 / (distance + 1e-9)", delay=1)
+    with pytest.raises(rv.ModelError, match="would become 0"):
+        model.synapses()

@@ -205,3 +205,36 @@ def test_a_connector_with_a_probability_leaves_its_generator_where_it_was(nest: 
         first, second = (sorted(row[:2] for row in it.get("weight", "list")) for it in both)
         assert first == second
         assert rng.next() == sim.NumpyRNG(3).next()
+
+
+def test_the_default_delay_does_not_rise_when_delays_are_set_later(nest: ModuleType) -> None:
+    for sim in (ranvier.pynn, nest):
+        sim.setup(timestep=0.1, min_delay="auto", threads=1)
+        cells = sim.Population(2, sim.IF_curr_exp())
+        sim.Projection(cells, cells, sim.OneToOneConnector()).set(delay=3.0)
+        assert sim.Projection(cells, cells, sim.OneToOneConnector()).get("delay", "list")[0][2] == 0.1
+        assert (sim.get_min_delay(), sim.get_max_delay()) == (0.1, 3.0)
+
+
+@pytest.mark.parametrize("connector", ["AllToAllConnector", "OneToOneConnector"])
+def test_generators_with_one_seed_give_the_same_weights(nest: ModuleType, connector: str) -> None:
+    def uniform(seed: int) -> Any:
+        return sim.RandomDistribution("uniform", (0, 1), rng=sim.NumpyRNG(seed))
+
+    def weights(projection: Any) -> Any:
+        return sorted(projection.get("weight", "list"))
+
+    for sim in (ranvier.pynn, nest):
+        sim.setup(threads=1)
+        cells = sim.Population(5, sim.IF_curr_exp())
+        other, first, second = (
+            sim.Projection(cells, cells, getattr(sim, connector)(), sim.StaticSynapse(weight=uniform(seed)))
+            for seed in (1, 2, 2)
+        )
+        assert weights(other) != weights(first) == weights(second)
+
+        later, found = sim.Projection(cells, cells, getattr(sim, connector)()), []
+        for seed in 3, 3, 4:
+            later.set(weight=uniform(seed))
+            found.append(weights(later))
+        assert found[0] == found[1] != found[2]

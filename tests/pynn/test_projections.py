@@ -91,3 +91,12 @@ def test_a_file_of_connections_that_names_no_cell_is_refused(row: str) -> None:
 def test_a_slice_of_a_projection_is_a_list_of_its_synapses() -> None:
     projection = sim.Projection(cells(1), cells(3), sim.AllToAllConnector())
     assert [it.postsynaptic_index for it in projection[1:]] == [1, 2]
+
+
+def test_a_lognormal_that_is_too_wide_for_a_rule_is_drawn_by_pynn() -> None:
+    cells, wide = sim.Population(3, sim.IF_cond_exp()), ("lognormal", (-12, 3.5))
+    synapse = sim.StaticSynapse(weight=sim.RandomDistribution(*wide, rng=sim.NumpyRNG(1)))
+    projection = sim.Projection(cells, cells, sim.AllToAllConnector(), synapse)
+    sim.run(1)
+    expected = sim.RandomDistribution(*wide, rng=sim.NumpyRNG(1)).next(9)
+    assert sorted(projection.get("weight", "list", with_address=False)) == sorted(expected)

@@ -122,3 +122,14 @@ def test_projections_that_share_a_connector_have_the_same_pairs_and_stay_rules_i
     first.set(weight=uniform(sim.NumpyRNG(9)))
     sim.run(1)
     np.testing.assert_equal(np.isnan(first.get("weight", "array")), np.isnan(second.get("weight", "array")))
+
+
+def test_refractory_sources_keep_a_rate_that_is_set_several_times_in_a_dead_time() -> None:
+    sources = sim.Population(20_000, sim.SpikeSourcePoissonRefractory(tau_refrac=10))
+    sources.record("spikes")
+    for rate, duration in (90, 12), (0, 2), (30, 1), (90, 15):
+        sources.set(rate=rate)
+        sim.run(duration)
+    times = sim.get_runs()[-1].spikes().times
+    counts, _ = np.histogram(times, np.arange(15.05, 30.1, 3))
+    assert counts == pytest.approx(20_000 * 0.09 * 3, rel=0.05)

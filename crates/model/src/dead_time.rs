@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 use std::f64::consts::TAU;
 use std::ops::Range;
 
-use crate::{Dynamics, IntervalDistribution, Network, NeuronValue, Population, Span, Step, Waveform};
+use serde_json::{Value as Json, json};
+
+use crate::{Dynamics, IntervalDistribution, Model, Network, NeuronValue, Population, Span, Step, Waveform};
 
 /// By this share a neuron's rate may be off, for one dead time.
 const TOLERANCE: f64 = 0.02;
@@ -27,44 +29,56 @@ struct SampledNeuron<'a> {
     rank: f64,
 }
 
-impl Network {
-    /// How many steps of a run's past [`Self::missed_rate`] has to know. It is 0 if there is no `refractory_source`.
-    pub fn steps_of_rates_remembered(&self) -> Step {
-        let sources = self.populations.iter().filter_map(|it| SampledNeuron::of(self, it, 0));
-        let longest = sources.map(|it| self.ceil_to_steps(it.dead_time_ms.extremes().1).max(1)).max();
-        longest.unwrap_or(0).saturating_mul(REMEMBERED_DEAD_TIMES)
+impl Model {
+    /// The `refractory_source`s of the model that a run has saved, if it has any, and how many steps of their past
+    /// [`Network::missed_rate`] has to know.
+    pub fn refractory_sources_of(saved: &Json) -> Option<(Self, Step)> {
+        let populations = saved.get("populations")?.as_array()?.iter();
+        let sources = Vec::from_iter(populations.filter(|it| it["model"] == "refractory_source"));
+        let mut tree = json!({"populations": sources});
+        if let Some(dt) = saved.get("dt") {
+            tree["dt"] = dt.clone();
+        }
+        let model = Self::from_tree(tree).ok()?;
+        let network = model.check_populations().ok()?;
+        let sources = network.populations.iter().filter_map(|it| SampledNeuron::of(&network, it, 0));
+        let longest = sources.map(|it| network.ceil_to_steps(it.dead_time_ms.extremes().1).max(1)).max()?;
+        Some((model, longest.saturating_mul(REMEMBERED_DEAD_TIMES)))
     }
+}
 
+impl Network {
     /// Describes a source that would miss its rate, if this network went on after the step `last`. The `earlier`
     /// networks of the run ascend, each with the step after which it took over.
     pub fn missed_rate(&self, earlier: &[(Step, Self)], last: Step) -> Option<String> {
         let (_, latest) = earlier.last()?;
         let stages = || earlier.iter().map(|(since, network)| (*since, network)).chain([(last, self)]);
-        let changed = (0..self.populations.len())
-            .filter(|&at| self.populations[at].dynamics != latest.populations[at].dynamics);
-        let errors = changed.map(|at| {
+        let changed = self
+            .populations
+            .iter()
+            .filter(|ours| latest.namesake(ours).is_some_and(|theirs| theirs.dynamics != ours.dynamics));
+        let mut errors = changed.map(|population| {
             let neuron = |nth| {
                 stages()
-                    .map(|(since, it)| Some((since, SampledNeuron::of(it, &it.populations[at], nth)?)))
+                    .map(|(since, it)| Some((since, SampledNeuron::of(it, it.namesake(population)?, nth)?)))
                     .collect::<Option<Vec<_>>>()
             };
-            (
-                at,
-                (0..SAMPLED_NEURONS)
-                    .map_while(neuron)
-                    .map(|stages| greatest_error(&stages))
-                    .fold(0.0, f64::max),
-            )
+            let errors = (0..SAMPLED_NEURONS).map_while(neuron).map(|stages| greatest_error(&stages));
+            (population, errors.fold(0.0, f64::max))
         });
-        errors.into_iter().find(|&(_, error)| error > TOLERANCE).map(|(at, error)| {
+        errors.find(|&(_, error)| error > TOLERANCE).map(|(population, error)| {
             format!(
                 "the rate of {} would be off by up to {:.0}% for a dead time, since it was not steady during the \
                  last one, or the dead_time is another; keep the dead_time and give the earlier rates too, \
                  as a schedule, or make the change after the rate has been steady, or 0, for that long",
-                self.populations[at].name,
+                population.name,
                 100.0 * error
             )
         })
+    }
+
+    fn namesake(&self, population: &Population) -> Option<&Population> {
+        self.populations.iter().find(|it| it.name == population.name)
     }
 }
 

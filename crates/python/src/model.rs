@@ -134,10 +134,12 @@ pub fn synapses<'py>(
     seed: u64,
     targets: Vec<(NeuronId, NeuronId)>,
     source: Option<NeuronId>,
+    was_run: bool,
 ) -> Result<Bound<'py, PyTuple>> {
     let (source, target, weight, delay_ms) = py.detach(|| -> Result<_> {
-        let network = Model::from_json(model)?.check()?;
-        network.check_partners()?;
+        let model = Model::from_json(model)?;
+        let network = if was_run { model.check_for_reading()? } else { model.check()? };
+        ranvier_run::Connectivity::check(&network, was_run).map_err(ranvier_run::Error::from)?;
         let delays_ms: Vec<_> = (0..=network.memory_steps()).map(|it| network.time_ms(it)).collect();
         let mut columns: (Vec<_>, Vec<_>, Vec<_>, Vec<_>) = Default::default();
         for piece in targets.into_iter().flat_map(pieces) {

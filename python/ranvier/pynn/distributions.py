@@ -24,6 +24,8 @@ _NATIVE = (
 )
 # No draw of Ranvier's lies so many standard deviations from the mean.
 _NORMAL_REACH = 7
+# A rule's weights end at 4.8 deviations, where a wider lognormal has too much of its mean left.
+_WIDEST_LOGNORMAL = 3
 
 
 class NativeRNG(random.NumpyRNG):
@@ -60,6 +62,7 @@ class Distribution:
             lazy_array.operations
             or not isinstance(source, random.RandomDistribution)
             or source.name not in _NATIVE
+            or (source.name == "lognormal" and source.parameters["sigma"] > _WIDEST_LOGNORMAL)
         ):
             return None
         return cls(source.name, {name: float(value) for name, value in source.parameters.items()})

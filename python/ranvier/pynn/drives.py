@@ -4,15 +4,14 @@ from __future__ import annotations
 
 from typing import TYPE_CHECKING
 
-import numpy as np
 from pyNN.connectors import OneToOneConnector
 from pyNN.standardmodels.synapses import StaticSynapse
 
 from ranvier._tree import Tree, given
 from ranvier.pynn.distributions import Distribution
-from ranvier.pynn.sources import SpikeSourcePoisson, switched_rate
+from ranvier.pynn.sources import RateHistory, RateSpan, SpikeSourcePoisson, switched_rate
 from ranvier.pynn.unsupported import refuse
-from ranvier.pynn.values import Parameters, by_neuron, part
+from ranvier.pynn.values import by_neuron, part
 
 if TYPE_CHECKING:
     from ranvier.pynn.projections import Projection
@@ -28,8 +27,8 @@ class Drive:
         self.projection = projection
         [(self.source, _)] = projection.sources.parts()
         [(self.target, self._indices)] = projection.targets.parts()
-        # The sources' parameters from each time on. What they fired before a change still arrives after it.
-        self._history: list[tuple[float, Parameters]] = []
+        # What the sources fired before a change still arrives after it.
+        self._history = RateHistory()
 
     @staticmethod
     def can_replace(projection: Projection) -> bool:
@@ -52,27 +51,17 @@ class Drive:
         """Return the target's entries of `poisson` from `now` on."""
         if any(self.source.recorder.recorded.values()):
             refuse(f"recording {self.source.name} only after run()", "Call record() before the first run.")
-        projection, current = self.projection, self.source.parameters
+        projection = self.projection
         delay, way = (
             projection.delay_extremes()[0],
             self.target.celltype.native_input(projection.receptor_type),
         )
-        self._history = [it for it in self._history if it[0] < now]
-        if not self._history or any((self._history[-1][1][it] != current[it]).any() for it in current):
-            self._history.append((now, {name: values.copy() for name, values in current.items()}))
-        while len(self._history) > 1 and self._history[1][0] + delay <= now:
-            del self._history[0]
-
         shared = projection.shared.get("weight")
         weight = by_neuron(
             way.factor * (shared if isinstance(shared, float) else projection.column("weight"))
         )
-        entries, ends = [], [time for time, _ in self._history[1:]] + [np.inf]
-        for (since, values), until in zip(self._history, ends, strict=True):
-            start, stop = (
-                np.maximum(values["start"], since),
-                np.minimum(values["start"] + values["duration"], until),
-            )
-            rate = switched_rate(values["rate"], start + delay, stop + delay)
+        entries = []
+        for hz, start, stop in self._history.spans(self.source.parameters, now, delay):
+            rate = switched_rate(RateSpan(hz, start + delay, stop + delay))
             entries.append(given(**rate, weight=weight, receptor=way.receptor, neurons=part(self._indices)))
         return entries

@@ -74,7 +74,6 @@ class Projection(common.Projection):
         self._is_fixed = False
         self._has_run = False
         self._count: int | None = None
-        self._delay_extremes: list[float] | None = None
         self._native: list[NativeProjection] | None = None
         # With a generator that the script has seeded: all that decides which pairs PyNN would connect.
         self._origin: object = None
@@ -83,12 +82,14 @@ class Projection(common.Projection):
         self._learnt: tuple[tuple[int, int], NDArray[np.float64]] | None = None
 
         parameters = dict(connector._parameters_from_synapse_type(self).items())
-        twin = self._seed_rule(self.rule, connector) if self.rule else None
+        alike = self._seed_rule(self.rule, connector, parameters) if self.rule else []
         if not self.rule:
             parameters = self._connect_by_list(connector, parameters)
         parameters |= self._from_targets()
-        if twin is not None and not self._may_draw_as(twin, parameters):
-            self.rule, self._table = None, Table(twin.table.sources, twin.table.targets, {})
+        twin = next((it for it in alike if self._may_draw_as(it, parameters)), None)
+        # A connector without a generator gives the same pairs with any stream.
+        if alike and twin is None and hasattr(connector, "rng"):
+            self.rule, self._table = None, Table(alike[0].table.sources, alike[0].table.targets, {})
         if self.rule:
             self.shared = {"weight": 0.0, "delay": self.state.dt}
         self._set_attributes(parameters)
@@ -152,6 +153,8 @@ class Projection(common.Projection):
             is_whole = isinstance(rows, slice)
             table.columns[name] = np.zeros(len(table)) if is_whole else self.column(name)
         table.columns[name][rows] = checked
+        if name == "delay":
+            self.state.note_delays(checked)
         self.rule, self.shared = (
             None,
             {name: it for name, it in self.shared.items() if name not in table.columns},
@@ -159,11 +162,8 @@ class Projection(common.Projection):
 
     def delay_extremes(self) -> list[float]:
         """Return about the shortest and the longest delay, unless there are no synapses."""
-        if self._delay_extremes is None:
-            delays = self._typical(self.shared["delay"]) if self.rule else self.table.columns["delay"]
-            extremes = np.array([delays.min(), delays.max()] if delays.size else [])
-            self._delay_extremes = self._checked("delay", np.maximum(extremes, self.state.dt)).tolist()
-        return self._delay_extremes
+        delays = self._typical(self.shared["delay"]) if self.rule else self.table.columns["delay"]
+        return [float(delays.min()), float(delays.max())] if delays.size else []
 
     def native(self, running: list[NativeProjection]) -> list[NativeProjection]:
         """Return the projections of a model that stand for it, in the place of those that are `running`."""
@@ -172,22 +172,27 @@ class Projection(common.Projection):
         self._is_fixed = self._has_run = True
         return self._native
 
-    def _seed_rule(self, rule: Rule, connector: Any) -> Projection | None:
-        """Key the rule, and return its twin: an earlier projection that PyNN would give the same pairs."""
+    def _seed_rule(self, rule: Rule, connector: Any, parameters: Mapping[str, LazyArray]) -> list[Projection]:
+        """Key the rule, and return the earlier projections with which PyNN would share its random numbers."""
         generator: Any = getattr(connector, "rng", None)
         # PyNN draws this connector's pairs from a copy, and those of the others from the generator itself.
         if type(generator) is NumpyRNG and isinstance(connector, connectors.FixedProbabilityConnector):
             generator = deepcopy(generator)
         number = generator.next() if hasattr(generator, "rng") else getattr(generator, "seed", 0)
         self._mix_into_stream(number)
-        if type(generator) is NumpyRNG and generator.seed != _DEFAULT_SEED:
-            keys = {name: it for name, it in rule.keys.items() if name not in ("source", "target")}
-            _, *autapses = np.intersect1d(self.sources.ids, self.targets.ids, return_indices=True)
-            banned = None if keys["allow_autapses"] else np.array(autapses).tobytes()
-            self._origin = number, self.shape, keys, banned
-        return next(
-            (it for it in self.state.projections if self._origin and it._origin == self._origin), None
-        )
+        if generator is None:
+            drawn = [it.base_value.rng for it in parameters.values() if Distribution.of(it)]
+            is_seeded = bool(drawn) and all(type(it) is NumpyRNG and it.seed is not None for it in drawn)
+            number = [state_of(it) for it in drawn]
+        else:
+            is_seeded = type(generator) is NumpyRNG and generator.seed != _DEFAULT_SEED
+        if not is_seeded:
+            return []
+        keys = {name: it for name, it in rule.keys.items() if name not in ("source", "target")}
+        _, *autapses = np.intersect1d(self.sources.ids, self.targets.ids, return_indices=True)
+        banned = None if keys.get("allow_autapses", True) else np.array(autapses).tobytes()
+        self._origin = number, self.shape, keys, banned
+        return [it for it in self.state.projections if it._origin == self._origin]
 
     def _may_draw_as(self, twin: Projection, parameters: Mapping[str, LazyArray]) -> bool:
         """Whether the twin's stream gives the same pairs, and ties together nothing that PyNN would not."""
@@ -280,10 +285,12 @@ class Projection(common.Projection):
             value = float(lazy.evaluate(simplify=True)) if lazy.is_homogeneous else drawn[name]
             generator = state_of(lazy.base_value.rng) if isinstance(value, Distribution) else None
             is_redrawn = self._is_fixed and bool(drawn[name]) and self._generators.get(name, ()) != generator
-            if value is None or not self._may_share(name, value) or (is_redrawn and keeps_draws):
+            if value is None or not self._may_share(name, value, generator) or (is_redrawn and keeps_draws):
                 columns[name] = lazy
                 continue
             typical = self._checked(name, self._typical(value))
+            if name == "delay":
+                self.state.note_delays(typical)
             if name == "weight" and isinstance(value, Distribution) and self._has_weights_of_one_sign:
                 # The sign chooses the receptor, so a draw too rare for the check would reach the wrong one.
                 value = value.with_sign(1 if typical.min() >= 0 else -1)
@@ -309,14 +316,16 @@ class Projection(common.Projection):
     def _become_list(self) -> None:
         self.set_column("weight", self.table.columns["weight"])
 
-    def _may_share(self, name: str, value: Shared) -> bool:
+    def _may_share(self, name: str, value: Shared, generator: float | None) -> bool:
         """Whether a parameter can do without a column.
 
-        Other delays would make a rule draw other synapses, and it would draw the same weights a second time.
+        Other delays would make a rule draw other synapses. And it would draw the same weights a second time,
+        which is right only if their `generator` is where it was then.
         """
         is_drawn = isinstance(value, Distribution)
         if name == "delay" or (name == "weight" and is_drawn):
-            return self.rule is not None and not self._is_fixed
+            repeats = name == "weight" and generator is not None and generator == self._generators.get(name)
+            return self.rule is not None and (repeats or not self._is_fixed)
         return name in self.synapse_type.drawable if is_drawn else self.rule is not None
 
     def _begin_change(self, name: str) -> None:
@@ -324,7 +333,7 @@ class Projection(common.Projection):
             self.state.change_structure("a change of delays")
         if name == "weight" and self.synapse_type.learns:
             self.state.change_structure("setting the weights of synapses that learn")
-        self._native, self._delay_extremes, self.state.is_edited = None, None, True
+        self._native, self.state.is_edited = None, True
 
     def _mix_into_stream(self, number: float | None) -> None:
         """Let a generator of the script decide the synapses, although it does not draw them."""

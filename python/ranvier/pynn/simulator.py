@@ -8,6 +8,8 @@ from __future__ import annotations
 import os
 from typing import TYPE_CHECKING, Any
 
+import numpy as np
+from numpy.typing import NDArray
 from pyNN import common
 
 from ranvier._clock import Clock
@@ -58,7 +60,8 @@ class State(common.control.BaseState):
         self.populations: list[Population] = []
         self.projections: list[Projection] = []
         self.current_sources: list[CurrentSource] = []
-        self._delays_of_currents: list[float] = []
+        # The shortest and the longest that any synapse has had.
+        self._delay_extremes: list[float] = []
         self.lists, self.files = Lists(), Files()
         self.segment_counter, self._has_run = -1, False
         self.reset()
@@ -75,17 +78,15 @@ class State(common.control.BaseState):
 
     @property
     def min_delay(self) -> float:
-        """The delay of a synapse that is given none: that of `setup()`, or the shortest in the network."""
+        """The delay of a synapse that is given none: that of `setup()`, or the shortest so far."""
         least = self._delay_limits[0]
-        if not isinstance(least, str):
-            return least
-        return min(self._delay_extremes() + self._delays_of_currents, default=self.dt)
+        return min(self._delay_extremes, default=self.dt) if isinstance(least, str) else least
 
     @property
     def max_delay(self) -> float:
-        """The one that `setup()` was given, or else the longest in the network."""
+        """The one that `setup()` was given, or else the longest so far."""
         most = self._delay_limits[1]
-        return max(self._delay_extremes(), default=self.min_delay) if isinstance(most, str) else most
+        return max(self._delay_extremes, default=self.min_delay) if isinstance(most, str) else most
 
     def time_of(self, step: int) -> float:
         """Return the time at which a step ends."""
@@ -133,9 +134,15 @@ class State(common.control.BaseState):
             refuse(f"{what} after run()", "Do that before the first run, or after reset().")
         self.is_edited = True
 
+    def note_delays(self, delays: NDArray[np.float64]) -> None:
+        """Note that synapses have these delays. As in NEST, the limits that they widen never narrow again."""
+        if delays.size:
+            known = [*self._delay_extremes, float(delays.min()), float(delays.max())]
+            self._delay_extremes = [min(known), max(known)]
+
     def connect_current(self) -> None:
         """Note that a current is injected. NEST connects it with `min_delay`, which then cannot rise."""
-        self._delays_of_currents = self._delays_of_currents or [self.min_delay]
+        self.note_delays(np.array([self.min_delay]))
         self.is_edited = True
 
     def check_is_own(self, what: str, made_in: State) -> None:
@@ -144,9 +151,6 @@ class State(common.control.BaseState):
             raise UsageError(
                 f"{what} was made before the last setup(); make it again, and read results before setup()"
             )
-
-    def _delay_extremes(self) -> list[float]:
-        return [delay for projection in self.projections for delay in projection.delay_extremes()]
 
 
 state = State()

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from typing import NamedTuple
+
 import numpy as np
 from numpy.typing import NDArray
 from pyNN.standardmodels import cells
@@ -29,22 +31,56 @@ class Source(Untranslated):
         """Sources have no equations."""
 
 
-def switched_rate(rate: NDArray[np.float64], start: NDArray[np.float64], stop: NDArray[np.float64]) -> Tree:
-    """Spell a rate that each neuron has from its own start to its own stop."""
-    if np.ptp(start) == np.ptp(stop) == 0:
+class RateSpan(NamedTuple):
+    """A rate that each neuron has from its own start to its own stop."""
+
+    rate: NDArray[np.float64]
+    start: NDArray[np.float64]
+    stop: NDArray[np.float64]
+
+
+class RateHistory:
+    """The parameters that a script has given some sources, as far as they still act."""
+
+    def __init__(self) -> None:
+        self._changes: list[tuple[float, Parameters]] = []
+
+    def spans(self, current: Parameters, now: float, memory: float) -> list[RateSpan]:
+        """Return the rates of the last `memory` ms, and those that are `current` from `now` on."""
+        changes = self._changes = [it for it in self._changes if it[0] < now]
+        if not changes or any((changes[-1][1][it] != current[it]).any() for it in current):
+            changes.append((now, {name: values.copy() for name, values in current.items()}))
+        while len(changes) > 1 and changes[1][0] + memory <= now:
+            del changes[0]
+        ends = [time for time, _ in changes[1:]] + [np.inf]
+        return [
+            RateSpan(
+                it["rate"], np.maximum(it["start"], since), np.minimum(it["start"] + it["duration"], end)
+            )
+            for (since, it), end in zip(changes, ends, strict=True)
+        ]
+
+
+def switched_rate(*spans: RateSpan) -> Tree:
+    """Spell the rate of neurons that go through these spans."""
+    rate, start, stop = spans[0]
+    if len(spans) == 1 and np.ptp(start) == np.ptp(stop) == 0:
         return {"rate": by_neuron(rate), "start": float(start[0]), "stop": float(max(start[0], stop[0]))}
-    times = np.unique([start, stop])
+    times = np.unique([(it.start, it.stop) for it in spans])
     if len(times) * len(rate) > _MOST_SWITCHED_RATES:
         refuse(
             f"{len(rate)} sources in one population that start or stop at {len(times)} different times",
             "Split it into populations of 1000, or use a SpikeSourceArray.",
         )
-    values = [by_neuron(np.where((start <= time) & (time < stop), rate, 0)) for time in times]
+    values = [
+        by_neuron(np.sum([it.rate * ((it.start <= time) & (time < it.stop)) for it in spans], axis=0))
+        for time in times
+    ]
     return {"rate": {"times": times.tolist(), "values": values}}
 
 
 def _while_on(rate: NDArray[np.float64], parameters: Parameters) -> Tree:
-    return switched_rate(rate, parameters["start"], parameters["start"] + parameters["duration"])
+    return switched_rate(RateSpan(rate, parameters["start"], parameters["start"] + parameters["duration"]))
 
 
 class SpikeSourcePoisson(Source, cells.SpikeSourcePoisson):

@@ -3,13 +3,13 @@
 from __future__ import annotations
 
 import warnings
-from collections import Counter
+from collections import Counter, defaultdict
 from typing import TYPE_CHECKING
 
 from ranvier._tree import Tree, checked, given
 from ranvier.model import Model
 from ranvier.pynn.drives import Drive
-from ranvier.pynn.sources import SpikeSourcePoisson
+from ranvier.pynn.sources import RateHistory, SpikeSourcePoisson, SpikeSourcePoissonRefractory, switched_rate
 from ranvier.pynn.unsupported import refuse
 from ranvier.pynn.values import by_neuron
 
@@ -33,6 +33,7 @@ class Translation:
     def __init__(self, state: State) -> None:
         self._state = state
         self.running: dict[Projection, dict[int, NativeProjection]] = {}
+        self._histories: dict[tuple[Population, bytes], RateHistory] = defaultdict(RateHistory)
         uses = Counter(population for it in state.projections for population, _ in it.sources.parts())
         drives = (Drive(it) for it in state.projections if Drive.can_replace(it))
         self._drives = [it for it in drives if uses[it.source] == 1]
@@ -86,6 +87,8 @@ class Translation:
         entry["record"] = population.recorder.native_record()
         if isinstance(celltype, SpikeSourcePoisson):
             _check_rate(population, state.dt)
+        if isinstance(celltype, SpikeSourcePoissonRefractory):
+            self._recall_rates(population, entry["params"])
         initial, assignments = {}, []
         for variable, values in population.first_values.items():
             name, factor = celltype.native_variable(variable)
@@ -99,6 +102,16 @@ class Translation:
         return given(
             **entry, initial=initial or None, assignments=assignments + population.assignments or None
         )
+
+    def _recall_rates(self, source: Population, params: Tree) -> None:
+        """Add the rates of the last dead time. Without them a source cannot keep its rate after a change."""
+        state, dead_times = self._state, source.parameters["tau_refrac"]
+        history = self._histories[source, dead_times.tobytes()]
+        spans = history.spans(source.parameters, state.t, dead_times.max() + state.dt)
+        if len(spans) > 1:
+            params.pop("start", None)
+            params.pop("stop", None)
+            params |= switched_rate(*spans)
 
 
 def _definition(population: Population, entry: Tree) -> Tree | None:

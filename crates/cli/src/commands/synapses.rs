@@ -21,11 +21,7 @@ pub async fn synapses(args: SynapsesArgs) -> Result<Exit> {
     let was_run = source.seeds.is_some();
     let (network, _downloads) =
         if was_run { source.network_for_reading().await? } else { source.network().await? };
-    if was_run {
-        network.check_partners()?;
-    } else {
-        ranvier_engine::check(&network).map_err(Error::from)?;
-    }
+    Connectivity::check(&network, was_run).map_err(Error::from)?;
     let wiring = Connectivity::new(&network, args.model.seed(&source), args.ranks);
     if args.digest {
         writeln!(io::stdout(), "{}", wiring.digest()?)?;

@@ -163,6 +163,16 @@ fn a_formula_is_refused_if_weights_that_matter_would_become_0() {
         for steep in ["1 / (distance + 1e-9)", "-1 / (distance + 0.001)**3", "1 / max(distance, 1e-6)**2"] {
             assert!(is_refused(steep, side, allow_autapses), "{steep} on a side of {side}");
         }
+        for steep in ["1e-6 / (distance + 1e-9)", "1e-5 / (distance + 1e-6)**2"] {
+            assert!(is_refused(steep, side, allow_autapses), "{steep} on a side of {side}");
+        }
+        for tame in [
+            "1e-6 / (distance + 1e-6)",
+            "1e-6 * gaussian(distance, 0, 1)",
+            "1e-6 * gaussian(distance, 0, 0.1)",
+        ] {
+            assert!(!is_refused(tame, side, allow_autapses), "{tame} on a side of {side}");
+        }
         for tame in
             ["1 / (distance + 1e-6)", "5000 * gaussian(distance, 0, 1)", "90 * gaussian(distance, 0, 0.1)"]
         {

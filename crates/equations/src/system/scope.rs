@@ -417,7 +417,8 @@ impl<'a, 'b> Scope<'a, 'b> {
                 return origin.refuse(format!("{name:?} is a function of time"), format!("write {name}(t)"));
             }
             ("lastspike", _) => {
-                "declare \"lastspike : ms\", add \"lastspike = t\" to the reset, and \"lastspike = -1e4*second\" to initial".to_owned()
+                "declare \"lastspike : ms\", add \"lastspike = t\" to the reset, and \"lastspike = -1e4*second\" to initial; \
+                 in a differential equation or in refractory, Brian's is (lastspike - dt)".to_owned()
             }
             (_, Some(unit)) => format!("add it to the params, or did you mean the unit {unit:?}?"),
             _ => "add it to the params, or define it in the equations".to_owned(),

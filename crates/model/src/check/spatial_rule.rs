@@ -16,6 +16,10 @@ const MOST_UNEVENNESS: f64 = 2.0;
 const FEWEST_SYNAPSES: f64 = 1e-9;
 /// Weights may be lost if together they are less than this share of a neuron's.
 const NEGLIGIBLE_SHARE: f64 = 1e-3;
+/// A negligible share of this is about where a formula's weights become 0.
+const LEAST_SHARE_OF_HEAVIEST: f64 = 1e-6;
+/// In mV, pA or nS. No synapse is meant to be heavier, so a formula that can be has a pole.
+const POLE: f64 = 1e5;
 
 /// What a projection has for one pair of populations: its rule, its weight and its delay.
 pub(super) type Drawing = (Rule, Value, Value);
@@ -162,7 +166,8 @@ fn pair(
         }
         weights = Value::uniform(all.low, all.high);
     }
-    let lightest_weight = weight.as_ref().and_then(|weight| lightest_that_matters(weight, &mut sample));
+    let lightest_weight =
+        weight.as_ref().and_then(|weight| lightest_that_matters(weight, &weights, &mut sample));
     let mut shortest_delays = Vec::new();
     if let Some(delay) = &mut delay_ms {
         let (shortest_ms, longest_ms) = (network.dt_ms / 2.0, network.time_ms(MAX_DELAY_STEPS));
@@ -193,11 +198,14 @@ fn pair(
 }
 
 /// The sample may have missed a neuron's few heavy weights, and leaves out its autapse. So its weights are taken to add up to
-/// at least 1 (mV, pA or nS).
-fn lightest_that_matters(weight: &ByDistance, sample: &mut PartnerSample) -> Option<f64> {
+/// at least a share of the heaviest of `all`, unless that is only a pole's.
+fn lightest_that_matters(weight: &ByDistance, all: &Value, sample: &mut PartnerSample) -> Option<f64> {
+    let (least, greatest) = all.extremes();
+    let heaviest = greatest.max(-least);
+    let least_total = LEAST_SHARE_OF_HEAVIEST * if heaviest > POLE { 1.0 } else { heaviest };
     let magnitudes = sample.magnitudes_of(&weight.formula, &weight.draw);
     let total: f64 = magnitudes.iter().map(|(magnitude, count)| magnitude * count).sum();
-    let mut negligible = NEGLIGIBLE_SHARE * total.max(1.0);
+    let mut negligible = NEGLIGIBLE_SHARE * total.max(least_total);
     magnitudes.into_iter().find_map(|(magnitude, count)| {
         negligible -= magnitude * count;
         (negligible < 0.0).then_some(magnitude)

@@ -20,6 +20,11 @@ pub struct Connectivity<'a> {
 }
 
 impl<'a> Connectivity<'a> {
+    /// Refuses a network whose synapses would not be those that it asks for. One that `was_run` had them all the same.
+    pub fn check(network: &Network, was_run: bool) -> Result<(), BuildError> {
+        if was_run { Ok(network.check_partners()?) } else { ranvier_engine::check(network) }
+    }
+
     /// Only the order of the synapses depends on `ranks`.
     pub fn new(network: &'a Network, seed: u64, ranks: u32) -> Self {
         let machine = Machine::new(ranks, 1, ranks, u64::MAX);

@@ -163,6 +163,9 @@ pub struct ParentRun {
     pub meaning: Option<Digest>,
     /// The step at which it was to end. Older stores lack it, as do forks of a run without a commit.
     pub until: Option<Step>,
+    /// What its state remembers, so that a change soon after the fork can be judged without it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub past_rates: Vec<super::PastRates>,
     /// Our copy of its state, kept for ever.
     pub state: Parts,
 }
