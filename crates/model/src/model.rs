@@ -65,6 +65,11 @@ impl Model {
         Ok(model)
     }
 
+    /// As [`Model::from_tree`], but it leaves the lists unread. Such a model can be written out, and not checked.
+    pub fn with_unread_lists(tree: Json) -> Self {
+        Self { tree, file: None }
+    }
+
     pub(crate) fn summarise_lists(&mut self, which: list::Summarise) -> Result<()> {
         let folder = self.file.as_deref().and_then(Path::parent).unwrap_or(Path::new(""));
         list::summarise(&mut self.tree, folder, which).map_err(|error| error.in_file(self.file.clone()))

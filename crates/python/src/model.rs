@@ -101,7 +101,7 @@ pub fn scaled(model: &str, factor: f64) -> Result<String> {
 /// The contents of a model file. Lists stay as they are given, unread.
 #[pyfunction]
 pub fn text(model: &str, toml: bool) -> PyResult<String> {
-    let model: Model = serde_json::from_str(model).map_err(value_error)?;
+    let model = Model::with_unread_lists(serde_json::from_str(model).map_err(value_error)?);
     if toml { toml::to_string(&model).map_err(value_error) } else { Ok(model.to_json()) }
 }
 
