@@ -26,3 +26,6 @@ another time. And a script that swept from a stage and then went on could not be
 itself taken each run (`_parents.py`), and passes that time on, also to a sweep. A fork that the same process has launched before goes on after its parent
 was extended, which the first fix had refused. `tests/package/test_parents.py` shows these. A script that has another process extend its warm-up before the
 fork is refused when it is run again, unless it gives `rv.open("warm")`.
+
+What a script had asked of a run was then held against a saved copy of it too, which has the same identity. So a fork from the copy was refused, for lack of a state that only the original had reached.
+That time is now forgotten when a store holds less (`test_a_copy_of_a_run_is_forked_at_its_own_time`).

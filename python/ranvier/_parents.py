@@ -30,7 +30,8 @@ _reached: dict[str, _Reached] = {}
 def note_launch(run: Run, until: float, committed: float) -> None:
     """Remember a launch that has finished, and has given `run`."""
     earlier = _reached.get(run._log.identity)
-    asked = max(until, earlier.asked) if earlier else until
+    # A copy or a backup has the identity of its run, and may hold less than was asked of that.
+    asked = max(until, earlier.asked) if earlier and earlier.asked <= committed else until
     _reached[run._log.identity] = _Reached(asked, committed)
     if until == asked:
         run._launched_until = until

@@ -68,6 +68,14 @@ def test_a_fork_of_a_run_that_the_script_has_not_made_resumes_when_that_has_gone
         assert rv.run(cell(), "fork", 10, start_from="warm", **QUIET).start == 2
 
 
+@by_run_or_path
+def test_a_copy_of_a_run_is_forked_at_its_own_time(name: Naming) -> None:
+    rv.run(cell(), "warm", 2, **QUIET).save("copy")
+    rv.run(cell(), "warm", 6, **QUIET)
+    copy = rv.run(cell(), "copy", 4, **QUIET)
+    assert rv.run(cell(), "fork", 10, start_from=name(copy), **QUIET).start == 4
+
+
 def test_a_forked_simulation_goes_on_after_its_parent_was_replaced() -> None:
     branch = rv.Simulation(cell(), start_from=rv.run(cell(), "warm", 2, **QUIET), **QUIET)
     branch.run(1)
