@@ -9,3 +9,5 @@
 **Test.** `a_saved_model_cannot_name_a_list_that_is_yet_to_be_read`.
 
 **Cost.** None.
+
+**Tried in vain.** At first this also refused `Model.save` and sweeps with lists, which passed their text through the same reader only to lay it out. They no longer do.

@@ -20,4 +20,5 @@ The experiment was repeated with 279 random bits: 80 between the ranks of a mach
 Each run ended with the right digest.
 
 **Cost.** The wire format changed, so all ranks of a run need this release. A TCP message has 8 bytes more, an MPI message 9 to 17, and an MPI link two more messages in each epoch.
-Between machines, a damaged frame counts as a broken link, so one of its ends may sit out for some seconds.
+Between machines, a damaged frame counts as a broken link, so one of its ends may sit out for some seconds. No cost in speed showed in [noisy measurements](README.md#what-the-fixes-cost-together)
+of two models with all their frames on sockets.

@@ -1,0 +1,179 @@
+# Bugs
+
+One entry for each bug that was fixed: how it showed, its cause, the fix, its test and its cost. Those that are open are in [the README](../../README.md#known-issues).
+
+## What the fixes cost together
+
+Seconds for a biological second, on 32 cores: the median and the range of five runs of each commit, in turn. All digests were equal.
+
+| `ranvier run examples/…` | e943d4d | 657da08 |
+|---|--:|--:|
+| `microcircuit.json --duration 4000` | 2.0 (0.8 to 2.2) | 2.6 (2.1 to 3.1) |
+| `microcircuit.json --duration 3000 --ranks 16 --threads 2 --no-shared-memory` | 4.2 (2.2 to 5.0) | 4.3 (4.2 to 12.1) |
+| `halvard-small.json --duration 3000 --ranks 32 --threads 1` | 8.4 (1.4 to 9.7) | 7.9 (6.6 to 13.3) |
+| the same with `--no-shared-memory` | 13.3 (2.5 to 15.5) | 13.4 (10.0 to 20.3) |
+| `brunel.toml --duration 1000 --window 2 --threads 4` | 1.57 (1.14 to 1.77) | 1.62 (1.54 to 1.76) |
+| `halvard-full.json --duration 300` | 110 (109 to 130) | 110 (108 to 115) |
+
+Other work took much of that machine's time, as the ranges show, so these figures only rule out a large cost. The rows without shared memory have a checksum on every frame, and
+that of `brunel` has 500 commits. The microcircuit's first row may be a real loss or noise. With one thread it took 3.2 to 4.1 s of processor time at 8ccf436, and 3.4 to 3.6 s at e943d4d.
+[The store's new format](one-run-ruined-the-next.md) costs about half as many calls again on S3.
+
+## Lost runs and results
+
+- [One failed read deleted the only copy of a list](a-failed-read-deleted-a-list.md)
+- [A finished sweep dropped its note](a-finished-sweep-dropped-its-note.md)
+- [A host that had slept wrote old dates](a-host-that-had-slept-wrote-old-dates.md)
+- [A live run was removed because its clock was behind](a-live-run-was-removed-by-a-wrong-clock.md)
+- [A paused launch damaged a backup that was put in the place of its store](a-paused-launch-damaged-a-backup.md)
+- [A run that overwrote the store of its own model could lose that model](a-run-lost-its-own-model.md)
+- [A silent machine lost its protection after 32 s](a-silent-machine-lost-its-protection.md)
+- [An interrupted export replaced the older file, or left its draft](an-interrupted-export-replaced-the-older-file.md)
+- [An older release removed only the first record of a run in format 3](an-older-release-removed-half-a-run.md)
+- [Extending a temporary run deleted it](extending-a-temporary-run.md)
+- [A process of one run could ruin the next run in the same place](one-run-ruined-the-next.md)
+- [`--overwrite` deleted the old run, and then refused the new one](overwrite-deleted-and-then-refused.md)
+- [`prune` took a new run for old](prune-took-a-new-run-for-old.md)
+- [PyNN's data were cleared before they had been read or written](pynn-cleared-too-early.md)
+- [What PyNN recorded to one file replaced what was recorded to it before](pynn-files-replaced-each-other.md)
+- [Reading PyNN's data after a reset deleted or mixed up earlier segments](pynn-reading-deleted-earlier-segments.md)
+- [A folder that could not be synced counted as durable](read-only-counted-as-synced.md)
+- [`Run.save` copied a directory, and not a run](save-copied-a-directory-and-not-a-run.md)
+- [The name of an export was not synced](the-name-of-an-export-was-not-synced.md)
+- [`verify` passed a log that had lost its end](verify-passed-a-log-without-its-end.md)
+
+## One run's results for another's, and false reports
+
+- [A closed pipe hid a failure](a-closed-pipe-hid-a-failure.md)
+- [A follower ended with the shortest launch](a-follower-ended-with-the-shortest-launch.md)
+- [From the third stage on, a new spike in the past vanished without a word](a-late-spike-in-a-third-stage.md)
+- [A run had the list that was in the file by then, and not the one that was connected](a-list-file-that-was-rewritten.md)
+- [One sweep mixed warm-ups, models and git commits](a-sweep-read-its-inputs-again.md)
+- [An early stop reported an empty run](an-early-stop-reported-an-empty-run.md)
+- [A run resumed with another record of a union](another-record-of-a-union.md)
+- [An edited script or sweep got the results of the old one](another-runs-results.md)
+- [A variable that one simulation had set was set again in other runs](assignments-in-the-model.md)
+- [A bit that flipped between two ranks was committed](damaged-frames.md)
+- [`diff` left out the differences that followed another](diff-left-out-later-differences.md)
+- [PyNN's `overwrite` left segments of the old network in the store](pynn-overwrite-left-old-segments.md)
+- [A `Run`, a `Job` or a `Simulation` stood for whatever was in its store](python-objects-and-their-runs.md)
+
+## Wrong numbers
+
+- [A refractory period that changes gave other spikes than in Brian](a-changing-refractory-period.md)
+- [A long sample of a function ended some steps early](a-long-sample-ended-early.md)
+- [Removing one current gave another one other amplitudes](a-moved-current-draws-anew.md)
+- [A weight just below a power of two arrived with the other sign](a-weight-changes-its-sign.md)
+- [`record("spikes")` did nothing](asking-for-spikes-did-nothing.md)
+- [Brian's Equations lost their booleans and integers](brians-booleans-and-integers.md)
+- [A schedule that was spelt as a dictionary went to the wrong neurons](dictionaries-not-sorted-with-neurons.md)
+- [The mean of wide lognormal weights was too low](drawn-weights-end-early.md)
+- [exponential_euler gave noise Itô's meaning](exponential-euler-gives-ito.md)
+- [Most weights of a steep formula were 0](formula-weights-become-0.md)
+- [An irregular gamma source had the wrong rate at its start and after a change](gamma-source-misses-its-rate.md)
+- [Gaussian noise repeated itself when it was started again](gaussian-noise-repeats.md)
+- [Held input decayed with another tau_m than in NEST](held-input-follows-a-new-tau-m.md)
+- [A histogram of a union added up different bins](histogram-of-a-union-mixes-bins.md)
+- [`--vary V_th=inf` was simulated with the default threshold](infinity-was-swept-as-the-default.md)
+- [With reset_within_step, input that passed the threshold did not fire the neuron](input-past-the-threshold-is-missed.md)
+- [A neuron lost its listed weights beside another neuron's heavy ones](light-listed-weights-are-lost.md)
+- [A refractory iaf_psc_exp_multisynapse did not fire when it was put above its threshold](multisynapse-waits-while-refractory.md)
+- [The NMDA conductance stayed too high after a change of its parameters](nmda-jump-is-cut-off.md)
+- [What numerics version 6 changed](numerics-6.md)
+- [A refractory source missed its rate after a change between runs](refractory-source-misses-its-rate.md)
+- [Neurons could break what their model requires](requirements-are-not-checked.md)
+- [Scaling left the slices of recorded weights as they were](scaling-leaves-recorded-slices.md)
+- [Times in single precision landed a step late](single-precision-times.md)
+- [Recordings and parts did not follow a new size](stale-after-a-new-size.md)
+- [The report and `connectivity` made up the mean weight of a list, and its share of a union](summaries-of-lists.md)
+- [`plan` counted 0 or 2 billion synapses for 28 million](synapses-onto-a-small-patch.md)
+- [A `TimedArray` that was set by path fell to 0 after its last sample](timed-array-set-by-path.md)
+- [A new projection had the synapses of one that kept its stream](two-projections-one-stream.md)
+- [Two recipes for Brian's users gave other spikes than Brian](two-recipes-for-brian.md)
+- [The report and the exports described results wrongly](units-and-populations-in-results.md)
+- [Angles, time deltas and values for a part lost their unit](units-dropped-at-the-border.md)
+- [A variable named `x` replaced the position in a data frame](variable-named-x.md)
+- [The learnt weights of a union came in another order than documented](weights-of-a-union-out-of-order.md)
+- [`voltages` gave another variable, or left a population out](which-variable-is-the-voltage.md)
+
+## Wrong numbers in PyNN and SONATA
+
+- [A FixedProbabilityConnector moved its generator on, which PyNN's does not](pynn-connector-moved-its-generator.md)
+- [PyNN's connectors made other synapses than were asked for](pynn-connectors-were-trusted.md)
+- [A current that PyNN injected into an iterator did not flow](pynn-current-into-an-iterator.md)
+- [A PyNN synapse without a delay did not get `get_min_delay()`](pynn-default-delay.md)
+- [Editing the spike times that PyNN's `get` returned changed the sources](pynn-handed-out-its-own-arrays.md)
+- [PyNN's learnt weights were swapped after new rates of learning](pynn-lists-regrouped-between-runs.md)
+- [PyNN's negative A_plus was taken for 0](pynn-negative-a-plus.md)
+- [PyNN's `rng_seeds_seed` was dropped](pynn-older-names-of-the-seed.md)
+- [PyNN's generators with one seed gave other weights](pynn-one-seed-gave-other-weights.md)
+- [PyNN's own classes dropped units and the digits of single precision](pynn-own-classes-dropped-units.md)
+- [A recorded NoisyCurrentSource that was started again gave the same noise](pynn-recorded-noise-repeated.md)
+- [PyNN's repetitions got the same weights from a generator that had moved on](pynn-rules-ignored-the-state-of-a-generator.md)
+- [Segment 1 of PyNN's trial 0 had the spikes of segment 0 of trial 1](pynn-trials-shared-segments.md)
+- [A SONATA configuration meant something else than in PointNet](sonata-configuration-unlike-pointnet.md)
+- [An empty field in a SONATA table of types shifted the columns](sonata-empty-fields.md)
+- [`ignore="lgn_weights"` also dropped the SONATA input `lgn`](sonata-ignore-as-a-string.md)
+- [A SONATA input played the spikes of another population](sonata-input-played-other-spikes.md)
+- [A SONATA parrot repeated what arrived at its port 1](sonata-parrots-port-1.md)
+- [The delay of a SONATA type took the single precision of another group](sonata-precision-of-another-group.md)
+
+## Security
+
+- [Idle connections got a building machine evicted](a-full-backlog.md)
+- [A list that was swapped after its check published a private file](a-list-swapped-after-its-check.md)
+- [A password in the endpoint's URL reached messages and heartbeats](a-password-in-the-endpoint.md)
+- [A report replaced a private file with a readable one](a-report-replaced-a-private-file.md)
+- [A launch went on with a secret that mere readers had](a-secret-that-readers-have.md)
+- [A store's model could name a private connection list](a-store-named-a-private-list.md)
+- [Whoever could write to a sweep's folder chose its script, and could empty other files](a-sweep-trusted-its-folder.md)
+- [An absurd count of ranks in a log aborted `report`](absurd-count-of-ranks.md)
+- [Access control lists gave the secret to readers, and locked the owner out](access-control-lists.md)
+- [An exported macro could run instructions that the CPU lacks](an-unsound-macro.md)
+- [The report held command lines that it did not show](command-lines-in-the-report.md)
+- [Text from a store could command the terminal](escapes-from-a-store.md)
+- [Running a model ran a program that came with it](git-runs-a-colleagues-programs.md)
+- [A link in a store led commands to files outside it](links-in-a-store.md)
+- [A SONATA circuit could take its weights from any file of the user](sonata-read-private-files.md)
+
+## Hangs and crashes
+
+- [One connection that lost its packets halted the run](a-connection-that-loses-its-packets.md)
+- [A directory that was away ended a run, and one that was deleted hung a launch](a-directory-that-was-away-ended-a-run.md)
+- [A fork might never begin](a-fork-might-never-begin.md)
+- [A limit on threads gave a panic](a-limit-on-threads-gave-a-panic.md)
+- [A sweep over a value for each neuron panicked before it wrote its table](a-long-cell-made-a-sweep-panic.md)
+- [A fixed degree with a very narrow profile was not drawn in ten minutes](a-narrow-profile-takes-for-ever.md)
+- [A rare long delay reserved gigabytes of addresses](a-rare-long-delay-reserves-gigabytes.md)
+- [A receptor made a NaN in a neuron that got no spike](a-receptor-acts-without-a-spike.md)
+- [A refused heartbeat ended in a panic](a-refused-heartbeat-ended-in-a-panic.md)
+- [An MPI job waited for ever for its main thread](an-mpi-job-outwaited-its-main-thread.md)
+- [One passing error of S3 ended a command](one-passing-error-ended-a-command.md)
+- [A PyNN run with callbacks never ended](pynn-callbacks-never-ended.md)
+- [10,000 PyNN sources with their own starts ran out of memory](pynn-sources-with-their-own-starts.md)
+- [SONATA nodes that each named their own file of parameters crashed the loader](sonata-a-file-of-parameters-for-each-node.md)
+- [Reading weights hung in a forked worker](weights-in-a-forked-worker.md)
+
+## Other broken promises
+
+- [A current was refused because it had no effect on the first neuron](a-current-is-judged-by-the-first-neuron.md)
+- [A weight that was a formula could not become a number](a-formula-cannot-become-a-number.md)
+- [A part could not be set where the rest had a default](a-part-beside-a-default.md)
+- [A pattern set keys of learning in projections that do not learn](a-pattern-sets-static-projections.md)
+- [A model that was only spelt otherwise counted as another](a-respelt-model-counted-as-another.md)
+- [A run that waited for a full store seemed stopped](a-run-that-waited-for-its-store-seemed-stopped.md)
+- [A job in a temporary store outlived Python by 25 s](a-temporary-job-outlived-python.md)
+- [A run with a torn first record could not be removed](a-torn-header-kept-a-run-from-removal.md)
+- [Assignments and drawn weights of drives took memory that no plan counted](assignments-and-drives-take-uncounted-memory.md)
+- [Choosing one neuron took memory for all](choosing-one-neuron.md)
+- [A sweep could not vary a list of synapses](lists-could-not-be-swept.md)
+- [A sweep refused points that changed one parameter of different populations](points-with-the-same-name.md)
+- [A PyNN script that read learnt weights between runs could not resume](pynn-learnt-weights-did-not-resume.md)
+- [A slice of a PyNN projection was broken, and `sim.Sequence` was missing](pynn-missing-parts-of-the-interface.md)
+- [The runs of a sweep that was killed went on](runs-outlived-their-sweep.md)
+- [Python did not show the warnings of a launch](warnings-of-a-launch-in-python.md)
+
+## Tests that failed now and then
+
+- [A test stopped the wrong rank when process ids wrapped round](a-test-stopped-the-wrong-rank.md)
+- [The pretended nodes of an MPI test raced for one folder](pretended-nodes-raced-for-a-folder.md)
