@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Tried in vain.** At first this also refused `Model.save` and sweeps with lists, which passed their text through the same reader only to lay it out. They no longer do.
+
+**What it broke.** Python writes a model file through the same reader, so `Model.save` and `rv.sweep` failed for any model with a list. They now use
+`Model::with_unread_lists`, which opens no file. The tests of lists in `tests/package` showed it.
