@@ -11,3 +11,6 @@ would hide it. A launch gives a root that is missing from the right device 8 s t
 **Test.** The first two in `crates/store/tests/store/absence.rs`, and `overwriting::a_launch_whose_store_is_deleted_says_that_its_run_is_gone`.
 
 **Cost.** One `fstat` for each call on a directory. A launch whose directory is moved or deleted ends up to 8 s later, unless a new one is made in that place.
+
+**What is left.** A store that is deleted with the link that led to its file system looks unmounted, so its launch and followers wait for ever.
+And Python opens the store anew for each call, so `Run.follow` remembers no device, and still says that the run is gone. Both are in `tests/known_issues/test_absent_stores.py`.

@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::process::Command;
 use std::thread;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use nix::sys::signal::Signal;
 
@@ -68,7 +68,9 @@ fn a_follower_does_not_wait_for_a_dead_launch_whose_clock_was_ahead() {
     lab.run("store", lab.committed_ms("store") + 10.0, "--timeout 2");
     heartbeats.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
 
+    let began = Instant::now();
     assert_eq!(lab.start("spikes store --follow", "followed").exit_code(), Some(0));
+    assert!(began.elapsed() >= Duration::from_secs(8), "the short timeout was not the longer launch's");
     assert_eq!(fs::read_to_string(lab.path("followed")).unwrap(), lab.stdout("spikes store"));
 }
 

@@ -1,6 +1,6 @@
 //! How a run stands, seen from outside. Scripts rely on these fields' names.
 
-use ranvier_epoch::{MachineState, State};
+use ranvier_epoch::{MachineState, State, Timeouts};
 use ranvier_plan::Rank;
 use ranvier_store::{LogSummary, Provenance, Store, StoreError};
 use serde::Serialize;
@@ -115,9 +115,11 @@ pub async fn is_over(store: &Store, log: &LogSummary) -> Result<bool, StoreError
         return Ok(false);
     }
     // `status` goes by clocks, and may take a live machine for silent or a dead one for alive. So it only decides how
-    // long to watch: a launch that seems to be there may pause for as long as the run would let it.
+    // long to watch: a launch that seems to be there may pause for as long as the run would let it. A short timeout
+    // does not count, since a launch that was not given it may leave more time than that between two heartbeats.
     let epoch = seen.epoch.filter(|_| seen.state != State::Finished);
-    let timeouts = epoch.map(|epoch| epoch.metadata.timeouts()).unwrap_or_default();
+    let timeouts = epoch.map(|epoch| epoch.metadata.timeouts());
+    let timeouts = timeouts.filter(|it| it.store > Timeouts::default().store).unwrap_or_default();
     let longer =
         ranvier_epoch::live_machine_beyond(store, log.run(), log.committed(), timeouts, host::state_of)
             .await?;
