@@ -46,3 +46,16 @@ def test_a_file_of_holes_is_not_read_whole(lab: Lab) -> None:
         while process.poll() is None:
             peak = max(peak, private_mib(process.pid))
     require(peak < 256, f"it took {peak} MiB")
+
+
+@fails
+def test_a_secret_that_was_open_for_a_while_is_not_used_again(lab: Lab) -> None:
+    """A launch only sees who may read the secret now."""
+    launch = ["run", lab.file_of(network([cells("E", 1)], [])), "--out", "run", "--threads", 1]
+    ranvier(*launch, "--duration", 1)
+    [secret] = Path("run").glob("*-secret")
+    secret.chmod(0o644)
+    known_to_readers = secret.read_bytes()
+    secret.chmod(0o600)
+    ranvier(*launch, "--duration", 2)
+    require(secret.read_bytes() != known_to_readers, "the run went on with it")
