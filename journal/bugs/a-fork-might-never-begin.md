@@ -7,6 +7,9 @@
 **Fix.** A launch keeps its `StateCopy` from one try to the next, so a failure costs one part. Before each part it looks at the copies of others, and waits for one that is further along for as long as that grows.
 Lists are uploaded with [retries](one-passing-error-ended-a-command.md) for each piece.
 
-**Test.** The three in `crates/epoch/tests/simulation/forks.rs`.
+That wait at first kept a fork of a live run from ever beginning beside a copy that had been given up: the parent went on meanwhile, and with each new copy the wait began again. Now
+what is known of rivals outlives the copy, and a rival of an earlier step is not waited for at all.
+
+**Test.** The first four in `crates/epoch/tests/simulation/forks.rs`.
 
 **Cost.** A few listings for each part. After a launch was killed in its copy, the next one on several machines waits two timeouts for it. Each machine that starts in the first wave still uploads the lists itself.

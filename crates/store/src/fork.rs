@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::layout::{STATE, owner_of, part_name};
+use crate::layout::{STATE, owner_of, parse_part_name, part_name};
 use crate::part::{SectionFilter, SectionKind, malformed};
 use crate::{
     Author, EncodedPart, History, LogSummary, ParentRun, Part, Parts, Result, RunHeader, RunId, Store,
@@ -121,14 +121,16 @@ impl Store {
         Ok(())
     }
 
-    /// The copies that other launches are making here, or have given up.
-    pub async fn rival_copies(&self) -> Result<Vec<CopyProgress>> {
+    /// The copies that other launches are making here, or have given up. One of an earlier step than our `copy` is left
+    /// out, since the parent no longer keeps the rest of that state.
+    pub async fn rival_copies(&self, copy: &StateCopy) -> Result<Vec<CopyProgress>> {
         let mut parts_by_run = BTreeMap::new();
         for folder in self.backend.list(STATE).await? {
             if matches!(folder.parse(), Ok(Author::Fork(writer)) if writer != self.writer) {
                 let names = self.backend.list(&format!("{STATE}/{folder}")).await?;
                 names
                     .iter()
+                    .filter(|name| parse_part_name(name) >= Some(copy.lineage.committed()))
                     .filter_map(|name| owner_of(name))
                     .for_each(|run| *parts_by_run.entry(run).or_default() += 1);
             }

@@ -22,6 +22,12 @@ impl Forking {
         Self { run, copy: StateCopy::new(run, parent, lineage), awaited: None, stalled: Vec::new() }
     }
 
+    /// Starts the copy again from nothing. What is known of the rivals stays: a live parent may go on sooner than our
+    /// patience ends, so a wait that began again each time would never be over.
+    pub fn begin_again(&mut self, run: RunId, parent: &Store, lineage: &LogSummary) {
+        (self.run, self.copy) = (run, StateCopy::new(run, parent, lineage));
+    }
+
     /// Whether it is of any use to this `run`, from the state that `lineage` has committed.
     pub fn serves(&self, run: RunId, lineage: &LogSummary) -> bool {
         self.run == run && self.copy.is_of(lineage)
@@ -40,7 +46,7 @@ impl Forking {
             if store.run_id().await?.is_some() {
                 return store.history().await?.ok_or_else(|| StoreError::RunGone(store.to_string()));
             }
-            if !patience.is_zero() && self.is_behind(store.rival_copies().await?, patience) {
+            if !patience.is_zero() && self.is_behind(store.rival_copies(&self.copy).await?, patience) {
                 sleep(BETWEEN_LOOKS).await;
             } else {
                 store.copy_next_part(&mut self.copy).await?;

@@ -277,11 +277,12 @@ impl<'a, S> Opening<'a, S> {
     async fn create_with_copies(&self, parent: Option<&(&Store, LogSummary)>) -> Result<History, StoreError> {
         let Self { store, patient_store, experiment, settings, .. } = self;
         let mut forking = self.forking.lock().await;
-        if let Some((_, its_log)) = parent
-            && forking.take_if(|it| !it.serves(self.new_run(), its_log)).is_some()
+        if let Some((parent, its_log)) = parent
+            && let Some(forking) = forking.as_mut().filter(|it| !it.serves(self.new_run(), its_log))
         {
             // The parent has gone on, and the names of what was copied are not used again.
             self.take_another_identity();
+            forking.begin_again(self.new_run(), parent, its_log);
         }
         let header = experiment.header(self.new_run());
         patient_store.keep_lists(header.id, &experiment.network).await?;

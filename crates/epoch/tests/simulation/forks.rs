@@ -18,9 +18,12 @@ async fn warm_up(world: &Rc<World>) -> (Experiment, usize) {
     assert!(parts >= 8);
     let elsewhere = Medium::new(0);
     elsewhere.disk().visible = world.medium.wipe();
-    let parent =
-        Some(Parent { store: elsewhere.store(0), location: "warm-up".into(), pin: Default::default() });
-    (Experiment { parent, ..world.experiment.clone() }, parts)
+    (fork_of(world, &elsewhere), parts)
+}
+
+fn fork_of(world: &World, parent: &Medium) -> Experiment {
+    let parent = Some(Parent { store: parent.store(0), location: "warm-up".into(), pin: Default::default() });
+    Experiment { parent, ..world.experiment.clone() }
 }
 
 fn launch(world: &Rc<World>, fork: &Experiment, machines: usize) -> Vec<Rc<Machine>> {
@@ -79,6 +82,39 @@ fn a_copy_that_was_given_up_is_not_waited_for_long() {
         world.settle().await;
         assert_eq!((world.history().await.committed(), copied(world)), (40, parts));
     });
+}
+
+#[test]
+fn a_fork_of_a_live_run_begins_beside_a_copy_that_was_given_up() {
+    // The copy is of a state that the parent has left behind, or of another parent that had come further.
+    for (dead_step, limit) in [(10, 3 * SECOND), (5000, 25 * SECOND)] {
+        scenario(CLUSTER, async |world| {
+            let mut moments = Vec::new();
+            for until in (20..=600).step_by(20) {
+                world.launch(&Settings { until, ..settings(1) });
+                world.settle().await;
+                moments.push(world.medium.disk().visible.clone());
+            }
+            world.auditor.is_dismissed.set(true);
+            world.medium.wipe();
+            let dead_copy = format!("state/fork-1/00000000000000a1-{dead_step:010}-0.part");
+            world.medium.disk().visible.insert(dead_copy, Default::default());
+
+            let elsewhere = Medium::new(0);
+            let fork = fork_of(world, &elsewhere);
+            world.spawn(async move {
+                for moment in moments {
+                    elsewhere.disk().visible = moment;
+                    sleep(2 * SECOND).await;
+                }
+            });
+            sleep(SECOND / 10).await;
+            for host in ["fork0", "fork1"] {
+                Machine::launch(world, host.into(), 1, fork.clone(), settings(2));
+            }
+            assert!(world.within(limit, || world.medium.log_records() > 0).await, "{dead_step}");
+        });
+    }
 }
 
 #[test]
