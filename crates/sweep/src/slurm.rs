@@ -71,9 +71,12 @@ impl Sweep {
             // A busy server often fails to answer. That says nothing of the tasks.
             let Ok(queue) = queue().await else { continue };
             for (&index, task) in &tasks {
-                let log = || self.folder.read(&format!("{task}.log")).unwrap_or_default();
+                let state = match queue.get(task) {
+                    Some(state) => Ok(state.as_str()),
+                    None => Err(self.outcome_of(index, task).await),
+                };
                 let run = &mut self.runs[index];
-                match queue.get(task).map(String::as_str).ok_or_else(|| outcome(&log())) {
+                match state {
                     Ok("RUNNING") => run.state = RunState::Running(0.0),
                     Ok(_) => run.state = RunState::Unfinished,
                     Err(TaskOutcome::Finished) => run.state = RunState::Finished,
@@ -88,6 +91,14 @@ impl Sweep {
         }
         on_event(SweepEvent::Progress(self.tally()));
         Ok(None)
+    }
+
+    /// A task may be ended between its last commit and the last line of its log, or have no log. Then the store tells.
+    async fn outcome_of(&self, index: usize, task: &str) -> TaskOutcome {
+        match outcome(&self.folder.read(&format!("{task}.log")).unwrap_or_default()) {
+            TaskOutcome::Unclear(_) if self.is_in_its_store(&self.runs[index]).await => TaskOutcome::Finished,
+            outcome => outcome,
+        }
     }
 
     /// Gives the task of each unfinished run, by the run's index.

@@ -39,6 +39,13 @@ impl Sweep {
         }
     }
 
+    /// Whether the store is known to hold this run, up to the sweep's end.
+    pub(crate) async fn is_in_its_store(&self, run: &SweepRun) -> bool {
+        let Ok(store) = Store::open(&run.store) else { return false };
+        let Ok(Some(log)) = store.summary().await else { return false };
+        matches!(self.last_commit_of(run, &store, &log).await, Ok(Some(_)))
+    }
+
     /// The commit with which a run reached the sweep's end, if it has. It is an error if the store holds another run.
     pub(crate) async fn last_commit_of(
         &self,

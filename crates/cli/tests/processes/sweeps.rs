@@ -7,7 +7,7 @@ use std::process::Command;
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
-use crate::lab::{FOR_EVER_MS, Lab, eventually};
+use crate::lab::{FOR_EVER_MS, Job, Lab, eventually};
 
 const MODEL: &str = r#"
 rate_limit = 300
@@ -160,16 +160,22 @@ fn the_cores_of_runs_that_have_ended_go_to_one_that_has_not() {
     assert_eq!(lab.json(&format!("diff {store} alone"))["spikes"].get("first_at_ms"), None);
 }
 
-/// Stands in for Slurm. It keeps the script of each array in `submitted`, and runs no task.
 fn with_slurm(lab: &Lab, options: &str) -> Command {
+    watching_slurm(lab, &format!("--detach {options}"))
+}
+
+/// Stands in for Slurm. It keeps the script of each array in `submitted`, and runs no task. To a sweep that watches,
+/// the first task is queued until there is a file `ended`.
+fn watching_slurm(lab: &Lab, options: &str) -> Command {
     fs::create_dir_all(lab.path("bin")).unwrap();
+    let squeue = if options.contains("--detach") { "" } else { "[ -e ended ] || echo 7_0 PENDING" };
     for (name, text) in
-        [("squeue", ""), ("sbatch", "for last; do :; done; cat \"$last\" > submitted; echo 7")]
+        [("squeue", squeue), ("sbatch", "for last; do :; done; cat \"$last\" > submitted; echo 7")]
     {
         fs::write(lab.path("bin").join(name), format!("#!/bin/sh\n{text}\n")).unwrap();
         fs::set_permissions(lab.path("bin").join(name), fs::Permissions::from_mode(0o755)).unwrap();
     }
-    let mut command = lab.command(&format!("sweep model --out runs --slurm --detach --threads 1 {options}"));
+    let mut command = lab.command(&format!("sweep model --out runs --slurm --threads 1 {options}"));
     command.env("PATH", format!("{}:{}", lab.path("bin").display(), std::env::var("PATH").unwrap()));
     command
 }
@@ -321,6 +327,17 @@ fn a_link_in_the_place_of_a_task_s_log_is_not_followed() {
     symlink(lab.path("model"), lab.path("runs/.sweep/7_0.log")).unwrap();
     assert!(run_queued_task(&lab).ends_with("exit code 0\n"));
     assert_eq!(fs::read_to_string(lab.path("model")).unwrap(), MODEL);
+}
+
+#[test]
+fn a_task_whose_log_is_lost_is_judged_by_its_store() {
+    let lab = Lab::with_model(MODEL);
+    let mut job = Job::of(&mut watching_slurm(&lab, "--duration 10"));
+    eventually("a submission", || lab.path("runs/.sweep/slurm-tasks.json").exists());
+    run_queued_task(&lab);
+    fs::remove_file(lab.path("runs/.sweep/7_0.log")).unwrap();
+    fs::write(lab.path("ended"), "").unwrap();
+    assert_eq!(job.exit_code(), Some(0));
 }
 
 #[test]
