@@ -151,8 +151,7 @@ fn even_stopped_ranks_die_with_their_machine() {
     // Without another member, the group would be orphaned, and the kernel would end it for us with SIGHUP.
     let mut anchor =
         Command::new("cat").stdin(Stdio::piped()).process_group(job.pid().as_raw()).spawn().unwrap();
-    job.signal_group(Signal::SIGSTOP);
-    eventually("all to stop", || job.processes().iter().all(|stat| stat.state == 'T'));
+    job.pause();
     job.signal(Signal::SIGKILL);
     eventually("the ranks to die", || job.processes().iter().all(|stat| stat.comm == "cat"));
     anchor.kill().and_then(|()| anchor.wait()).unwrap();

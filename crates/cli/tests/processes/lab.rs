@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use nix::sys::signal::{Signal, kill, killpg};
 use nix::unistd::Pid;
-use procfs::process::{Stat, all_processes};
+use procfs::process::{Process, Stat, all_processes};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -185,6 +185,16 @@ impl Job {
     /// As a terminal or a scheduler does.
     pub fn signal_group(&self, signal: Signal) {
         killpg(self.pid(), signal).unwrap();
+    }
+
+    /// Stops its group. A signal takes a while, and a thread first ends the write that it is in, so this waits for them all.
+    pub fn pause(&self) {
+        self.signal_group(Signal::SIGSTOP);
+        eventually("all to stop", || {
+            let threads = |stat: Stat| Process::new(stat.pid).and_then(|it| it.tasks()).into_iter().flatten();
+            let mut threads = self.processes().into_iter().flat_map(threads);
+            threads.all(|thread| thread.and_then(|it| it.stat()).is_ok_and(|it| it.state == 'T'))
+        });
     }
 
     /// Waits for its exit code, which is `None` if a signal killed it.

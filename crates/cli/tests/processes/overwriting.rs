@@ -149,7 +149,7 @@ fn a_launch_whose_store_was_moved_away_ends_and_leaves_the_next_run_alone() {
     let lab = Lab::new();
     let mut job = lab.start_run("store", "--window 10");
     lab.await_commit("store");
-    job.signal_group(Signal::SIGSTOP);
+    job.pause();
     fs::rename(lab.path("store"), lab.path("earlier")).unwrap();
     let next = lab.run("store", 20.0, "--seed 2");
     job.signal_group(Signal::SIGCONT);

@@ -58,8 +58,12 @@ fn a_machine_that_slept_through_a_renewal_leaves_and_holds_nobody_up() {
         "--machines 2 --min-machines 1 --address 127.0.0.1 --timeout 2 --placement interleaved --no-replan";
     let [mut sleeper, other] = [(); 2].map(|()| lab.start_run("store", options));
     lab.await_commit("store");
-    sleeper.signal_group(Signal::SIGSTOP);
+    // One that has not yet come so far would have no secret to lose.
+    eventually("both machines", || lab.status("store")["machines"].get(1).is_some());
+    sleeper.pause();
     drop(other);
+    // Under a umask of 0 all may write the store, and nobody is a mere reader.
+    fs::set_permissions(lab.path("store"), Permissions::from_mode(0o755)).unwrap();
     fs::set_permissions(lab.of_run("store", "secret"), Permissions::from_mode(0o644)).unwrap();
     let old = secret_of(&lab, "store");
     let _next = lab.start_run("store", options);
