@@ -1,7 +1,7 @@
 # The rank's loop, and how far it runs ahead
 
 **Decision.** One thread advances, sends, looks for spikes and obeys commands, in strides that last about 40 ms. What this entry says of running ahead
-and of memory no longer stands: see [windows by the clock](windows-by-the-clock.md) and [streaming](streaming-windows.md).
+and of memory no longer stands: see [the lead](bugs/a-rank-ran-so-far-ahead-that-no-window-ended.md), which also bounds a stride, and [streaming](streaming-windows.md).
 
 **The problem.** With delays of one step, a round of the loop can take tens of microseconds, and peers wait for each. Yet
 the same thread must forward for others, notice orders and hand over windows. All of this was reasoned and built once

@@ -81,6 +81,8 @@ may lose. A lower priority for saving is not tried.
 
 ## The limit on running ahead
 
+All of this section has since been replaced by [one rule among the ranks](bugs/a-rank-ran-so-far-ahead-that-no-window-ended.md).
+
 A rank that needs nobody's spikes would run to the end of the run, and its spikes would pile up in those that need them. Since a window cannot end before the fastest rank's
 step, there would also be no commits. So the leader keeps a limit 1.5 to 3.5 s ahead of the slowest rank. Where ranks do drift apart, windows have that length.
 

@@ -49,9 +49,6 @@ pub struct EpochMetadata {
     /// How many machines the leader was launched for, or 0 where an old store does not say.
     #[serde(default)]
     pub machines_wanted: usize,
-    /// The [`Schedule::limit`] that holds until the leader says more.
-    #[serde(default)]
-    pub first_limit: Step,
     /// `None` where there are no members, or where it was made by a release with another kind of plan.
     #[serde(default, deserialize_with = "plan_if_readable")]
     pub plan: Option<Plan>,
@@ -242,7 +239,7 @@ impl Epoch {
     }
 
     pub(crate) fn first_schedule(&self) -> Schedule {
-        Schedule { epoch: self.number, limit: self.metadata.first_limit, ..Schedule::default() }
+        Schedule { epoch: self.number, limit: self.until, ..Schedule::default() }
     }
 
     /// The epoch as it is until its first commit shows that the handover is complete: those who hand their neurons

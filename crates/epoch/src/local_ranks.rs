@@ -65,7 +65,7 @@ pub enum Command {
     Load(SavedState),
     /// All of that state has been sent.
     Start,
-    /// The leader's latest decision on where windows end and how far ranks may run.
+    /// The leader's latest decision on where windows end.
     Schedule(Schedule),
     /// Everything up to this step is committed.
     Committed(Step),
@@ -101,6 +101,8 @@ pub struct Assignment {
     pub plan: Plan,
     /// This machine's ranks, as the plan numbers them.
     pub ranks: Range<Rank>,
+    /// The ranks of each machine that takes steps, with or without neurons. These keep pace with each other.
+    pub working: Vec<Range<Rank>>,
     /// Where each rank of the plan listens.
     pub addresses: Vec<SocketAddr>,
     /// The run's secret. Ranks prove to each other that they know it when they connect.

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use ranvier_model::{Network, NeuronId, Payload, Spike, Step};
@@ -9,6 +10,7 @@ use ranvier_plan::{ChannelId, Inbound, Rank, Routes};
 
 use crate::inlet::{BatchPiece, Inlet, ParsedFrame};
 use crate::outlet::{Frames, Outlet, multiple_after};
+use crate::pace::{Pace, PaceReport};
 use crate::slowest::Slowest;
 use crate::source::BatchSource;
 use crate::wire::{FrameReader, Violation};
@@ -28,7 +30,8 @@ pub struct ProtocolError {
 /// Begin by [publishing](Self::publish) the in-flight spikes, as complete through the start. Then, over and over:
 /// 1. send what [`poll_transmit`](Self::poll_transmit) gives, and [`handle`](Self::handle) what arrives;
 /// 2. give the engine what [was received](Self::take_received);
-/// 3. advance it to the [`horizon`](Self::horizon) or the [`next_send`](Self::next_send), whichever is first;
+/// 3. advance it to the [`horizon`](Self::horizon), the [`next_send`](Self::next_send), or the limit or the next
+///    report of its [`pace`](Self::pace), whichever is first;
 /// 4. publish what it fired.
 pub struct Exchange {
     populations: Vec<Range<NeuronId>>,
@@ -60,6 +63,7 @@ pub struct Exchange {
     pieces: Vec<(usize, BatchPiece)>,
     received: Vec<Spike>,
     received_payloads: Vec<Payload>,
+    pace: Pace,
 }
 
 impl Exchange {
@@ -120,12 +124,30 @@ impl Exchange {
             pieces: Vec::new(),
             received: Vec::new(),
             received_payloads: Vec::new(),
+            pace: Pace::new(&[], start, usize::MAX),
         }
+    }
+
+    /// Has it keep pace with all other ranks, by way of its [neighbours](crate::pace_neighbours). Within its lead it
+    /// may send `most_bytes` of spikes.
+    pub fn keeping_pace(self, neighbours: &[Rank], most_bytes: usize) -> Self {
+        Self { pace: Pace::new(neighbours, self.start, most_bytes), ..self }
+    }
+
+    /// What holds it back when it is far ahead of another rank.
+    pub fn pace(&self) -> &Pace {
+        &self.pace
+    }
+
+    /// The rank has spent this `time` on the steps that it will publish next, or on waiting for their input.
+    pub fn spend(&mut self, time: Duration) {
+        self.pace.spend(time, 0);
     }
 
     /// Takes in the payloads of the spikes that it will [`publish`](Self::publish) next.
     pub fn attach(&mut self, payloads: &[Payload]) {
         self.sources[self.inlets.len()].gather_payloads(payloads);
+        self.count_sent(size_of_val(payloads));
     }
 
     /// Declares the rank's own spikes complete `through` a step. `own` are those not published before.
@@ -136,11 +158,17 @@ impl Exchange {
         debug_assert!(own.iter().all(|spike| before < Some(spike.step) && spike.step <= through));
         self.sources[index].gather(own);
         self.complete(index, through);
+        self.count_sent(size_of_val(own));
+        self.pace.reach(through);
     }
 
     /// Takes in a frame: all of it or, if any of it is wrong, none.
     pub fn handle(&mut self, from: Rank, frame: &[u8]) -> Result<(), ProtocolError> {
-        self.parse(from, frame).map_err(|violation| ProtocolError { peer: from, violation })?;
+        let refused = |violation| ProtocolError { peer: from, violation };
+        if let Some(report) = PaceReport::read(frame).map_err(refused)? {
+            return self.pace.hear(from, report).map_err(refused);
+        }
+        self.parse(from, frame).map_err(refused)?;
         self.received_payloads.extend_from_slice(&self.parsed.taken_payloads);
         while let Some((index, piece)) = self.pieces.pop() {
             self.inlets[index].accept(&piece);
@@ -159,7 +187,11 @@ impl Exchange {
     /// The next frame to send. All batches that are ready for one peer share a frame, if they fit.
     pub fn poll_transmit(&mut self) -> Option<(Rank, Bytes)> {
         while self.frames.closed.is_empty() {
-            let ready = self.ready.pop_front()?;
+            let Some(ready) = self.ready.pop_front() else {
+                let (to, report) = self.pace.poll_report()?;
+                self.frames.push_report(to, report);
+                break;
+            };
             let to = self.outlets[ready].route.to;
             let first = ready - self.outlets[..ready].iter().rev().take_while(|it| it.route.to == to).count();
             for outlet in self.outlets[first..].iter_mut().take_while(|outlet| outlet.route.to == to) {
@@ -204,20 +236,29 @@ impl Exchange {
         self.periods.iter().map(|&period| multiple_after(self.published(), period)).min().unwrap_or(Step::MAX)
     }
 
-    /// The peer that holds this rank up, if it has reached its horizon.
+    /// The peer that holds this rank up, if it has reached its horizon or the limit of its pace.
     pub fn waiting_for(&self) -> Option<Rank> {
-        self.tightest().filter(|&(horizon, _)| horizon <= self.published()).map(|(_, peer)| peer)
+        let sender = self.tightest().filter(|&(horizon, _)| horizon <= self.published());
+        sender.map(|(_, peer)| peer).or_else(|| self.pace.waiting_for())
     }
 
     /// Whether it sends to this rank or receives from it.
     pub fn has_peer(&self, rank: Rank) -> bool {
         self.inlets.iter().any(|it| it.route.from == rank)
             || self.outlets.iter().any(|it| it.route.to == rank)
+            || self.pace.has_neighbour(rank)
     }
 
     /// How many frames [`poll_transmit`](Self::poll_transmit) has given.
     pub fn messages_sent(&self) -> u64 {
         self.messages_sent
+    }
+
+    /// Spikes that nobody is sent wait nowhere.
+    fn count_sent(&mut self, bytes: usize) {
+        if !self.periods.is_empty() {
+            self.pace.spend(Duration::ZERO, bytes);
+        }
     }
 
     fn published(&self) -> Step {

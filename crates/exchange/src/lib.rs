@@ -1,4 +1,4 @@
-//! Moves spikes between ranks, and says how far a rank may compute on what has arrived.
+//! Moves spikes between ranks, and says how far a rank may compute: on what has arrived, and ahead of the slowest.
 //!
 //! [`Exchange`] is the protocol, without I/O or clocks. A [`Transport`] carries its frames without looking
 //! inside. `docs/wire.md` describes the bytes.
@@ -9,6 +9,7 @@ mod migration;
 #[cfg(feature = "mpi")]
 pub mod mpi;
 mod outlet;
+mod pace;
 mod shared_memory;
 mod slowest;
 mod source;
@@ -19,5 +20,6 @@ mod wire;
 
 pub use exchange::{Exchange, ProtocolError};
 pub use migration::Migration;
+pub use pace::{LONGEST_LEAD, Pace, PaceReport, SHORTEST_LEAD, pace_neighbours};
 pub use transport::{LinkError, MAX_FRAME_BYTES, Transport};
 pub use wire::Violation;

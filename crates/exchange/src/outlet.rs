@@ -7,9 +7,9 @@ use bytes::{Bytes, BytesMut};
 use ranvier_model::{NeuronId, Spike, Step};
 use ranvier_plan::{Outbound, Rank};
 
-use crate::MAX_FRAME_BYTES;
 use crate::source::BatchSource;
 use crate::wire::{self, BatchHeader, FrameReader, Item, MAX_GROUP_SPIKES, MAX_NUMBER_BYTES, SpikeGroup};
+use crate::{MAX_FRAME_BYTES, PaceReport};
 
 /// A frame of this length is closed: the largest group and the numbers around it still just fit.
 const FULL_FRAME_BYTES: usize = MAX_FRAME_BYTES - (MAX_GROUP_SPIKES + 16) * MAX_NUMBER_BYTES;
@@ -151,6 +151,11 @@ pub struct Frames {
 }
 
 impl Frames {
+    pub fn push_report(&mut self, to: Rank, report: PaceReport) {
+        report.write(&mut self.open);
+        self.close(to);
+    }
+
     pub fn close(&mut self, to: Rank) {
         if !self.open.is_empty() {
             if self.arena.capacity() < self.open.len() {

@@ -5,6 +5,11 @@ use std::ops::Range;
 use ranvier_model::{NeuronId, Payload, Spike, SpikeFactor, Step};
 use ranvier_plan::ChannelId;
 
+use crate::PaceReport;
+
+/// A frame that begins with this in place of a channel holds a report of the pace, and nothing else.
+const PACE_CHANNEL: ChannelId = ChannelId::MAX;
+
 /// Bounds a group's bytes, so that a frame can be cut between groups.
 pub const MAX_GROUP_SPIKES: usize = 1 << 14;
 
@@ -40,6 +45,9 @@ pub enum Violation {
     /// A neuron lies past the end of its population.
     #[error("it names a neuron past the end of population {0}")]
     UnknownNeuron(u32),
+    /// A report of the pace comes from no neighbour, takes back a step, or has a lead that no rank can have.
+    #[error("it holds a report of the pace that cannot be true")]
+    FalseReport,
 }
 
 /// Opens a batch, or a further piece of one.
@@ -91,6 +99,23 @@ impl Item {
                 write_number(out, header.through - group.step);
             }
         }
+    }
+}
+
+impl PaceReport {
+    pub(crate) fn write(&self, out: &mut Vec<u8>) {
+        [PACE_CHANNEL, self.step, self.lead].into_iter().for_each(|number| write_number(out, number));
+    }
+
+    /// The report in a `frame`, unless that holds batches.
+    #[inline]
+    pub(crate) fn read(frame: &[u8]) -> Result<Option<Self>, Violation> {
+        let mut reader = FrameReader(frame);
+        if reader.number() != Ok(PACE_CHANNEL) {
+            return Ok(None);
+        }
+        let report = Self { step: reader.number()?, lead: reader.number()? };
+        if reader.0.is_empty() { Ok(Some(report)) } else { Err(Violation::Malformed) }
     }
 }
 

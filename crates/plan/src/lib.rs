@@ -7,7 +7,6 @@
 //!
 //! ```text
 //! balance     learns from what windows took, and says when a new plan would pay
-//! lockstep    whether ranks can run far ahead of each other
 //! transfer    who gives which neurons to whom between two plans
 //! plan        the plan as it is kept in the log
 //! search      packs groups into bins of machines, cuts them into ranks, and keeps the best
@@ -22,7 +21,6 @@ mod balance;
 mod cost;
 mod forecast;
 mod graph;
-mod lockstep;
 mod machine;
 mod options;
 mod placement;

@@ -197,9 +197,10 @@ fn ranks_that_do_not_depend_on_a_stopped_one_run_16_windows_ahead_and_no_further
         )
     };
     let lab = Lab::with_model(&(island("A") + &island("B")));
-    let options =
-        format!("{BUSY} --machines 2 --min-machines 2 --address 127.0.0.1 --timeout 1000 --no-replan");
-    let jobs = [lab.start_run("store", &options), lab.start_run("store", &options)];
+    // Windows of one step, so that 16 of them are less than any lead.
+    let options = "--window 0.1 --placement area --machines 2 --min-machines 2 --address 127.0.0.1 --timeout 1000 \
+                   --no-replan";
+    let jobs = [lab.start_run("store", options), lab.start_run("store", options)];
     lab.await_commit("store");
     let (stopped, epochs) = (jobs[0].workers()[0], lab.status("store")["epochs"].clone());
     kill(stopped, Signal::SIGSTOP).unwrap();
@@ -212,12 +213,13 @@ fn ranks_that_do_not_depend_on_a_stopped_one_run_16_windows_ahead_and_no_further
         }
         let [ahead_ms, committed_ms] =
             [&other["simulated_ms"], &status["committed_ms"]].map(|ms| ms.as_f64());
-        let limit_ms = committed_ms.map(|ms| ms + 32.0);
+        let [ahead, committed] = [ahead_ms, committed_ms].map(|ms| ms.map(|ms| (ms * 10.0).round()));
+        let limit = committed.map(|step| step + 16.0);
         let is_named = status["waiting_for_rank"] == its["first_rank"];
         // Heartbeats are read after the log, so they can be newer than it while commits still land.
         let is_settled = is_named && committed_ms == Some(lab.committed_ms("store"));
-        assert!(!is_settled || ahead_ms <= limit_ms, "{status}");
-        is_settled && ahead_ms == limit_ms
+        assert!(!is_settled || ahead <= limit, "{status}");
+        is_settled && ahead == limit
     });
     kill(stopped, Signal::SIGCONT).unwrap();
     lab.await_commit("store");
@@ -226,8 +228,7 @@ fn ranks_that_do_not_depend_on_a_stopped_one_run_16_windows_ahead_and_no_further
     lab.finish_and_compare("store", "");
 }
 
-/// One rank only sends, so no spikes hold it back, and its run would never end. It stops at its proposal for the next
-/// window's end, which the other never answers, or else at the leader's limit.
+/// One rank only sends, so no spikes hold it back, and its run would never end. It stops a lead ahead of the other.
 #[test]
 fn with_default_windows_a_rank_that_does_not_depend_on_a_stopped_one_stops_too() {
     let population = |name| {

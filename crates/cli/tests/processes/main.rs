@@ -19,6 +19,7 @@ mod moving;
 #[cfg(feature = "mpi")]
 mod mpi;
 mod overwriting;
+mod pace;
 mod parents;
 mod plasticity;
 mod reading;

@@ -10,7 +10,7 @@ use serde_json::Value;
 use crate::lab::{Lab, results};
 
 /// The events in all files of the directory `trace`, joined as the documentation says.
-fn joined_events(lab: &Lab) -> Vec<Value> {
+pub fn joined_events(lab: &Lab) -> Vec<Value> {
     let join = "echo '['; tail -qn +2 trace/*.json";
     let joined = Command::new("sh").args(["-c", join]).current_dir(lab.path("")).output().unwrap();
     // Viewers drop the last comma and add the closing bracket themselves.

@@ -9,7 +9,7 @@ mod view;
 
 use std::time::Duration;
 
-use ranvier_model::{Network, Step};
+use ranvier_model::Step;
 use ranvier_plan::{Plan, ProposedPlan, Rank};
 use tokio::time::Instant;
 
@@ -71,15 +71,12 @@ impl Leader {
         Self { since, vacancy: Some((reason, store_time)), ..Self::default() }
     }
 
-    pub fn epoch_began(&mut self, epoch: &Epoch, settings: &Settings, network: &Network) {
+    pub fn epoch_began(&mut self, epoch: &Epoch, settings: &Settings) {
         (self.diagnosis, self.vacancy) = (FailureDiagnosis::default(), None);
         (self.opportunity, self.change) = (None, None);
         let earlier = self.scheduler.as_ref();
-        let mut scheduler =
-            WindowScheduler::new(settings.window, epoch.until, epoch.first_schedule(), earlier);
-        let has_idle_rank = |plan: &Plan| plan.working_rank_count(network) < epoch.working_ranks().count();
-        scheduler.has_idle_rank = epoch.metadata.plan.as_ref().is_some_and(has_idle_rank);
-        self.scheduler = Some(scheduler);
+        self.scheduler =
+            Some(WindowScheduler::new(settings.window, epoch.until, epoch.first_schedule(), earlier));
     }
 
     /// The ranks stood still for at most `stall` to save the window.
@@ -90,11 +87,6 @@ impl Leader {
     /// The running epoch has committed a window, from which the balancer may have made a `proposal`.
     pub fn measured(&mut self, proposal: Option<ProposedPlan>) {
         self.opportunity = self.change.is_none().then_some(proposal);
-    }
-
-    /// How far the ranks of the next epoch may go at first, if this leader has led one.
-    pub fn lead_steps(&self) -> Option<Step> {
-        self.scheduler.as_ref().map(WindowScheduler::lead_steps)
     }
 
     /// What the ranks should be told of windows now.

@@ -61,7 +61,7 @@ impl<'a> Leadership<'a> {
         }
         self.leader = known.leads().then(|| self.leader.take().unwrap_or_else(first));
         if let Some(leader) = self.leader.as_mut().filter(|_| !epoch.members.is_empty()) {
-            leader.epoch_began(epoch, known.settings, known.network);
+            leader.epoch_began(epoch, known.settings);
         }
     }
 
@@ -164,8 +164,7 @@ impl<'a> Leadership<'a> {
             }
         }
         let start = handover.unwrap_or(log.committed);
-        let lead_steps = self.leader.as_ref().and_then(Leader::lead_steps);
-        let mut epoch = Epoch {
+        let epoch = Epoch {
             number: log.latest_epoch + 1,
             start,
             handover: handover.map(|step| Handover { step, members: givers.len() }),
@@ -179,18 +178,9 @@ impl<'a> Leadership<'a> {
                 timeout: settings.timeouts.store,
                 direct_timeout: Some(settings.timeouts.direct),
                 machines_wanted: settings.machines,
-                first_limit: start
-                    .saturating_add(lead_steps.unwrap_or(settings.window.first_lead_steps))
-                    .min(until),
                 plan,
             },
         };
-        // Such ranks need no limit, and so do not depend on the store to hear that it has been extended.
-        let is_in_lockstep =
-            |plan: &Plan| plan.keeps_in_lockstep(known.network, &epoch.working_ranks().collect());
-        if epoch.metadata.plan.as_ref().is_some_and(is_in_lockstep) {
-            epoch.metadata.first_limit = until;
-        }
         NextRecord::Epoch(Box::new(epoch))
     }
 }

@@ -103,6 +103,7 @@ impl Membership {
             epoch: number,
             plan,
             ranks,
+            working: epoch.workers_with_ranks().map(|(_, ranks)| ranks).collect(),
             addresses: epoch.addresses(),
             secret: self.secret,
             start,

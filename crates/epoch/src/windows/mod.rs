@@ -1,4 +1,4 @@
-//! Where windows end, and how far ranks may run. All of that policy is here, and none of it does I/O.
+//! Where windows end. All of that policy is here, and none of it does I/O.
 //!
 //! By default windows follow the clock. Ranks do not know in advance where a window ends, so they agree on it when
 //! its time has come:
@@ -12,7 +12,9 @@
 //! ```
 //!
 //! No rank can have passed that end, and none has to wait for it unless the answer is slower than last time. Only one
-//! such window is saved at a time, so a slow store makes windows longer without anybody knowing its speed.
+//! such window is saved at a time, so a slow store makes windows longer without anybody knowing its speed. The end is
+//! never far from the slowest rank, since the ranks keep pace among themselves. If the steps become so much dearer that
+//! it is still long in coming, the leader asks again, and an earlier end takes its place.
 //!
 //! The leader's [`Schedule`] and the machines' [`Position`]s travel in their heartbeats. They are advice: if machines
 //! did disagree on an end, their shares would not make a commit.
@@ -35,9 +37,6 @@ const WINDOW_TIME: Duration = Duration::from_secs(1);
 /// A rate limit is checked on windows, and a runaway must not hide in the mean of a long one.
 const RATE_LIMIT_WINDOW_MS: f64 = 500.0;
 
-/// Few models take much more than a second for this, and it spares most an early wait for the leader.
-const FIRST_LEAD_MS: f64 = 100.0;
-
 /// With a fixed length, a rank may finish this many windows that are not committed. Short ones pass in less time
 /// than a store takes to answer.
 pub const WINDOWS_AHEAD: Step = 16;
@@ -49,8 +48,6 @@ pub struct WindowLength {
     pub steps: Option<Step>,
     /// The clock, after this time or as soon afterwards as the store allows.
     pub time: Option<Duration>,
-    /// How far ranks may go before their speed is known. Those that get there sooner say so at once.
-    pub first_lead_steps: Step,
 }
 
 impl WindowLength {
@@ -62,14 +59,13 @@ impl WindowLength {
             None => Self {
                 steps: network.rate_limit_hz.map(|_| on_grid(RATE_LIMIT_WINDOW_MS)),
                 time: Some(WINDOW_TIME),
-                first_lead_steps: on_grid(FIRST_LEAD_MS),
             },
         }
     }
 
     /// Windows of so many steps, whatever the clock says.
     pub fn fixed(steps: Step) -> Self {
-        Self { steps: Some(steps), time: None, first_lead_steps: Step::MAX }
+        Self { steps: Some(steps), time: None }
     }
 
     /// The steps of a window in a run of this speed, whose state takes so long for `saving`.
@@ -86,8 +82,7 @@ pub struct Schedule {
     pub epoch: u64,
     /// The ends that were agreed on and are not yet committed, in order.
     pub ends: Vec<Step>,
-    /// No rank may pass this step. It keeps a rank that depends on no other from running far ahead, so that its
-    /// spikes do not pile up in those that depend on it. Where all depend on each other it is the end of the run.
+    /// No rank may pass this step. It is the end of the run, unless they are to stand still at a window's end.
     pub limit: Step,
     /// The number of the request for proposals that is open, if one is.
     pub request: Option<u32>,

@@ -6,7 +6,7 @@ use ranvier_model::Step;
 use tokio::time::Instant;
 
 /// A speed is measured over this long.
-pub const INTERVAL: Duration = Duration::from_millis(250);
+const INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug)]
 pub struct Speedometer {

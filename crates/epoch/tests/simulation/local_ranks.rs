@@ -9,7 +9,7 @@ use bytes::Bytes;
 use ranvier_epoch::{
     Assignment, Command, Listeners, Origin, PhaseTimes, Position, RankEvent, RankPiece, WindowTracker,
 };
-use ranvier_exchange::{Exchange, Migration};
+use ranvier_exchange::{Exchange, Migration, pace_neighbours};
 use ranvier_model::{NeuronId, Spike, Step};
 use ranvier_plan::Rank;
 use ranvier_store::{RankOutput, SavedState};
@@ -44,6 +44,9 @@ const SPIKES_A_PIECE: usize = 8;
 
 /// A rank waits while its machine has not taken so many pieces.
 pub const PIECES_HELD: usize = 32;
+
+/// A rank may send so many bytes within its lead. That shortens the lead of one with more than a few neurons.
+const LEAD_BYTES: usize = 4000;
 
 /// One machine's ranks in one epoch.
 pub struct RunningRanks {
@@ -110,12 +113,18 @@ impl RunningRanks {
             let (owned, routes, moves) =
                 (plan.owned(network, rank), plan.routes(network, rank), assignment.moves(network, rank));
             let before = earlier_ranks.next();
+            let neighbours = pace_neighbours(&assignment.working, rank);
             let mut worker = SimulatedRank {
                 rank,
                 neurons: Neurons::new(network, &owned, *start),
                 owned,
-                receivers: routes.outbound.iter().map(|channel| channel.to).collect(),
-                exchange: Exchange::new(network, routes, *start),
+                receivers: routes
+                    .outbound
+                    .iter()
+                    .map(|channel| channel.to)
+                    .chain(neighbours.clone())
+                    .collect(),
+                exchange: Exchange::new(network, routes, *start).keeping_pace(&neighbours, LEAD_BYTES),
                 migration: Migration::new(moves.senders),
                 leaving: Vec::new(),
                 has_begun: false,
@@ -243,6 +252,9 @@ impl RunningRanks {
         let is_impatient = world.bug == Some(Bug::StepOnPartialInput) && worker.idle_ticks > 21;
         let until =
             worker.exchange.horizon().saturating_add(is_impatient.into()).min(worker.neurons.step + 3);
+        if worker.neurons.step < worker.windows.stop().min(worker.exchange.pace().limit()) {
+            worker.exchange.spend(world.physics.tick * machine.slowness.get());
+        }
         let is_late = machine.index % 2 == 1
             && (world.bug == Some(Bug::DisagreeOnEnd)
                 || (world.bug == Some(Bug::EndElsewhere)
@@ -257,7 +269,9 @@ impl RunningRanks {
                 return;
             } else if ends_here && !is_one_short {
                 self.end_window(world, machine, worker, step);
-            } else if step < until && (is_one_short || step < worker.windows.stop()) {
+            } else if step < until.min(worker.exchange.pace().limit())
+                && (is_one_short || step < worker.windows.stop())
+            {
                 let fired = worker.neurons.take_step();
                 world.auditor.stepped(&worker.neurons);
                 worker.exchange.publish(step + 1, &fired);

@@ -12,6 +12,7 @@ mod local_ranks;
 mod machines;
 mod medium;
 mod neurons;
+mod pace;
 mod presence;
 mod recovery;
 mod replacement;

@@ -11,6 +11,17 @@ use serde_json::json;
 
 /// A few small populations, joined at random by short and long delays.
 pub fn experiment(rng: &mut Rng) -> Experiment {
+    joined(rng, |rng, is_next| is_next || rng.bool())
+}
+
+/// The same without the ring that joins them all. Some feed nobody, some hear nobody, and some are apart.
+pub fn loose_experiment(rng: &mut Rng) -> Experiment {
+    let share = rng.f64() / 2.0;
+    joined(rng, |rng, _| rng.f64() < share)
+}
+
+/// For each pair of populations, `joins` is told whether the target is the next after the source.
+fn joined(rng: &mut Rng, joins: impl Fn(&mut Rng, bool) -> bool) -> Experiment {
     let count = rng.usize(2..=4);
     let populations: Vec<_> = (0..count)
         .map(|index| {
@@ -20,7 +31,7 @@ pub fn experiment(rng: &mut Rng) -> Experiment {
         .collect();
     let mut projections = Vec::new();
     for (source, target) in (0..count).flat_map(|source| (0..count).map(move |target| (source, target))) {
-        if target == (source + 1) % count || rng.bool() {
+        if joins(rng, target == (source + 1) % count) {
             let delay_ms = [0.1, 0.2, 0.5, 1.5][rng.usize(..4)];
             projections.push(json!({"source": format!("P{source}"), "target": format!("P{target}"),
                 "rule": {"fixed_indegree": 1000}, "weight": 1.0, "delay": delay_ms}));

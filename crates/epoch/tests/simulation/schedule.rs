@@ -19,9 +19,10 @@ use crate::auditor::{Promise, read_live};
 use crate::datagrams::HintFaults;
 use crate::machines::{Fate, Machine};
 use crate::medium::Weather;
-use crate::neurons::changed;
+use crate::neurons::{changed, experiment, loose_experiment};
+use crate::pace::vary_speeds;
 use crate::replacement::EarlierRun;
-use crate::world::{Aftermath, Bug, Physics, World, simulate};
+use crate::world::{Aftermath, Bug, Physics, World, simulate_with};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, VariantArray)]
 pub enum Fault {
@@ -125,16 +126,21 @@ pub const BY_CLOCK: u64 = 1_000_000_000;
 /// Those of even seeds have windows that follow the clock.
 pub const CHANGES: u64 = 2_000_000_000;
 
-/// In the schedules of this seed and higher ones, the run replaces another whose processes go on. They change no model,
+/// In the schedules of this seed and the next four billion, the run replaces another whose processes go on. They change no model,
 /// and those of even seeds have windows that follow the clock.
 pub const REPLACEMENTS: u64 = 3_000_000_000;
+
+/// In the schedules of this seed and higher ones, no ring of spikes keeps the ranks together, their speeds vary, and
+/// the run lasts for several leads. Those of even seeds have windows that follow the clock.
+pub const DRIFT: u64 = 7_000_000_000;
 
 pub fn play_on(machines: RangeInclusive<usize>, seed: u64, bug: Option<Bug>) -> Aftermath<Option<Coverage>> {
     let mut rng = Rng::with_seed(!seed);
     let ms = Duration::from_millis;
     let (machines, timeout_ms) = (rng.usize(machines), rng.u64(500..1500));
+    let drifts = seed >= DRIFT;
     let physics = Physics {
-        until: rng.u32(60..120),
+        until: rng.u32(if drifts { 150..500 } else { 60..120 }),
         tick: ms(rng.u64(20..60)),
         build: ms(rng.u64(1..timeout_ms / 2)),
         link_timeout: ms(rng.u64(timeout_ms / 4..2 * timeout_ms)),
@@ -157,16 +163,19 @@ pub fn play_on(machines: RangeInclusive<usize>, seed: u64, bug: Option<Bug>) -> 
     let changes_model = (CHANGES..REPLACEMENTS).contains(&seed);
     if seed >= BY_CLOCK && !(seed >= CHANGES && seed % 2 == 1) {
         let steps = settings.window.steps.filter(|_| rng.u8(..4) == 0);
-        settings.window =
-            WindowLength { steps, time: Some(ms(rng.u64(50..600))), first_lead_steps: rng.u32(1..40) };
+        settings.window = WindowLength { steps, time: Some(ms(rng.u64(50..600))) };
+        // Without this draw, all later ones would be others, and a seed would no longer give its schedule.
+        rng.u32(1..40);
         (settings.part_bytes, settings.kept_state_bytes) = (rng.u64(100..1000), rng.u64(..2000));
     } else if (SHORT_WINDOWS..BY_CLOCK).contains(&seed) {
         settings.window = WindowLength::fixed(rng.u32(2..=3));
     }
-    simulate(seed, physics, bug, async |world| {
+    simulate_with(if drifts { loose_experiment } else { experiment }, seed, physics, bug, async |world| {
         world.trace(format!("{physics:?}\n{settings:?}"));
         let mut earlier_run = None;
-        if seed >= REPLACEMENTS {
+        if drifts {
+            world.spawn(vary_speeds(world.clone(), rng.fork(), 10 * settings.timeouts.store));
+        } else if seed >= REPLACEMENTS {
             earlier_run = Some(EarlierRun::make_and_remove(world, &settings, &mut rng).await);
         }
         let (reader, remedies) = (world.spawn(read_live(world.clone())), Vec::new());

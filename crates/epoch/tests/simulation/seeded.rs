@@ -9,7 +9,8 @@ use strum::VariantArray;
 use crate::auditor::Promise;
 use crate::replacement::REPLACEMENT_OUTCOMES;
 use crate::schedule::{
-    BY_CLOCK, CHANGE_OUTCOMES, CHANGES, Fault, LOG_FEATURES, REPLACEMENTS, SHORT_WINDOWS, play, play_on,
+    BY_CLOCK, CHANGE_OUTCOMES, CHANGES, DRIFT, Fault, LOG_FEATURES, REPLACEMENTS, SHORT_WINDOWS, play,
+    play_on,
 };
 use crate::world::Bug;
 
@@ -66,6 +67,11 @@ fn so_do_schedules_that_change_the_model_while_machines_of_the_first_launch_live
 #[test]
 fn so_do_schedules_that_replace_a_run_whose_processes_go_on() {
     play_all(seeds(REPLACEMENTS, 2_000), &REPLACEMENT_OUTCOMES);
+}
+
+#[test]
+fn so_do_schedules_whose_ranks_no_spikes_keep_together() {
+    play_all(seeds(DRIFT, 1_000), &LOG_FEATURES);
 }
 
 /// A known issue. The model needs the memory of all five machines, and the leader waits for more.

@@ -16,12 +16,12 @@ use crate::world::{Bug, Physics, World, scenario, simulate};
 const QUICK: Physics = Physics { until: 8000, tick: Duration::from_millis(10), build: SECOND, ..CLUSTER };
 
 fn by_clock(machines: usize) -> Settings {
-    let window = WindowLength { steps: None, time: Some(SECOND), first_lead_steps: 100 };
+    let window = WindowLength { steps: None, time: Some(SECOND) };
     Settings { window, until: QUICK.until, ..settings(machines) }
 }
 
 /// The time between the commits after the one that has reached `step`.
-async fn gaps_after(world: &World, step: Step) -> Vec<Duration> {
+pub async fn gaps_after(world: &World, step: Step) -> Vec<Duration> {
     let history = world.history().await;
     let commits = history.commits().iter().filter(|commit| commit.end() >= step);
     let times_ms: Vec<_> = commits.map(|commit| Timing::of(commit).unix_ms).collect();

@@ -91,6 +91,17 @@ pub fn simulate<T>(
     bug: Option<Bug>,
     story: impl AsyncFnOnce(&Rc<World>) -> T,
 ) -> Aftermath<Option<T>> {
+    simulate_with(experiment, seed, physics, bug, story)
+}
+
+/// The same with another kind of `experiment`.
+pub fn simulate_with<T>(
+    experiment: fn(&mut Rng) -> Experiment,
+    seed: u64,
+    physics: Physics,
+    bug: Option<Bug>,
+    story: impl AsyncFnOnce(&Rc<World>) -> T,
+) -> Aftermath<Option<T>> {
     let runtime =
         tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
     LocalSet::new().block_on(&runtime, async {

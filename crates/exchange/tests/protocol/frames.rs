@@ -169,6 +169,19 @@ fn a_burst_is_split_and_counts_only_once_it_is_whole() {
 }
 
 #[test]
+fn the_pace_travels_in_the_documented_bytes_and_a_false_report_is_refused() {
+    let report = |step, lead| [255, 255, 255, 255, 15, step, lead];
+    let mut rank = exchange(vec![], vec![]).keeping_pace(&[0], 1000);
+    rank.publish(START + 32, &[]);
+    assert_eq!((sent(&mut rank), rank.waiting_for()), (vec![report(40, 64).to_vec()], Some(0)));
+    rank.handle(0, &report(20, 64)).unwrap();
+    assert_eq!((rank.pace().limit(), rank.waiting_for()), (84, None));
+    for (peer, frame) in [(1, report(24, 64)), (0, report(16, 64)), (0, report(24, 65)), (0, report(24, 0))] {
+        assert_eq!(rank.handle(peer, &frame), Err(ProtocolError { peer, violation: Violation::FalseReport }));
+    }
+}
+
+#[test]
 fn each_fault_is_named() {
     use Violation::*;
     let cases: [(Rank, &[u8], Violation); 14] = [

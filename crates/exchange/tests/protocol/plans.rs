@@ -4,13 +4,14 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Range, RangeInclusive};
+use std::time::Duration;
 
 use bytes::Bytes;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::select;
 use proptest::test_runner::TestRng;
-use ranvier_exchange::Exchange;
+use ranvier_exchange::{Exchange, LONGEST_LEAD, pace_neighbours};
 use ranvier_model::{Network, NeuronId, Spike, Step};
 use ranvier_plan::{Costs, ExchangeMode, Machine, Options, Pattern, Placement, Plan, Rank};
 
@@ -22,6 +23,9 @@ fn fired(neurons: &[Range<NeuronId>], steps: RangeInclusive<Step>) -> Vec<Spike>
         steps.flat_map(|step| neurons.iter().cloned().flatten().map(move |neuron| Spike { step, neuron }));
     all.filter(|spike| spike.step % 23 == 0 || (spike.neuron + spike.step * spike.step) % 7 == 0).collect()
 }
+
+/// Too little for the longest lead, where a rank has more than a few neurons.
+const LEAD_BYTES: usize = 5000;
 
 struct Member {
     exchange: Exchange,
@@ -45,7 +49,9 @@ impl Member {
                 *least = Some(least.map_or(lookahead, |least| least.min(lookahead)));
             }
         }
-        let exchange = Exchange::new(network, plan.routes(network, rank), start);
+        let machines: Vec<_> = (0..=plan.machine_of(plan.ranks() - 1)).map(|it| plan.ranks_of(it)).collect();
+        let exchange = Exchange::new(network, plan.routes(network, rank), start)
+            .keeping_pace(&pace_neighbours(&machines, rank), LEAD_BYTES);
         let mut member = Self { exchange, owned, step: None, missing: BTreeSet::new(), lookaheads };
         let remote =
             everything.iter().filter(|spike| !member.owned.iter().any(|own| own.contains(&spike.neuron)));
@@ -72,8 +78,12 @@ impl Member {
         }
     }
 
+    fn limit(&self, end: Step) -> Step {
+        self.exchange.horizon().min(self.exchange.pace().limit()).min(end)
+    }
+
     fn can_act(&self, end: Step) -> bool {
-        self.step.is_none_or(|step| step < self.exchange.horizon().min(end))
+        self.step.is_none_or(|step| step < self.limit(end))
     }
 
     /// Enters the epoch, or takes some of the steps that are allowed.
@@ -81,13 +91,15 @@ impl Member {
         let (first, until) = match self.step {
             None => (first_tail_step, run.start),
             Some(step) => {
-                let limit = self.exchange.horizon().min(self.exchange.next_send()).min(run.end);
+                let limit = self.limit(run.end).min(self.exchange.next_send());
                 let until = if rng.random() { limit } else { rng.random_range(step + 1..=limit) };
                 let soonest = self.missing.first();
                 assert!(soonest.is_none_or(|&(due, _)| due > until), "step {until} without {soonest:?}");
                 (step + 1, until)
             }
         };
+        // Now and then a step takes so long that the lead shrinks.
+        self.exchange.spend(Duration::from_secs(if rng.random_ratio(1, 200) { 9 } else { 0 }));
         self.exchange.publish(until, &fired(&self.owned, first..=until));
         self.step = Some(until);
     }
@@ -105,6 +117,8 @@ fn run(network: &Network, plan: &Plan, steps: Range<Step>, rng: &mut TestRng) {
         let has_work = |&rank: &usize| members[rank].can_act(steps.end) || !wires[rank].is_empty();
         let turn = rng.random_range(0..members.len());
         let Some(rank) = (turn..members.len()).chain(0..turn).find(has_work) else { break };
+        let others = members.iter().enumerate().filter(|&(other, _)| other != rank);
+        let slowest = others.map(|(_, it)| it.step.unwrap_or(steps.start)).min().unwrap_or(steps.end);
         let (member, inbox) = (&mut members[rank], &mut wires[rank]);
         // Several things may happen before the rank gets round to sending.
         for _ in 0..rng.random_range(1..5) {
@@ -118,6 +132,7 @@ fn run(network: &Network, plan: &Plan, steps: Range<Step>, rng: &mut TestRng) {
                 member.act(first_tail_step, &steps, rng);
             }
         }
+        assert!(member.step <= Some(slowest + LONGEST_LEAD), "rank {rank} has run ahead");
         while let Some((to, frame)) = member.exchange.poll_transmit() {
             wires[to as usize].entry(rank as Rank).or_default().push_back(frame);
         }
@@ -166,5 +181,23 @@ proptest! {
     ) {
         let plan = Plan::new(&network, &machines, &Costs::estimate(&network), &options);
         run(&network, &plan, start..start + length, &mut rng);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(50))]
+
+    #[test]
+    fn ranks_that_few_spikes_join_keep_within_a_lead_of_each_other_and_all_finish(
+        (sizes, edges) in (vec(1..8u32, 5), vec((0..5usize, 0..5usize, 1..700u32), 0..4)),
+        ranks in vec(1..12u32, 1..12),
+        options in options(),
+        start in 0..300u32,
+        mut rng in Just(()).prop_perturb(|(), rng| rng),
+    ) {
+        let network = network(&sizes, &edges);
+        let machines: Vec<_> = ranks.into_iter().map(|ranks| Machine::new(ranks, 1, ranks, 1 << 40)).collect();
+        let plan = Plan::new(&network, &machines, &Costs::estimate(&network), &options);
+        run(&network, &plan, start..start + 3 * LONGEST_LEAD, &mut rng);
     }
 }

@@ -4,6 +4,5 @@ mod balancing;
 mod choices;
 mod estimates;
 mod fixtures;
-mod lockstep;
 mod routing;
 mod world;

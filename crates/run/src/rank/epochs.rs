@@ -8,7 +8,7 @@ use std::{iter, mem};
 
 use ranvier_engine::{BuildError, Config, CpuEngine, Engine};
 use ranvier_epoch::{Assignment, Command, Origin, RankEvent, WindowTracker};
-use ranvier_exchange::{Exchange, Transport};
+use ranvier_exchange::{Exchange, Transport, pace_neighbours};
 use ranvier_model::{Network, NeuronId, Seeds, Spike, Step};
 use ranvier_plan::Routes;
 use ranvier_store::SavedState;
@@ -20,6 +20,7 @@ use super::handover::NeuronTransfer;
 use super::progress::{Inline, LinkDriver, ProgressThread};
 use super::stepper::Stepper;
 use crate::control::{Message, Setup};
+use crate::resources::lead_bytes;
 
 /// The wait for a handover counts as part of its cost, but only this much of it. A rank that has stood still for longer
 /// had run ahead, and held nobody up.
@@ -82,7 +83,9 @@ impl Beginning<'_> {
             Ok(source) => source,
             Err(interruption) => return self.sit_out(interruption),
         };
+        let neighbours = pace_neighbours(&assignment.working, rank);
         let mut peers = BTreeSet::from_iter(routes.peers());
+        peers.extend(&neighbours);
         if let EngineSource::Handover(_, handover) = &source {
             peers.extend(handover.peers());
         }
@@ -91,7 +94,9 @@ impl Beginning<'_> {
             Err(reason) => return self.sit_out(Interruption::Failed(reason)),
         };
         let forwards_inline = routes.forwards() && matches!(links, Links::Inline(_));
-        let mut exchange = Exchange::new(network, routes, assignment.start);
+        let working = assignment.working.iter().map(ExactSizeIterator::len).sum();
+        let mut exchange = Exchange::new(network, routes, assignment.start)
+            .keeping_pace(&neighbours, lead_bytes(&context.setup.resources.machine, working));
         let interruption = match self.loaded_engine(source, links.transport(), &mut exchange) {
             Ok(engine) => {
                 let (in_flight, windows) = (mem::take(&mut self.in_flight), self.windows.clone());

@@ -32,7 +32,7 @@ impl Links<'_> {
 
 /// Gives a rank its links, anew for each epoch, or says why it never can.
 pub trait Fabric {
-    /// The `peers` are those of its `routes`, and those with whom it only exchanges neurons.
+    /// The `peers` are those of its `routes`, and those with whom it only keeps pace or exchanges neurons.
     fn connect(
         &mut self,
         setup: &Setup,

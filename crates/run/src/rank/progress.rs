@@ -91,7 +91,7 @@ pub struct ProgressThread<'a> {
 
 #[derive(Default)]
 struct ProgressThreadState {
-    /// The last frames that moved the rank's horizon, or else why none will come any more.
+    /// The last frames that moved the rank's horizon or its limit, or else why none will come any more.
     latest: Mutex<Option<Result<Arrival, LinkBroken>>>,
     is_stopped: AtomicBool,
 }
@@ -153,14 +153,15 @@ fn serve(
     rank_thread: &Thread,
     watch: &WatchHandle,
 ) {
-    let mut horizon = lock(links.exchange).horizon();
+    let bounds = |exchange: &Exchange| (exchange.horizon(), exchange.pace().others());
+    let mut latest = bounds(&lock(links.exchange));
     while !shared.is_stopped.load(Acquire) {
         watch.check_in();
         let received = links.receive(LONGEST_WAIT).transpose();
         requests.try_iter().for_each(|answer| drop(answer.send(links.take_round_trips())));
-        let before = std::mem::replace(&mut horizon, lock(links.exchange).horizon());
+        let before = std::mem::replace(&mut latest, bounds(&lock(links.exchange)));
         let has_failed = matches!(received, Some(Err(_)));
-        if has_failed || horizon > before {
+        if has_failed || latest != before {
             *lock(&shared.latest) = received;
             rank_thread.unpark();
         }

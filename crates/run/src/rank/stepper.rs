@@ -1,6 +1,7 @@
 //! The rank's loop. Its rounds can be as short as tens of microseconds, and peers wait for each.
 
 use std::convert::Infallible;
+use std::mem;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
@@ -31,6 +32,10 @@ pub struct Stepper<'a> {
     progress: &'a mut dyn LinkDriver,
     /// The last step that may be taken on the spikes that the engine has been given.
     horizon: Step,
+    /// The last step that is not too far ahead of the slowest rank.
+    limit: Step,
+    /// Since when it has been at its next steps, and held back by nothing but their input.
+    free_since: Instant,
     /// The most steps to take at once, kept so that they last about `stride_time` and fill at most a piece.
     stride: Step,
     stride_time: Duration,
@@ -58,6 +63,8 @@ impl<'a> Stepper<'a> {
             exchange,
             progress,
             horizon: start,
+            limit: start,
+            free_since: Instant::now(),
             stride: 2,
             stride_time: if forwards_inline { FORWARDING_STRIDE } else { LONGEST_STRIDE },
             piece_bytes: piece_bytes(&context.setup.resources.machine),
@@ -80,10 +87,15 @@ impl<'a> Stepper<'a> {
                 if !self.end_window() {
                     self.wait(true)?;
                 }
-            } else if step < self.horizon.min(stop) {
-                self.advance(stop)?;
+                self.free_since = self.computation.stopwatch.now();
+            } else if step < self.horizon.min(self.limit).min(stop) {
+                self.advance(self.limit.min(stop))?;
             } else if !self.prepare() {
+                let is_held_back = step >= self.limit.min(stop);
                 self.wait(step >= stop)?;
+                if is_held_back {
+                    self.free_since = self.computation.stopwatch.now();
+                }
             }
         }
     }
@@ -94,7 +106,9 @@ impl<'a> Stepper<'a> {
 
     fn advance(&mut self, stop: Step) -> Result<(), Interruption> {
         let step = self.step();
-        let limit = self.horizon.min(lock(self.exchange).next_send()).min(stop);
+        let exchange = lock(self.exchange);
+        let limit = self.horizon.min(exchange.next_send()).min(exchange.pace().next_report()).min(stop);
+        drop(exchange);
         // After a fault nothing is sent and nothing is handed over, so neither a peer nor the store gets past it.
         let Computation { engine, recorder, stopwatch, stepped_at, .. } = &mut *self.computation;
         let fired = recorder.advance(engine, limit.min(step.saturating_add(self.stride)));
@@ -105,8 +119,10 @@ impl<'a> Stepper<'a> {
 
         engine.take_payloads(&mut self.payloads);
         let mut exchange = lock(self.exchange);
+        exchange.spend(*stepped_at - mem::replace(&mut self.free_since, *stepped_at));
         exchange.attach(&self.payloads);
         exchange.publish(until, fired);
+        self.limit = exchange.pace().limit();
         drop(exchange);
         self.payloads.clear();
         self.progress.transmit()?;
@@ -143,7 +159,7 @@ impl<'a> Stepper<'a> {
     }
 
     /// Sleeps until there is a frame, a command or room in the outbox. A rank that `is_held` waits for the
-    /// leader or the store, and not for spikes.
+    /// leader or the store, and not for other ranks.
     fn wait(&mut self, is_held: bool) -> Result<(), Interruption> {
         let peer = lock(self.exchange).waiting_for().filter(|_| !is_held);
         self.context.rank_progress.begin_wait(peer, self.computation.stopwatch.now());
@@ -172,7 +188,7 @@ impl<'a> Stepper<'a> {
     /// of them, whatever a progress thread receives meanwhile.
     fn feed_engine(&mut self) {
         let (mut exchange, engine) = (lock(self.exchange), &mut self.computation.engine);
-        self.horizon = exchange.horizon();
+        (self.horizon, self.limit) = (exchange.horizon(), exchange.pace().limit());
         exchange.take_received(&mut self.received);
         exchange.take_payloads(&mut self.payloads);
         if !self.payloads.is_empty() {

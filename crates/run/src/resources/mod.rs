@@ -1,6 +1,7 @@
 //! How a machine's cores and memory are shared among its ranks.
 
 mod buffers;
+mod lead;
 mod steps;
 
 use std::time::Duration;
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use self::buffers::{OutputMemory, PIECES_IN_OUTBOX};
 pub use self::buffers::{kept_state_bytes, part_bytes, piece_bytes, sample_bytes_a_step};
+pub use self::lead::lead_bytes;
 pub use self::steps::end_step;
 use crate::{Error, host};
 
