@@ -12,5 +12,6 @@ would hide it. A launch gives a root that is missing from the right device 8 s t
 
 **Cost.** One `fstat` for each call on a directory. A launch whose directory is moved or deleted ends up to 8 s later, unless a new one is made in that place.
 
-**What is left.** A store that is deleted with the link that led to its file system looks unmounted, so its launch and followers wait for ever.
-And Python opens the store anew for each call, so `Run.follow` remembers no device, and still says that the run is gone. Both are in `tests/known_issues/test_absent_stores.py`.
+**Found later.** A store that was deleted with the link that led to its file system looked unmounted, so its launch and followers waited for ever. The directory now also remembers its path without links.
+If that is on the same device as before and has no run, the store is gone (`absence::a_store_that_is_deleted_with_the_link_to_its_file_system_is_gone`). If only the link is gone, the store is waited for, as one that is away.
+And Python opened the store anew for each call, so `Run.follow` remembered no device, and said that the run was gone. It now keeps a directory's handle (`test_a_follower_waits_for_a_file_system_that_is_unmounted`).

@@ -10,3 +10,5 @@ life, and calls again. Accepting and closing all callers would be simpler, but p
 **Test.** `strangers_do_not_fill_the_backlog_of_a_rank_that_builds`.
 
 **Cost.** One sleeping thread and three descriptors for each rank. A flood that is faster than one thread can accept still gets through.
+
+**What is left.** That flood, which `tests/known_issues/test_strangers.py` shows. The kernel drops a call to a full backlog before anything can tell a peer from a stranger. A filter by address or a TCP signature could, and neither was built.

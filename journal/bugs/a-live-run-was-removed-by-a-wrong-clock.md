@@ -7,7 +7,7 @@
 **Fix.** Both now ask `live_machine`, which compares no clocks. It watches the heartbeats for one timeout on the observer's monotonic clock, and a machine lives if its heartbeat changes.
 A large run has rarer heartbeats and a longer timeout, even while most of its machines are absent, so each heartbeat says by which size it is paced.
 A removal without `--force` is refused for any heartbeat, so there the age only chooses the message. `status` still takes one look, but on a directory it also asks the file for its date, and goes by the later one.
-It can still be wrong where its own clock is ahead, or where a file system lets the writer date its files.
+Where that still makes all machines seem silent, [it watches them too](a-run-that-could-not-write-seemed-dead.md).
 
 **Test.** `clocks::a_live_run_whose_clock_is_behind_is_not_removed`, and `presence::a_machine_is_live_for_as_long_as_its_heartbeat_changes_whatever_its_clock_says` in the simulation.
 

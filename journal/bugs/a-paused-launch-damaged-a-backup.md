@@ -11,5 +11,10 @@ and a collection deletes nothing unless the last record of its log is there.
 
 **Cost.** One more small read for each record, beside the others, and one before each collection that deletes something. In a directory, two more `openat` for each write and deletion.
 
-**What is left.** On S3 no check and write are one step, and parts are written unchecked. Those of an epoch that the copy lacks make it look as if it had lost the end of its log. The message names the folders to delete.
-A copy whose log has grown past that of the paused launch by the time it wakes is not told from the original at all.
+**Found later.** On S3 parts were written unchecked, and anywhere a copy whose log had grown as long as that of the paused launch passed for the original. The launch then replaced committed parts by its own.
+Now a launch remembers the first bytes of its last record, which hold a checksum of its writer's id, and compares them before each write and deletion, and before it believes a later record. On S3 that is no single step,
+so a part is first offered only if absent, and the record is read again before it replaces anything. The tests are `replacing::a_paused_launch_leaves_alone_a_backup_that_has_been_extended` and its twin on Ceph.
+On S3 this costs one small read before each part, record and deletion, and two whenever a machine finds new records.
+
+**What is left.** A request to S3 that has passed its check still arrives. A deletion can so take the copy's last state, which a repair computes again, and a part of a later epoch makes its log look cut short.
+No condition on the request can prevent that: S3 has none that is about another object, and the state has the same bytes in the copy. `a_deletion_that_is_on_its_way_spares_a_backup_that_is_put_back` is expected to fail.

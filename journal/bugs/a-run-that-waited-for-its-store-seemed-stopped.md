@@ -5,7 +5,7 @@
 **Cause.** A full store takes no heartbeats. The host was asked whether a process had ended, but not whether it was running.
 
 **Fix.** A machine records when its process began, so that it cannot be confused with a later one of the same pid. If that process is on the observer's host and is not suspended, the run is `waiting`, and is
-not removed. From another host, a run that can write nothing still cannot be told from one that has died.
+not removed. For another host, see [the later fix](a-run-that-could-not-write-seemed-dead.md).
 
 **Test.** `presence::a_run_that_waits_for_a_full_store_is_live_to_an_observer_on_its_host`.
 

@@ -18,7 +18,7 @@ holes, 4 TB long, aborted `list` where the pipe had hung it. It is now an error 
 **Cost.** One or two more `open`s for each call, which on NFS are round trips. A store whose files or folders are links, as after `cp -rs` or in git-annex, is refused with the
 name of the link. Put a link in the place of the whole store instead. Each write and deletion also looks at the root's name once more.
 
-**What is left.** Links further up a store's path are followed. A file of holes that the kernel grants memory for is read whole.
+**Found later.** [Links further up a store's path were followed](a-link-on-the-way-to-a-store.md), and [a file of holes was read whole](a-file-of-holes-filled-the-memory.md) if the kernel granted the memory.
 
 **Tried in vain.** The listing of `nix` 0.30 takes a failed read of a folder for its end, which would have passed for a shorter log. Version 0.31 does not, and
 `a_folder_that_cannot_be_listed_is_not_an_empty_one` pins that.

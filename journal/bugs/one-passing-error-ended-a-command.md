@@ -10,4 +10,4 @@ cannot be parsed is a lasting one, whose message names the key.
 
 **Test.** `a_command_outlasts_a_passing_error_and_the_protocol_hears_of_it_at_once` and `a_key_with_two_slashes_is_named_and_not_waited_for`.
 
-**Cost.** A command on a service that is down takes 3 s longer to say so. An outage of more than that still ends a repair. A store with such a key cannot be extended or removed until the object is renamed.
+**Cost.** A command on a service that is down takes 3 s longer to say so. A repair [waits longer](an-outage-ended-a-repair.md). A store with such a key cannot be extended or removed until the object is renamed.

@@ -42,7 +42,5 @@ Their tests are in `replacing.rs`, but for the first, which is `forks::a_launch_
 
 See also [a release of format 2 that overwrote such a run](an-older-release-removed-half-a-run.md), and [a backup that was put back](a-paused-launch-damaged-a-backup.md).
 
-**What is left.** A launch or a removal that is paused before it has looked at the store acts as if it had been started late.
-And a launch copies its lists and a fork's state before it has a header. If it is paused then, and a second process is paused too, just before it deletes those copies as leftovers, that one can take them from the finished run.
-The spikes stay, and `verify` names the loss. `a_removal_that_wakes_late_spares_a_fork_that_was_paused_too` is expected to fail for that. Copying again cannot mend it, since the deletion may come at any time.
-A mark that the deleter takes first and the launch checks last would, but only if every machine that joins checks it too. That was not built. It needs no change of the format.
+**What is left.** A launch or a removal that is paused before it has looked at the store acts as if it had been started late. No fix is possible for that, since the store cannot tell the two apart.
+A launch that was paused beside a paused removal [could lose its copies](a-late-removal-took-a-runs-copies.md).

@@ -22,5 +22,4 @@ twice, and `start` waits for the first.
 
 **Found later.** Two refusals still came after the deletion: `--ports` that were all taken, and with a `launcher` a model too large for several machines.
 Both are now checked first, and are cases of the same tests. For the second, each machine takes the others to be like itself, so a small one among large
-ones may refuse a run that would fit. Its message says to remove the old run first. A launch that the system keeps from starting its ranks, as by a limit
-of 24 open files, still ends after the deletion, and the same command then makes the new run.
+ones may refuse a run that would fit. Its message says to remove the old run first. Two more are [in another entry](overwrite-left-neither-run.md).

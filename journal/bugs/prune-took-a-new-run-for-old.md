@@ -11,3 +11,7 @@ A file system that lets each client date its own files has no clock of its own t
 **Test.** `clocks::a_run_is_pruned_only_if_its_store_also_finds_it_old`, and `test_a_run_is_pruned_by_the_age_that_the_service_gives_it` on Ceph.
 
 **Cost.** A few more calls for each chosen run. A copy that did not keep its files' dates counts as new, and a store that does not even take an empty file is kept. `ranvier remove` takes either.
+
+**What is left.** No fix is possible where clients date their own files. A run that a clock 100 days behind has just made there is, in every byte and every date, the run that a right clock made 100 days ago, and `prune` is to delete that one.
+Going by `ctime` would pass the expected failure in `tests/known_issues/test_live_runs.py`, which can only set `mtime`, but such a file system takes both from the client. The dates of the model file or the program
+would only be a lower bound, and old ones say nothing.

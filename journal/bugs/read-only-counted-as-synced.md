@@ -9,4 +9,8 @@ have been read-only. Only a mere reader excuses EROFS, and so does the folder ab
 
 **Test.** `a_writer_does_not_take_a_folder_for_synced_that_has_turned_read_only`, and `a_store_may_be_a_mount_in_a_read_only_folder` for the border.
 
-**Cost.** None. A mere reader still cannot tell a file system that has given up from a read-only mount, and believes what it shows.
+**Cost.** None.
+
+**Found later.** A mere reader took a file system that had given up for a read-only mount, and could show a commit that the disk never got. It now excuses EROFS only if the mount says that it is read-only, and is none of ext4, Btrfs, F2FS and OCFS2,
+which turn so after an error. `a_reader_does_not_believe_a_file_system_that_has_given_up` shows it. The older test of the excuse pinned the bug, by refusing a sync on a mount that was not read-only, and now makes such a mount.
+The cost is that a store on a failed file system must be copied elsewhere to be read.

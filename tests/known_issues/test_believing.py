@@ -1,21 +1,10 @@
 """Commands that believe what they find, where it may not be what the user means."""
 
 import json
-import os
-import subprocess
 
 from .expecting import fails, require
-from .lab import RANVIER, Lab, call, ranvier
+from .lab import Lab, call, ranvier
 from .models import cells, network
-
-
-@fails
-def test_a_reader_shows_no_commit_that_a_failed_file_system_cannot_sync(lab: Lab) -> None:
-    """Such a file system answers EROFS, and a mere reader takes that for a read-only mount."""
-    ranvier("run", lab.file_of(network([cells("E", 1)], [])), "--out", "run", "--duration", 1, "--threads", 1)
-    failing = ["strace", "-f", "-o", os.devnull, "-e", "trace=fsync", "-e", "inject=fsync:error=EROFS"]
-    done = subprocess.run([*failing, RANVIER, "status", "run", "--json"], capture_output=True, timeout=300)
-    require(done.returncode != 0 or json.loads(done.stdout)["committed_ms"] == 0, "it showed the commit")
 
 
 @fails

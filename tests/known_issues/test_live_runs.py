@@ -1,51 +1,31 @@
 """Runs that are taken for stopped or old."""
 
-import json
 import os
-import subprocess
 import time
 
 import pytest
 
 from .expecting import fails, mostly_fails, mostly_passes, require
-from .faults import on_host, with_a_poor_store, with_clock
-from .lab import RANVIER, Lab, call
+from .faults import calls_fail, on_host, with_clock
+from .lab import Lab, call
 from .models import pair
 
 
 @pytest.mark.parametrize(
-    "is_full",
-    [pytest.param(False, id="control", marks=mostly_passes), pytest.param(True, marks=mostly_fails)],
+    "calls",
+    [
+        pytest.param("/rename", id="control", marks=mostly_passes),
+        pytest.param("/rename,utimensat", marks=mostly_fails),
+    ],
 )
-def test_a_run_on_another_host_that_waits_for_a_full_disk_is_not_removed(lab: Lab, is_full: bool) -> None:
-    """It can write no heartbeats, so `status` calls it stopped, and `remove --force` deletes it."""
-    full = lab.folder / "full"
-    env = with_a_poor_store(lab.folder, FULL_WHILE=str(full))
-    machine = lab.launch(pair(20), "--timeout", 2, prefix=on_host("elsewhere"), env=env)
+def test_a_run_on_another_host_that_cannot_reach_its_store_is_not_removed(lab: Lab, calls: str) -> None:
+    """It can neither write nor touch its heartbeat, so the store is just as if it had died."""
+    machine = lab.launch(pair(20), prefix=on_host("elsewhere"))
     lab.wait_for(lab.committed)
-    if is_full:
-        full.touch()
-        lab.wait_for(lambda: machine.says("full"))
-        time.sleep(3)
-    assert machine.is_alive(), machine.last_words()
-    require(call("remove", lab.store, "--force").returncode == 1, "a live run was removed")
-
-
-@pytest.mark.parametrize(
-    "seconds_ahead",
-    [pytest.param(0, id="control", marks=mostly_passes), pytest.param(60, marks=mostly_fails)],
-)
-def test_status_does_not_call_a_run_stopped_because_its_own_clock_is_ahead(
-    lab: Lab, seconds_ahead: int
-) -> None:
-    """In a directory, it takes a heartbeat's age from its own clock and that of the file."""
-    lab.launch(pair(20), prefix=on_host("elsewhere"))
-    lab.wait_for(lab.committed)
-    status = subprocess.check_output(
-        [*with_clock(f"+{seconds_ahead}"), RANVIER, "status", lab.store, "--json"]
-    )
-    state = json.loads(status)["state"]
-    require(state != "stopped", state)
+    with calls_fail(machine, calls):
+        lab.wait_for(lambda: machine.says("for the store"))
+        time.sleep(1)
+        require(call("remove", lab.store, "--force").returncode == 1, "a live run was removed")
 
 
 @pytest.mark.parametrize(

@@ -1,25 +1,28 @@
 """Launches that fail only after they have removed the run that they replace."""
 
-import json
-import subprocess
+import contextlib
 from pathlib import Path
+from typing import Any
 
 import pytest
 
+import ranvier as rv
+
 from .expecting import fails, require
-from .lab import RANVIER, Lab, call, ranvier
+
+QUIET: dict[str, Any] = {"threads": 1, "progress": False}
 
 
-@pytest.mark.parametrize("ranks", [pytest.param(0, id="control"), pytest.param(48, marks=fails)])
-def test_a_launch_that_cannot_start_its_ranks_keeps_the_old_run(lab: Lab, ranks: int) -> None:
-    """The ranks are started after the removal, and only that shows whether the system's limits allow them."""
-    Path("model.json").write_text(
-        json.dumps({"populations": [{"name": "E", "size": 50, "model": "iaf_psc_exp"}]})
-    )
-    launch = ["run", "model.json", "--out", str(lab.store), "--duration", "5", "--threads", "1"]
-    ranvier(*launch)
-    limited = ["sh", "-c", 'ulimit -n 32 && exec "$@"', "sh", RANVIER]
-    failed = subprocess.run([*limited, *launch, "--overwrite", f"--ranks={ranks}"], timeout=300, check=False)
-    assert failed.returncode != 0
-    status = call("status", lab.store, "--json")
-    require(status.returncode == 0 and json.loads(status.stdout)["committed_ms"] == 5, "the old run is gone")
+@pytest.mark.parametrize(
+    "removed", [pytest.param("nothing", id="control"), pytest.param("warm", marks=fails)]
+)
+def test_a_parent_that_is_removed_while_the_launcher_queues_leaves_a_run(removed: str) -> None:
+    """The old run is removed between two uses of the launcher, and only the second copies the parent's state."""
+    model = rv.Model()
+    model.add_population("cell", 1)
+    for store in "warm", "store":
+        rv.run(model, store, 5, **QUIET)
+    launcher = ["sh", "-c", f'[ -e store/headers ] || rm -rf {removed}; exec "$@"', "sh"]
+    with contextlib.suppress(rv.RanvierError):
+        rv.run(model, "store", 10, start_from="warm", overwrite=True, launcher=launcher, **QUIET)
+    require(Path("store/headers").exists(), "neither run is left")

@@ -2,7 +2,9 @@ import multiprocessing
 import shutil
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from itertools import pairwise
+from collections.abc import Iterator
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import numpy as np
 import pyarrow.parquet
@@ -191,3 +193,20 @@ def test_a_run_can_be_read_from_threads_and_from_forked_processes(finished: rv.R
 def test_timing_adds_up_to_the_summary(finished: rv.Run) -> None:
     assert finished.timing().update.mean() == pytest.approx(finished.summary["update_s"], rel=1e-3)
     assert sum(window.counts.sum() for window in finished.windows()) == finished.summary["spikes"]
+
+
+def test_a_follower_waits_for_a_file_system_that_is_unmounted(model: rv.Model) -> None:
+    """A link to another file system stands for the mount."""
+    with TemporaryDirectory(dir="/dev/shm") as disk:
+        if Path(disk).stat().st_dev == Path().stat().st_dev:
+            pytest.skip("there is no second file system")
+        Path("scratch").symlink_to(disk)
+        rv.run(model, "scratch/store", 20, threads=1, progress=False)
+
+        def looks() -> Iterator[bool]:
+            Path("scratch").unlink()
+            yield False
+            Path("scratch").symlink_to(disk)
+            yield True
+
+        assert list(rv.Run("scratch/store").follow(until=looks().__next__))

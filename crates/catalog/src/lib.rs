@@ -13,7 +13,8 @@ pub use self::comparison::{Comparison, SpikeComparison};
 pub use self::entry::CatalogEntry;
 pub use self::filter::Filter;
 
-const STORES_AT_ONCE: usize = 16;
+/// A run whose machines were killed is watched for some seconds, which should not add up.
+const STORES_AT_ONCE: usize = 64;
 
 /// The runs in and below one place.
 #[derive(Debug, Default)]

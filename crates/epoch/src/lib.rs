@@ -37,7 +37,7 @@ mod status;
 mod timing;
 mod windows;
 
-pub use driver::take_part;
+pub use driver::{PreparedFork, take_part};
 pub use epoch::{Epoch, EpochMetadata, Member};
 pub use hint::*;
 pub use host::{Host, NetworkStack, Process, ProcessState};
@@ -48,6 +48,6 @@ pub use presence::{Presence, live_machine, live_machine_beyond, machines_present
 pub use protocol::PARTS_IN_FLIGHT;
 pub use rate_limit::check_rate_limit;
 pub use settings::*;
-pub use status::{MachineState, State, Status, status};
+pub use status::{MachineState, State, Status, status, watched_status};
 pub use timing::Timing;
 pub use windows::{Position, Proposal, Schedule, WINDOWS_AHEAD, WindowLength, WindowTracker};

@@ -160,7 +160,7 @@ pub enum Error {
         other: String,
     },
     /// The other machines no longer know this one.
-    #[error("another launch gave the run a new secret while this one was silent; give the command again")]
+    #[error("the run has got a new secret, which this launch lacks; give the command again")]
     SecretRenewed,
     /// The rate limit was passed. The window that passed it is committed.
     #[error(

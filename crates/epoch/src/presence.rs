@@ -1,13 +1,14 @@
 //! Who may be writing to a store, going by the heartbeats alone. This works where the log is damaged, too.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use ranvier_model::Step;
 use ranvier_store::{RunId, Store, StoreError};
 use tokio::time::{Instant, sleep};
 
-use crate::heartbeat::{Heartbeat, read_heartbeats, read_heartbeats_set_aside, run_size};
+use crate::heartbeat::{Heartbeat, name_of, read_heartbeats, read_heartbeats_set_aside, run_size};
 use crate::intervals::Intervals;
 use crate::{Process, ProcessState, Timeouts};
 
@@ -41,14 +42,15 @@ pub async fn machines_present(
     Ok(heartbeats.into_iter().map(presence).collect())
 }
 
-/// A machine that is alive, if there is one. No two clocks are compared: a machine lives if its heartbeat changes while
-/// we watch. So this takes a whole timeout where a machine has fallen silent.
+/// A machine that is alive, if there is one. No two clocks are compared: a machine lives if its heartbeat changes or is
+/// touched while we watch. So this takes a whole timeout where a machine has fallen silent.
 pub async fn live_machine(
     store: &Store,
     run: RunId,
     look_up: impl Fn(&Process) -> ProcessState,
 ) -> Result<Option<Process>, StoreError> {
-    watch(async || not_signed_off(store, run, &look_up).await, Timeouts::default(), &look_up).await
+    let read = async || not_signed_off(store, run, &look_up).await;
+    first_alive(store, run, read, Timeouts::default(), &look_up).await
 }
 
 /// The same for the machines that are to take the run beyond `step`, and that it has not long gone on without.
@@ -65,33 +67,71 @@ pub async fn live_machine_beyond(
         heartbeats.retain(|it| it.until > step && look_up(&it.process) != ProcessState::Ended);
         Ok(heartbeats)
     };
-    watch(read, timeouts, &look_up).await
+    first_alive(store, run, read, timeouts, &look_up).await
 }
 
-async fn watch(
+async fn first_alive(
+    store: &Store,
+    run: RunId,
     read: impl AsyncFn() -> Result<Vec<Heartbeat>, StoreError>,
     timeouts: Timeouts,
     look_up: impl Fn(&Process) -> ProcessState,
 ) -> Result<Option<Process>, StoreError> {
-    let mut heartbeats = read().await?;
-    let at_first: HashSet<_> = heartbeats.iter().map(|it| (it.id(), it.number)).collect();
-    let is_alive = |it: &&Heartbeat| {
-        !at_first.contains(&(it.id(), it.number)) || look_up(&it.process) == ProcessState::Running
-    };
+    let heartbeats = read().await?;
+    if let Some(local) = heartbeats.iter().find(|it| look_up(&it.process) == ProcessState::Running) {
+        return Ok(Some(local.process.clone()));
+    }
     let intervals = Intervals::new(timeouts, run_size(&heartbeats));
+    let sign = watch(store, run, heartbeats, read, intervals.heartbeat, intervals.timeouts.store).await?;
+    Ok(sign.map(|(SignOfLife::Written(heartbeat) | SignOfLife::Touched(heartbeat))| heartbeat.process))
+}
+
+/// What a machine has done to its heartbeat.
+pub(crate) enum SignOfLife {
+    Written(Heartbeat),
+    /// It has tried to write a new one, and failed.
+    Touched(Heartbeat),
+}
+
+/// Waits for a sign of life for the time of this `patience`. It begins with the `heartbeats` that `read` has just given.
+pub(crate) async fn watch(
+    store: &Store,
+    run: RunId,
+    mut heartbeats: Vec<Heartbeat>,
+    read: impl AsyncFn() -> Result<Vec<Heartbeat>, StoreError>,
+    interval: Duration,
+    patience: Duration,
+) -> Result<Option<SignOfLife>, StoreError> {
+    let at_first: HashSet<_> = heartbeats.iter().map(|it| (it.id(), it.number)).collect();
+    let touched_at_first = touches(store, run, &heartbeats).await?;
     let (began, mut watched) = (Instant::now(), Duration::ZERO);
-    loop {
-        if let Some(heartbeat) = heartbeats.iter().find(is_alive) {
-            return Ok(Some(heartbeat.process.clone()));
-        }
-        if heartbeats.is_empty() || watched >= intervals.timeouts.store {
-            return Ok(None);
-        }
-        sleep(intervals.heartbeat / 2).await;
+    while !heartbeats.is_empty() && watched < patience {
+        sleep(interval / 2).await;
         // A slow read may give what was true when it began.
         watched = began.elapsed();
+        // Writing a heartbeat touches it too, so the touches are read first.
+        let touched = touches(store, run, &heartbeats).await?;
         heartbeats = read().await?;
+        if let Some(new) = heartbeats.iter().find(|it| !at_first.contains(&(it.id(), it.number))) {
+            return Ok(Some(SignOfLife::Written(new.clone())));
+        }
+        let is_touched = |id| touched.get(&id).zip(touched_at_first.get(&id)).is_some_and(|(a, b)| a != b);
+        if let Some(old) = heartbeats.iter().find(|it| is_touched(it.id())) {
+            return Ok(Some(SignOfLife::Touched(old.clone())));
+        }
     }
+    Ok(None)
+}
+
+async fn touches(
+    store: &Store,
+    run: RunId,
+    heartbeats: &[Heartbeat],
+) -> Result<HashMap<u64, u64>, StoreError> {
+    let ids: Vec<_> = heartbeats.iter().map(Heartbeat::id).collect();
+    let read = |id| async move { Ok(store.heartbeat_touches(run, &name_of(id)).await?.map(|it| (id, it))) };
+    let found: Result<Vec<_>, StoreError> = stream::iter(ids).map(read).buffered(64).try_collect().await;
+    Ok(found?.into_iter().flatten().collect())
 }
 
 async fn not_signed_off(

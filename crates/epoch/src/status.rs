@@ -10,6 +10,7 @@ use ranvier_store::{LogSummary, RunId, Store, StoreError};
 use crate::epoch::names;
 use crate::heartbeat::{Heartbeat, name_of, read_heartbeats, run_size};
 use crate::intervals::Intervals;
+use crate::presence::{SignOfLife, watch};
 use crate::{Epoch, EpochMetadata, Process, ProcessState};
 
 /// What `ranvier status` shows.
@@ -53,6 +54,48 @@ pub struct MachineState {
     pub silence: Option<Duration>,
     /// The last step that all of its ranks have taken. `None` until they are built.
     pub step: Option<Step>,
+}
+
+/// Like [`status`], but if all machines seem silent in a directory, it watches them for three heartbeats. They may be alive
+/// and unable to write, or `clock` may be ahead.
+pub async fn watched_status(
+    store: &Store,
+    clock: impl Fn() -> u64,
+    look_up: impl Fn(&Process) -> ProcessState,
+) -> Result<Status, StoreError> {
+    let mut seen = status(store, clock(), &look_up).await?;
+    if store.unix_ms().is_some() || seen.state == State::Running {
+        return Ok(seen);
+    }
+    let (run, committed) = (seen.log.run(), seen.log.committed());
+    let read = async || {
+        let mut heartbeats = read_heartbeats(store, run).await?;
+        heartbeats.retain(|it| it.until > committed && look_up(&it.process) != ProcessState::Ended);
+        Ok(heartbeats)
+    };
+    let heartbeats = read().await?;
+    let timeouts = seen.epoch.as_ref().map(|epoch| epoch.metadata.timeouts()).unwrap_or_default();
+    let interval = Intervals::new(timeouts, run_size(&heartbeats)).heartbeat;
+    let is_heard = seen.machines.iter().any(|it| it.silence.is_some_and(|silence| silence <= 3 * interval));
+    if is_heard && matches!(seen.state, State::Waiting(_))
+        || heartbeats.iter().any(|it| look_up(&it.process) == ProcessState::Running)
+    {
+        return Ok(seen);
+    }
+    match watch(store, run, heartbeats, read, interval, 3 * interval).await? {
+        Some(SignOfLife::Written(mut heartbeat)) => {
+            date_by_file(store, run, &mut heartbeat).await?;
+            status(store, heartbeat.unix_ms, &look_up).await
+        }
+        Some(SignOfLife::Touched(Heartbeat { process, .. })) => {
+            let why = format!("for the store, which may be full: {process} is alive, but cannot write to it");
+            seen.state = State::Waiting(why);
+            Ok(seen)
+        }
+        // A launch may have come and gone meanwhile, or signed off at the run's end.
+        None if store.refresh(&mut seen.log.clone()).await? => status(store, clock(), &look_up).await,
+        None => Ok(seen),
+    }
 }
 
 /// Reads the end of the log and all heartbeats. With one look there is only a clock to tell a heartbeat's age by.

@@ -3,11 +3,13 @@
 use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{self, Path, PathBuf};
 
 use nix::errno::Errno;
 use nix::unistd::{geteuid, sync};
+use ranvier_store::backend::follow_links_to;
 use tempfile::NamedTempFile;
 
 use crate::{ExportError, Result};
@@ -47,7 +49,7 @@ impl AtomicFile {
         }
         let mut builder = tempfile::Builder::new();
         builder.prefix(".ranvier-").suffix(".draft").permissions(Permissions::from_mode(mode));
-        let file = builder.tempfile_in(folder_of(&destination).canonicalize()?)?;
+        let file = builder.tempfile_in(folder_of(&destination))?;
         if let Some(older) = older {
             keep_group(file.as_file(), &older)?;
         }
@@ -83,6 +85,9 @@ impl AtomicFile {
 /// Where `path` leads, and what is there. A colleague's link could lead to any file of ours, so it is refused.
 fn follow_own_links(mut path: PathBuf) -> io::Result<(PathBuf, Option<Metadata>)> {
     for _ in 0..MOST_LINKS {
+        if let Some(name) = path.file_name().filter(|_| !path.as_os_str().as_bytes().ends_with(b"/")) {
+            path = follow_links_to(folder_of(&path))?.join(name);
+        }
         match fs::symlink_metadata(&path) {
             Ok(found) if !found.is_symlink() => return Ok((path, Some(found))),
             Ok(link) if link.uid() == geteuid().as_raw() => {

@@ -29,6 +29,8 @@ type Array<'py, T> = Bound<'py, PyArray1<T>>;
 #[pyclass(frozen, module = "ranvier._native")]
 pub struct Log {
     location: String,
+    /// A directory remembers where it was, and so tells a file system that is away from a run that is gone.
+    directory: Option<Store>,
     identity: RunId,
     summary: Mutex<LogSummary>,
     /// The commits that the last call of `windows` returned. Their spikes are often read next, one window at a time.
@@ -41,9 +43,13 @@ pub struct Log {
 impl Log {
     #[new]
     fn open(py: Python, location: String) -> Result<Self> {
-        let summary = wait(py, async || Ok(Store::open(&location)?.existing_summary().await?))?;
+        let (summary, directory) = wait(py, async || {
+            let store = Store::open(&location)?;
+            Ok((store.existing_summary().await?, store.is_directory().then_some(store)))
+        })?;
         Ok(Self {
             location,
+            directory,
             identity: summary.header().id,
             summary: Mutex::new(summary),
             windows: Mutex::default(),
@@ -61,7 +67,7 @@ impl Log {
     fn refresh(&self, py: Python) -> Result<(Step, bool)> {
         wait(py, async || {
             let mut log = self.summary.lock().await;
-            Store::open(&self.location)?.refresh(&mut *log).await?;
+            self.store()?.refresh(&mut *log).await?;
             Ok((log.committed(), log.is_finished()))
         })
     }
@@ -69,7 +75,7 @@ impl Log {
     /// Takes in new records, and says whether no more are to come: the run is finished, and no longer launch is alive.
     fn is_over(&self, py: Python) -> Result<bool> {
         wait(py, async || {
-            let (mut log, store) = (self.summary.lock().await, Store::open(&self.location)?);
+            let (mut log, store) = (self.summary.lock().await, self.store()?);
             store.refresh(&mut *log).await?;
             Ok(ranvier_run::is_over(&store, &log).await?)
         })
@@ -77,7 +83,7 @@ impl Log {
 
     /// Copies the run into an empty folder. Says whether the copy is whole, which it is not if the run went on meanwhile.
     fn copy_to(&self, py: Python, folder: PathBuf) -> Result<bool> {
-        wait(py, async || Ok(Store::open(&self.location)?.copy_run(self.identity, &folder).await?))
+        wait(py, async || Ok(self.store()?.copy_run(self.identity, &folder).await?))
     }
 
     fn origin<'py>(&self, py: Python<'py>) -> Result<Bound<'py, PyAny>> {
@@ -101,9 +107,7 @@ impl Log {
         }
         // The window that ends with this step, or else the one that it cuts and the one before.
         let commit_through = |step: Step| {
-            wait(py, async || {
-                Ok(Store::open(&self.location)?.commits(&log, step.saturating_sub(1)..step).await?.pop())
-            })
+            wait(py, async || Ok(self.store()?.commits(&log, step.saturating_sub(1)..step).await?.pop()))
         };
         let Some(window) = commit_through(through)? else { return Ok(Digest::default().to_string()) };
         if window.end() == through {
@@ -169,7 +173,7 @@ impl Log {
 
     fn status<'py>(&self, py: Python<'py>) -> Result<Bound<'py, PyAny>> {
         let status = wait(py, async || {
-            let store = Store::open(&self.location)?;
+            let store = self.store()?;
             let status = StatusReport::of(&store).await;
             // That is the status of whichever run is there.
             store.confirm(self.identity).await?;
@@ -187,7 +191,7 @@ impl Log {
     fn windows<'py>(&self, py: Python<'py>, after: Step, through: Step) -> Result<Bound<'py, PyAny>> {
         let log = self.summary(py);
         let commits = wait(py, async || {
-            let commits: Arc<[_]> = Store::open(&self.location)?.commits(&log, after..through).await?.into();
+            let commits: Arc<[_]> = self.store()?.commits(&log, after..through).await?.into();
             *self.windows.lock().await = commits.clone();
             Ok(commits)
         })?;
@@ -211,7 +215,7 @@ impl Log {
             groups.into_iter().map(|neurons| NeuronGroup { neurons: ranges(neurons) }).collect();
         let (log, binning) = (self.summary(py), depythonize(binning).map_err(PyErr::from)?);
         let statistics = wait(py, async || {
-            Ok(Statistics::of(&Store::open(&self.location)?, &log, after..through, &groups, binning).await?)
+            Ok(Statistics::of(&self.store()?, &log, after..through, &groups, binning).await?)
         })?;
         Ok(crate::statistics::to_dict(py, statistics)?)
     }
@@ -270,6 +274,11 @@ impl Log {
 }
 
 impl Log {
+    /// The connections to S3 belong to the runtime of one call, so that store is opened anew.
+    fn store(&self) -> Result<Store> {
+        Ok(self.directory.clone().map_or_else(|| Store::open(&self.location), Ok)?)
+    }
+
     fn populations(&self, py: Python) -> Result<Network> {
         Ok(self.summary(py).header().checked_populations()?)
     }
@@ -285,7 +294,7 @@ impl Log {
         wait(py, async || {
             let mut history = self.history.lock().await;
             let history = history.get_or_insert_with(|| History::new(summary.header().clone()));
-            Store::open(&self.location)?.read_through(history, summary.records()).await?;
+            self.store()?.read_through(history, summary.records()).await?;
             Ok(question(history))
         })
     }
@@ -304,7 +313,7 @@ impl Log {
         let log = self.summary(py);
         wait(py, async || {
             let windows = self.windows.lock().await.clone();
-            let mut reader = choose(Store::open(&self.location)?.read(log, &query)).with_commits(&windows);
+            let mut reader = choose(self.store()?.read(log, &query)).with_commits(&windows);
             while let Some(batch) = reader.next_batch().await? {
                 batch.events.into_iter().for_each(&mut keep);
                 // Decoding never yields by itself, so Ctrl-C would go unnoticed.

@@ -36,7 +36,7 @@ pub fn check_launch(py: Python, path: PathBuf, stores: Vec<String>) -> Result<()
 pub fn clear_for(py: Python, store: String, path: PathBuf) -> Result<()> {
     wait(py, async || {
         let (source, store) = (ModelSource::open(&path, &[&store]).await?, Store::open(&store)?);
-        Ok(ranvier_run::clear_for(&store, &source.model.check()?, source.relies_on(&store)).await?)
+        Ok(ranvier_run::clear_for(&store, &source.model.check()?, source.relies_on(&store), None).await?)
     })
 }
 

@@ -88,14 +88,9 @@ impl Store {
         Ok(Some(part.description))
     }
 
-    /// The last step of [`Store::fork`], once the `copy` is whole. See [`Store::create_run_noting`] for `on_creation`.
-    pub async fn create_fork(
-        &self,
-        mut header: RunHeader,
-        copy: &StateCopy,
-        on_creation: impl FnOnce(),
-    ) -> Result<History> {
-        if let Some(original) = copy.lineage.state() {
+    /// Adds to `header` what it says of the parent, once the `copy` is whole. After that the parent is no longer needed.
+    pub async fn name_parent(&self, header: &mut RunHeader, copy: &StateCopy) -> Result<()> {
+        if let Some(original) = copy.lineage.state().filter(|_| header.parent.is_none()) {
             let state = Parts {
                 author: Author::Fork(self.writer),
                 end: original.end,
@@ -103,8 +98,20 @@ impl Store {
             };
             header.parent = Some(ParentRun::new(&copy.parent, &copy.lineage, state).await?);
         }
+        Ok(())
+    }
+
+    /// The last step of [`Store::fork`], once the `copy` is whole. See [`Store::create_run_noting`] for `on_creation`.
+    pub async fn create_fork(
+        &self,
+        mut header: RunHeader,
+        copy: &StateCopy,
+        on_creation: impl FnOnce(),
+    ) -> Result<History> {
+        self.name_parent(&mut header, copy).await?;
         let history = self.create_run_noting(header, on_creation).await?;
         if history.run() == copy.run {
+            self.check_drafts_are_safe(&history).await?;
             self.copy_missing_parts(copy).await?;
         }
         Ok(history)

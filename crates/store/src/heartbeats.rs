@@ -3,19 +3,28 @@
 
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::layout::{HEARTBEATS, TEMP_MARK, bare};
+use crate::layout::{HEARTBEATS, PROBES, TEMP_MARK, bare};
 use crate::seal::{seal, unseal};
 use crate::{Result, RunId, Store};
 
+/// More than most heartbeats take.
+const HEARTBEAT_BYTES: usize = 16 << 10;
+
 impl Store {
-    /// Replaces a machine's heartbeat, without a sync. Its name may hold letters, digits, `.`, `_` and `-`.
+    /// Replaces a machine's heartbeat, without a sync. Its name may hold letters, digits, `.`, `_` and `-`. If that
+    /// fails, as on a full disk, the old one is [touched](Store::heartbeat_touches).
     pub async fn write_heartbeat(&self, run: RunId, machine: &str, heartbeat: &impl Serialize) -> Result<()> {
-        Ok(self.backend.overwrite(&run.key(HEARTBEATS, machine), seal(heartbeat)).await?)
+        let key = run.key(HEARTBEATS, machine);
+        let outcome = self.backend.overwrite(&key, seal(heartbeat)).await;
+        if outcome.is_err() {
+            self.backend.touch(&key).await;
+        }
+        Ok(outcome?)
     }
 
     /// Reads a machine's heartbeat. One that a power cut has garbled counts as missing.
     pub async fn heartbeat<T: DeserializeOwned>(&self, run: RunId, machine: &str) -> Result<Option<T>> {
-        Ok(self.backend.get(&run.key(HEARTBEATS, machine)).await?.and_then(|bytes| unseal(&bytes).ok()))
+        Ok(self.backend.get_text(&run.key(HEARTBEATS, machine)).await?.and_then(|bytes| unseal(&bytes).ok()))
     }
 
     /// The machines that have a heartbeat, in order.
@@ -36,6 +45,20 @@ impl Store {
     /// When a machine's heartbeat was written, if the medium notes that by a clock of its own.
     pub async fn heartbeat_unix_ms(&self, run: RunId, machine: &str) -> Result<Option<u64>> {
         Ok(self.backend.modified_unix_ms(&run.key(HEARTBEATS, machine)).await?)
+    }
+
+    /// A number that changes whenever a machine has tried to write its heartbeat, if the medium tells.
+    pub async fn heartbeat_touches(&self, run: RunId, machine: &str) -> Result<Option<u64>> {
+        Ok(self.backend.touches(&run.key(HEARTBEATS, machine)).await?)
+    }
+
+    /// Returns once a live machine can show that it lives, so that silence means something. A frozen file system holds
+    /// this up, and a full one still takes touches. Another medium that is full fails it.
+    pub async fn check_signs_of_life_pass(&self) -> Result<()> {
+        let key = format!("{PROBES}/{:016x}", self.writer);
+        let written = self.backend.overwrite(&key, vec![0; HEARTBEAT_BYTES].into()).await;
+        self.backend.delete(&key).await?;
+        if self.is_directory() { Ok(()) } else { Ok(written?) }
     }
 
     /// Deletes a machine's heartbeat.

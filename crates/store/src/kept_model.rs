@@ -64,7 +64,7 @@ impl Store {
             // One was written late, and nothing tells which.
             (None, _) => return logged,
         };
-        let kept = self.backend.get(&key).await?;
+        let kept = self.backend.get_text(&key).await?;
         let Some(kept) = kept.and_then(|bytes| serde_json::from_slice::<LatestModel>(&bytes).ok()) else {
             return logged;
         };

@@ -32,6 +32,9 @@ pub const REMOVED: &str = "probes/run-removed";
 /// Begins the name of a kept model. It is hidden, so that a new run does not take it for a foreign file.
 pub const KEPT_MODEL: &str = ".kept-model-";
 
+/// Is in the name of a mark in [`PROBES`], by which a process says that it is deleting a run's drafts.
+const DISCARDED_BY: &str = "discarded-by-";
+
 /// Ends the name of a heartbeat that was set aside, because its machine had long been silent.
 pub const SILENT_MARK: &str = ".silent";
 
@@ -173,6 +176,15 @@ pub fn window_glob(run: RunId, folder: &str, author: Author, end: Step) -> Strin
 /// The step in a part's name.
 pub fn parse_part_name(name: &str) -> Option<Step> {
     bare(name).strip_suffix(".part")?.split_once('-')?.0.parse().ok()
+}
+
+/// Only the `writer` itself deletes its mark, since nobody else can know that it has ended.
+pub fn discard_mark_key(run: RunId, writer: u64) -> String {
+    run.key(PROBES, &format!("{DISCARDED_BY}{writer:016x}"))
+}
+
+pub fn is_discard_mark(name: &str) -> bool {
+    bare(name).starts_with(DISCARDED_BY) && !name.contains(TEMP_MARK)
 }
 
 pub fn kept_model_key(run: RunId) -> String {

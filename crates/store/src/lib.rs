@@ -6,12 +6,13 @@
 //! parts that the log names. `docs/store-format.md` describes the bytes.
 //!
 //! Above the [`Backend`] nothing spawns a task or reads the wall clock, so all of it can be simulated.
-//! Nothing there retries either: after a [transient](StoreError::is_transient) error, make the same call again.
+//! Nothing there retries either, unless it is [asked to](Store::with_patience): after a [transient](StoreError::is_transient) error, make the same call again.
 
 mod age;
 pub mod backend;
 mod collect;
 mod copy;
+mod drafts;
 mod error;
 mod finding;
 mod fork;

@@ -130,7 +130,12 @@ impl Store {
         }
         self.backend.upload(&key, &opened).await?;
         // Someone may have written to the file meanwhile.
-        if !holds(&self.list_path(run, &list.id).unwrap_or(opened), &list.id)? {
+        let copy = self.list_path(run, &list.id).unwrap_or(opened);
+        if !holds(&copy, &list.id)? {
+            // Another process has taken it for a leftover.
+            if !copy.exists() {
+                return Err(self.vanished(&key));
+            }
             self.backend.delete(&key).await?;
             return Err(self.lost(run, list));
         }

@@ -12,7 +12,7 @@ use serde::Deserialize;
 
 use crate::layout::{FIRST_RECORD, HEADERS, header_key, is_header_copy, owner_of, record_key};
 use crate::seal::unseal;
-use crate::{Creation, Result, RunId, Store, StoreError};
+use crate::{Creation, LogSummary, Result, RunId, Store, StoreError};
 
 /// The headers that are in a place.
 pub(crate) struct Headers {
@@ -101,15 +101,35 @@ impl Store {
         let Some(run) = headers.occupant.filter(|run| !run.is_old()) else { return Ok(false) };
         let (key, is_missing) = (header_key(run), !headers.copied.contains(&run));
         if is_missing {
-            // A removal takes the first record before the copy. So if that is still there, no removal took the copy.
-            let original = self.backend.get(FIRST_RECORD).await?.filter(|bytes| run_of(bytes) == Some(run));
-            let Some(original) = original else { return Ok(true) };
+            let Some(original) = self.original_header(run).await? else { return Ok(true) };
             if self.backend.create(&key, original).await? == Creation::Created {
                 return Ok(true);
             }
         }
         self.backend.make_durable(&key).await?;
         Ok(is_missing)
+    }
+
+    /// What is wrong with the copy of the header, if the first record is there to compare it with.
+    pub(crate) async fn fault_of_header_copy(&self, log: &LogSummary) -> Result<Option<&'static str>> {
+        let Some(original) = self.original_header(log.run()).await? else { return Ok(None) };
+        Ok(match self.backend.get_text(&header_key(log.run())).await? {
+            Some(copy) => (copy != original).then_some("is not a copy of the run header"),
+            None => (log.records() > 1).then_some("is missing"),
+        })
+    }
+
+    /// Makes the copy of the header anew, from the first record.
+    pub async fn repair_header_copy(&self, run: RunId) -> Result<()> {
+        let original = self.original_header(run).await?.ok_or_else(|| self.gone())?;
+        Ok(self.backend.put(&header_key(run), vec![original]).await?)
+    }
+
+    /// The first record, if it is that of a `run` which keeps a copy. A removal takes it before the copy. So if it is
+    /// still there, no removal took the copy.
+    async fn original_header(&self, run: RunId) -> Result<Option<Bytes>> {
+        let first_record = self.backend.get_text(FIRST_RECORD).await?;
+        Ok(first_record.filter(|bytes| !run.is_old() && run_of(bytes) == Some(run)))
     }
 
     /// The headers, provided that `run` is the occupant.
@@ -120,7 +140,7 @@ impl Store {
 
     pub(crate) async fn headers(&self) -> Result<Headers> {
         let (first_record, names) =
-            try_join(self.backend.get(FIRST_RECORD), self.backend.list(HEADERS)).await?;
+            try_join(self.backend.get_text(FIRST_RECORD), self.backend.list(HEADERS)).await?;
         let first = first_record.as_deref().and_then(run_of);
         let copied: Vec<_> =
             names.iter().filter(|name| is_header_copy(name)).filter_map(|name| owner_of(name)).collect();

@@ -66,8 +66,9 @@ impl Store {
         let mut names = self.names_of(run, PROVENANCE).await?;
         names.retain(|name| bare(name) == NOTE || parse_record_name(name).is_some());
         names.sort_unstable();
-        let read =
-            async |name: String| self.backend.get(&format!("{PROVENANCE}/{name}")).await.map(|it| (name, it));
+        let read = async |name: String| {
+            self.backend.get_text(&format!("{PROVENANCE}/{name}")).await.map(|it| (name, it))
+        };
         let objects: Vec<_> = stream::iter(names).map(read).buffered(CALLS_IN_FLIGHT).try_collect().await?;
         let mut provenance = Provenance::default();
         for (name, bytes) in objects.into_iter().filter_map(|(name, bytes)| Some((name, bytes?))) {

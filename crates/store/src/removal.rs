@@ -14,6 +14,7 @@ use ranvier_model::{Digest, ListId, Network};
 use serde::de::IgnoredAny;
 
 use crate::backend::CALLS_IN_FLIGHT;
+use crate::drafts::is_draft;
 use crate::layout::{
     FIRST_RECORD, HEADERS, HEARTBEATS, LISTS, LOG, LOG_CHECKPOINTS, NOTE, PROBES, PROVENANCE, REMOVED,
     SECRET, SILENT_MARK, SPIKES, STATE, TEMP_MARK, bare, header_key, is_copy_of, name_in, owner_of,
@@ -40,6 +41,11 @@ impl RunObjects {
     /// `None` if they are only leftovers, as after a removal that was cut short.
     pub fn run(&self) -> Option<RunId> {
         self.run
+    }
+
+    /// Leaves out what has been prepared for the `next` run in this place.
+    pub fn spare(&mut self, next: RunId) {
+        self.keys.retain(|key| owner_of(name_in(key)) != Some(next));
     }
 }
 
@@ -72,7 +78,7 @@ impl Store {
     /// A run of format 1 or 2 has no copy of its header. If that is damaged, a sound second record shows that it is a run.
     async fn old_run_by_second_record(&self) -> Result<Option<RunId>> {
         let (run, is_sound) = (RunId::default(), |bytes: &Bytes| unseal::<IgnoredAny>(bytes).is_ok());
-        Ok(self.backend.get(&record_key(run, 1)).await?.filter(is_sound).map(|_| run))
+        Ok(self.backend.get_text(&record_key(run, 1)).await?.filter(is_sound).map(|_| run))
     }
 
     /// Deletes a run. Whoever still writes or reads it gets [`StoreError::RunGone`](crate::StoreError::RunGone).
@@ -80,6 +86,7 @@ impl Store {
     /// The headers go first, so a removal that is cut short leaves the whole run or only leftovers. Without its header,
     /// nothing would show what belongs to a run of format 1 or 2. So there it goes last, and the run is damaged meanwhile.
     pub async fn remove_run(&self, RunObjects { run, headers, mut keys, folders }: RunObjects) -> Result<()> {
+        self.backend.check_removal().await?;
         if run.is_some_and(|run| run.is_old()) {
             self.delete_all(std::mem::take(&mut keys)).await?;
         }
@@ -97,9 +104,15 @@ impl Store {
         for key in copies.chain([FIRST_RECORD.into()]) {
             self.make_deletion_durable(&key).await?;
         }
-        let (drafts, others) = keys.into_iter().partition(|key| may_precede_header(key));
-        self.delete_all(drafts).await?;
+        // A run that has begun is never created again. Its records go after its drafts, since they show that it has ended.
+        let records = keys.iter().filter(|key| key.starts_with(LOG));
+        let begun: HashSet<_> = records.filter_map(|key| owner_of(name_in(key))).collect();
+        let (drafts, others): (Vec<_>, _) = keys.into_iter().partition(|key| is_draft(key));
+        let (spent, open) =
+            drafts.into_iter().partition(|key| owner_of(name_in(key)).is_none_or(|it| begun.contains(&it)));
+        self.delete_all(spent).await?;
         self.delete_all(others).await?;
+        self.discard(open).await?;
         for folder in folders {
             self.backend.remove_empty_folder(&folder).await;
         }
@@ -140,7 +153,8 @@ impl Store {
             let headers = self.headers_of(run).await?;
             keys.retain(|key| owner_of(name_in(key)).is_none_or(|owner| owner == run || !headers.has(owner)));
         }
-        self.delete_all(keys).await
+        let (own, others) = keys.into_iter().partition(|key| run.owns(name_in(key)));
+        Ok(self.delete_all(own).await? + self.discard(others).await?)
     }
 
     /// The keys that any run could have made, and the folders that hold them.
@@ -178,15 +192,9 @@ impl Store {
 /// In a place without a run, keeps the keys of those runs that must have had a header once. Others may belong to a
 /// launch that is about to create its run.
 fn keep_only_of_ended_runs(keys: &mut Vec<String>) {
-    let proofs = keys.iter().filter(|key| !may_precede_header(key));
+    let proofs = keys.iter().filter(|key| !is_draft(key));
     let ended: HashSet<_> = proofs.filter_map(|key| owner_of(name_in(key))).collect();
     keys.retain(|key| owner_of(name_in(key)).is_some_and(|owner| ended.contains(&owner)));
-}
-
-/// Whether a launch writes such an object before it creates its run.
-fn may_precede_header(key: &str) -> bool {
-    let folder = key.rsplit('/').nth(1).unwrap_or_default();
-    folder == LISTS || matches!(folder.parse(), Ok(Author::Fork(_)))
 }
 
 /// The name that an unfinished write was meant to take, without the run's identity. An editor's backup, such as

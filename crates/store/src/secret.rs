@@ -1,5 +1,7 @@
 //! The secret by which a run's processes know each other. Whoever has it can pose as a rank, so it is for writers only.
 
+use bytes::Bytes;
+
 use crate::layout::{SECRET, TEMP_MARK};
 use crate::{Access, Creation, Result, RunId, Store};
 
@@ -8,11 +10,11 @@ impl Store {
     pub async fn secret(&self, run: RunId, fresh: [u8; 32]) -> Result<[u8; 32]> {
         let key = run.name(SECRET);
         // A read is much cheaper than a creation that loses, and all machines but one would lose.
-        let is_absent = self.backend.get(&key).await?.is_none();
+        let is_absent = self.read_secret(&key).await?.is_none();
         if is_absent && self.backend.create(&key, fresh.to_vec().into()).await? == Creation::Created {
             return Ok(fresh);
         }
-        let found = self.read_back(&key).await?;
+        let found = self.durable_secret(&key).await?;
         found[..].try_into().map_err(|_| self.unfit(format!("its `{key}` is damaged; delete that file")))
     }
 
@@ -28,16 +30,31 @@ impl Store {
         let key = run.name(SECRET);
         let successor = format!("{key}{TEMP_MARK}{old:016x}");
         self.backend.create(&successor, fresh.to_vec().into()).await?;
-        // This file system keeps no rights. Machines that start together would replace each other's secrets, for nothing.
-        if matches!(self.backend.access(&successor).await?, Some((Access::OpenToReaders, _))) {
+        // This file system keeps no rights, or no exact dates. Machines that start together would replace each other's secrets, for nothing.
+        if matches!(
+            self.backend.access(&successor).await?,
+            Some((Access::OpenToReaders | Access::Changed, _))
+        ) {
             return Ok(self.backend.delete(&successor).await?);
         }
-        Ok(self.backend.put(&key, vec![self.read_back(&successor).await?]).await?)
+        Ok(self.backend.put(&key, vec![self.durable_secret(&successor).await?]).await?)
     }
 
     /// Whether another secret has taken the place of the one that is `held`.
     pub async fn is_secret_renewed(&self, run: RunId, held: &[u8; 32]) -> Result<bool> {
-        let found = self.backend.get(&run.name(SECRET)).await?;
+        let found = self.read_secret(&run.name(SECRET)).await?;
         Ok(found.is_some_and(|found| found.len() == held.len() && found != held[..]))
+    }
+
+    /// One byte more than a secret has shows that the file is none.
+    async fn read_secret(&self, key: &str) -> Result<Option<Bytes>> {
+        Ok(self.backend.get_range(key, 0..33).await?)
+    }
+
+    /// Reads one that another writer may have created just now.
+    async fn durable_secret(&self, key: &str) -> Result<Bytes> {
+        let secret = self.read_secret(key).await?.ok_or_else(|| self.vanished(key))?;
+        self.backend.make_durable(key).await?;
+        Ok(secret)
     }
 }

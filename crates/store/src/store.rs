@@ -5,7 +5,7 @@ use std::{fmt, path::Path, sync::Arc};
 use bytes::Bytes;
 use futures::future::try_join_all;
 
-use crate::backend::{Directory, S3};
+use crate::backend::{Directory, Patient, S3};
 use crate::layout::{FOLDERS, PROBES, REMOVED, is_secret, target_of};
 use crate::{Backend, BackendError, Creation, Result, RunId, StoreError};
 
@@ -41,6 +41,12 @@ impl Store {
         Self::new(self.backend.without_retries().unwrap_or_else(|| self.backend.clone()), self.writer)
     }
 
+    /// The same store, for a caller that has too much to lose. Its calls wait for as long as the medium is away or full,
+    /// and tell `on_wait` why when they begin to.
+    pub fn with_patience(&self, on_wait: impl Fn(&str) + Send + Sync + 'static) -> Self {
+        Self::new(Arc::new(Patient::new(self.backend.clone(), on_wait)), self.writer)
+    }
+
     /// Whether the store is in a file system, and not on S3.
     pub fn is_directory(&self) -> bool {
         self.backend.local_path("").is_some()
@@ -60,7 +66,10 @@ impl Store {
 
     async fn refuse_foreign_files(&self) -> Result<()> {
         match self.first_foreign_name().await? {
-            Some(name) if self.header().await?.is_none() && self.backend.get(REMOVED).await?.is_none() => {
+            Some(name)
+                if self.header().await?.is_none()
+                    && self.backend.get_range(REMOVED, 0..1).await?.is_none() =>
+            {
                 Err(self.unfit(format!("it holds `{name}` and no run; choose a new or empty place")))
             }
             _ => Ok(()),
@@ -102,9 +111,9 @@ impl Store {
         Ok(outcomes.iter().filter(|&&outcome| outcome == Creation::Created).count() <= 1)
     }
 
-    /// Reads an object that another writer created first, and makes it durable.
+    /// Reads a text that another writer created first, and makes it durable.
     pub(crate) async fn read_back(&self, key: &str) -> Result<Bytes> {
-        let bytes = self.backend.get(key).await?.ok_or_else(|| self.vanished(key))?;
+        let bytes = self.backend.get_text(key).await?.ok_or_else(|| self.vanished(key))?;
         self.backend.make_durable(key).await?;
         Ok(bytes)
     }

@@ -4,7 +4,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use ranvier_model::{Digest, NeuronId, Sample, Spike, Step};
 use serde::Serialize;
 
-use crate::layout::{SPIKES, STATE, checkpoint_key, list_key, window_glob};
+use crate::layout::{SPIKES, STATE, checkpoint_key, header_key, list_key, window_glob};
 use crate::log::Restored;
 use crate::part::{RecordedEvent, Section, SectionFilter, SectionKind, malformed};
 use crate::{Activity, Commit, History, Parts, Result, RunHeader, Store, StoreError};
@@ -32,7 +32,7 @@ pub struct Damage {
     pub key: String,
     /// What is wrong with it.
     pub why: String,
-    /// The last step of its window. For a list or a checkpoint of the log, the step at which the run began.
+    /// The last step of its window. For what belongs to none, the step at which the run began.
     pub end: Step,
     /// What it held.
     pub content: PartContent,
@@ -52,6 +52,15 @@ pub enum PartContent {
     List,
     /// A checkpoint of the log that readers would use, though it does not sum up the log's records.
     LogCheckpoint,
+    /// The copy of the run header, which stands in if the first record is lost.
+    HeaderCopy,
+}
+
+impl PartContent {
+    /// Whether only a simulation gives it.
+    pub fn is_computed(self) -> bool {
+        matches!(self, Self::Spikes | Self::LastState | Self::FirstState)
+    }
 }
 
 impl Store {
@@ -70,6 +79,12 @@ impl Store {
             damage.extend(self.verify_state(header, first, PartContent::FirstState).await?);
         }
         damage.extend(wrong_checkpoints);
+        damage.extend(self.fault_of_header_copy(&history).await?.map(|why| Damage {
+            key: header_key(header.id),
+            why: why.into(),
+            end: header.start(),
+            content: PartContent::HeaderCopy,
+        }));
         damage.extend(self.verify_lists(&history).await?);
         let windows: Vec<_> =
             history.commits().iter().map(|commit| self.verify_window(header, commit)).collect();
@@ -85,7 +100,10 @@ impl Store {
         damage.retain(|damage| match damage.content {
             PartContent::Spikes => spikes(&latest, damage.end) == spikes(&history, damage.end),
             PartContent::LastState => !superseded,
-            PartContent::FirstState | PartContent::List | PartContent::LogCheckpoint => true,
+            PartContent::FirstState
+            | PartContent::List
+            | PartContent::LogCheckpoint
+            | PartContent::HeaderCopy => true,
         });
         damage.sort_by_key(|damage| damage.end);
         Ok(Verification { history, damage, state_checked, unusable_checkpoints })

@@ -10,6 +10,7 @@ use std::path::{self, Path, PathBuf};
 use nix::libc::{O_NOFOLLOW, O_NONBLOCK};
 use ranvier_model::Model;
 use ranvier_run::Error;
+use ranvier_store::backend::check_links_to;
 
 /// While this lasts, no other sweep can use the same stores.
 pub struct WorkFolder {
@@ -34,7 +35,7 @@ impl WorkFolder {
             let mut options = File::options();
             options.write(true).create(true).custom_flags(O_NOFOLLOW | O_NONBLOCK).open(path.join("lock"))
         };
-        let lock = fs::create_dir_all(&path).and_then(open_lock);
+        let lock = check_links_to(&path).and_then(|()| fs::create_dir_all(&path)).and_then(open_lock);
         let lock = lock.map_err(|error| cannot_write(&path.join("lock"), &error))?;
         // A file system without locks gives another error, and is no reason to stop.
         if let Err(TryLockError::WouldBlock) = lock.try_lock() {

@@ -186,7 +186,7 @@ async fn prepare(
     let style = if is_reporter { args.progress } else { ProgressStyle::None };
     let mut progress = RunProgress::new(style, &network, args.duration);
     let cleared = async {
-        let launch = aside(async move || launch.check(node, source, network).await).await?;
+        let mut launch = aside(async move || launch.check(node, source, network).await).await?;
         launch.clear_store().await.map(|()| launch)
     };
     let launch = cleared.await.inspect_err(|error| progress.fail(error))?;

@@ -5,7 +5,7 @@ use std::io::{self, IsTerminal};
 use anyhow::{Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use ranvier_run::{Results, repair};
-use ranvier_store::{Damage, PartContent, Store, Verification};
+use ranvier_store::{Damage, Store, Verification};
 use serde::Serialize;
 
 use crate::args::VerifyArgs;
@@ -27,6 +27,8 @@ pub async fn verify(args: VerifyArgs) -> Result<Exit> {
     let mut verification = store.verify().await?;
     let mut repaired = Vec::new();
     if args.repair {
+        // A repair may simulate for hours, and cannot go on from where another has ended.
+        let store = store.with_patience(|why| note(format_args!("waiting for the store: {why}")));
         recompute(&store, &verification).await?;
         verification.unusable_checkpoints.clear();
         if !verification.damage.is_empty() {
@@ -67,10 +69,7 @@ pub async fn verify(args: VerifyArgs) -> Result<Exit> {
 }
 
 async fn recompute(store: &Store, verification: &Verification) -> Result<()> {
-    let windows = verification
-        .damage
-        .iter()
-        .filter(|part| !matches!(part.content, PartContent::List | PartContent::LogCheckpoint));
+    let windows = verification.damage.iter().filter(|part| part.content.is_computed());
     let last = windows.map(|part| part.end).max().unwrap_or(0);
     if last > 0 && !io::stderr().is_terminal() {
         note(format_args!("simulating again, up to step {last}"));

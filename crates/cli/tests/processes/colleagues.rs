@@ -2,7 +2,7 @@
 //! these tests do nothing.
 
 use std::fs::{self, Permissions};
-use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink};
 use std::process::{Command, Output};
 
 use nix::unistd::geteuid;
@@ -128,4 +128,19 @@ fn the_secret_of_a_live_run_is_not_replaced() {
     let_the_group_write(&lab);
     assert!(refusal(&lab, COLLEAGUE).contains("is live"));
     lab.await_commit("store");
+}
+
+/// There, root and all colleagues are one and the same user.
+#[test]
+fn in_a_container_root_s_link_leads_to_a_store_but_no_run_is_removed_through_it() {
+    let Some(lab) = lab_with_store(0o755) else { return };
+    symlink("store", lab.path("link")).unwrap();
+    let in_container = |line: &str| {
+        as_user(&lab, OWNER, "022", &format!("unshare --map-current-user ./ranvier {line}")).output().unwrap()
+    };
+    let launched = in_container("run model --out link --duration 10 --threads 1");
+    assert!(launched.status.success(), "{launched:?}");
+    let refused = in_container("remove link");
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("this container"), "{refused:?}");
+    assert_eq!(lab.committed_ms("store"), 10.0);
 }

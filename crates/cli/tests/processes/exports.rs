@@ -75,6 +75,12 @@ fn a_private_file_stays_private_and_only_the_user_s_own_link_leads_to_it() {
         assert!(lab.refusal("report store report.html").contains("another user"));
         assert_eq!(fs::read_to_string(&private).unwrap(), "mine");
         lchown(&link, Some(0), None).unwrap();
+
+        fs::set_permissions(lab.path(""), Permissions::from_mode(0o755)).unwrap();
+        symlink(".", lab.path("theirs"))
+            .and_then(|()| lchown(lab.path("theirs"), Some(61_001), Some(61_001)))
+            .unwrap();
+        assert!(lab.refusal("report store theirs/private").contains("another user"));
     }
     lab.stdout("report store report.html");
     assert!(link.is_symlink() && fs::read_to_string(&private).unwrap().contains("<html"));

@@ -108,3 +108,29 @@ fn checkpoints_of_the_log_can_be_lost_or_torn_and_are_made_anew() {
     lab.finish_and_compare("store", "");
     assert!(!checkpoints().is_empty());
 }
+
+#[test]
+fn a_copy_of_the_header_that_is_damaged_or_missing_is_found_and_made_anew() {
+    let lab = Lab::new();
+    lab.run("store", 10.0, "");
+    let copy = lab.path("store/headers").read_dir().unwrap().next().unwrap().unwrap().path();
+    let sound = fs::read(&copy).unwrap();
+    for is_missing in [false, true] {
+        if is_missing { fs::remove_file(&copy) } else { fs::write(&copy, &sound[1..]) }.unwrap();
+        assert!(lab.refusal("verify store").contains("headers/"));
+        lab.stdout("verify store --repair");
+        assert_eq!(fs::read(&copy).unwrap(), sound);
+    }
+}
+
+#[test]
+fn a_repair_waits_for_a_full_store() {
+    let lab = Lab::new();
+    lab.run("store", 10.0, "");
+    fs::remove_dir_all(lab.path("store/spikes")).unwrap();
+    // It is full for the first file of each thread.
+    let full = "strace -fqq -o /dev/null -e trace=fdatasync -e inject=fdatasync:error=ENOSPC:when=1";
+    let repaired = lab.wrapped(full, "verify store --repair").output().unwrap();
+    assert!(String::from_utf8_lossy(&repaired.stderr).contains("waiting for the store"), "{repaired:?}");
+    assert!(repaired.status.success(), "{repaired:?}");
+}

@@ -3,8 +3,9 @@
 use std::fs;
 use std::net::TcpListener;
 use std::path::Path;
+use std::process::Stdio;
 
-use nix::sys::signal::Signal;
+use nix::sys::signal::{Signal, killpg};
 use nix::sys::stat::Mode;
 use nix::unistd::mkfifo;
 use ranvier_run::{ModelSource, clear_for};
@@ -207,11 +208,46 @@ fn a_run_that_replaces_the_run_of_its_own_model_finds_that_model_after_a_crash()
     runtime.block_on(async {
         let store = Store::open(lab.path("store").to_str().unwrap()).unwrap();
         let network = ModelSource::open(&lab.path("store"), &[]).await.unwrap().model.check().unwrap();
-        clear_for(&store, &network, true).await.unwrap();
+        clear_for(&store, &network, true, None).await.unwrap();
     });
     assert!(lab.status("store").is_null());
     let again = lab.json("run store --out store --duration 30 --threads 1 --overwrite");
     assert_eq!(results(&again), results(&expected));
     lab.stdout("remove store");
     assert!(lab.refusal("run store --out store --duration 30").contains("there is no run"));
+}
+
+#[test]
+fn a_launch_that_cannot_start_its_ranks_keeps_the_old_run() {
+    let lab = Lab::new();
+    lab.run("store", 10.0, "");
+    let before = files(&lab.path("store"));
+    let launch = "run model --out store --duration 20 --threads 1 --overwrite --ranks 32";
+    let failed = lab.wrapped("prlimit --nofile=32", launch).output().unwrap();
+    assert!(String::from_utf8_lossy(&failed.stderr).contains("cannot start a rank"), "{failed:?}");
+    assert_eq!(files(&lab.path("store")), before);
+}
+
+#[test]
+fn a_parent_that_is_removed_once_the_old_run_has_gone_is_not_missed() {
+    let lab = Lab::new();
+    lab.run("warm", 10.0, "");
+    lab.run("store", 10.0, "--seed 2");
+    let expected = lab.run("reference", 20.0, "--from warm");
+    // The launch stops when it has deleted the first record, and at some later deletions in that folder.
+    let log = lab.path("store/log").canonicalize().unwrap();
+    let stopping = format!(
+        "strace -fqq -o /dev/null -P {} -e trace=unlinkat -e inject=unlinkat:signal=STOP:when=1",
+        log.display()
+    );
+    let launch = "run model --out store --duration 20 --threads 1 --overwrite --from warm";
+    let mut job = Job::of(lab.wrapped(&stopping, launch).stdout(Stdio::null()));
+    eventually("the removal", || !log.join("0000000000.json").exists());
+    fs::remove_dir_all(lab.path("warm")).unwrap();
+    eventually("its end", || {
+        _ = killpg(job.pid(), Signal::SIGCONT);
+        job.processes().is_empty()
+    });
+    assert_eq!(job.exit_code(), Some(0));
+    assert_eq!(results(&lab.json("verify store")), results(&expected));
 }

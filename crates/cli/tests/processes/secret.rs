@@ -3,6 +3,7 @@
 use std::fs::{self, Permissions};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::Path;
 use std::time::Duration;
 
 use nix::sys::signal::{Signal, kill};
@@ -11,10 +12,19 @@ use ranvier_exchange::Transport;
 use ranvier_exchange::tcp::{Listener, Peer, Tcp};
 use ranvier_store::Store;
 
-use crate::lab::{Lab, eventually};
+use crate::lab::{Job, Lab, eventually};
 
 fn secret_of(lab: &Lab, store: &str) -> [u8; 32] {
     fs::read(lab.of_run(store, "secret")).unwrap().try_into().unwrap()
+}
+
+/// The dates of files advance in steps, and a test may be quicker than one.
+fn set_mode_noticeably(file: &Path, mode: u32) {
+    eventually("a new date", || {
+        fs::set_permissions(file, Permissions::from_mode(mode)).unwrap();
+        let status = fs::metadata(file).unwrap();
+        (status.ctime(), status.ctime_nsec()) != (status.mtime(), status.mtime_nsec())
+    });
 }
 
 #[test]
@@ -31,32 +41,37 @@ fn each_run_has_a_random_secret_of_its_own() {
 #[test]
 fn a_secret_is_renewed_if_mere_readers_may_have_it_and_else_kept() {
     let lab = Lab::new();
-    lab.run("store", 1.0, "");
     let set_mode = |path, mode| fs::set_permissions(path, Permissions::from_mode(mode)).unwrap();
+    fs::create_dir(lab.path("store")).unwrap();
+    set_mode(lab.path("store"), 0o755);
+    lab.run("store", 1.0, "");
     let cases = [
-        (0o755, 0o600, false),
-        (0o755, 0o644, true),
-        (0o775, 0o660, false),
-        (0o755, 0o640, true),
-        (0o775, 0o664, true),
+        (0o755, &[][..], false),
+        (0o755, &[0o644], true),
+        (0o755, &[0o644, 0o600], true),
+        (0o755, &[], false),
+        (0o755, &[0o640], true),
+        (0o775, &[0o664], true),
+        (0o775, &[], false),
+        (0o755, &[], true),
     ];
     for (duration_ms, (of_store, of_secret, is_open)) in (2..).zip(cases) {
         set_mode(lab.path("store"), of_store);
-        set_mode(lab.of_run("store", "secret"), of_secret);
+        of_secret.iter().for_each(|&mode| set_mode_noticeably(&lab.of_run("store", "secret"), mode));
         let before = secret_of(&lab, "store");
         lab.run("store", duration_ms.into(), "");
-        assert_eq!(secret_of(&lab, "store") != before, is_open, "{of_secret:o} in {of_store:o}");
+        assert_eq!(secret_of(&lab, "store") != before, is_open, "{of_secret:?} in {of_store:o}");
         let group_and_others = fs::metadata(lab.of_run("store", "secret")).unwrap().mode() & 0o077;
         assert_eq!(group_and_others, if of_store == 0o775 { 0o060 } else { 0 });
     }
 }
 
 #[test]
-fn a_machine_that_slept_through_a_renewal_leaves_and_holds_nobody_up() {
+fn a_machine_that_slept_through_a_renewal_joins_again_and_holds_nobody_up() {
     let lab = Lab::new();
     let options =
         "--machines 2 --min-machines 1 --address 127.0.0.1 --timeout 2 --placement interleaved --no-replan";
-    let [mut sleeper, other] = [(); 2].map(|()| lab.start_run("store", options));
+    let [sleeper, other] = [(); 2].map(|()| lab.start_run("store", options));
     lab.await_commit("store");
     // One that has not yet come so far would have no secret to lose.
     eventually("both machines", || lab.status("store")["machines"].get(1).is_some());
@@ -65,11 +80,45 @@ fn a_machine_that_slept_through_a_renewal_leaves_and_holds_nobody_up() {
     // Under a umask of 0 all may write the store, and nobody is a mere reader.
     fs::set_permissions(lab.path("store"), Permissions::from_mode(0o755)).unwrap();
     fs::set_permissions(lab.of_run("store", "secret"), Permissions::from_mode(0o644)).unwrap();
-    let old = secret_of(&lab, "store");
-    let _next = lab.start_run("store", options);
+    let (old, ids_before) = (secret_of(&lab, "store"), ids_of_machines(&lab));
+    let next = lab.start_run("store", options);
     eventually("a new secret", || secret_of(&lab, "store") != old);
     sleeper.signal_group(Signal::SIGCONT);
-    assert_eq!(sleeper.exit_code(), Some(1));
+    await_commit_with(&lab, &[&sleeper, &next], &ids_before);
+}
+
+#[test]
+fn a_live_run_renews_a_secret_that_is_opened_to_readers() {
+    let lab = Lab::new();
+    let options = "--machines 2 --min-machines 2 --address 127.0.0.1 --placement interleaved --no-replan";
+    let [first, second] = [(); 2].map(|()| lab.start_run("store", options));
+    lab.await_commit("store");
+    let (old, ids_before) = (secret_of(&lab, "store"), ids_of_machines(&lab));
+    fs::set_permissions(lab.path("store"), Permissions::from_mode(0o755)).unwrap();
+    fs::set_permissions(lab.of_run("store", "secret"), Permissions::from_mode(0o644)).unwrap();
+    eventually("a new secret", || secret_of(&lab, "store") != old);
+    await_commit_with(&lab, &[&first, &second], &ids_before);
+    drop([first, second]);
+    lab.finish_and_compare("store", "");
+}
+
+/// A launch takes a new one whenever it joins.
+fn ids_of_machines(lab: &Lab) -> String {
+    let heartbeats = lab.path("store/notices").read_dir().unwrap();
+    heartbeats.map(|entry| entry.unwrap().file_name().into_string().unwrap()).collect()
+}
+
+/// Waits for an epoch of these `launches`, none of which has one of the `old_ids`, and then for a commit.
+fn await_commit_with(lab: &Lab, launches: &[&Job], old_ids: &str) {
+    eventually("an epoch with the new secret", || {
+        let members =
+            epoch_with_members(lab.path("store").to_str().unwrap()).map_or(Vec::new(), |it| it.members);
+        let has = |launch: &&Job| {
+            let mut its = members.iter().filter(|it| it.process.pid.cast_signed() == launch.pid().as_raw());
+            its.any(|it| !old_ids.contains(&format!("{:016x}", it.process.id)))
+        };
+        launches.iter().all(has)
+    });
     lab.await_commit("store");
 }
 

@@ -6,6 +6,7 @@ mod continuing;
 mod forking;
 mod hints;
 mod opening;
+mod replacing;
 mod requests;
 
 use std::pin::pin;
@@ -19,12 +20,13 @@ use tokio::time::{Instant, sleep, timeout};
 use self::calls::{CallKind, PendingStoreCalls};
 use self::hints::Hints;
 use self::opening::{Opened, Opening};
+pub use self::replacing::PreparedFork;
 use self::requests::{LogTail, Requests, Response};
 use crate::heartbeat::Heartbeat;
 use crate::protocol::{Action, Knowledge, Protocol};
 use crate::{
     Cost, Ending, Error, Event, Experiment, HintSocket, Host, Interrupt, LocalRanks, Outcome, RankEvent,
-    Settings,
+    Settings, Timeouts,
 };
 
 /// Takes part in the run in `store` until `settings.until` is committed.
@@ -98,11 +100,10 @@ pub async fn take_part(
     Ok(Outcome { ending, log, cost })
 }
 
-/// A launch that finds no live machine may renew the secret. If this one was only silent, nobody would take its calls any
-/// more, and an epoch with it would never begin.
+/// Once the secret is renewed, nobody takes this machine's calls any more, and an epoch with it would never begin.
 async fn loss_of_secret(store: &Store, run: RunId, secret: &[u8; 32], interval: Duration) -> Error {
     loop {
-        sleep(interval).await;
+        sleep(interval.min(Timeouts::default().store)).await;
         if store.is_secret_renewed(run, secret).await == Ok(true) {
             return Error::SecretRenewed;
         }

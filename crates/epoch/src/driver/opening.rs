@@ -196,7 +196,7 @@ impl<'a, S> Opening<'a, S> {
                 return Err(StoreError::RunGone(self.store.to_string()));
             }
         }
-        Ok(())
+        self.store.check_drafts_are_safe(log).await
     }
 
     async fn join_run(&self, mut log: LogSummary) -> Result<Opened, Error> {

@@ -24,6 +24,8 @@ pub struct Disk {
     pub visible: BTreeMap<String, Bytes>,
     /// What a power cut is sure to leave.
     synced: BTreeMap<String, Bytes>,
+    /// How often each object has been touched.
+    touches: BTreeMap<String, u64>,
     power_cuts: u32,
     writes: u64,
     /// Of heartbeats and log records.
@@ -71,6 +73,7 @@ impl Medium {
             rng,
             visible: objects,
             synced,
+            touches: BTreeMap::new(),
             power_cuts: 0,
             writes: 0,
             small_writes: 0,
@@ -324,6 +327,17 @@ impl Backend for Client {
 
     async fn delete(&self, key: &str) -> Result<(), BackendError> {
         self.write(key, Write::Delete).await.map(drop)
+    }
+
+    async fn touch(&self, key: &str) {
+        let mut disk = self.medium.disk();
+        if !disk.weather.is_away && !disk.weather.cut_off.contains(&self.id) {
+            *disk.touches.entry(key.to_owned()).or_default() += 1;
+        }
+    }
+
+    async fn touches(&self, key: &str) -> Result<Option<u64>, BackendError> {
+        Ok(Some(self.medium.disk().touches.get(key).copied().unwrap_or_default()))
     }
 
     async fn make_durable(&self, key: &str) -> Result<(), BackendError> {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ranvier_epoch::{
     Ending, Error, Interrupt, Process, ProcessState, Settings, State, Timing, live_machine, machines_present,
-    status,
+    status, watched_status,
 };
 use tokio::time::sleep;
 
@@ -98,6 +98,38 @@ fn a_run_that_waits_for_a_full_store_is_live_to_an_observer_on_its_host() {
         let state = status(&store, world.now().as_millis() as u64, here).await.unwrap().state;
         assert!(matches!(&state, State::Waiting(why) if why.starts_with("for the store")), "{state:?}");
         assert_eq!(live_machine(&store, world.run(), here).await.unwrap(), Some(machine.process.clone()));
+    });
+}
+
+#[test]
+fn so_it_is_to_one_on_another_host_until_it_has_died() {
+    scenario(CLUSTER, async |world| {
+        let (machine, store) = (running(world, &settings(1)).await.remove(0), world.medium.store(0));
+        world.medium.disk().weather.is_full = true;
+        sleep(60 * SECOND).await;
+        let clock = || world.now().as_millis() as u64;
+        let state = watched_status(&store, clock, elsewhere).await.unwrap().state;
+        assert!(matches!(&state, State::Waiting(why) if why.starts_with("for the store")), "{state:?}");
+        assert_eq!(
+            live_machine(&store, world.run(), elsewhere).await.unwrap(),
+            Some(machine.process.clone())
+        );
+
+        machine.end(Fate::Vanished);
+        sleep(SECOND).await;
+        assert_eq!(watched_status(&store, clock, elsewhere).await.unwrap().state, State::Stopped);
+        assert_eq!(live_machine(&store, world.run(), elsewhere).await.unwrap(), None);
+    });
+}
+
+#[test]
+fn a_run_is_running_to_an_observer_whose_clock_is_ahead() {
+    scenario(CLUSTER, async |world| {
+        let (_machines, store) = (running(world, &settings(2)).await, world.medium.store(0));
+        for ahead in [5 * SECOND, DAY] {
+            let clock = || (world.now() + ahead).as_millis() as u64;
+            assert_eq!(watched_status(&store, clock, elsewhere).await.unwrap().state, State::Running);
+        }
     });
 }
 

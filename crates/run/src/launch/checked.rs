@@ -1,10 +1,11 @@
 //! A launch that has passed its checks: it starts the ranks, and follows the protocol.
 
+use std::cell::Cell;
 use std::io;
 use std::net::IpAddr;
 use std::pin::pin;
 
-use futures::Stream;
+use futures::{Stream, StreamExt, stream};
 use ranvier_engine::NUMERICS_VERSION;
 use ranvier_epoch::{Ending, Event, Experiment, Host, Interrupt, Outcome, Settings, Timeouts, take_part};
 use ranvier_plan::Carrier;
@@ -19,7 +20,6 @@ use crate::control::{Setup, TraceFile};
 use crate::host::{self, address};
 use crate::local_ranks::{MpiNode, RankProcesses};
 use crate::resources::Resources;
-use crate::results::clear_for;
 
 /// What [`Launch::check`] gives. Only this removes a run to make room for another.
 pub struct CheckedLaunch {
@@ -34,17 +34,11 @@ pub struct CheckedLaunch {
     pub(super) replaces: bool,
     /// Whether the model, or a connection list whose file is gone, comes from the store.
     pub(super) relies_on_store: bool,
+    /// What the user is told once the launch runs.
+    pub(super) warnings: Vec<String>,
 }
 
 impl CheckedLaunch {
-    /// Removes the run that is to be overwritten, if there is one. This comes before [`CheckedLaunch::run`].
-    pub async fn clear_store(&self) -> Result<(), Error> {
-        if !self.replaces {
-            return Ok(());
-        }
-        clear_for(&self.store, &self.experiment.network, self.relies_on_store).await
-    }
-
     /// Runs until the end is committed or `interrupts` says to leave. No process is left when this returns, or when the
     /// future is dropped.
     pub async fn run(
@@ -52,26 +46,12 @@ impl CheckedLaunch {
         interrupts: impl Stream<Item = Interrupt>,
         mut on_event: impl FnMut(Event),
     ) -> Result<Outcome, Error> {
-        let Self {
-            request, node, store, experiment, settings, resources, addresses, relies_on_store, ..
-        } = self;
+        let mut setup = self.setup();
+        let Self { request, node, store, experiment, settings, addresses, relies_on_store, warnings, .. } =
+            self;
+        warnings.into_iter().map(Event::Warning).for_each(&mut on_event);
         secret::renew_if_unfit(&store).await?;
 
-        let mut setup = Setup {
-            network: experiment.network.clone(),
-            lists_folder: store.lists_folder(),
-            seeds: request.seeds,
-            numerics: NUMERICS_VERSION,
-            resources,
-            ip: addresses[0],
-            ports: request.cluster.ports.clone(),
-            shared_memory: request.shared_memory,
-            timeout: settings.timeouts.store,
-            restarts: 0,
-            is_traced: request.trace.is_some(),
-            command: request.command.clone(),
-            slots: 0..request.layout.ranks,
-        };
         let mut externals = node.map(|node| node.externals);
         let (lacking, lack) = watch::channel(None);
         let mut on_event = |event: Event| {
@@ -80,7 +60,10 @@ impl CheckedLaunch {
             }
             on_event(event);
         };
-        let (mut interrupts, mut tried) = (pin!(interrupts), 0);
+        // The ranks of an MPI job cannot be started again, and no stranger can call them.
+        let can_rejoin = settings.carrier == Carrier::Tcp;
+        let interrupted = Cell::new(None);
+        let (mut interrupts, mut tried) = (pin!(interrupts.inspect(|&it| interrupted.set(Some(it)))), 0);
         loop {
             let trace =
                 request.trace.as_deref().map(TraceFile::create).transpose().map_err(Error::Refused)?;
@@ -94,12 +77,16 @@ impl CheckedLaunch {
                 &settings,
                 &host,
                 &mut local_ranks,
-                &mut interrupts,
+                stream::iter(interrupted.get()).chain(&mut interrupts),
                 &mut on_event,
             );
             let shared = tokio::select! {
                 outcome = taking_part => match outcome {
                     Err(shared @ ranvier_epoch::Error::SharedAddress { .. }) => shared,
+                    Err(ranvier_epoch::Error::SecretRenewed) if can_rejoin => {
+                        on_event(Event::Warning("the run has got a new secret, so this machine joins it again".into()));
+                        continue;
+                    }
                     Ok(outcome) if relies_on_store && outcome.ending == Ending::Finished => {
                         // The log has the model now, and a copy that stays does no harm.
                         _ = store.forget_model_kept_for(outcome.log.run()).await;
@@ -107,6 +94,7 @@ impl CheckedLaunch {
                     }
                     outcome => return Ok(outcome?),
                 },
+                never = secret::renew_when_opened(&store), if can_rejoin && store.is_directory() => match never {},
                 error = missing_nodes_error(lack.clone(), settings.timeouts.store), if settings.carrier == Carrier::Mpi => return Err(error),
             };
             // The machine joins again as a new one, with its next address.
@@ -119,6 +107,26 @@ impl CheckedLaunch {
                 ))
             })?;
             on_event(Event::Warning(format!("{shared}; listening on {} instead", setup.ip)));
+        }
+    }
+
+    /// What the ranks are told when they start.
+    pub(super) fn setup(&self) -> Setup {
+        let Self { request, store, experiment, settings, resources, addresses, .. } = self;
+        Setup {
+            network: experiment.network.clone(),
+            lists_folder: store.lists_folder(),
+            seeds: request.seeds,
+            numerics: NUMERICS_VERSION,
+            resources: resources.clone(),
+            ip: addresses[0],
+            ports: request.cluster.ports.clone(),
+            shared_memory: request.shared_memory,
+            timeout: settings.timeouts.store,
+            restarts: 0,
+            is_traced: request.trace.is_some(),
+            command: request.command.clone(),
+            slots: 0..request.layout.ranks,
         }
     }
 }

@@ -127,7 +127,7 @@ impl Launch {
         let experiment =
             Experiment { model, network, seed, trial, numerics, parent, change_at, takes_any_past };
         let replaces = self.overwrite.check(&store, &experiment, settings.until).await?;
-        Ok(CheckedLaunch {
+        let checked = CheckedLaunch {
             request: self,
             node,
             store,
@@ -137,7 +137,12 @@ impl Launch {
             addresses,
             replaces,
             relies_on_store,
-        })
+            warnings: Vec::new(),
+        };
+        if replaces || checked.request.overwrite == Overwrite::ByCaller {
+            checked.check_ranks_start().await?;
+        }
+        Ok(checked)
     }
 
     /// The leader finds this out only in the new run. Before the machines have met, all are taken to be like this one.

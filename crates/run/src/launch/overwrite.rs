@@ -1,10 +1,18 @@
 //! Whether a launch replaces the run in its store. It may only once nothing is left that would refuse the new run.
 
-use ranvier_epoch::{Experiment, Parent};
-use ranvier_model::Step;
-use ranvier_store::{Store, StoreError};
+use std::io;
 
-use crate::{Error, is_same_place};
+use ranvier_epoch::{Experiment, LocalRanks, Parent, PreparedFork, RankEvent};
+use ranvier_model::Step;
+use ranvier_store::{RunId, Store, StoreError};
+
+use super::CheckedLaunch;
+use crate::local_ranks::RankProcesses;
+use crate::results::{clear_for, refuse_if_in_use};
+use crate::{Error, SilentMachines, is_same_place};
+
+/// Ranks that die more often than this as they start will not do better once the old run is gone.
+const MOST_LOSSES: u32 = 2;
 
 /// What becomes of a run that is in the store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +46,61 @@ impl Overwrite {
         }
         store.probe().await?;
         Ok(self != Self::ByCaller)
+    }
+}
+
+impl CheckedLaunch {
+    /// Removes the run that is to be overwritten, if there is one. This comes before [`CheckedLaunch::run`].
+    pub async fn clear_store(&mut self) -> Result<(), Error> {
+        if !self.replaces {
+            return Ok(());
+        }
+        let Self { store, experiment, .. } = &*self;
+        let fork = self.prepare_fork().await?;
+        clear_for(store, &experiment.network, self.relies_on_store, fork.as_ref().map(PreparedFork::run))
+            .await?;
+        if let Some(fork) = fork {
+            // If that fails, the launch creates the run in its usual way, which waits for the store.
+            self.warnings = fork.create(store, experiment).await.unwrap_or_default();
+        }
+        Ok(())
+    }
+
+    /// The parent may be removed at any moment, which must not leave the user with neither run.
+    async fn prepare_fork(&self) -> Result<Option<PreparedFork>, Error> {
+        let Self { store, experiment, settings, .. } = self;
+        let Some(parent) = &experiment.parent else { return Ok(None) };
+        let Some(old) = store.run_id().await? else { return Ok(None) };
+        refuse_if_in_use(store, old, SilentMachines::MayReturn).await?;
+        loop {
+            let run = RunId::new(getrandom::u64().map_err(io::Error::from)?);
+            match experiment.prepare_fork(store, parent, run, settings.until).await {
+                // The parent is live, and has just written another state.
+                Err(ranvier_epoch::Error::Store(StoreError::Superseded(_))) => {
+                    _ = store.remove_leftovers(old, Some(&experiment.network)).await;
+                }
+                outcome => return Ok(Some(outcome?)),
+            }
+        }
+    }
+
+    /// Starts the ranks and ends them again, since only that shows whether the system's limits allow them.
+    pub(super) async fn check_ranks_start(&self) -> Result<(), Error> {
+        if self.node.is_some() || self.store.run_id().await?.is_none() {
+            return Ok(());
+        }
+        let (mut ranks, mut losses) = (RankProcesses::start(self.setup(), None, None)?, 0);
+        loop {
+            match ranks.next_event(false).await {
+                // The store needs threads and files too, beside theirs.
+                RankEvent::Ready(_) => return Ok(self.store.probe().await?),
+                RankEvent::Lost { .. } if losses < MOST_LOSSES => losses += 1,
+                RankEvent::Lost { reason } | RankEvent::Fatal { reason } => {
+                    return Err(Error::Refused(reason));
+                }
+                _ => {}
+            }
+        }
     }
 }
 

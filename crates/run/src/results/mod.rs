@@ -7,6 +7,7 @@ mod status;
 mod summary;
 mod wiring;
 
+pub(crate) use removal::refuse_if_in_use;
 pub use removal::{SilentMachines, clear_for, is_same_place, remove_chosen_run, remove_run};
 pub use repair::repair;
 pub use source::{Downloads, ModelSource, other_numerics, other_wiring};

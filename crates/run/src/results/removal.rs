@@ -19,7 +19,7 @@ pub enum SilentMachines {
 
 /// Removes the run in a store, and tells whether there was one. All else in that place stays.
 pub async fn remove_run(store: &Store, silent: SilentMachines) -> Result<bool, Error> {
-    let had_run = remove_run_except(store, &[], silent).await?;
+    let had_run = remove_run_except(store, &[], None, silent).await?;
     store.forget_kept_model().await?;
     Ok(had_run)
 }
@@ -35,7 +35,13 @@ pub async fn remove_chosen_run(store: &Store, run: RunId) -> Result<(), Error> {
 
 /// Removes the run in a store, if there is one, so that a run of `network` can take its place. That run's launch must
 /// have passed its checks. If it `takes_its_model` from the old run, the same command finds that model after a crash.
-pub async fn clear_for(store: &Store, network: &Network, takes_its_model: bool) -> Result<(), Error> {
+/// What has been prepared for the `next` run stays.
+pub async fn clear_for(
+    store: &Store,
+    network: &Network,
+    takes_its_model: bool,
+    next: Option<RunId>,
+) -> Result<(), Error> {
     if takes_its_model {
         store.keep_model().await?
     } else {
@@ -43,11 +49,17 @@ pub async fn clear_for(store: &Store, network: &Network, takes_its_model: bool) 
     }
     // The model may have been read from this very store, whose copies of its lists may be the only ones.
     let lists: Vec<_> = network.lists().map(|list| list.id).collect();
-    remove_run_except(store, &lists, SilentMachines::MayReturn).await.map(drop)
+    remove_run_except(store, &lists, next, SilentMachines::MayReturn).await.map(drop)
 }
 
-async fn remove_run_except(store: &Store, lists: &[ListId], silent: SilentMachines) -> Result<bool, Error> {
-    let Some(objects) = store.run_objects(lists).await? else { return Ok(false) };
+async fn remove_run_except(
+    store: &Store,
+    lists: &[ListId],
+    next: Option<RunId>,
+    silent: SilentMachines,
+) -> Result<bool, Error> {
+    let Some(mut objects) = store.run_objects(lists).await? else { return Ok(false) };
+    next.into_iter().for_each(|next| objects.spare(next));
     // A long run takes a while to list, so this comes second, just before the first deletion.
     if let Some(run) = objects.run() {
         refuse_if_in_use(store, run, silent).await?;
@@ -56,11 +68,21 @@ async fn remove_run_except(store: &Store, lists: &[ListId], silent: SilentMachin
     Ok(true)
 }
 
-async fn refuse_if_in_use(store: &Store, run: RunId, silent: SilentMachines) -> Result<(), Error> {
+/// Fails unless all machines of the run are known to have ended.
+pub(crate) async fn refuse_if_in_use(store: &Store, run: RunId, silent: SilentMachines) -> Result<(), Error> {
     let is_live =
         |process| format!("the run in {store} is live on {process}; stop it first, or use another store");
     let problem = match silent {
-        SilentMachines::HaveEnded => live_machine(store, run, host::state_of).await?.map(is_live),
+        SilentMachines::HaveEnded => {
+            if !machines_present(store, run, host::unix_ms(), host::state_of).await?.is_empty() {
+                store.check_signs_of_life_pass().await.map_err(|error| {
+                    Error::Refused(format!(
+                        "cannot tell whether the run is live while no machine can write: {error}"
+                    ))
+                })?;
+            }
+            live_machine(store, run, host::state_of).await?.map(is_live)
+        }
         SilentMachines::MayReturn => {
             let present = machines_present(store, run, host::unix_ms(), host::state_of).await?;
             let likeliest = present.into_iter().min_by_key(|machine| (machine.is_overdue, machine.silence));

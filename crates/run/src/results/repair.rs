@@ -30,23 +30,21 @@ pub async fn repair(
     let Verification { history, damage, .. } = verification;
     let header = history.header();
     store.replace_log_checkpoints(history).await?;
-    let damage: Vec<_> =
-        damage.iter().filter(|damage| damage.content != PartContent::LogCheckpoint).collect();
-    if damage.is_empty() {
-        return Ok(());
+    let has = |content| damage.iter().any(|damage| damage.content == content);
+    if has(PartContent::HeaderCopy) {
+        store.repair_header_copy(header.id).await?;
     }
     let changes = history.changes().iter().map(|change| (change.step, Some(change)));
     let stages: Vec<_> = iter::once((header.start(), None)).chain(changes).collect();
-    let (lists, damage): (Vec<_>, Vec<_>) =
-        damage.into_iter().partition(|damage| damage.content == PartContent::List);
-    if !lists.is_empty() {
+    if has(PartContent::List) {
         for &(_, change) in &stages {
             let (network, _downloads) = ModelSource::of_run(store, header, change)?.network().await?;
             store.repair_lists(header.id, &network).await?;
         }
     }
+    let damage: Vec<_> = damage.iter().filter(|damage| damage.content.is_computed()).collect();
     let Some(last_damaged) = damage.iter().map(|damage| damage.end).max() else { return Ok(()) };
-    if damage.iter().any(|damage| damage.content == PartContent::FirstState) {
+    if has(PartContent::FirstState) {
         let fix = "run again into a new store, with --from";
         return Err(Error::Refused(format!("the state that this run was started from is damaged; {fix}")));
     }

@@ -63,7 +63,7 @@ pub struct MachineStatus {
 impl StatusReport {
     /// Reads the status of the run in `store`.
     pub async fn of(store: &Store) -> Result<Self, Error> {
-        let seen = ranvier_epoch::status(store, host::unix_ms(), host::state_of).await?;
+        let seen = ranvier_epoch::watched_status(store, host::unix_ms, host::state_of).await?;
         let ms = |step| seen.log.header().time_grid().ms(step);
         let (state, waiting) = match seen.state {
             State::Running => ("running", None),

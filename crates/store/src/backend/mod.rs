@@ -1,6 +1,8 @@
 //! The little that a store asks of its medium.
 
 mod directory;
+mod landmark;
+mod patient;
 mod s3;
 
 use std::path::{Path, PathBuf};
@@ -9,7 +11,8 @@ use std::{fmt, fs, ops::Range, sync::Arc};
 use async_trait::async_trait;
 use bytes::Bytes;
 
-pub use directory::Directory;
+pub use directory::{Directory, check_links_to, follow_links_to};
+pub(crate) use patient::Patient;
 pub use s3::S3;
 
 /// How many small calls one operation keeps going at once.
@@ -59,6 +62,19 @@ pub trait Backend: fmt::Display + Send + Sync {
         Ok(None)
     }
 
+    /// Shows others that the writer of an object lives, in a way that takes no room, if the medium has one.
+    async fn touch(&self, _key: &str) {}
+
+    /// A number that changes whenever an object is [touched](Self::touch). `None` if the medium does not tell.
+    async fn touches(&self, _key: &str) -> Result<Option<u64>, BackendError> {
+        Ok(None)
+    }
+
+    /// Fails if a run in this place may be another one than the user means to remove.
+    async fn check_removal(&self) -> Result<(), BackendError> {
+        Ok(())
+    }
+
     /// Replaces an object cheaply. A power cut may undo or garble the write.
     async fn overwrite(&self, key: &str, bytes: Bytes) -> Result<(), BackendError>;
 
@@ -68,6 +84,11 @@ pub trait Backend: fmt::Display + Send + Sync {
 
     /// Reads an object, if it exists.
     async fn get(&self, key: &str) -> Result<Option<Bytes>, BackendError>;
+
+    /// The same for text, which holds no zero byte unless it is damaged. The read may end soon after the first.
+    async fn get_text(&self, key: &str) -> Result<Option<Bytes>, BackendError> {
+        self.get(key).await
+    }
 
     /// Reads a range that is not empty. Gives fewer bytes if the object ends sooner.
     async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Bytes>, BackendError>;
@@ -115,6 +136,8 @@ pub enum Creation {
 pub enum Access {
     /// This user, and nobody who may not write the store.
     ForWriters,
+    /// The same now, but its rights have been changed, so that it may have been open in between.
+    Changed,
     /// Also someone who may not write the store.
     OpenToReaders,
     /// Not this user.

@@ -179,7 +179,7 @@ impl Store {
             }
             (_, occupant) => {
                 let key = header_key(occupant.unwrap_or_default());
-                let bytes = self.backend.get(&key).await?.ok_or_else(|| self.gone())?;
+                let bytes = self.backend.get_text(&key).await?.ok_or_else(|| self.gone())?;
                 (key, bytes)
             }
         };
@@ -257,7 +257,11 @@ impl Store {
     }
 
     async fn record(&self, run: RunId, number: u64) -> Result<Option<Record>> {
-        self.backend.get(&record_key(run, number)).await?.map(|bytes| decode(run, number, &bytes)).transpose()
+        self.backend
+            .get_text(&record_key(run, number))
+            .await?
+            .map(|bytes| decode(run, number, &bytes))
+            .transpose()
     }
 
     fn encode(&self, run: RunId, number: u64, record: &Record) -> Bytes {

@@ -86,7 +86,7 @@ impl Store {
     pub async fn checkpoint_log(&self, log: &LogSummary) -> Result<()> {
         let (run, records) = (log.run(), log.records);
         let last_key = record_key(run, records - 1);
-        let Some(last_record) = self.backend.get(&last_key).await? else {
+        let Some(last_record) = self.backend.get_text(&last_key).await? else {
             return Err(self.unless_gone(run, self.vanished(&last_key)).await);
         };
         let checkpoint = LogCheckpoint {
@@ -167,7 +167,7 @@ impl Store {
     async fn try_restore(&self, header: &RunHeader, records: u64) -> Result<Restored> {
         let run = header.id;
         let unusable = |why: &str| Ok(Restored::Unusable(why.into()));
-        let Some(bytes) = self.backend.get(&checkpoint_key(run, records)).await? else {
+        let Some(bytes) = self.backend.get_text(&checkpoint_key(run, records)).await? else {
             return Ok(Restored::Deleted);
         };
         let checkpoint = match unseal::<LogCheckpoint>(&bytes) {
@@ -182,7 +182,7 @@ impl Store {
         let last = records - 1;
         let named = [checkpoint.epoch, checkpoint.epoch_with_members, checkpoint.commit, checkpoint.change];
         let numbers: BTreeSet<_> = named.into_iter().flatten().chain([last]).collect();
-        let read = |&number: &u64| async move { self.backend.get(&record_key(run, number)).await };
+        let read = |&number: &u64| async move { self.backend.get_text(&record_key(run, number)).await };
         let mut found = BTreeMap::new();
         for (&number, bytes) in numbers.iter().zip(try_join_all(numbers.iter().map(read)).await?) {
             let is_ours =

@@ -3,6 +3,7 @@
 use std::os::unix::fs::symlink;
 use std::path::Path;
 use std::process::Command;
+use std::time::Instant;
 use std::{fs, io};
 
 use ranvier_store::*;
@@ -66,4 +67,31 @@ async fn a_launch_writes_nothing_to_a_backup_that_has_replaced_its_directory() {
     let before = files(&here);
     assert!(!script.save(&launch, &history, 1).await.unwrap_err().is_transient());
     assert_eq!(files(&here), before);
+}
+
+#[tokio::test]
+async fn a_store_that_is_deleted_with_the_link_to_its_file_system_is_gone() {
+    let (disk, host) = (TempDir::new().unwrap(), TempDir::new_in("/dev/shm").unwrap());
+    let link = host.path().join("scratch");
+    symlink(disk.path(), &link).unwrap();
+    let store = open(&link.join("store"));
+    let mut history = Script::small().run(&store, 1).await;
+    fs::remove_file(link).and_then(|()| fs::remove_dir_all(disk.path().join("store"))).unwrap();
+    assert_eq!(store.refresh(&mut history).await, Err(StoreError::RunGone(store.to_string())));
+}
+
+#[tokio::test]
+async fn a_heartbeat_that_cannot_be_replaced_is_touched() {
+    let (folder, store) = temporary();
+    store.write_heartbeat(RUN, "m0", &1).await.unwrap();
+    // No name of a temporary file is short enough for this one.
+    let (long, notices) = ("m".repeat(230), folder.path().join("notices"));
+    fs::rename(notices.join(format!("{RUN}-m0")), notices.join(format!("{RUN}-{long}"))).unwrap();
+    let touches = async || store.heartbeat_touches(RUN, &long).await.unwrap().unwrap();
+    let (before, began) = (touches().await, Instant::now());
+    assert_eq!((store.heartbeat(RUN, &long).await, touches().await), (Ok(Some(1)), before));
+    // The dates of files advance in steps.
+    while touches().await == before {
+        assert!(store.write_heartbeat(RUN, &long, &2).await.is_err() && began.elapsed().as_secs() < 300);
+    }
 }

@@ -1,7 +1,7 @@
 //! Whoever may write a shared store can put links and pipes in it. They lead no call out of the store.
 
-use std::fs;
-use std::os::unix::fs::{chown, lchown, symlink};
+use std::fs::{self, Permissions};
+use std::os::unix::fs::{PermissionsExt, chown, lchown, symlink};
 use std::path::Path;
 
 use nix::sys::stat::Mode;
@@ -112,17 +112,48 @@ async fn another_user_s_link_lets_us_change_only_a_folder_of_theirs() {
     }
     let (top, _) = beside_a_home();
     let path = |name: &str| top.path().join(name);
+    fs::set_permissions(path("home"), Permissions::from_mode(0o755)).unwrap();
     for (link, target) in [("to-ours", "home"), ("to-theirs", "store")] {
         symlink(target, path(link)).unwrap();
-        lchown(path(link), Some(61_001), None).unwrap();
+        lchown(path(link), Some(61_001), Some(61_001)).unwrap();
     }
-    for spelling in ["to-ours", "to-ours/", "to-ours/."] {
+    symlink("to-ours", path("our-own")).unwrap();
+    for spelling in ["to-ours", "to-ours/", "to-ours/.", "our-own", "to-ours/a", "our-own/a/../a"] {
         let directory = Directory::new(&path(spelling));
         for outcome in [directory.put("a/private", Vec::new()).await, directory.delete("a/private").await] {
             assert!(matches!(outcome, Err(BackendError::Permanent(why)) if why.contains("another user")));
         }
     }
+    assert!(Directory::new(&path("to-ours/a/new/run")).put("log/0", Vec::new()).await.is_err());
     assert_home_is_untouched(&top);
     chown(path("store"), Some(61_001), None).unwrap();
     Directory::new(&path("to-theirs")).put("log/0", Vec::new()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_colleague_s_link_may_lead_to_a_folder_that_their_group_shares() {
+    if !geteuid().is_root() {
+        return;
+    }
+    let (top, _) = beside_a_home();
+    let (lab, link) = (top.path().join("home"), top.path().join("lab"));
+    symlink("home", &link).and_then(|()| lchown(&link, Some(61_001), Some(61_000))).unwrap();
+    for (group, mode, is_followed) in
+        [(61_000, 0o2775, true), (61_000, 0o755, false), (61_005, 0o775, false), (0, 0o1777, false)]
+    {
+        chown(&lab, None, Some(group)).unwrap();
+        fs::set_permissions(&lab, Permissions::from_mode(mode)).unwrap();
+        let outcome = Directory::new(&link.join("a/run")).put("log/0", Vec::new()).await;
+        assert_eq!(outcome.is_ok(), is_followed, "{group} {mode:o}: {outcome:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_text_is_read_whole_but_not_far_into_a_hole() {
+    let (top, directory) = beside_a_home();
+    let text = "a".repeat(1 << 20);
+    directory.put("text", vec![text.clone().into()]).await.unwrap();
+    assert!(directory.get_text("text").await == Ok(Some(text.into())));
+    fs::File::options().write(true).open(top.path().join("store/text")).unwrap().set_len(1 << 28).unwrap();
+    assert!(directory.get_text("text").await.unwrap().unwrap().len() < 2 << 20);
 }

@@ -467,23 +467,79 @@ async fn a_fork_makes_good_the_copy_that_was_deleted_before_it_had_a_header() {
     assert_eq!(store.verify().await.unwrap().damage, []);
 }
 
-/// A known issue. The copy is made before the header, so nothing tells it from that of a launch which has given up.
+/// The copy is made before the header, so nothing tells it from that of a launch which has given up.
 #[tokio::test]
-#[should_panic(expected = "FirstState")]
-async fn a_removal_that_wakes_late_spares_a_fork_that_was_paused_too() {
-    let ((_folder, parent), place, script) = (temporary(), directory(), Script::small());
+async fn a_removal_that_wakes_late_spares_a_fork_that_was_paused_too_or_that_fork_does_not_begin() {
+    let ((_folder, parent), script) = (temporary(), Script::small());
     let lineage = Script { id: RunId::new(0xc3), ..Script::small() }.run(&parent, 1).await;
-    let (store, other) = (Store::new(place(), 1), Store::new(place(), 2));
-    let mut copy = StateCopy::new(RUN, &parent, &lineage);
-    while !copy.is_whole() {
-        store.copy_next_part(&mut copy).await.unwrap();
+    let other = RunHeader { id: RunId::new(0xb2), ..script.header() };
+    for takes_only_leftovers in [false, true] {
+        let mut forks_begun = 0;
+        for calls in 0.. {
+            let place = directory();
+            let (store, gate) = (Store::new(place(), 1), Gate::new(place(), calls));
+            let mut copy = StateCopy::new(RUN, &parent, &lineage);
+            while !copy.is_whole() {
+                store.copy_next_part(&mut copy).await.unwrap();
+            }
+            Store::new(place(), 2).create_run(other.clone()).await.unwrap();
+            let gated = Store::new(gate.clone(), 3);
+            let mut removing = Box::pin(async {
+                if takes_only_leftovers {
+                    _ = gated.remove_leftovers(other.id, None).await;
+                } else if let Ok(Some(objects)) = gated.run_objects(&[]).await
+                    && objects.run() == Some(other.id)
+                {
+                    _ = gated.remove_run(objects).await;
+                }
+            });
+            tokio::select! {
+                () = &mut removing => break,
+                () = gate.paused.notified() => {}
+            }
+            remove(&Store::new(place(), 4)).await;
+            let forked = store.create_fork(script.header(), &copy, || ()).await;
+            gate.woken.notify_one();
+            removing.await;
+            match forked {
+                Ok(_) => assert_eq!(store.verify().await.unwrap().damage, [], "after {calls} calls"),
+                Err(ref error) => assert!(error.to_string().contains("a removal was paused"), "{error}"),
+            }
+            forks_begun += u32::from(forked.is_ok());
+            remove(&store).await;
+            assert_eq!(objects(&*place()).await, BTreeMap::new(), "after {calls} calls");
+        }
+        assert!(forks_begun > 10);
     }
-    other.create_run(RunHeader { id: RunId::new(0xb2), ..script.header() }).await.unwrap();
-    let listed = other.run_objects(&[]).await.unwrap().unwrap();
-    remove(&other).await;
-    store.create_fork(script.header(), &copy, || ()).await.unwrap();
-    other.remove_run(listed).await.unwrap();
-    assert_eq!(store.verify().await.unwrap().damage, []);
+}
+
+/// The backup is extended by as many records, with the same names and other contents.
+pub async fn wake_in_a_copy_that_has_gone_another_way(place: Place) {
+    let script = Script::small();
+    let (launch, next) = (Store::new(place(), 1).without_retries(), Store::new(place(), 2));
+    let mut history = script.run(&launch, 1).await;
+    let (backup, mut theirs) = (objects(&*place()).await, history.clone());
+    begin(&launch, &mut history, 1).await;
+    remove(&next).await;
+    for (key, bytes) in backup {
+        place().put(&key, vec![bytes]).await.unwrap();
+    }
+    for has_gone_on in [false, true] {
+        if has_gone_on {
+            begin(&next, &mut theirs, 1).await;
+            script.commit(&next, &mut theirs, 1, 3).await;
+            assert!(launch.refresh(&mut history.clone()).await.is_err());
+        }
+        let before = objects(&*place()).await;
+        assert!(!script.save(&launch, &history, 1).await.unwrap_err().is_transient());
+        assert!(objects(&*place()).await == before);
+    }
+    assert_eq!(next.verify().await.unwrap().damage, []);
+}
+
+#[tokio::test]
+async fn a_paused_launch_leaves_alone_a_backup_that_has_been_extended() {
+    wake_in_a_copy_that_has_gone_another_way(directory()).await;
 }
 
 #[tokio::test]
@@ -566,4 +622,31 @@ async fn records_that_a_removed_run_still_got_are_no_damage() {
     assert_eq!(store.append(&mut second, claim).await, Err(gone.clone()));
     assert_eq!(store.append(&mut first, commit).await, Err(gone.clone()));
     assert_eq!(store.read_through(&mut reader, 3).await, Err(gone));
+}
+
+/// A known issue. The gate lets a deletion through without another look at the place, as S3 does with one that is on its way.
+#[tokio::test]
+#[should_panic(expected = "LastState")]
+async fn a_deletion_that_is_on_its_way_spares_a_backup_that_is_put_back() {
+    let script = Script::small();
+    for calls in 0..20 {
+        let place = directory();
+        let (store, gate) = (Store::new(place(), 1), Gate::new(place(), calls));
+        let mut history = script.run(&store, 1).await;
+        let backup = objects(&*place()).await;
+        script.commit(&store, &mut history, 1, 1).await;
+        let gated = Store::new(gate.clone(), 2);
+        let mut collecting = Box::pin(gated.collect_state(&history));
+        tokio::select! {
+            _ = &mut collecting => break,
+            () = gate.paused.notified() => {}
+        }
+        remove(&store).await;
+        for (key, bytes) in backup {
+            place().put(&key, vec![bytes]).await.unwrap();
+        }
+        gate.woken.notify_one();
+        _ = collecting.await;
+        assert_eq!(store.verify().await.unwrap().damage, []);
+    }
 }

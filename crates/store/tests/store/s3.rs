@@ -11,7 +11,7 @@ use ranvier_store::*;
 use tokio::sync::RwLock;
 
 use crate::fixture::*;
-use crate::replacing::{Fate, Place, Process, pause_at_each_call};
+use crate::replacing::{Fate, Place, Process, pause_at_each_call, wake_in_a_copy_that_has_gone_another_way};
 
 /// A test that harms the cluster has it to itself.
 static CLUSTER: RwLock<()> = RwLock::const_new(());
@@ -53,6 +53,14 @@ async fn a_process_that_is_paused_at_any_call_leaves_the_next_run_alone() {
     for process in [Process::Launch, Process::Leader, Process::Repair, Process::Removal, Process::Reader] {
         pause_at_each_call(place, process, RUN, &[Fate::Overwritten]).await;
     }
+}
+
+#[tokio::test]
+#[ignore = "needs Ceph"]
+async fn a_paused_launch_leaves_alone_a_backup_that_was_put_back() {
+    let _shared = CLUSTER.read().await;
+    let bucket = Arc::new(bucket_at(&fresh_location()).with_retries());
+    wake_in_a_copy_that_has_gone_another_way(Box::new(move || bucket.clone())).await;
 }
 
 #[tokio::test]

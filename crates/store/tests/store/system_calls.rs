@@ -52,11 +52,13 @@ async fn traced_process() {
 struct Tracer {
     folder: TempDir,
     store: &'static str,
+    /// What `strace` runs under.
+    wrapper: Vec<&'static str>,
 }
 
 impl Tracer {
     fn new(store: &'static str) -> Self {
-        Self { folder: TempDir::new().unwrap(), store }
+        Self { folder: TempDir::new().unwrap(), store, wrapper: Vec::new() }
     }
 
     /// The successful system calls by which a new process writes, names and syncs files to make `calls`.
@@ -79,7 +81,9 @@ impl Tracer {
     }
 
     fn trace(&self, calls: &[&str], options: &[impl AsRef<OsStr>]) -> Vec<String> {
-        let output = Command::new("strace")
+        let output = Command::new("env")
+            .args(&self.wrapper)
+            .arg("strace")
             .args(["--follow-forks", "--decode-fds=path", "--string-limit=200", "--output=trace"])
             .args(options)
             .arg(env::current_exe().unwrap())
@@ -282,7 +286,17 @@ fn contents_that_could_not_be_synced_get_no_name() {
 fn a_file_system_that_does_not_sync_folders_or_is_read_only_can_be_used() {
     let tracer = Tracer::new("run");
     assert_eq!(tracer.answer_with_fault("create log/0", "fsync:error=EINVAL", None), "Created");
+    let read_only = "mount -t tmpfs none run && mkdir run/log && mount -o remount,ro run && exec \"$@\"";
+    let tracer = Tracer { wrapper: vec!["unshare", "-rm", "sh", "-c", read_only, "sh"], ..tracer };
     assert_eq!(tracer.answer_with_fault("make_durable log/0", "fsync:error=EROFS", None), "done");
+}
+
+#[test]
+fn a_reader_does_not_believe_a_file_system_that_has_given_up() {
+    let tracer = Tracer::new("run");
+    tracer.writes(&["create log/0"]);
+    let answer = tracer.answer_with_fault("make_durable log/0", "fsync:error=EROFS", None);
+    assert!(answer.starts_with("Permanent") && answer.contains("after an error"), "{answer}");
 }
 
 #[test]

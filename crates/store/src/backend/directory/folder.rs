@@ -14,12 +14,14 @@ use nix::dir::{Dir, Type};
 use nix::errno::Errno;
 use nix::fcntl::{AtFlags, OFlag, openat, renameat};
 use nix::sys::stat::{Mode, SFlag, fstatat, mkdirat};
-use nix::unistd::{UnlinkatFlags, geteuid, linkat, unlinkat};
+use nix::sys::statfs::{BTRFS_SUPER_MAGIC, EXT4_SUPER_MAGIC, F2FS_SUPER_MAGIC, OCFS2_SUPER_MAGIC, fstatfs};
+use nix::sys::statvfs::FsFlags;
+use nix::unistd::{UnlinkatFlags, linkat, unlinkat};
 
 pub struct Folder(File);
 
 impl Folder {
-    /// Follows the links in `path`, which is the user's own choice.
+    /// Follows the links in `path`. Whoever is about to change something checks the [way](super::way).
     ///
     /// An NFS client remembers for up to a minute that a name was absent. Opening its folder makes the client ask the
     /// server whether that has changed.
@@ -32,23 +34,6 @@ impl Folder {
             },
             (outcome, _) => outcome,
         }
-    }
-
-    /// Fails if this folder was opened at `path`, and that is another user's link to a folder that is not theirs. They
-    /// could so have our command overwrite a run that they may not touch.
-    pub fn check_link_at(&self, path: &Path) -> io::Result<()> {
-        // With a slash at its end, a name would be looked up through the link.
-        let named = path.components().as_path().symlink_metadata().map_err(io::Error::other)?;
-        let opened = self.0.metadata()?;
-        if !named.is_symlink() && (named.dev(), named.ino()) != (opened.dev(), opened.ino()) {
-            return Err(io::Error::other("the store was replaced while it was opened"));
-        }
-        if ![0, geteuid().as_raw(), opened.uid()].contains(&named.uid()) {
-            let problem =
-                "the store is another user's link to a folder that is not theirs; name that folder itself";
-            return Err(io::Error::new(ErrorKind::InvalidData, problem));
-        }
-        Ok(())
     }
 
     pub fn try_clone(&self) -> io::Result<Self> {
@@ -134,6 +119,16 @@ impl Folder {
             Err(error) if error.kind() == ErrorKind::InvalidInput => Ok(()),
             outcome => outcome,
         }
+    }
+
+    /// Whether a sync can be refused with EROFS although all is well. The file systems that are named here never do that.
+    /// They turn read-only when they give up after an error, and may then lose what they show.
+    pub fn is_read_only_by_choice(&self) -> bool {
+        fstatfs(&self.0).is_ok_and(|it| {
+            it.flags().contains(FsFlags::ST_RDONLY)
+                && ![EXT4_SUPER_MAGIC, BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC, OCFS2_SUPER_MAGIC]
+                    .contains(&it.filesystem_type())
+        })
     }
 
     fn open_entry(&self, name: &str, flags: OFlag, mode: u32) -> io::Result<File> {

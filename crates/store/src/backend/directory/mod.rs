@@ -5,10 +5,11 @@
 
 mod acl;
 mod folder;
-mod landmark;
 mod root;
 mod sharing;
+mod stamp;
 mod temp_file;
+mod way;
 
 use std::collections::HashSet;
 use std::fs::{self, File};
@@ -18,21 +19,31 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, UNIX_EPOCH};
-use std::{fmt, path};
+use std::{fmt, path, slice};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use nix::sys::stat::futimens;
+use nix::sys::time::TimeSpec;
 
 use self::folder::Folder;
-use self::landmark::Landmark;
 use self::root::{PATIENCE, Root, VANISHED};
 use self::sharing::{Readers, is_open_to_readers, share};
 use self::temp_file::TempFile;
+use self::way::{Intent, check_way_to};
+pub use self::way::{check_links_to, follow_links_to};
+use super::landmark::{HEAD, Landmark};
 use super::{Access, Backend, BackendError, Creation};
-use crate::layout::is_secret;
+use crate::layout::{LOG, is_secret, name_in};
 
 /// Linux's number for the error that ceph-fuse gives once its server has evicted it.
 const ESHUTDOWN: i32 = 108;
+
+const HAS_FAILED: &str = "its file system has turned read-only after an error, and may show what the disk never got; \
+                          have it checked and mounted again";
+
+/// A text is read in pieces of this size, so that a hole in it ends the read.
+const TEXT_PIECE_BYTES: u64 = 64 << 10;
 
 /// A directory, which is made at the first write.
 #[derive(Clone, Debug)]
@@ -90,13 +101,25 @@ impl Directory {
     /// The root, in which the object with this `name` is about to be written or deleted.
     fn open_root_to_change(&self, name: &str) -> io::Result<Folder> {
         let root = self.open_root()?;
-        root.check_link_at(&self.root)?;
-        self.landmark.iter().try_for_each(|landmark| landmark.check(&root, name))?;
+        check_way_to(&root, &self.root, Intent::Adding)?;
+        self.check_landmark(&root, name)?;
         Ok(root)
     }
 
-    fn note_durable(&self, names: &[&str]) {
-        self.landmark.iter().for_each(|landmark| landmark.note(names));
+    fn check_landmark(&self, root: &Folder, name: &str) -> io::Result<()> {
+        let Some(record) = self.landmark.as_ref().and_then(|it| it.guarding(name)) else { return Ok(()) };
+        let file = root.open_folder(LOG).and_then(|log| log.open_file(name_in(&record.key)));
+        let found = if_found(file.and_then(|file| read(file, HEAD)))?;
+        record.check(found).map_err(|why| io::Error::new(ErrorKind::InvalidData, why))
+    }
+
+    /// Takes a record that another has written for the landmark, unless it belongs to a copy that has gone another way.
+    fn move_landmark_to(&self, key: &str, log: &Folder) -> io::Result<()> {
+        let Some(landmark) = self.landmark.as_ref().filter(|_| Landmark::can_be(key)) else { return Ok(()) };
+        let head = if_found(log.open_file(name_in(key)).and_then(|file| read(file, HEAD)))?;
+        self.check_landmark(&self.open_root()?, key)?;
+        head.iter().for_each(|head| landmark.note(key, head));
+        Ok(())
     }
 
     /// Opening each folder on the way also makes an NFS client forget what it remembers of the names in them.
@@ -110,6 +133,10 @@ impl Directory {
         Ok((self.open_folder(folders)?, name))
     }
 
+    fn open_file(&self, names: &[&str]) -> io::Result<File> {
+        self.locate(names).and_then(|(folder, name)| folder.open_file(name))
+    }
+
     fn anchored(&self) -> MutexGuard<'_, HashSet<PathBuf>> {
         self.anchored.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -121,6 +148,7 @@ impl Directory {
         if path != &*self.root || !parent.exists() {
             self.anchor(parent)?;
         }
+        check_links_to(path)?;
         let is_new = match fs::create_dir(path) {
             Err(_) if path.is_dir() => false,
             outcome => outcome.map(|()| true).map_err(as_refusal_of_names)?,
@@ -187,9 +215,9 @@ impl Backend for Directory {
 
     async fn create(&self, key: &str, bytes: Bytes) -> Result<Creation, BackendError> {
         self.at("create", key, move |this, names| {
-            let creation = this.temp_file(names)?.write(&[bytes])?.link()?;
+            let creation = this.temp_file(names)?.write(slice::from_ref(&bytes))?.link()?;
             if creation == Creation::Created {
-                this.note_durable(names);
+                this.landmark.iter().for_each(|landmark| landmark.note(&names.join("/"), &bytes));
             }
             Ok(creation)
         })
@@ -226,10 +254,12 @@ impl Backend for Directory {
             let version = folder.version_of(name)?;
             let access = match folder.open_file(name) {
                 Err(error) if error.kind() == ErrorKind::PermissionDenied => Access::ClosedToUs,
-                file => match is_open_to_readers(&file?, this.open_folder(&[])?.as_file())? {
-                    true => Access::OpenToReaders,
-                    false => Access::ForWriters,
-                },
+                Err(error) => return Err(error),
+                Ok(file) if is_open_to_readers(&file, this.open_folder(&[])?.as_file())? => {
+                    Access::OpenToReaders
+                }
+                Ok(file) if stamp::is_broken(&file)? => Access::Changed,
+                Ok(_) => Access::ForWriters,
             };
             Ok((access, version))
         };
@@ -238,12 +268,33 @@ impl Backend for Directory {
 
     async fn modified_unix_ms(&self, key: &str) -> Result<Option<u64>, BackendError> {
         let modified = |this: &Self, names: &[&str]| {
-            if_found(
-                this.locate(names).and_then(|(folder, name)| folder.open_file(name)?.metadata()?.modified()),
-            )
+            if_found(this.open_file(names).and_then(|file| file.metadata()?.modified()))
         };
         let time = self.at("read", key, modified).await?;
         Ok(time.map(|time| time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64))
+    }
+
+    /// Setting the time of the last access also moves the time of the last change, which no mere read does.
+    async fn touch(&self, key: &str) {
+        let touch = |this: &Self, names: &[&str]| {
+            Ok(futimens(this.open_file(names)?, &TimeSpec::UTIME_NOW, &TimeSpec::UTIME_OMIT)?)
+        };
+        _ = self.at("touch", key, touch).await;
+    }
+
+    async fn touches(&self, key: &str) -> Result<Option<u64>, BackendError> {
+        let status =
+            |this: &Self, names: &[&str]| if_found(this.open_file(names).and_then(|it| it.metadata()));
+        let found = self.at("read", key, status).await?;
+        Ok(found.map(|it| (it.ctime().cast_unsigned() << 32) ^ it.ctime_nsec().cast_unsigned()))
+    }
+
+    async fn check_removal(&self) -> Result<(), BackendError> {
+        let check = |this: &Self, _: &[&str]| match if_found(this.open_root())? {
+            Some(root) => check_way_to(&root, &this.root, Intent::Replacing),
+            None => Ok(()),
+        };
+        self.at("remove", "", check).await
     }
 
     async fn overwrite(&self, key: &str, bytes: Bytes) -> Result<(), BackendError> {
@@ -252,13 +303,15 @@ impl Backend for Directory {
 
     /// The contents were synced before the name appeared, so only the name is in doubt.
     async fn make_durable(&self, key: &str) -> Result<(), BackendError> {
-        self.at("sync", key, |this, names| match this.locate(names)?.0.sync() {
-            // A read-only mount has nothing to sync. But a file system that we have written to was not mounted so. It has
-            // given up after an error, and may lose what it shows.
-            Err(error) if error.kind() == ErrorKind::ReadOnlyFilesystem && this.anchored().is_empty() => {
-                Ok(())
+        self.at("sync", key, |this, names| {
+            let folder = this.locate(names)?.0;
+            match folder.sync() {
+                Err(error) if error.kind() != ErrorKind::ReadOnlyFilesystem => Err(error),
+                // A read-only mount has nothing to sync. But a file system that we have written to was not mounted so.
+                Err(_) if this.anchored().is_empty() && folder.is_read_only_by_choice() => Ok(()),
+                Err(_) => Err(io::Error::new(ErrorKind::InvalidData, HAS_FAILED)),
+                Ok(()) => this.move_landmark_to(&names.join("/"), &folder),
             }
-            outcome => outcome.inspect(|()| this.note_durable(names)),
         })
         .await
     }
@@ -267,9 +320,13 @@ impl Backend for Directory {
         self.get_range(key, 0..u64::MAX).await
     }
 
+    async fn get_text(&self, key: &str) -> Result<Option<Bytes>, BackendError> {
+        self.at("read", key, |this, names| if_found(this.open_file(names).and_then(read_text))).await
+    }
+
     async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Bytes>, BackendError> {
         self.at("read", key, move |this, names| {
-            if_found(this.locate(names).and_then(|(folder, name)| read(folder.open_file(name)?, range)))
+            if_found(this.open_file(names).and_then(|file| read(file, range)))
         })
         .await
     }
@@ -319,7 +376,6 @@ fn names_in(key: &str) -> io::Result<Vec<&str>> {
 
 fn read(mut file: File, range: Range<u64>) -> io::Result<Bytes> {
     let length = range.end.min(file.metadata()?.len()).saturating_sub(range.start);
-    // A file of holes can have any length, and costs its maker nothing.
     let mut bytes = Vec::new();
     bytes.try_reserve_exact(length as usize).map_err(|_| {
         io::Error::new(ErrorKind::InvalidData, format!("its {length} bytes do not fit in memory"))
@@ -327,6 +383,21 @@ fn read(mut file: File, range: Range<u64>) -> io::Result<Bytes> {
     file.seek(SeekFrom::Start(range.start))?;
     file.take(length).read_to_end(&mut bytes)?;
     Ok(bytes.into())
+}
+
+/// A file of holes can have any length, and costs its maker nothing. So this stops after the first piece with a zero.
+fn read_text(file: File) -> io::Result<Bytes> {
+    let mut text = Vec::new();
+    loop {
+        let start = text.len();
+        text.try_reserve(TEXT_PIECE_BYTES as usize)
+            .map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?;
+        let length = (&file).take(TEXT_PIECE_BYTES).read_to_end(&mut text)?;
+        if (length as u64) < TEXT_PIECE_BYTES || text[start..].contains(&0) {
+            text.shrink_to_fit();
+            return Ok(text.into());
+        }
+    }
 }
 
 /// If a folder cannot be made because it is "not found" although its parent is there, then this file system, like /proc,

@@ -6,11 +6,11 @@
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use super::folder::Folder;
-use crate::layout::LOG;
+use crate::layout::{FIRST_RECORD, LOG};
 
 /// So long a launch waits for a directory that has been moved or deleted, before it takes its run for gone.
 pub const PATIENCE: Duration = Duration::from_secs(8);
@@ -21,9 +21,11 @@ pub const VANISHED: &str = "the store's directory has been moved or deleted";
 #[derive(Debug, Default)]
 pub struct Root(Mutex<Option<Sighting>>);
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 struct Sighting {
     device: u64,
+    /// Its path without any links.
+    place: Arc<Path>,
     missed_since: Option<Instant>,
 }
 
@@ -31,21 +33,28 @@ impl Root {
     /// Fails with a passing error while the file system on which the directory was last seen is not there. So it does
     /// if only the directory is missing, for as long as our `patience` lasts.
     pub fn open(&self, path: &Path, patience: Duration) -> io::Result<Folder> {
-        let last = *self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let last = self.0.lock().unwrap_or_else(PoisonError::into_inner).clone();
         let remember = |sighting| *self.0.lock().unwrap_or_else(PoisonError::into_inner) = Some(sighting);
         let unmounted = || io::Error::other("the store's file system is not mounted");
         match (Folder::open(path), last) {
-            (Ok(root), _) => {
+            (Ok(root), last) => {
                 let device = root.as_file().metadata()?.dev();
                 // A file system may come back under another number.
-                if last.is_some_and(|last| last.device != device) && root.open_folder(LOG).is_err() {
+                if last.as_ref().is_some_and(|last| last.device != device) && root.open_folder(LOG).is_err() {
                     return Err(unmounted());
                 }
-                remember(Sighting { device, missed_since: None });
+                let known = last.filter(|last| last.device == device).map(|last| last.place);
+                let place = known.unwrap_or_else(|| path.canonicalize().as_deref().unwrap_or(path).into());
+                remember(Sighting { device, place, missed_since: None });
                 Ok(root)
             }
             (Err(error), Some(last)) if error.kind() == ErrorKind::NotFound => {
-                if nearest_device(path) != Some(last.device) {
+                // The links that led to it may have been deleted with it.
+                let is_deleted = || {
+                    !last.place.join(FIRST_RECORD).exists()
+                        && nearest_device(&last.place) == Some(last.device)
+                };
+                if nearest_device(path) != Some(last.device) && !is_deleted() {
                     return Err(unmounted());
                 }
                 let since = last.missed_since.unwrap_or_else(Instant::now);

@@ -12,7 +12,7 @@ use super::acl::{self, Acl, READ, SEARCH, WRITE, Who};
 const GROUP_WRITES: u32 = 0o020;
 const OTHERS_WRITE: u32 = 0o002;
 /// In a directory with this bit, such as /tmp, writers may not touch each other's files.
-const STICKY: u32 = 0o1000;
+pub const STICKY: u32 = 0o1000;
 
 /// Who may read a file beside the store's writers.
 #[derive(Clone, Copy, PartialEq, Eq)]

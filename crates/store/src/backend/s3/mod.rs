@@ -10,6 +10,7 @@ use std::{fmt, ops::Range, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
@@ -19,8 +20,10 @@ use tokio::time::{Instant, sleep};
 
 use self::clock::ServiceClock;
 use self::gateways::{Failure, Gateways, root_cause};
+use super::landmark::{HEAD, Landmark};
 use super::{Backend, BackendError, Creation};
 use crate::backend::CALLS_IN_FLIGHT;
+use crate::layout::HEARTBEATS;
 
 /// A busy service refuses a request now and then, and expects another try. A command makes those for so long.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -36,6 +39,8 @@ pub struct S3 {
     has_key: bool,
     /// For how long a call that no gateway has served is tried again.
     patience: Duration,
+    /// Only the handle of a launch has one.
+    landmark: Option<Arc<Landmark>>,
 }
 
 impl S3 {
@@ -87,6 +92,7 @@ impl S3 {
             clock,
             has_key,
             patience: Duration::ZERO,
+            landmark: None,
         })
     }
 
@@ -99,6 +105,31 @@ impl S3 {
         // Parsing keeps a name as it is listed, where joining would escape it again.
         let path = format!("{}/{key}", self.prefix);
         Path::parse(&path).unwrap_or_else(|_| path.into())
+    }
+
+    /// Fails if a copy has replaced the run to which the object belongs. Tells whether there was a landmark to go by.
+    /// Heartbeats can do no harm, and are too frequent.
+    async fn check_landmark(&self, key: &str) -> Result<bool, BackendError> {
+        let landmark = self.landmark.as_ref().filter(|_| !key.starts_with(HEARTBEATS));
+        let Some(record) = landmark.and_then(|it| it.guarding(key)) else { return Ok(false) };
+        let found = self.get_range(&record.key, HEAD).await?;
+        record.check(found).map_err(|why| BackendError::Permanent(format!("in {self}, {why}")))?;
+        Ok(true)
+    }
+
+    async fn put_if_absent(&self, key: &str, payload: &PutPayload) -> Result<Creation, BackendError> {
+        let path = &self.path(key);
+        self.call(payload.content_length() as u64, |s3| async move {
+            match s3.put_opts(path, payload.clone(), PutMode::Create.into()).await {
+                // Another creation of the key is under way, and may yet fail. Whoever can wait does.
+                Err(error) if !self.patience.is_zero() && error.to_string().contains("status code: 409") => {
+                    Err(error)
+                }
+                Err(Error::AlreadyExists { .. }) => Ok(Creation::Exists),
+                outcome => outcome.map(|_| Creation::Created),
+            }
+        })
+        .await
     }
 
     async fn delete_object(&self, key: &str) -> Result<(), BackendError> {
@@ -183,25 +214,27 @@ impl S3 {
 impl Backend for S3 {
     async fn put(&self, key: &str, chunks: Vec<Bytes>) -> Result<(), BackendError> {
         let (path, payload) = (self.path(key), PutPayload::from_iter(chunks));
+        let is_guarded = self.check_landmark(key).await?;
         if payload.content_length() > multipart::PIECE_BYTES {
             return self.put_multipart(key, payload).await;
+        }
+        // However long after that check it arrives, the write must not replace a part that a copy has committed since.
+        if is_guarded {
+            if self.put_if_absent(key, &payload).await? == Creation::Created {
+                return Ok(());
+            }
+            self.check_landmark(key).await?;
         }
         self.call(payload.content_length() as u64, |s3| s3.put(&path, payload.clone())).await.map(drop)
     }
 
     async fn create(&self, key: &str, bytes: Bytes) -> Result<Creation, BackendError> {
-        let (path, bytes) = (&self.path(key), &bytes);
-        self.call(bytes.len() as u64, |s3| async move {
-            match s3.put_opts(path, bytes.clone().into(), PutMode::Create.into()).await {
-                // Another creation of the key is under way, and may yet fail. Whoever can wait does.
-                Err(error) if !self.patience.is_zero() && error.to_string().contains("status code: 409") => {
-                    Err(error)
-                }
-                Err(Error::AlreadyExists { .. }) => Ok(Creation::Exists),
-                outcome => outcome.map(|_| Creation::Created),
-            }
-        })
-        .await
+        self.check_landmark(key).await?;
+        let creation = self.put_if_absent(key, &bytes.clone().into()).await?;
+        if creation == Creation::Created {
+            self.landmark.iter().for_each(|landmark| landmark.note(key, &bytes));
+        }
+        Ok(creation)
     }
 
     async fn upload(&self, key: &str, file: &std::path::Path) -> Result<(), BackendError> {
@@ -213,7 +246,7 @@ impl Backend for S3 {
     }
 
     fn without_retries(&self) -> Option<Arc<dyn Backend>> {
-        Some(Arc::new(Self { patience: Duration::ZERO, ..self.clone() }))
+        Some(Arc::new(Self { patience: Duration::ZERO, landmark: Some(Arc::default()), ..self.clone() }))
     }
 
     fn unix_ms(&self) -> Option<u64> {
@@ -226,8 +259,12 @@ impl Backend for S3 {
         Ok(found.map(|object| object.last_modified.timestamp_millis().max(0).cast_unsigned()))
     }
 
-    /// S3 shows an object only once it is durable.
-    async fn make_durable(&self, _: &str) -> Result<(), BackendError> {
+    /// S3 shows an object only once it is durable. So there is only the landmark to move.
+    async fn make_durable(&self, key: &str) -> Result<(), BackendError> {
+        if let Some(landmark) = self.landmark.as_ref().filter(|_| Landmark::can_be(key)) {
+            let (head, _) = try_join(self.get_range(key, HEAD), self.check_landmark(key)).await?;
+            head.iter().for_each(|head| landmark.note(key, head));
+        }
         Ok(())
     }
 
@@ -268,6 +305,7 @@ impl Backend for S3 {
     }
 
     async fn delete(&self, key: &str) -> Result<(), BackendError> {
+        self.check_landmark(key).await?;
         self.abort_if_marker(key).await?;
         self.delete_object(key).await
     }

@@ -52,6 +52,7 @@ impl Service {
                 clock: Arc::default(),
                 has_key: true,
                 patience: Duration::ZERO,
+                landmark: None,
             },
         )
     }
@@ -281,4 +282,28 @@ async fn a_command_outlasts_a_passing_error_and_the_protocol_hears_of_it_at_once
 async fn a_key_with_two_slashes_is_named_and_not_waited_for() {
     let (_, s3) = Service::with(1, |_, _| (0.0, 200, ODD_LISTING));
     assert!(matches!(s3.list("run").await, Err(BackendError::Permanent(why)) if why.contains("run//")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_patient_caller_outlasts_an_outage_of_an_hour_and_is_told_once() {
+    let back = Instant::now() + Duration::from_secs(3600);
+    let (_, s3) =
+        Service::with(1, move |_, _| if Instant::now() < back { (0.0, 503, "SlowDown") } else { OK });
+    let told = Arc::new(Mutex::new(0));
+    let tell = told.clone();
+    let store = crate::Store::new(Arc::new(s3.with_retries()), 1);
+    assert!(store.set_note(crate::RunId::new(1), "a").await.unwrap_err().is_transient());
+    let patient = store.with_patience(move |_| *tell.lock().unwrap() += 1);
+    assert_eq!(patient.set_note(crate::RunId::new(1), "a").await, Ok(()));
+    assert_eq!(*told.lock().unwrap(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn silence_in_a_full_bucket_is_no_sign_of_death() {
+    let (_, s3) = Service::with(
+        1,
+        |_, request| if request.starts_with("PUT") { (0.0, 403, "QuotaExceeded") } else { OK },
+    );
+    let error = crate::Store::new(Arc::new(s3), 1).check_signs_of_life_pass().await.unwrap_err();
+    assert!(error.to_string().contains("is full"), "{error}");
 }

@@ -1,0 +1,159 @@
+//! The links on the way to a store.
+//!
+//! Whoever may write a folder on that way can put a link there, which leads to any run of ours. So nothing is changed
+//! through another user's link, unless it leads to a folder that they may change themselves. The path is walked one name
+//! at a time, so that no link can be swapped between its check and its use.
+
+use std::ffi::{CString, OsStr};
+use std::fs::{self, File, Metadata};
+use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::{self, Path, PathBuf};
+use std::sync::LazyLock;
+
+use nix::errno::Errno;
+use nix::fcntl::{OFlag, openat, readlinkat};
+use nix::sys::stat::Mode;
+use nix::sys::statfs::{PROC_SUPER_MAGIC, fstatfs};
+use nix::unistd::{User, geteuid, getgrouplist};
+
+use super::acl::{self, WRITE, Who};
+use super::folder::Folder;
+use super::sharing::STICKY;
+
+/// As many as Linux follows.
+const MOST_LINKS: u32 = 40;
+
+/// The id that a container without root shows for root and for all other users alike. `None` outside such a container.
+static ANYBODY: LazyLock<Option<u32>> = LazyLock::new(|| {
+    let known = fs::read_to_string("/proc/self/uid_map").ok()?;
+    let id = fs::read_to_string("/proc/sys/kernel/overflowuid").ok()?.trim().parse().ok();
+    id.filter(|_| !known.contains(&u32::MAX.to_string()))
+});
+
+/// What is to be done at the end of the way.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Intent {
+    /// A link that may be root's is followed, or no container could use a cluster's scratch folders.
+    Adding,
+    /// No link is followed that may be a colleague's.
+    Replacing,
+}
+
+/// Fails if nothing should be made in the `folder` or below it, because another user's link leads there. It need not exist.
+pub fn check_links_to(folder: &Path) -> io::Result<()> {
+    match walk_to(&path::absolute(folder)?, Intent::Adding) {
+        Err(refusal) if refusal.kind() == ErrorKind::InvalidData => Err(refusal),
+        // The caller will meet any other error itself.
+        _ => Ok(()),
+    }
+}
+
+/// The same for a `folder` that exists. Gives its path without links, so that none can be swapped afterwards.
+pub fn follow_links_to(folder: &Path) -> io::Result<PathBuf> {
+    fs::read_link(path_of(&walk_to(&path::absolute(folder)?, Intent::Adding)?))
+}
+
+/// The same for a `root` that was opened at this absolute `path`.
+pub fn check_way_to(root: &Folder, path: &Path, intent: Intent) -> io::Result<()> {
+    // Most paths have no link at all.
+    if fs::read_link(path_of(root.as_file())).is_ok_and(|real| real == path) {
+        return Ok(());
+    }
+    let replaced = || io::Error::other("the store was replaced while it was opened");
+    let reached = match walk_to(path, intent) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Err(replaced()),
+        outcome => outcome?.metadata()?,
+    };
+    let opened = root.as_file().metadata()?;
+    if (reached.dev(), reached.ino()) == (opened.dev(), opened.ino()) { Ok(()) } else { Err(replaced()) }
+}
+
+fn walk_to(path: &Path, intent: Intent) -> io::Result<File> {
+    let top = nix::fcntl::open("/", OFlag::O_PATH | OFlag::O_CLOEXEC, Mode::empty())?;
+    Walk { intent, links: 0 }.along(top.into(), path)
+}
+
+struct Walk {
+    intent: Intent,
+    /// How many it has followed.
+    links: u32,
+}
+
+impl Walk {
+    fn along(&mut self, start: File, path: &Path) -> io::Result<File> {
+        path.iter().try_fold(start, |folder, name| self.enter(folder, name))
+    }
+
+    fn enter(&mut self, folder: File, name: &OsStr) -> io::Result<File> {
+        let open = |flags| openat(&folder, name, flags | OFlag::O_PATH | OFlag::O_CLOEXEC, Mode::empty());
+        // Asking for a folder also mounts one that is mounted on demand.
+        let entry = match open(OFlag::O_NOFOLLOW | OFlag::O_DIRECTORY) {
+            Err(Errno::ENOTDIR | Errno::ELOOP) => File::from(open(OFlag::O_NOFOLLOW)?),
+            outcome => return Ok(outcome?.into()),
+        };
+        let link = entry.metadata()?;
+        if !link.is_symlink() {
+            return Ok(entry);
+        }
+        // The links of /proc are the kernel's own, and do not lead where their text says.
+        if fstatfs(&entry)?.filesystem_type() == PROC_SUPER_MAGIC {
+            return Ok(open(OFlag::empty())?.into());
+        }
+        self.links += 1;
+        if self.links > MOST_LINKS {
+            return Err(Errno::ELOOP.into());
+        }
+        let text = PathBuf::from(readlinkat(&entry, "")?);
+        let is_trusted = [0, geteuid().as_raw()].contains(&link.uid())
+            || self.intent == Intent::Adding && *ANYBODY == Some(link.uid());
+        match self.along(folder, &text) {
+            Ok(target) if is_trusted || may_change(&link, &target).unwrap_or(false) => Ok(target),
+            Err(error) if is_trusted || error.kind() != ErrorKind::NotFound => Err(error),
+            _ => Err(refusal(name, &link, &text)),
+        }
+    }
+}
+
+fn refusal(name: &OsStr, link: &Metadata, target: &Path) -> io::Error {
+    let (name, target) = (name.display(), target.display());
+    let problem = match *ANYBODY == Some(link.uid()) {
+        true => format!(
+            "this container does not show whether `{name}` is root's or another user's link to {target}"
+        ),
+        false => format!("`{name}` is another user's link to {target}, which they may not write"),
+    };
+    io::Error::new(ErrorKind::InvalidData, format!("{problem}; name that folder itself"))
+}
+
+/// Whether the owner of `link` may change what is in the folder `target`.
+fn may_change(link: &Metadata, target: &File) -> io::Result<bool> {
+    let folder = target.metadata()?;
+    if folder.uid() == link.uid() {
+        return Ok(true);
+    }
+    if folder.mode() & STICKY != 0 {
+        return Ok(false);
+    }
+    // A file that was opened only as a path does not give its list.
+    let (rights, _) = acl::read(&File::open(path_of(target))?)?;
+    let is_writer = |who| match who {
+        Who::User(id) => id == link.uid(),
+        Who::Group(id) => id == link.gid() || is_member(link.uid(), id),
+        Who::Others => true,
+    };
+    Ok(rights.into_iter().any(|(who, rights)| rights & WRITE != 0 && is_writer(who)))
+}
+
+fn path_of(file: &File) -> String {
+    format!("/proc/self/fd/{}", file.as_raw_fd())
+}
+
+fn is_member(user: u32, group: u32) -> bool {
+    let groups = || {
+        let user = User::from_uid(user.into()).ok()??;
+        getgrouplist(&CString::new(user.name).ok()?, user.gid).ok()
+    };
+    groups().is_some_and(|groups| groups.contains(&group.into()))
+}

@@ -1,0 +1,141 @@
+//! A medium whose calls never fail for the moment, since they wait.
+
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+use std::{fmt, ops::Range, sync::Arc};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+use super::{Access, Backend, BackendError, Creation};
+
+const FIRST_PAUSE: Duration = Duration::from_millis(50);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+
+type Outcome<T> = Result<T, BackendError>;
+
+pub struct Patient {
+    medium: Arc<dyn Backend>,
+    on_wait: Box<dyn Fn(&str) + Send + Sync>,
+    /// An outage is told only once.
+    is_waiting: AtomicBool,
+}
+
+impl Patient {
+    pub fn new(medium: Arc<dyn Backend>, on_wait: impl Fn(&str) + Send + Sync + 'static) -> Self {
+        Self { medium, on_wait: Box::new(on_wait), is_waiting: false.into() }
+    }
+
+    async fn insist<T, F: Future<Output = Outcome<T>>>(&self, call: impl Fn() -> F) -> Outcome<T> {
+        let mut pause = FIRST_PAUSE;
+        loop {
+            match call().await {
+                Err(BackendError::Transient(why)) => {
+                    if !self.is_waiting.swap(true, Ordering::Relaxed) {
+                        (self.on_wait)(&why);
+                    }
+                }
+                outcome => {
+                    self.is_waiting.store(false, Ordering::Relaxed);
+                    return outcome;
+                }
+            }
+            tokio::time::sleep(pause).await;
+            pause = LONGEST_PAUSE.min(2 * pause);
+        }
+    }
+}
+
+#[async_trait]
+impl Backend for Patient {
+    async fn put(&self, key: &str, chunks: Vec<Bytes>) -> Outcome<()> {
+        self.insist(|| self.medium.put(key, chunks.clone())).await
+    }
+
+    async fn create(&self, key: &str, bytes: Bytes) -> Outcome<Creation> {
+        self.insist(|| self.medium.create(key, bytes.clone())).await
+    }
+
+    async fn upload(&self, key: &str, file: &Path) -> Outcome<()> {
+        self.insist(|| self.medium.upload(key, file)).await
+    }
+
+    async fn access(&self, key: &str) -> Outcome<Option<(Access, u64)>> {
+        self.insist(|| self.medium.access(key)).await
+    }
+
+    async fn modified_unix_ms(&self, key: &str) -> Outcome<Option<u64>> {
+        self.insist(|| self.medium.modified_unix_ms(key)).await
+    }
+
+    async fn touches(&self, key: &str) -> Outcome<Option<u64>> {
+        self.insist(|| self.medium.touches(key)).await
+    }
+
+    async fn check_removal(&self) -> Outcome<()> {
+        self.insist(|| self.medium.check_removal()).await
+    }
+
+    async fn overwrite(&self, key: &str, bytes: Bytes) -> Outcome<()> {
+        self.insist(|| self.medium.overwrite(key, bytes.clone())).await
+    }
+
+    async fn make_durable(&self, key: &str) -> Outcome<()> {
+        self.insist(|| self.medium.make_durable(key)).await
+    }
+
+    async fn get(&self, key: &str) -> Outcome<Option<Bytes>> {
+        self.insist(|| self.medium.get(key)).await
+    }
+
+    async fn get_text(&self, key: &str) -> Outcome<Option<Bytes>> {
+        self.insist(|| self.medium.get_text(key)).await
+    }
+
+    async fn get_range(&self, key: &str, range: Range<u64>) -> Outcome<Option<Bytes>> {
+        self.insist(|| self.medium.get_range(key, range.clone())).await
+    }
+
+    async fn list(&self, folder: &str) -> Outcome<Vec<String>> {
+        self.insist(|| self.medium.list(folder)).await
+    }
+
+    async fn folders(&self, folder: &str) -> Outcome<Vec<String>> {
+        self.insist(|| self.medium.folders(folder)).await
+    }
+
+    async fn list_after(&self, folder: &str, name: &str) -> Outcome<Vec<String>> {
+        self.insist(|| self.medium.list_after(folder, name)).await
+    }
+
+    async fn list_in_pieces(&self, folder: &str, borders: &[String]) -> Outcome<Vec<String>> {
+        self.insist(|| self.medium.list_in_pieces(folder, borders)).await
+    }
+
+    async fn delete(&self, key: &str) -> Outcome<()> {
+        self.insist(|| self.medium.delete(key)).await
+    }
+
+    async fn touch(&self, key: &str) {
+        self.medium.touch(key).await
+    }
+
+    async fn remove_empty_folder(&self, folder: &str) {
+        self.medium.remove_empty_folder(folder).await
+    }
+
+    fn local_path(&self, key: &str) -> Option<PathBuf> {
+        self.medium.local_path(key)
+    }
+
+    fn unix_ms(&self) -> Option<u64> {
+        self.medium.unix_ms()
+    }
+}
+
+impl fmt::Display for Patient {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.medium.fmt(f)
+    }
+}

@@ -1,0 +1,15 @@
+# A run on another host that could not write seemed dead
+
+**How it showed.** While a disk was full, `status` on another host said `stopped` of a live run, and `remove --force` deleted it. `status` said the same of any run elsewhere if its own clock was a minute ahead.
+
+**Cause.** A heartbeat is a new file, which takes room. And `status` took one look, and compared a date with its own clock.
+
+**Fix.** A machine whose heartbeat fails touches the old one, which takes no room, and moves its `ctime`. `remove --force` watches for that as for a new heartbeat, and compares no clocks. So does `status`, for three heartbeats, if all machines seem silent.
+A frozen file system and a full bucket take no touches either. So before it watches, `remove --force` writes a probe. The first holds that up until it thaws, and the second fails it, which ends the command.
+
+**Test.** In the simulation, `presence::so_it_is_to_one_on_another_host_until_it_has_died` and `a_run_is_running_to_an_observer_whose_clock_is_ahead`. Also `absence::a_heartbeat_that_cannot_be_replaced_is_touched` and `silence_in_a_full_bucket_is_no_sign_of_death`.
+
+**Cost.** `status` takes 3 s for a run in a directory whose machines were killed on other hosts, or are suspended. `list` reads 64 stores at once, and not 16, so that this adds up less. In a full bucket, such a run can be removed only after something else.
+
+**What is left.** A machine that is cut off from the store leaves it exactly as a dead one does, so no look at the store can tell them apart, and a machine that runs alone listens to no other host. That is the question which `--force` leaves to the user.
+For the same reason `status`, which writes nothing, says `stopped` from another host while a file system is frozen or a bucket is full. The expected failure is in `tests/known_issues/test_live_runs.py`.

@@ -1,0 +1,15 @@
+# A secret that had once been read stayed in use
+
+**How it showed.** After `chmod 644` and `chmod 600` of the secret, the next launch went on with it. A live run kept its secret however open that was.
+
+**Cause.** A launch only saw who could read the secret at that moment. And a machine had no way to change its secret but to end.
+
+**Fix.** A secret is stamped once it has its name, which makes its `mtime` and its `ctime` equal. Any change of its rights moves only the second, which nobody can set back, and the next launch then renews it.
+Each live machine looks at the rights every 2 s, and renews a secret that is open. A machine that finds another secret than its own ends its ranks, and joins the run again as a new one.
+
+**Test.** `secret::a_secret_is_renewed_if_mere_readers_may_have_it_and_else_kept`, whose cases with a harmless `chmod` now have none, and `a_live_run_renews_a_secret_that_is_opened_to_readers`.
+The test of a machine that slept through a renewal now expects it to compute again, where it expected it to leave.
+
+**Cost.** A few system calls every 2 s. A renewal costs a live run one recovery. A harmless `chmod`, or a copy of the store, has the secret renewed at the next launch.
+
+**What is left.** Up to 10 s pass until all machines have the new secret. `chmod` tells nobody on another host, so they can only look. A secret that is opened and closed between two looks lasts until the next launch.

@@ -1,0 +1,14 @@
+# `--overwrite` left neither run if the ranks could not start, or the parent vanished
+
+**How it showed.** Under `ulimit -n 32`, `--overwrite --ranks 48` removed the old run, and then could not start its ranks. With `--from`, a parent that was removed after its check did the same.
+
+**Cause.** The ranks were started, and the parent's state was copied, only after the removal.
+
+**Fix.** If there is a run to replace, the checks start the ranks, test the store beside them, and end them again. A fork copies its parent's state and its lists beside the old run, and takes all that its header says of the parent.
+Only then does it remove the old run, and it creates its own at once.
+
+**Test.** `overwriting::a_launch_that_cannot_start_its_ranks_keeps_the_old_run` and `a_parent_that_is_removed_once_the_old_run_has_gone_is_not_missed`.
+
+**Cost.** The ranks of such a launch start twice. For a moment the store holds the old run and the new one's copies.
+
+**What is left.** With a `launcher`, Python removes the old run between two uses of it, and the second makes the copy. See `tests/known_issues/test_overwriting.py`.

@@ -1,0 +1,32 @@
+"""What a stranger who can reach a rank's port can still do."""
+
+import json
+import os
+import socket
+from pathlib import Path
+
+import pytest
+
+from .expecting import mostly_fails, mostly_passes, require
+from .lab import Lab
+from .models import pair
+
+
+@pytest.mark.parametrize(
+    "delay", [pytest.param("1us", id="control", marks=mostly_passes), pytest.param("10s", marks=mostly_fails)]
+)
+def test_a_rank_answers_its_peers_through_a_flood(lab: Lab, delay: str) -> None:
+    """One thread hangs up on callers. Slowing it stands for a flood from more cores than a test may take."""
+    slow = ["strace", "-DD", "-f", "--seccomp-bpf", "-o", os.devnull, "-e", "trace=accept4"]
+    lab.launch(pair(20), "--machines", 2, prefix=[*slow, "-e", f"inject=accept4:delay_enter={delay}"])
+
+    def listeners() -> dict[str, list[int]] | None:
+        heartbeats = (it for it in lab.store.glob("notices/*") if "~" not in it.name)
+        return next((json.loads(it.read_text())["body"]["listeners"] for it in heartbeats), None)
+
+    address = ("127.0.0.1", lab.wait_for(listeners)["ports"][0])
+    for _ in range(min(int(Path("/proc/sys/net/core/somaxconn").read_text()), 65_535) + 100):
+        try:
+            socket.create_connection(address, timeout=2).close()
+        except TimeoutError:
+            require(False, "its peers would take its host for gone")
