@@ -4,13 +4,13 @@
 
 **Cause.** Only the last name of the path was looked at, as it was given. Such a container shows root and all other users as the same.
 
-**Fix.** Before each write and deletion, a path that has links is walked one name at a time, and must end at the folder that was opened. Each link must be root's or our own, or lead to a folder that its owner may change anyway: their own,
-or one without the sticky bit that they may write, by its mode or its list. So a lab's shared folder works. The folders of sweeps and of exports are checked in the same way.
+**Fix.** Before a folder is first changed, a path that has links is walked one name at a time, and must end at the folder that was opened. Each link must be root's or our own, or lead to a folder that its owner may change anyway: their own,
+or one without the sticky bit that they may write, by its mode or its list. So a lab's shared folder works. The folders of sweeps, of exports and of what Python saves are checked in the same way.
 In a container, a link that may be root's is followed, but not to remove a run.
 
 **Test.** `links::another_user_s_link_lets_us_change_only_a_folder_of_theirs`, `a_colleague_s_link_may_lead_to_a_folder_that_their_group_shares`, `exports::a_private_file_stays_private_and_only_the_user_s_own_link_leads_to_it`,
 and `colleagues::in_a_container_root_s_link_leads_to_a_store_but_no_run_is_removed_through_it`.
 
-**Cost.** One `readlink` for each write and deletion, and one `openat` for each name if the path has links. A link that an administrator has made to a folder of yours, under another account than root, is refused, since it is just what an attack looks like.
+**Cost.** One `openat` for each name in the path, a few times for each command. A link that an administrator has made to a folder of yours, under another account than root, is refused, since it is just what an attack looks like.
 
 **What is left.** Nothing in a container tells root's link from a colleague's, so no fix is possible there. Neither leads to a removal, and either can have a run or an export written to a folder of yours.

@@ -16,7 +16,7 @@ holes, 4 TB long, aborted `list` where the pipe had hung it. It is now an error 
 **Test.** `crates/store/tests/store/links.rs`, and `a_file_that_no_memory_holds_does_not_end_the_list_of_a_shared_folder`. Two tests in `system_calls.rs` knew that a read opens a whole path. They now expect each folder on the way, and let each of those opens fail.
 
 **Cost.** One or two more `open`s for each call, which on NFS are round trips. A store whose files or folders are links, as after `cp -rs` or in git-annex, is refused with the
-name of the link. Put a link in the place of the whole store instead. Each write and deletion also looks at the root's name once more.
+name of the link. Put a link in the place of the whole store instead.
 
 **Found later.** [Links further up a store's path were followed](a-link-on-the-way-to-a-store.md), and [a file of holes was read whole](a-file-of-holes-filled-the-memory.md) if the kernel granted the memory.
 

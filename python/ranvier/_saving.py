@@ -6,14 +6,18 @@ import stat
 import tempfile
 from pathlib import Path
 
-from ranvier._native import Log
+from ranvier._native import Log, follow_links_to
 from ranvier.errors import StoreError, UsageError
+
+# As many as Linux follows.
+MOST_LINKS = 40
 
 
 def save_copy(log: Log, target: Path) -> None:
     """Copy a run to a new or empty directory. It appears whole or not at all, and is durable on return."""
     try:
         named_anew = [target, *(folder for folder in target.parents if not folder.exists())]
+        follow_links_to(named_anew[-1].parent)
         target.parent.mkdir(parents=True, exist_ok=True)
         if target.exists() and any(target.iterdir()):
             raise StoreError(f"{target} is not empty; choose a new place")
@@ -37,15 +41,21 @@ def save_text(text: str, path: Path) -> None:
     """Write a file, but not through another user's link, which could lead to any file of ours."""
 
     def opener(name: str, flags: int) -> int:
-        try:
-            return os.open(name, flags | os.O_NOFOLLOW, 0o666)
-        except OSError as error:
-            if error.errno != errno.ELOOP:
-                raise
-        link = os.lstat(name)
-        if not stat.S_ISLNK(link.st_mode) or link.st_uid not in (0, os.geteuid()):
-            raise UsageError(f"{path} is a link that another user has made; choose another name")
-        return os.open(name, flags, 0o666)
+        for _ in range(MOST_LINKS):
+            place = follow_links_to(Path(name).parent) / Path(name).name
+            try:
+                return os.open(place, flags | os.O_NOFOLLOW, 0o666)
+            except OSError as error:
+                if error.errno != errno.ELOOP:
+                    raise
+            link = place.lstat()
+            if not stat.S_ISLNK(link.st_mode) or link.st_uid not in (0, os.geteuid()):
+                raise UsageError(f"{path} is a link that another user has made; choose another name")
+            # The links of /proc, to which /dev/stdout leads, are the kernel's own.
+            if place.is_relative_to("/proc"):
+                return os.open(place, flags, 0o666)
+            name = str(place.parent / place.readlink())
+        raise OSError(errno.ELOOP, os.strerror(errno.ELOOP), str(path))
 
     with open(path, "w", encoding="utf-8", opener=opener) as file:
         file.write(text)

@@ -199,25 +199,35 @@ def _launch(
         # Temporary stores must last until the command has read them.
         read = model, TemporaryStore.holding(path), parent and TemporaryStore.holding(parent)
         inputs.callback(lambda: read)
-        command = [*launcher, *_command.COMMAND, "run", path, *flags, "--json", "--progress=json"]
-        if is_cleared_here:
-            _clear_for(command, store, path)
-        return Job(command, store, duration, inputs, background=background, temporary=temporary, spare=spare)
+        command = [*_command.COMMAND, "run", path, *flags, "--json", "--progress=json"]
+        warnings = _clear_for(launcher, command, store) if is_cleared_here else []
+        command = [*launcher, *command]
+        job = Job(command, store, duration, inputs, background=background, temporary=temporary, spare=spare)
+    for warning in warnings:
+        job._news.put(warning)
+    return job
 
 
-def _clear_for(command: list[str], store: str, model_file: str) -> None:
+def _clear_for(launcher: Sequence[str], command: list[str], store: str) -> list[dict[str, Any]]:
     """Remove the run in `store`, once `command` has passed its checks on the machines of its launcher.
 
     A launcher starts many copies of the command, and the old run must be removed once, before any begins.
+    A fork is created at once, since its parent may be gone by then. This returns the warnings of that.
     """
+
+    def carry_out(*words: str) -> list[dict[str, Any]]:
+        job = Job([*words], store, 0, contextlib.ExitStack(), background=False, temporary=None)
+        job._wait_for_checks()
+        news = [job._news.get() for _ in range(job._news.qsize())]
+        return [told for told in news if told["event"] == "warning"]
+
     try:
         Run(store)
     except NoRunError:
         pass
     else:
-        check = [*command, "--check-overwrite"]
-        Job(check, store, 0, contextlib.ExitStack(), background=False, temporary=None)._wait_for_checks()
-    _native.clear_for(store, model_file)
+        carry_out(*launcher, *command, "--check-overwrite")
+    return carry_out(*command, "--check-overwrite", "--only-clear")
 
 
 def plan(

@@ -1,8 +1,8 @@
 import multiprocessing
 import shutil
+from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from itertools import pairwise
-from collections.abc import Iterator
 from pathlib import Path
 from tempfile import TemporaryDirectory
 

@@ -83,6 +83,16 @@ def test_a_launcher_that_is_refused_has_not_removed_the_old_run(
     assert rv.open("store").digest == digest
 
 
+def test_a_parent_that_is_removed_while_the_launcher_queues_is_not_missed(model: rv.Model) -> None:
+    for store in "warm", "store":
+        rv.run(model, store, 5, **QUIET)
+    digest = rv.run(model, "reference", 20, start_from="warm", **QUIET).digest
+    at_its_second_use = ["sh", "-c", '[ ! -e checked ] || rm -r warm; touch checked; exec "$@"', "sh"]
+    run = rv.run(model, "store", 20, start_from="warm", overwrite=True, launcher=at_its_second_use, **QUIET)
+    assert not Path("warm").exists()
+    assert run.digest == digest
+
+
 @pytest.mark.parametrize(("duration", "end"), [(1.02, 1.1), (0.01, 0.1), (0.1 + 0.2, 0.3)])
 def test_the_results_end_with_a_duration_that_is_rounded_up(duration: float, end: float) -> None:
     model = rv.Model()

@@ -102,6 +102,20 @@ def test_a_report_and_a_model_are_saved_through_no_link_but_the_user_s_own(model
         assert private.read_text() != "mine"
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can play another user")
+def test_nothing_is_saved_below_a_colleague_s_link_to_a_private_folder(model: rv.Model) -> None:
+    Path("private").mkdir(mode=0o700)
+    Path("theirs").symlink_to("private")
+    os.lchown("theirs", 61_001, 61_001)
+    Path("ours").symlink_to("theirs/model.json")
+    for name in "theirs/model.json", "ours":
+        with pytest.raises(OSError, match="another user"):
+            model.save(name)
+    with pytest.raises(rv.StoreError, match="another user"):
+        rv.run(model, "store", 1, **QUIET).save("theirs/new/run")
+    assert not any(Path("private").iterdir())
+
+
 def test_a_private_directory_stays_private_when_a_run_is_saved_in_it(model: rv.Model) -> None:
     Path("private").mkdir(mode=0o700)
     rv.run(model, "store", 1, **QUIET).save("private")

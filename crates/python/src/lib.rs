@@ -20,6 +20,7 @@ use pyo3::prelude::*;
 #[pymodule(name = "_native")]
 mod native {
     use std::ffi::OsString;
+    use std::path::PathBuf;
 
     use pyo3::prelude::*;
 
@@ -29,8 +30,8 @@ mod native {
     use crate::log::Log;
     #[pymodule_export]
     use crate::model::{
-        check, check_launch, clear_for, held_unit, ignored_keys, load, neuron_values, overridden,
-        projections, scaled, suggest, synapses, text,
+        check, check_launch, held_unit, ignored_keys, load, neuron_values, overridden, projections, scaled,
+        suggest, synapses, text,
     };
     #[pymodule_export]
     use crate::space::{curve_order, positions, region};
@@ -46,6 +47,12 @@ mod native {
     #[pyfunction]
     fn stop_with_parent(pid: i32) -> PyResult<bool> {
         Ok(ranvier_run::stop_with_parent(pid)?)
+    }
+
+    /// The path of a folder without links. It is an error if another user's link leads to one that they may not write.
+    #[pyfunction]
+    fn follow_links_to(folder: PathBuf) -> PyResult<PathBuf> {
+        Ok(ranvier_store::backend::follow_links_to(&folder)?)
     }
 
     /// Carries out the command line `args`, where `command` starts this same command again.

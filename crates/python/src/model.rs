@@ -9,7 +9,6 @@ use pyo3::prelude::*;
 use pyo3::types::PyTuple;
 use ranvier_model::{Connectivity, Dynamics, Model, ModelError, NeuronId, NeuronValue, Projection, Synapse};
 use ranvier_run::ModelSource;
-use ranvier_store::Store;
 
 use crate::error::{Result, for_a_script};
 use crate::waiting::{check_signals, wait};
@@ -28,16 +27,6 @@ pub fn load(py: Python, path: PathBuf) -> Result<String> {
 pub fn check_launch(py: Python, path: PathBuf, stores: Vec<String>) -> Result<()> {
     let stores: Vec<_> = stores.iter().map(String::as_str).collect();
     wait(py, async || Ok(ModelSource::open(&path, &stores).await?.model.check().map(drop)?))
-}
-
-/// Removes the run in `store` as `ranvier run --overwrite` would, for the model at `path`. The launch must have passed
-/// `--check-overwrite`.
-#[pyfunction]
-pub fn clear_for(py: Python, store: String, path: PathBuf) -> Result<()> {
-    wait(py, async || {
-        let (source, store) = (ModelSource::open(&path, &[&store]).await?, Store::open(&store)?);
-        Ok(ranvier_run::clear_for(&store, &source.model.check()?, source.relies_on(&store), None).await?)
-    })
 }
 
 /// A `quantity` such as `0.2*nF` in the unit in which such values are held, and that unit.

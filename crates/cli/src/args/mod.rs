@@ -190,6 +190,9 @@ pub struct CallerArgs {
     /// Only make the checks that come before --overwrite removes a run
     #[arg(long, hide = true, requires = "out", conflicts_with_all = ["overwrite", "change_at"])]
     pub check_overwrite: bool,
+    /// Those checks have been made elsewhere: only remove the run
+    #[arg(long, hide = true, requires = "check_overwrite")]
+    pub only_clear: bool,
     /// MODEL is a sweep's copy, whose connection lists this store has, unless their own files still hold them
     #[arg(long, hide = true, value_name = "STORE")]
     pub copy_with_lists_in: Option<String>,

@@ -37,10 +37,12 @@ pub async fn run(
     {
         return Ok(Exit::Unfinished);
     }
-    let launcher = Launcher::detect();
+    // That is done by one process, whatever the launcher and the transport of the run are.
+    let only_clears = args.caller.only_clear;
+    let launcher = Launcher::detect().filter(|_| !only_clears);
     let is_mpirun = launcher.is_some_and(|launcher| !launcher.is_srun);
     let (job, started_by) =
-        if args.transport.map_or(!is_mpirun, |transport| transport == TransportChoice::Tcp) {
+        if only_clears || args.transport.map_or(!is_mpirun, |transport| transport == TransportChoice::Tcp) {
             (None, Some(StartedBy::Tcp(launcher)))
         } else {
             let purpose = format!("{:?}", (&args.model, args.trial, &args.from, &args.out, args.duration));
@@ -49,7 +51,6 @@ pub async fn run(
         };
     let mut exit = Exit::Done;
     if let Some(started_by) = started_by {
-        let is_only_a_check = args.caller.check_overwrite;
         let machine = tokio::select! {
             biased;
             // An MPI job cannot end cleanly while its ranks wait for their machine, so its launcher is left to end it.
@@ -59,11 +60,10 @@ pub async fn run(
             }
             machine = prepare(args, started_by, command, typed, launched) => machine?,
         };
-        if is_only_a_check {
+        match machine {
+            Some(machine) => exit = take_part(machine, interrupts).await?,
             // Not every launcher passes on the exit codes of its tasks.
-            note(json!({ "event": "checked" }));
-        } else {
-            exit = take_part(machine, interrupts).await?;
+            None => note(json!({ "event": "checked" })),
         }
     }
     job.map(MpiJob::leave).transpose()?;
@@ -99,13 +99,14 @@ struct JsonSummary<'a> {
 }
 
 /// Reads the model, checks the launch, and only then removes what it overwrites. It may be dropped at any time.
+/// `None` if no more than that was asked for.
 async fn prepare(
     args: RunArgs,
     started_by: StartedBy,
     command: Vec<OsString>,
     typed: &[OsString],
     launched: Instant,
-) -> Result<Machine> {
+) -> Result<Option<Machine>> {
     let (args, loaded) = aside(async move || {
         let loaded = load(&args).await;
         (args, loaded)
@@ -138,7 +139,7 @@ async fn prepare(
         _ => Overwrite::Never,
     };
     let trial = args.trial.or(source.seeds.map(|seeds| seeds.trial)).unwrap_or(0);
-    if is_reporter {
+    if is_reporter && !args.caller.only_clear {
         let is_users_file = args.caller.copy_with_lists_in.is_none() && args.model.path.is_file();
         if let Some(store) = source.lists_in.as_ref().filter(|_| is_users_file) {
             note(format_args!("a connection list of the model is gone, so the copy in {store} is used"));
@@ -185,13 +186,18 @@ async fn prepare(
 
     let style = if is_reporter { args.progress } else { ProgressStyle::None };
     let mut progress = RunProgress::new(style, &network, args.duration);
+    if args.caller.only_clear {
+        let warnings = launch.clear_store(source, network).await.inspect_err(|error| progress.fail(error))?;
+        warnings.into_iter().for_each(|warning| progress.show(Event::Warning(warning)));
+        return Ok(None);
+    }
     let cleared = async {
         let mut launch = aside(async move || launch.check(node, source, network).await).await?;
         launch.clear_store().await.map(|()| launch)
     };
     let launch = cleared.await.inspect_err(|error| progress.fail(error))?;
     let (invocation, json) = (args.provenance.invocation(typed, &args.model.path), args.json);
-    Ok(Machine {
+    Ok((!args.caller.check_overwrite).then_some(Machine {
         launch,
         store,
         is_reporter,
@@ -201,7 +207,7 @@ async fn prepare(
         json,
         _downloads,
         _new_store,
-    })
+    }))
 }
 
 async fn load(args: &RunArgs) -> Result<(ModelSource, Arc<Network>, Downloads)> {

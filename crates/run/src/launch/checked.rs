@@ -21,7 +21,7 @@ use crate::host::{self, address};
 use crate::local_ranks::{MpiNode, RankProcesses};
 use crate::resources::Resources;
 
-/// What [`Launch::check`] gives. Only this removes a run to make room for another.
+/// What [`Launch::check`] gives. Only after those checks is a run removed to make room for another.
 pub struct CheckedLaunch {
     pub(super) request: Launch,
     pub(super) node: Option<MpiNode>,

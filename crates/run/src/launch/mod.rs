@@ -26,6 +26,7 @@ pub use self::checked::CheckedLaunch;
 pub use self::cluster::ClusterOptions;
 pub use self::launcher::Launcher;
 pub use self::overwrite::Overwrite;
+use self::overwrite::make_room;
 pub use self::provenance::{Invocation, ProvenanceWriter};
 use crate::control::TraceFile;
 use crate::host::address;
@@ -94,19 +95,9 @@ impl Launch {
         if !self.is_alone() {
             settings.kept_state_bytes = kept_state_bytes(&resources.machine);
         }
-        let change_at = self.change_at_ms.map(|ms| network.whole_steps("--change-at", ms)).transpose()?;
-        if change_at.is_some_and(|step| step >= settings.until) {
-            return Err(Error::Refused(
-                "--duration is an end time, so give a later one than --change-at".into(),
-            ));
-        }
         let store = Store::open(&self.store)?;
-        let step = self.parent_time_ms.map(|ms| network.whole_steps("--from-time", ms)).transpose()?;
-        let pin = ParentPin { step, fingerprint: self.parent_fingerprint };
-        let parent = self.parent.clone();
-        let parent =
-            parent.map(|location| Store::open(&location).map(|store| Parent { store, location, pin }));
-        let parent = parent.transpose()?;
+        let relies_on_store = source.relies_on(&store);
+        let experiment = self.experiment(&store, source, network.clone(), settings.until)?;
         let addresses = node.as_ref().map_or_else(|| self.addresses(), |node| Ok(vec![node.ip]))?;
         if self.is_alone() {
             let plan = resources.first_plan(&network, &self.layout, None);
@@ -120,12 +111,6 @@ impl Launch {
         }
         self.trace.as_deref().map(TraceFile::check).transpose().map_err(Error::Refused)?;
 
-        let Seeds { seed, trial } = self.seeds;
-        let relies_on_store = source.relies_on(&store);
-        let takes_any_past = source.is_run_in(&store) && self.overwrite == Overwrite::Never;
-        let (model, numerics) = (source.model, NUMERICS_VERSION);
-        let experiment =
-            Experiment { model, network, seed, trial, numerics, parent, change_at, takes_any_past };
         let replaces = self.overwrite.check(&store, &experiment, settings.until).await?;
         let checked = CheckedLaunch {
             request: self,
@@ -143,6 +128,39 @@ impl Launch {
             checked.check_ranks_start().await?;
         }
         Ok(checked)
+    }
+
+    /// Does only what `--overwrite` does to the store, for launches elsewhere that have passed their checks. Gives warnings
+    /// for the user.
+    pub async fn clear_store(self, source: ModelSource, network: Arc<Network>) -> Result<Vec<String>, Error> {
+        let (store, until) = (Store::open(&self.store)?, end_step(&network, self.duration_ms)?);
+        let relies_on_store = source.relies_on(&store);
+        make_room(&store, &self.experiment(&store, source, network, until)?, until, relies_on_store).await
+    }
+
+    fn experiment(
+        &self,
+        store: &Store,
+        source: ModelSource,
+        network: Arc<Network>,
+        until: Step,
+    ) -> Result<Experiment, Error> {
+        let change_at = self.change_at_ms.map(|ms| network.whole_steps("--change-at", ms)).transpose()?;
+        if change_at.is_some_and(|step| step >= until) {
+            return Err(Error::Refused(
+                "--duration is an end time, so give a later one than --change-at".into(),
+            ));
+        }
+        let step = self.parent_time_ms.map(|ms| network.whole_steps("--from-time", ms)).transpose()?;
+        let pin = ParentPin { step, fingerprint: self.parent_fingerprint };
+        let parent = self.parent.clone();
+        let parent =
+            parent.map(|location| Store::open(&location).map(|store| Parent { store, location, pin }));
+        let parent = parent.transpose()?;
+        let Seeds { seed, trial } = self.seeds;
+        let takes_any_past = source.is_run_in(store) && self.overwrite == Overwrite::Never;
+        let (model, numerics) = (source.model, NUMERICS_VERSION);
+        Ok(Experiment { model, network, seed, trial, numerics, parent, change_at, takes_any_past })
     }
 
     /// The leader finds this out only in the new run. Before the machines have met, all are taken to be like this one.

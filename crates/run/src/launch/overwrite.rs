@@ -23,7 +23,8 @@ pub enum Overwrite {
     Always,
     /// It is replaced where it would be refused. So the same command resumes, as a sweep's runs must.
     IfDifferent,
-    /// The caller will remove it, once the launches of all machines have passed their checks.
+    /// The caller will remove it, by [`Launch::clear_store`](super::Launch::clear_store), once the launches of all machines have passed
+    /// their checks.
     ByCaller,
 }
 
@@ -49,39 +50,50 @@ impl Overwrite {
     }
 }
 
+/// Removes the run in `store`, if there is one, to make room for a run of `experiment` to the step `until`. Gives warnings
+/// for the user.
+pub(super) async fn make_room(
+    store: &Store,
+    experiment: &Experiment,
+    until: Step,
+    relies_on_store: bool,
+) -> Result<Vec<String>, Error> {
+    let fork = prepare_fork(store, experiment, until).await?;
+    clear_for(store, &experiment.network, relies_on_store, fork.as_ref().map(PreparedFork::run)).await?;
+    let Some(fork) = fork else { return Ok(Vec::new()) };
+    // If that fails, the launch creates the run in its usual way, which waits for the store.
+    Ok(fork.create(store, experiment).await.unwrap_or_default())
+}
+
+/// The parent may be removed at any moment, which must not leave the user with neither run.
+async fn prepare_fork(
+    store: &Store,
+    experiment: &Experiment,
+    until: Step,
+) -> Result<Option<PreparedFork>, Error> {
+    let Some(parent) = &experiment.parent else { return Ok(None) };
+    let Some(old) = store.run_id().await? else { return Ok(None) };
+    refuse_if_in_use(store, old, SilentMachines::MayReturn).await?;
+    loop {
+        let run = RunId::new(getrandom::u64().map_err(io::Error::from)?);
+        match experiment.prepare_fork(store, parent, run, until).await {
+            // The parent is live, and has just written another state.
+            Err(ranvier_epoch::Error::Store(StoreError::Superseded(_))) => {
+                _ = store.remove_leftovers(old, Some(&experiment.network)).await;
+            }
+            outcome => return Ok(Some(outcome?)),
+        }
+    }
+}
+
 impl CheckedLaunch {
     /// Removes the run that is to be overwritten, if there is one. This comes before [`CheckedLaunch::run`].
     pub async fn clear_store(&mut self) -> Result<(), Error> {
-        if !self.replaces {
-            return Ok(());
-        }
-        let Self { store, experiment, .. } = &*self;
-        let fork = self.prepare_fork().await?;
-        clear_for(store, &experiment.network, self.relies_on_store, fork.as_ref().map(PreparedFork::run))
-            .await?;
-        if let Some(fork) = fork {
-            // If that fails, the launch creates the run in its usual way, which waits for the store.
-            self.warnings = fork.create(store, experiment).await.unwrap_or_default();
+        if self.replaces {
+            self.warnings =
+                make_room(&self.store, &self.experiment, self.settings.until, self.relies_on_store).await?;
         }
         Ok(())
-    }
-
-    /// The parent may be removed at any moment, which must not leave the user with neither run.
-    async fn prepare_fork(&self) -> Result<Option<PreparedFork>, Error> {
-        let Self { store, experiment, settings, .. } = self;
-        let Some(parent) = &experiment.parent else { return Ok(None) };
-        let Some(old) = store.run_id().await? else { return Ok(None) };
-        refuse_if_in_use(store, old, SilentMachines::MayReturn).await?;
-        loop {
-            let run = RunId::new(getrandom::u64().map_err(io::Error::from)?);
-            match experiment.prepare_fork(store, parent, run, settings.until).await {
-                // The parent is live, and has just written another state.
-                Err(ranvier_epoch::Error::Store(StoreError::Superseded(_))) => {
-                    _ = store.remove_leftovers(old, Some(&experiment.network)).await;
-                }
-                outcome => return Ok(Some(outcome?)),
-            }
-        }
     }
 
     /// Starts the ranks and ends them again, since only that shows whether the system's limits allow them.

@@ -30,7 +30,7 @@ use self::folder::Folder;
 use self::root::{PATIENCE, Root, VANISHED};
 use self::sharing::{Readers, is_open_to_readers, share};
 use self::temp_file::TempFile;
-use self::way::{Intent, check_way_to};
+use self::way::{Intent, Way};
 pub use self::way::{check_links_to, follow_links_to};
 use super::landmark::{HEAD, Landmark};
 use super::{Access, Backend, BackendError, Creation};
@@ -52,6 +52,7 @@ pub struct Directory {
     /// Folders whose own names we know to be durable.
     anchored: Arc<Mutex<HashSet<PathBuf>>>,
     seen: Arc<Root>,
+    way: Arc<Way>,
     /// Only the handle of a launch has one.
     landmark: Option<Arc<Landmark>>,
 }
@@ -60,7 +61,13 @@ impl Directory {
     /// Touches nothing.
     pub fn new(root: &Path) -> Self {
         let root = path::absolute(root).unwrap_or_else(|_| root.to_owned());
-        Self { root: root.into(), anchored: Arc::default(), seen: Arc::default(), landmark: None }
+        Self {
+            root: root.into(),
+            anchored: Arc::default(),
+            seen: Arc::default(),
+            way: Arc::default(),
+            landmark: None,
+        }
     }
 
     /// Runs `work` on the names that make up the key, on a thread that may block.
@@ -101,7 +108,7 @@ impl Directory {
     /// The root, in which the object with this `name` is about to be written or deleted.
     fn open_root_to_change(&self, name: &str) -> io::Result<Folder> {
         let root = self.open_root()?;
-        check_way_to(&root, &self.root, Intent::Adding)?;
+        self.way.check(&root, &self.root, Intent::Adding)?;
         self.check_landmark(&root, name)?;
         Ok(root)
     }
@@ -291,7 +298,7 @@ impl Backend for Directory {
 
     async fn check_removal(&self) -> Result<(), BackendError> {
         let check = |this: &Self, _: &[&str]| match if_found(this.open_root())? {
-            Some(root) => check_way_to(&root, &this.root, Intent::Replacing),
+            Some(root) => this.way.check(&root, &this.root, Intent::Replacing),
             None => Ok(()),
         };
         self.at("remove", "", check).await

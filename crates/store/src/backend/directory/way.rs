@@ -10,7 +10,7 @@ use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{self, Path, PathBuf};
-use std::sync::LazyLock;
+use std::sync::{LazyLock, Mutex, PoisonError};
 
 use nix::errno::Errno;
 use nix::fcntl::{OFlag, openat, readlinkat};
@@ -55,8 +55,28 @@ pub fn follow_links_to(folder: &Path) -> io::Result<PathBuf> {
     fs::read_link(path_of(&walk_to(&path::absolute(folder)?, Intent::Adding)?))
 }
 
-/// The same for a `root` that was opened at this absolute `path`.
-pub fn check_way_to(root: &Folder, path: &Path, intent: Intent) -> io::Result<()> {
+/// The way to one store.
+#[derive(Debug, Default)]
+pub struct Way {
+    /// The device and the inode of the folder to which it was last found sound. It need not be walked again to that
+    /// one, so a launch does not depend for hours on the service that knows a user's groups.
+    leads_to: Mutex<Option<(u64, u64)>>,
+}
+
+impl Way {
+    /// Fails if nothing should be changed below a `root` that was opened at this absolute `path`.
+    pub fn check(&self, root: &Folder, path: &Path, intent: Intent) -> io::Result<()> {
+        let leads_to = || self.leads_to.lock().unwrap_or_else(PoisonError::into_inner);
+        let opened = root.as_file().metadata().map(|it| (it.dev(), it.ino()))?;
+        if intent == Intent::Replacing || *leads_to() != Some(opened) {
+            check_way_to(root, path, intent)?;
+            *leads_to() = Some(opened);
+        }
+        Ok(())
+    }
+}
+
+fn check_way_to(root: &Folder, path: &Path, intent: Intent) -> io::Result<()> {
     // Most paths have no link at all.
     if fs::read_link(path_of(root.as_file())).is_ok_and(|real| real == path) {
         return Ok(());
