@@ -24,7 +24,7 @@ and now give the option or expect the refusal. A sweep with a shorter duration t
 **Found later.** Of generated series of edited scripts, some still got an old fork: `start_from="warm"`, after the script had come to run its warm-up for
 another time. And a script that swept from a stage and then went on could not be run again, even unedited. Python now remembers how far the process has
 itself taken each run (`_parents.py`), and passes that time on, also to a sweep. A fork that the same process has launched before goes on after its parent
-was extended, which the first fix had refused. `tests/package/test_parents.py` shows these. A script that has another process extend its warm-up before the
+was extended, [if that is given as a `Run`](a-notebook-got-its-old-fork.md). `tests/package/test_parents.py` shows these. A script that has another process extend its warm-up before the
 fork is refused when it is run again, unless it gives `rv.open("warm")`.
 
 What a script had asked of a run was then held against a saved copy of it too, which has the same identity. So a fork from the copy was refused, for lack of a state that only the original had reached.

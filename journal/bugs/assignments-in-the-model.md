@@ -16,5 +16,6 @@ change at their very time, and reads the whole log to find them. `run.models()` 
 
 **Found later.** A store that was given as a model still passed them on, to `ranvier run`, to sweeps and to `--overwrite`. `History::model_for_new_runs` now
 leaves them out, for the command and for `run.model` alike. Only a launch that resumes that very store keeps them
-(`test_a_store_as_the_model_gives_a_variable_that_was_set_only_to_its_own_run`). Still open is a variable that was set at the very start of a fork, since its
-header does not tell that from an assignment which the parent's model had too.
+(`test_a_store_as_the_model_gives_a_variable_that_was_set_only_to_its_own_run`). A variable that was set at the very start of a fork was still passed on, since the
+header does not tell it from an assignment of the model's own. Python now marks what a script has set as for `this_run_only`
+(`test_a_fork_does_not_pass_on_a_variable_that_was_set_in_it`). Comparing with the parent's model would also have dropped an assignment that a fork's model file has on purpose.

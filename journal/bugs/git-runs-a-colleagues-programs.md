@@ -14,4 +14,4 @@ partial and shared clones. The commit was always the same. But a sparse checkout
 `a_sparse_checkout_and_untracked_files_in_a_submodule_are_no_changes`.
 
 **Cost.** One more C library in the build. A file that a filter keeps, as in git-lfs, counts as changed once its time differs from the index's, and so does a working
-tree that libgit2 cannot compare, as with a split or a sparse index. A repository that libgit2 cannot open is not recorded.
+tree that libgit2 cannot compare. A repository that libgit2 cannot open is not recorded.

@@ -10,4 +10,5 @@ moment. Nor does it rise when a projection's delays are set later. A first fix f
 **Test.** `test_a_synapse_without_a_delay_gets_the_shortest_so_far` in `tests/pynn/test_beside_nest.py`, and
 `test_the_default_delay_does_not_rise_when_delays_are_set_later`, with both backends.
 
-**Cost.** For delays that a rule draws, the shortest is that of up to 10,000 typical draws.
+**Cost.** For delays that a rule draws, the shortest is that of up to 10,000 typical draws. The default is `get_min_delay()` then too
+(`test_the_default_delay_is_the_reported_minimum_also_after_drawn_delays`).

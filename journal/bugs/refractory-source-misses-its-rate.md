@@ -1,22 +1,21 @@
 # A refractory source missed its rate after a change between runs
 
-**How it showed.** Its rate swung between 47 and 123 Hz for 90, if the old rate had changed within the last dead time. A new `dead_time` has the same
+**How it showed.** Its rate swung between 47 and 123 Hz for 90, if the old rate had changed within the last dead time. A new `dead_time` had the same
 effect.
 
-**Cause.** A neuron's state holds the chance that it is dead, but not when that came about. The engine takes it to have been spread evenly over the
-last dead time.
+**Cause.** A neuron makes up for the chance that it is dead. Its state held that chance, but not when it had come about. The engine took it to have been
+spread evenly over the last dead time.
 
-**Fix.** `Network::missed_rate` works out from the run's latest models how far off the rate would be, for a sample of 64 neurons. Above 2% the change or the fork
-is refused. The message names the remedies, of which one is exact: a schedule that has the earlier rates too. The right answer in all cases would need
-a number for each step of the dead time in each neuron's state. A fork keeps its parent's last models of such sources in its header (`past_rates`).
-The PyNN backend, whose scripts cannot give a schedule, writes one with the rates of the last dead time, so there any change of the rate is exact.
+**Fix.** The chance follows from the rates alone, and the log has those of all earlier models. `Store::source_stages` gives the ones that still act, each
+epoch's `Assignment` brings them to the ranks, and a repair reads them too. A fork keeps its parent's in its header (`past_rates`), and each change says
+how long earlier spikes act, so that only a few records are read. The chance and its fading have left the state. A change is refused only if the rate cannot
+be reached at all, because a longer dead time has left too few neurons alive.
 
-**Test.** `a_refractory_source_goes_on_only_where_it_keeps_its_rate` in `crates/model/tests/model/continuing.rs`, and
-`test_a_refractory_source_is_not_changed_where_it_would_miss_its_rate` in `tests/package/test_changes.py`, with the test of forks after it.
-`test_refractory_sources_keep_a_rate_that_is_set_several_times_in_a_dead_time` in `tests/pynn/test_repetitions.py`.
+**Test.** `test_a_refractory_source_fires_after_changes_as_with_one_schedule` in `tests/package/test_changes.py` demands the very spikes of one schedule,
+through changes and through forks. The two tests after it have another dead time, a repair and the refusal. They replace two that demanded a refusal where
+there is now the right answer, and `a_refractory_source_goes_on_only_where_it_keeps_its_rate` has other cases for the same reason.
 
-**Cost.** No bit changes. An error of up to 2% for one dead time remains. A script that changes the rate steeply and more often than once in a dead time is refused too.
-The check looks back over three dead times.
+**Cost.** The saved state of such a source has one column for three, under numerics 6. A launch reads the changes of the last dead time.
 
-**Tried in vain.** At first it stopped at the start of a fork's store. A fork that paused a source for half a dead time, and then changed it back to 90 Hz,
-passed, and swung between 17 and 190 Hz.
+**Tried in vain.** The first fix kept the even fading, and refused a change that would be off by more than 2%. That left smaller errors, and refused
+scripts that change a rate often. The PyNN backend had to write schedules of past rates to get round it.

@@ -14,9 +14,16 @@ do SONATA's spike times, since NEST takes those so.
 **Test.** `test_times_fall_on_their_steps_in_any_form`, `test_times_on_a_binary_grid_stay_as_they_are` and
 `test_parameters_and_schedules_in_single_precision_mean_their_digits` in `tests/package/test_units.py`.
 
-**Cost.** Every parameter in single precision changes in its eighth digit, times or not. The rule does not know `dt`: a float32 time beyond 32 s on a
-grid of 1/32 ms has no bits to spare, and is still taken by its digits.
+**Cost.** Every parameter in single precision changes in its eighth digit, times or not.
 
 **Found later.** Arithmetic in single precision leaves the last bit wrong. Of the first 999 steps, 193 came late as `k * float32(0.1)`, and 119 as seconds times
 1000. Below 32,768, a number that is next to one of six digits now means that one, which puts all 299,999 steps of 0.1 ms in 30 s right, either way
-(`test_times_that_were_computed_in_single_precision_fall_on_their_steps`). Times with more digits can still be late, and so can what `tolist()` has widened.
+(`test_times_that_were_computed_in_single_precision_fall_on_their_steps`).
+
+Times with more digits still came late, as beyond 1 s with a `dt` of 0.025 ms, or beyond 32 s on any grid. No rule about digits can mend that, since 40000.094 is
+the end of a step on one grid and not on another. So `_units.on_grid` is given the model's `dt`, and takes a number for the end of a step if two roundings can explain
+the difference. That holds for models, `set`, durations, spans and PyNN (`test_late_times_in_single_precision_fall_on_their_steps`). A time that really lies less than
+one part in 8 million after a step's end is now put at that end.
+
+**No fix is possible** for what `tolist()` or `astype` has widened, and it is no bug. 10.100000381 is then a number in double precision, which is rounded up as the
+docs say and as NEST does. SONATA's files hand over that very number, and must get NEST's step.

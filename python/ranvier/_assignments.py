@@ -35,6 +35,10 @@ class Assignment:
         """Return the same for another time, in ms."""
         return replace(self, entry={**self.entry, "time": time})
 
+    def of_one_run(self) -> Assignment:
+        """Return it as a run carries it out, whose store must not pass it on to other runs."""
+        return replace(self, entry={**self.entry, "this_run_only": True}) if self.entry["time"] else self
+
     def initial_value_in(self, tree: Tree) -> Any:
         """Return what a model gives its variable at time 0, if anything."""
         initial = {it["name"]: it.get("initial", {}) for it in tree["populations"]}

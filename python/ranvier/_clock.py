@@ -2,12 +2,13 @@
 
 import math
 from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from ranvier import _native
-from ranvier._units import plain
+from ranvier._units import on_grid, plain
 from ranvier.errors import UsageError
 
 
@@ -25,6 +26,11 @@ class Clock:
         """Return the times at which steps end."""
         return _native.times_ms(self.dt, np.asarray(steps, np.uint32))
 
+    def time(self, value: Any) -> float:
+        """Return in ms a time that a script gives, perhaps with a unit or in single precision."""
+        ms: float = plain(on_grid(value, self.dt), "ms")
+        return ms
+
     def end_of(self, duration: float) -> float:
         """Return the time at which a run of this duration ends, which the command rounds up to the grid."""
         return self.ms(math.ceil(duration / self.dt - 1e-6))
@@ -41,8 +47,8 @@ class Clock:
 
     def span(self, start: float | None, stop: float | None, first: int, last: int) -> tuple[int, int]:
         """Return the steps that bound the times in (start, stop], as far as they lie in (first, last]."""
-        start = -math.inf if start is None else plain(start, "ms")
-        stop = math.inf if stop is None else plain(stop, "ms")
+        start = -math.inf if start is None else self.time(start)
+        stop = math.inf if stop is None else self.time(stop)
         if not start <= stop:
             raise UsageError(
                 f"no time lies between start={start} and stop={stop}; give the earlier one as start"

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import contextlib
 import os
+import sys
 from typing import NamedTuple, TypeAlias
 
 from ranvier.errors import NoRunError, StoreError
@@ -17,9 +18,10 @@ Parent: TypeAlias = Run | str | os.PathLike[str] | None
 
 
 class _Reached(NamedTuple):
-    """The latest end that this process has asked of a run, and what the store held after its last launch."""
+    """The ends that this process has asked of a run, and what the store held after its last launch."""
 
-    asked: float
+    furthest: float
+    last: float
     committed: float
 
 
@@ -31,16 +33,19 @@ def note_launch(run: Run, until: float, committed: float) -> None:
     """Remember a launch that has finished, and has given `run`."""
     earlier = _reached.get(run._log.identity)
     # A copy or a backup has the identity of its run, and may hold less than was asked of that.
-    asked = max(until, earlier.asked) if earlier and earlier.asked <= committed else until
-    _reached[run._log.identity] = _Reached(asked, committed)
-    if until == asked:
+    furthest = max(until, earlier.furthest) if earlier and earlier.furthest <= committed else until
+    _reached[run._log.identity] = _Reached(furthest, until, committed)
+    if until == furthest:
         run._launched_until = until
 
 
-def time_meant(parent: Parent, store: str | None = None) -> float | None:
+def time_meant(parent: Parent, store: str | None = None, *, in_stages: bool = False) -> float | None:
     """Return the time at which a run from `parent` has to begin, or `None` for wherever that has come to.
 
-    A run in `store` that this process has launched before goes on, though its parent was extended since.
+    A run in `store` that this process has launched before goes on though its parent was extended since, if
+    that is given as the `Run` from which it began. A path means the time that was last asked of it, since a
+    call that takes a fork further looks like a cell that is run again after an edit. Only a script, which
+    nobody edits while it runs, may take up a fork `in_stages` again by a path.
     """
     if not parent:
         return None
@@ -48,23 +53,30 @@ def time_meant(parent: Parent, store: str | None = None) -> float | None:
         return parent._end
     if not _reached:
         return None
-    if (fork := _run_in(store)) and fork._log.identity in _reached:
-        if not isinstance(parent, Run):
-            return None
-        if fork.start == parent._launched_until:
-            return fork.start
-    latest = parent if isinstance(parent, Run) else _run_in(parent)
-    # If another process has taken it further meanwhile, the script may well mean that.
-    if latest and (reached := _reached.get(latest._log.identity)) and reached.committed == latest.committed:
-        return reached.asked
-    return parent._end if isinstance(parent, Run) else None
+    fork = _run_in(store)
+    start = fork.start if fork and fork._log.identity in _reached else None
+    if isinstance(parent, Run):
+        if start == parent._launched_until:
+            return start
+        return reached.furthest if (reached := _how_far(parent)) else parent._end
+    if not (reached := _how_far(_run_in(parent))):
+        return None
+    is_interactive = hasattr(sys, "ps1")
+    goes_on = in_stages and not is_interactive and start is not None and start < reached.last
+    return None if goes_on else reached.last
 
 
-def start_of(parent: Parent, store: str | None = None) -> float:
+def _how_far(run: Run | None) -> _Reached | None:
+    """If another process has taken it further meanwhile, the script may well mean that."""
+    reached = _reached.get(run._log.identity) if run else None
+    return reached if run and reached and reached.committed == run.committed else None
+
+
+def start_of(parent: Parent, store: str | None = None, *, in_stages: bool = False) -> float:
     """Return the time at which a run begins from `parent`, or at which the one in `store` has begun."""
     if not parent:
         return 0.0
-    if (meant := time_meant(parent, store)) is not None:
+    if (meant := time_meant(parent, store, in_stages=in_stages)) is not None:
         return meant
     with contextlib.suppress(NoRunError):
         if store and (begun := Run(store)).parent is not None:

@@ -2,6 +2,7 @@
 
 import json
 from collections.abc import Iterable, Mapping
+from functools import partial
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -12,18 +13,21 @@ from ranvier.values import Part
 
 Tree: TypeAlias = dict[str, Any]
 
+DEFAULT_DT = 0.1
 
-def to_json(value: object) -> str:
-    """Spell out distributions, rules and NumPy's types."""
+
+def to_json(value: object, dt: float | None = None) -> str:
+    """Spell out distributions, rules and NumPy's types. Times in single precision need the model's `dt`."""
     try:
-        return json.dumps(value, default=_plain)
+        return json.dumps(value, default=partial(_plain, dt=dt))
     except TypeError as error:
         raise ModelError(str(error)) from None
 
 
 def checked(tree: Mapping[str, Any]) -> Tree:
     """Return a plain copy of a valid model, or raise what is wrong with it."""
-    return parse(_native.check(to_json(tree)))
+    dt = tree.get("dt", DEFAULT_DT)
+    return parse(_native.check(to_json(tree, dt if isinstance(dt, float | int) and dt > 0 else None)))
 
 
 def parse(text: str) -> Tree:
@@ -37,15 +41,16 @@ def given(**entries: object) -> Tree:
     return {key: value for key, value in entries.items() if value is not None}
 
 
-def _plain(value: object) -> object:
+def _plain(value: object, dt: float | None) -> object:
     if isinstance(value, Part):
         return value.to_tree()
     if _units.has_unit(value):
-        return _units.spelt(value)
+        timed = _units.on_grid(value, dt) if dt else value
+        return _units.spelt(value) if timed is value else timed
     if isinstance(value, np.ndarray | np.generic):
         if value.dtype.kind == "M":
             raise TypeError("a date cannot be part of a model; give the time since the start of the run")
-        return _units.as_written(value).tolist()
+        return (_units.on_grid(value, dt) if dt else _units.as_written(value)).tolist()
     # Iterating over a data frame would give the names of its columns.
     if hasattr(value, "to_numpy"):
         return value.to_numpy()

@@ -19,6 +19,8 @@ from ranvier.errors import ModelError
 _FINEST_BINARY_STEP = 2**-7
 # In ms. A coarser last bit may be all that tells a time from that of the step before.
 _COARSEST_LAST_BIT = 2**-9
+# By this share a product of two numbers in single precision may be off.
+_TWO_ROUNDINGS = 2**-23
 
 
 def has_unit(value: object) -> bool:
@@ -129,6 +131,36 @@ def as_written(value: Any) -> Any:
     return np.where(is_exact, short, _digits_of(short))[()]
 
 
+def on_grid(value: Any, dt: float) -> Any:
+    """Put what single precision cannot tell from the end of a step at that end. The rest is `as_written`.
+
+    From seven digits on, only `dt` says which time a number means. Numbers that are no times lose nothing
+    by this but their last bit.
+    """
+    if isinstance(value, list | tuple):
+        is_plain = set(map(type, value)) <= {int, float}
+        return value if is_plain else [on_grid(it, dt) for it in value]
+    if not has_unit(value):
+        written_out = as_written(value)
+        is_single = getattr(getattr(value, "dtype", None), "itemsize", 0) == 4 and written_out is not value
+        return _snapped(np.asarray(value, np.float64), written_out, dt)[()] if is_single else written_out
+    if is_timed_array(value) or _is_time_delta(value) or not _fits_single(bits := np.asarray(value)):
+        return value
+    numbers, unit = held(value)
+    if unit != "ms":
+        return value
+    in_ms = float(held(value.units)[0]) if hasattr(value, "simplified") else 1000
+    return written(_snapped(bits.astype(np.float64) * in_ms, numbers, dt), unit)
+
+
+def _snapped(ms: NDArray[np.float64], otherwise: NDArray[np.float64], dt: float) -> NDArray[np.float64]:
+    with np.errstate(invalid="ignore", over="ignore"):
+        steps = np.round(ms / dt)
+        is_near = (abs(steps * dt - ms) <= _TWO_ROUNDINGS * ms) & (steps < 2**32) & (ms % 1 != 0)
+    nearest = _native.times_ms(dt, np.where(is_near, steps, 0).astype(np.uint32).ravel())
+    return np.where(is_near, nearest.reshape(ms.shape), otherwise)
+
+
 def _digits_of(short: NDArray[Any]) -> NDArray[np.float64]:
     """Arithmetic leaves the last bit wrong, so a number that is next to one of six digits means that one."""
     wide = short.astype(np.float64)
@@ -143,10 +175,14 @@ def _digits_of(short: NDArray[Any]) -> NDArray[np.float64]:
 
 def _before_widening(numbers: NDArray[Any]) -> Any:
     """As `as_written`, where multiplying by a unit of `quantities` may have widened the array already."""
-    with np.errstate(invalid="ignore", over="ignore"):
-        short = np.asarray(numbers, np.float32)
-        was_short = np.array_equal(short, numbers) and np.any(short % _FINEST_BINARY_STEP)
-    return as_written(short if was_short else numbers)
+    with np.errstate(invalid="ignore"):
+        was_single = _fits_single(numbers) and np.any(np.asarray(numbers) % _FINEST_BINARY_STEP)
+    return as_written(np.asarray(numbers, np.float32) if was_single else numbers)
+
+
+def _fits_single(numbers: NDArray[Any]) -> bool:
+    with np.errstate(over="ignore"):
+        return np.array_equal(np.asarray(numbers, np.float32), numbers)
 
 
 def _is_time_delta(value: object) -> bool:

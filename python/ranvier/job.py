@@ -21,6 +21,7 @@ from ranvier.activity import Spikes
 from ranvier.errors import (
     DifferentRunError,
     ModelError,
+    NoRunError,
     RanvierError,
     RunawayError,
     RunError,
@@ -110,7 +111,7 @@ class Job:
         self._raise_failure()
         run = self._run()
         run._log.refresh()
-        run.summary = self._summary
+        run.summary = self._summary | run._totals() if run._is_passed() else self._summary
         return run
 
     def follow(self, populations: Selection = None, start: float | None = None) -> Iterator[Spikes]:
@@ -181,6 +182,10 @@ class Job:
         """Return its results. They end with its duration, if the store had gone further already."""
         if self._results is None:
             run = Run(self.store)
+            if run._log.identity != self._summary.get("run_id", run._log.identity):
+                raise NoRunError(
+                    f"the run that was in {self.store} has been overwritten; give each run its own store"
+                )
             run._ending_at(self._until(run))
             self._results = run if run._is_passed() else run._ending_at(None)
         return self._results

@@ -15,7 +15,7 @@ from ranvier._parents import began_at, check_parent, start_of, time_meant
 from ranvier._process import Spare
 from ranvier._temporary import TemporaryStore
 from ranvier._tree import parse
-from ranvier._units import plain
+from ranvier._units import on_grid, plain
 from ranvier.errors import NoRunError, RunError, StoreError, UsageError
 from ranvier.job import Job
 from ranvier.model import Model
@@ -158,7 +158,10 @@ def _launch(
     *,
     background: bool,
     spare: Spare | None = None,
+    in_stages: bool = False,
+    continued: Run | None = None,
 ) -> Job:
+    """Start the command. A stage of a `Simulation` after its first names the run that is `continued`."""
     _check_names(options, Options.__annotations__)
     if out is not None and not isinstance(out, str | os.PathLike):
         if duration is not None:
@@ -166,6 +169,8 @@ def _launch(
         out, duration = None, out
     if duration is None:
         raise UsageError("there is no duration; give the end time in ms, as in duration=1000")
+    if isinstance(model, Model):
+        duration = on_grid(duration, model.dt)
     launcher, parent_run = options.pop("launcher", None) or [], options.pop("start_from", None)
     if isinstance(launcher, str):
         raise UsageError(f"launcher is one string; give its words, as in {launcher.split()}")
@@ -180,7 +185,7 @@ def _launch(
     temporary = TemporaryStore.holding(store)
     parent = parent_run.store if isinstance(parent_run, Run) else parent_run and _command.location(parent_run)
     resumed = None if options.get("overwrite") else store
-    from_time = time_meant(parent_run, resumed)
+    from_time = time_meant(parent_run, resumed, in_stages=in_stages)
     if isinstance(parent_run, Run):
         check_parent(parent_run, from_time, has_begun=began_at(resumed, from_time))
     if isinstance(model, Model) and model._waiting:
@@ -188,7 +193,12 @@ def _launch(
     is_cleared_here = bool(launcher) and options.pop("overwrite", False)
     if trace := options.get("trace"):
         options["trace"] = _command.location(trace)
-    origin = {"from": parent, "from_time": None if "change_at" in options else from_time}
+    origin = {
+        "from": parent,
+        "from_id": parent_run._log.identity if isinstance(parent_run, Run) else None,
+        "from_time": None if "change_at" in options else from_time,
+        "run_id": continued and continued._log.identity,
+    }
     flags = _command.flags({"out": store, "duration": duration, **origin, **options, **_command.caller()})
     # Other machines must see the model file, and may not share this one's temporary folder.
     shared = Path.cwd() if "://" in store else Path(store)

@@ -24,7 +24,7 @@ from ranvier._indices import Indices, indices_tree
 from ranvier._lists import Lists
 from ranvier._positional import in_model_order, without_arrays
 from ranvier._saving import save_text
-from ranvier._tree import Tree, checked, given, parse, to_json
+from ranvier._tree import DEFAULT_DT, Tree, checked, given, parse, to_json
 from ranvier._units import as_written, has_unit, holds_unit, is_timed_array, plain
 from ranvier.equations import Method, NeuronModel
 from ranvier.errors import ModelError
@@ -80,7 +80,9 @@ class Model:
     # The tree with which a run was made. It had its synapses, even if they would now be refused.
     _tree_of_run: Tree | None = None
 
-    def __init__(self, name: str = "model", *, dt: float = 0.1, rate_limit: float | None = None) -> None:
+    def __init__(
+        self, name: str = "model", *, dt: float = DEFAULT_DT, rate_limit: float | None = None
+    ) -> None:
         dt, rate_limit = plain(dt, "ms"), plain(rate_limit, "Hz")
         tree = checked(given(name=name, dt=dt, rate_limit=rate_limit, populations=[_ANY_POPULATION]))
         # How far a `Simulation` has taken it, in ms.
@@ -367,7 +369,9 @@ class Model:
         if isinstance(path, str) == (value is ...):
             raise ModelError("give a path and a value, or one dictionary of paths and values")
         changes = {path: value} if isinstance(path, str) else path
-        assignments = [f"{path}={to_json(self._storable(it))}" for path, it in self._spelt(changes).items()]
+        assignments = [
+            f"{path}={to_json(self._storable(it), self.dt)}" for path, it in self._spelt(changes).items()
+        ]
         changed = parse(_native.overridden(to_json(self._tree), assignments))
         if self._waiting:
             self._note_initial_values(changed, assignments)
@@ -538,7 +542,7 @@ class Model:
             # Initial values cannot be drawn for some neurons and given for others. Those stay assignments.
             with contextlib.suppress(ModelError):
                 return other._adopt(self._beginning_with(waiting))
-        return other._adopt(with_assignments(other._tree, waiting or earlier))
+        return other._adopt(with_assignments(other._tree, [it.of_one_run() for it in waiting or earlier]))
 
     def _beginning_with(self, assignments: Iterable[Assignment]) -> Tree:
         """Return the tree of this model with these as initial values."""

@@ -60,7 +60,8 @@ class Run:
         parent: The store of the run that it started from, if any.
         populations: By name, in the order of their neurons.
         recorded: The names of those whose spikes are kept, of all of their neurons or of some.
-        summary: What `ranvier run --json` printed, if this process launched it.
+        summary: What `ranvier run --json` printed, if this process launched it. Its spikes, digest and rates
+            are those of these results, or `None` if they end within a window of a longer run.
     """
 
     def __init__(self, store: str | os.PathLike[str]) -> None:
@@ -151,8 +152,7 @@ class Run:
 
     @note.setter
     def note(self, text: str | None) -> None:
-        self._log.refresh()
-        _command.call(["note", "--", self.store, text or ""], StoreError)
+        self._call("note", ["--", self.store, text or ""])
 
     @property
     def launches(self) -> list[dict[str, Any]]:
@@ -321,9 +321,8 @@ class Run:
     def export_weights(self, path: str | os.PathLike[str], *, projection: int | None = None) -> None:
         """Write what `weights` gives as a Parquet table, at any size."""
         self._check_state_is_kept()
-        flags = _command.flags({"out": _command.location(path), "projection": projection})
-        _command.call(["weights", self.store, *flags], StoreError)
-        self._check_state_is_kept()
+        options = {"out": _command.location(path), "projection": projection, "no_later_than": self._end}
+        self._call("weights", [self.store, *_command.flags(options)])
 
     def follow(
         self,
@@ -377,11 +376,20 @@ class Run:
         ]
 
     def windows(self) -> list[Window]:
-        """Return all that were committed."""
+        """Return all that were committed. If these results end within one, so does the last."""
         last, ms = self._last_step(), self._clock.ms
+        records = self._log.windows(0, last)
+        if records and (cut := records[-1])["end"] > last:
+            if len(self.recorded) < len(self.populations) or self._recorded_parts:
+                raise UsageError(
+                    f"these results end within a window, at {ms(last):g} ms, and not all of its spikes were "
+                    "recorded; use `ranvier.open` for the whole windows of the store"
+                )
+            counts = self._count_windows(list(self.populations.values()), cut["start"], last)[1][:, 0]
+            records[-1] = {**cut, "end": last, "counts": counts}
         return [
             Window(ms(it["start"]), ms(it["end"]), it["epoch"], _when(it), np.array(it["counts"], np.int64))
-            for it in self._log.windows(0, last)
+            for it in records
         ]
 
     def timing(self, epoch: int | None = None) -> Timing:
@@ -395,8 +403,7 @@ class Run:
 
     def verify(self, *, repair: bool = False) -> None:
         """Raise `DamagedStoreError` unless every committed part is sound, or was recomputed."""
-        self._log.refresh()
-        _command.call(["verify", self.store, *_command.flags({"repair": repair})], DamagedStoreError)
+        self._call("verify", [self.store, *_command.flags({"repair": repair})], DamagedStoreError)
 
     def export(
         self,
@@ -463,12 +470,19 @@ class Run:
         chosen = [] if selection is None else select(self.populations, selection)
         if selection is not None and (not chosen or self._has_slice(chosen)):
             raise UsageError(f"{verb} takes one or more whole populations")
-        # The command would read whatever run is in the store by now. This refuses if that is another.
-        if self._is_passed():
+        if self._end is not None:
             stop = self._clock.ms(self._span(None, stop)[1])
         flags = [*_command.flags({**options, "to": stop}), *(f"--population={it.name}" for it in chosen)]
-        _command.call([verb, self.store, _command.location(path), *flags], StoreError)
-        self._log.refresh()
+        self._call(verb, [self.store, _command.location(path), *flags])
+
+    def _call(self, verb: str, arguments: list[str], failure: type[StoreError] = StoreError) -> None:
+        """Have the command work on this run, and on no other that may be in its store by then."""
+        try:
+            _command.call([verb, f"--run-id={self._log.identity}", *arguments], failure)
+        except failure:
+            # This raises the error of a run that is gone.
+            self._log.refresh()
+            raise
 
     def _ending_at(self, time: float | None) -> Self:
         """Have these results end at this time, in ms, or else wherever the store has come to."""
@@ -492,6 +506,12 @@ class Run:
     def _is_passed(self) -> bool:
         """Return whether these results have an end, and the store has gone further."""
         return self._log.refresh()[0] > self._step_limit
+
+    def _totals(self) -> dict[str, Any]:
+        """Return what a summary says of the spikes, as far as these results go. `None` is what is unknown."""
+        totals = dict.fromkeys(["spikes", "spike_digest", "rates_hz", "mean_rate_hz"])
+        known = self._log.results_through(self._step_limit) or totals
+        return {name: known[name] for name in totals}
 
     def _check_state_is_kept(self) -> None:
         """Refuse results that the store has passed, since it has only the state of its last commit."""

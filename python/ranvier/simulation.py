@@ -10,8 +10,7 @@ from ranvier._clock import Clock
 from ranvier._parents import start_of
 from ranvier._process import Spare
 from ranvier._temporary import TemporaryStore
-from ranvier._units import plain
-from ranvier.errors import DifferentRunError, NoRunError, UsageError
+from ranvier.errors import DifferentRunError, NoRunError, StoreError, UsageError
 from ranvier.launch import Options, Place
 from ranvier.model import Model
 from ranvier.reading import Run
@@ -66,12 +65,13 @@ class Simulation:
 
     def run(self, duration: float) -> Run:
         """Simulate so many more ms, which must be whole steps, and return the results of the whole."""
-        steps = Clock(self.model.dt).whole_steps(plain(duration, "ms"))
+        clock = Clock(self.model.dt)
+        steps = clock.whole_steps(clock.time(duration))
         return self.run_until(self.time + steps * self.model.dt)
 
     def run_until(self, time: float) -> Run:
         """Simulate up to this time, which is rounded to the grid, and return the results of the whole."""
-        time = plain(time, "ms")
+        time = Clock(self.model.dt).time(time)
         until = Clock(self.model.dt).ms(max(round(time / self.model.dt), 0))
         if until <= self.time:
             raise UsageError(
@@ -95,13 +95,25 @@ class Simulation:
             )
         model, waiting = self.model._for_run(self.time, self._assignments), self.model._waiting
         spare, self._spare = self._spare, None
-        job = launch._launch(model, self._store, until, options, background=False, spare=spare)
+        job = launch._launch(
+            model,
+            self._store,
+            until,
+            options,
+            background=False,
+            spare=spare,
+            in_stages=True,
+            continued=self._results,
+        )
         # A script that has come back once will most likely come again.
         if self._results is not None:
             self._spare = Spare()
-        results = job.wait(progress=self._progress)._ending_at(until)
-        if self._results is not None:
-            self._check_store_is_ours(self._results)
+        try:
+            results = job.wait(progress=self._progress)._ending_at(until)
+        except (StoreError, DifferentRunError):
+            if self._results is not None:
+                self._check_store_is_ours(self._results)
+            raise
         if results.start != self.start:
             raise DifferentRunError(
                 f"the run in {self._store} began at {results.start:g} ms, not at {self.start:g} ms; "
@@ -113,7 +125,7 @@ class Simulation:
 
     def _start_now(self) -> float:
         resumed = None if self._options.get("overwrite") else self._store
-        return start_of(self._options.get("start_from"), resumed)
+        return start_of(self._options.get("start_from"), resumed, in_stages=True)
 
     def _check_store_is_ours(self, results: Run) -> None:
         try:

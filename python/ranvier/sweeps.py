@@ -100,6 +100,7 @@ def sweep(
         "from": start_from.store
         if isinstance(start_from, Run)
         else start_from and _command.location(start_from),
+        "from_id": start_from._log.identity if isinstance(start_from, Run) else None,
         "from_time": from_time,
         "overwrite": overwrite,
         "note": note,
@@ -114,6 +115,7 @@ def sweep(
         spelt = (model if isinstance(model, Model) else Model())._spelt
         all_points = list(map(spelt, all_points))
         paths = {path: [spelt({path: it})[path] for it in values] for path, values in paths.items()}
+    dt = model.dt if isinstance(model, Model) else None
     sbatch = [] if isinstance(slurm, bool) else [f"--sbatch={option}" for option in slurm]
     with TemporaryDirectory(prefix="ranvier-sweep-") as folder:
         # Queued tasks outlive this call, and read the connection lists on other machines.
@@ -125,8 +127,8 @@ def sweep(
             else Path(out, ".sweep")
         )
         shared = _write_models(model, all_points, Path(folder), Path(lists), start_from)
-        (file := Path(folder, "points.json")).write_text(to_json(all_points), encoding="utf-8")
-        design = [f"--points={file}", *(f"--vary={path}={to_json(it)}" for path, it in paths.items())]
+        (file := Path(folder, "points.json")).write_text(to_json(all_points, dt), encoding="utf-8")
+        design = [f"--points={file}", *(f"--vary={path}={to_json(it, dt)}" for path, it in paths.items())]
         table = _carry_out(["sweep", shared, *design, *_command.flags(options), *sbatch], progress)
     for row in table:
         if measure and row["state"] == "finished":

@@ -257,37 +257,58 @@ def test_a_spike_is_not_added_at_a_time_that_is_over() -> None:
     assert simulation.run(2).spikes("source").times.tolist() == [1, 3.1, 6]
 
 
-def test_a_refractory_source_is_not_changed_where_it_would_miss_its_rate() -> None:
-    model = rv.Model()
-    source = model.add_poisson_source("source", 10, rv.Schedule([0, 15], [90, 0]), dead_time=10)
-    simulation = rv.Simulation(model, progress=False)
-    simulation.run(20)
-    source.set(rate=90)
-    with pytest.raises(rv.RanvierError, match="would be off by"):
-        simulation.run(10)
+def refractory(rate: object, dead_time: object = 10) -> rv.Model:
+    params = {"rate": rate, "dead_time": dead_time}
+    source = {"name": "source", "size": 50_000, "model": "refractory_source", "params": params}
+    return rv.Model.from_dict({"populations": [{"name": "cell", "size": 1, "model": "iaf_psc_exp"}, source]})
 
 
-@pytest.mark.parametrize("forks_again", [False, True])
-def test_a_fork_remembers_the_rates_that_its_refractory_sources_had_before_it(forks_again: bool) -> None:
-    def firing(rate: float) -> rv.Model:
-        model = rv.Model()
-        model.add_population("cells", 1, "iaf_psc_exp")
-        model.add_poisson_source("source", 10, rate, dead_time=10)
-        return model
+def through_stages(stages: list[tuple[rv.Model, int]], *, forks: bool) -> rv.Run:
+    run = rv.run(*stages[0], threads=1, progress=False)
+    for model, until in stages[1:]:
+        if forks:
+            run = rv.run(model, until, start_from=run, ranks=2, threads=1, progress=False)
+        else:
+            run = rv.run(model, run.store, until, change_at=run.committed, ranks=2, threads=1, progress=False)
+    return run
 
-    def paused_until(end: float) -> rv.Run:
-        run = rv.run(firing(90), duration=100, progress=False)
-        run = rv.run(firing(0), duration=102, start_from=run, progress=False)
-        for rate, until in (0, end), (90, end + 1):
-            if forks_again:
-                run = rv.run(firing(rate), duration=until, start_from=run, progress=False)
-            else:
-                run = rv.run(firing(rate), run.store, until, change_at=run.committed, progress=False)
-        return run
 
-    assert paused_until(110).committed == 111
-    with pytest.raises(rv.RanvierError, match="would be off by"):
-        paused_until(105)
+@pytest.mark.parametrize("forks", [False, True])
+def test_a_refractory_source_fires_after_changes_as_with_one_schedule(forks: bool) -> None:
+    drawn, dead_time = {"uniform": {"min": 20, "max": 60}}, {"uniform": {"min": 5, "max": 10}}
+    rates, times = [90, 0, drawn, 48, 80], [0, 15, 17, 18, 20, 35]
+    stages = [(refractory(rate, dead_time), until) for rate, until in zip(rates, times[1:], strict=True)]
+    changed = through_stages(stages, forks=forks).spikes(start=20)
+    scheduled = refractory({"times": times[:-1], "values": rates}, dead_time)
+    expected = rv.run(scheduled, 35, threads=1, progress=False).spikes(start=20)
+    assert np.array_equal(changed.neurons, expected.neurons)
+    assert np.array_equal(changed.times, expected.times)
+
+
+@pytest.mark.parametrize("forks", [False, True])
+def test_a_refractory_source_keeps_its_rate_while_a_longer_dead_time_runs_out(forks: bool) -> None:
+    stages = [
+        (refractory(40, 20), 30),
+        (refractory(10, 0.5), 33),
+        (refractory(20, 0.5), 36),
+        (refractory(80, 1), 56),
+    ]
+    run = through_stages(stages, forks=forks)
+    # There are 8,000 spikes in a bin.
+    assert run.rates("source", start=36, bin=2).hz[0] == pytest.approx(80, rel=0.04)
+
+    digest = run.spikes().times.tobytes(), run.spikes().neurons.tobytes()
+    for part in Path(run.store, "spikes").rglob("*.part"):
+        part.unlink()
+    with pytest.raises(rv.DamagedStoreError):
+        run.verify()
+    run.verify(repair=True)
+    assert (run.spikes().times.tobytes(), run.spikes().neurons.tobytes()) == digest
+
+
+def test_a_refractory_source_is_not_changed_where_too_few_of_its_neurons_are_alive() -> None:
+    with pytest.raises(rv.RanvierError, match="still in their earlier dead_time"):
+        through_stages([(refractory(90), 20), (refractory(500, 1), 30)], forks=False)
 
 
 def test_the_nmda_conductance_follows_its_source_down_after_a_change() -> None:

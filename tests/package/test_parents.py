@@ -1,6 +1,7 @@
 """Scripts that start runs from other runs, and are run again with or without an edit."""
 
 import shutil
+import sys
 from collections.abc import Callable
 from typing import Any
 
@@ -51,14 +52,68 @@ def test_a_script_that_extends_its_warm_up_before_the_fork_resumes() -> None:
         assert rv.run(cell(), "fork", 10, start_from=warm, **QUIET).start == 4
 
 
-@by_run_or_path
-def test_a_fork_goes_on_after_the_same_script_has_extended_its_parent(name: Naming) -> None:
+def test_a_fork_goes_on_after_the_same_script_has_extended_its_parent() -> None:
     warm = rv.run(cell(), "warm", 2, **QUIET)
-    rv.run(cell(), "fork", 6, start_from=name(warm), **QUIET)
+    rv.run(cell(), "fork", 6, start_from=warm, **QUIET)
     rv.run(cell(), "warm", 4, **QUIET)
-    assert rv.run(cell(), "fork", 8, start_from=name(warm), **QUIET).start == 2
+    assert rv.run(cell(), "fork", 8, start_from=warm, **QUIET).start == 2
+    assert rv.run(cell(), "fork", 9, start_from=rv.open("warm"), **QUIET).start == 2
     shutil.rmtree("warm")
-    assert rv.run(cell(), "fork", 10, start_from=name(warm), **QUIET).start == 2
+    assert rv.run(cell(), "fork", 10, start_from=warm, **QUIET).start == 2
+    assert rv.run(cell(), "fork", 11, start_from="warm", **QUIET).start == 2
+
+
+@by_run_or_path
+@pytest.mark.parametrize("edited", [1, 4])
+@pytest.mark.parametrize("in_stages", [False, True])
+def test_a_notebook_does_not_get_the_fork_of_its_old_warm_up(
+    name: Naming, edited: float, in_stages: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def start_after(warm_up: float) -> float:
+        warm = name(rv.run(cell(), "warm", warm_up, **QUIET))
+        if in_stages:
+            return rv.Simulation(cell(), "fork", start_from=warm, **QUIET).run(10).start
+        return rv.run(cell(), "fork", warm_up + 10, start_from=warm, **QUIET).start
+
+    if in_stages:
+        # Every interactive session has a prompt.
+        monkeypatch.setattr(sys, "ps1", "In : ", raising=False)
+    assert start_after(2) == start_after(2) == 2
+    with pytest.raises(rv.RanvierError, match=f"(at 2 ms, not|this run ended) at {edited} ms"):
+        start_after(edited)
+
+
+def test_a_script_takes_up_a_forked_simulation_again_after_it_has_extended_the_parent() -> None:
+    for end in 2, 4:
+        rv.run(cell(), "warm", end, **QUIET)
+        assert rv.Simulation(cell(), "fork", start_from="warm", **QUIET).run(end).start == 2
+
+
+@pytest.mark.parametrize("stages_before", [0, 1])
+def test_a_fork_does_not_pass_on_a_variable_that_was_set_in_it(stages_before: int) -> None:
+    model = rv.Model()
+    neuron = model.add_population("cell", 1, "iaf_psc_delta")
+    simulation = rv.Simulation(model, "fork", start_from=rv.run(model, "warm", 5, **QUIET), **QUIET)
+    for _ in range(stages_before):
+        simulation.run(1)
+    neuron.set(V_m=-40)
+    assert len(simulation.run(1).spikes().times) == 1
+    for tau_m in None, 12:
+        if tau_m:
+            neuron.set(tau_m=tau_m)
+            simulation.run(1)
+        for given in simulation.results.model, "fork":
+            assert len(rv.run(given, 10, **QUIET).spikes().times) == 0
+        # Its own run goes on with it.
+        assert rv.run("fork", "fork", simulation.time, **QUIET).digest == simulation.results.digest
+
+
+def test_a_fork_passes_on_an_assignment_that_its_model_has() -> None:
+    tree = cell(0).to_dict()
+    warm = rv.run(rv.Model.from_dict(tree), 5, **QUIET)
+    tree["populations"][0]["assignments"] = [{"time": 5, "variable": "V_m", "value": -40}]
+    fork = rv.run(rv.Model.from_dict(tree), 6, start_from=warm, **QUIET)
+    assert rv.run(fork.model, 6, start_from=warm, **QUIET).spikes().times.tolist() == [5.1]
 
 
 def test_a_fork_of_a_run_that_the_script_has_not_made_resumes_when_that_has_gone_on() -> None:

@@ -172,3 +172,30 @@ def test_a_digest_that_would_need_unrecorded_spikes_is_refused(model: rv.Model) 
     rv.run(model, "store", 50, window=50, **QUIET)
     with pytest.raises(rv.UsageError, match="digest is not known"):
         _ = rv.run(model, "store", 20, **QUIET).digest
+
+
+@pytest.mark.parametrize("window", [20, 30, 100])
+def test_the_windows_of_shorter_results_count_only_their_spikes(window: float) -> None:
+    model = rv.Model()
+    model.add_population("cell", 1, params={"I_e": 600})
+    rv.run(model, "run", 100, window=window, progress=False)
+    shorter = rv.run(model, "run", 40, progress=False)
+    assert shorter.windows()[-1].stop == 40
+    for it in shorter.windows():
+        assert it.counts.tolist() == [len(shorter.spikes(start=it.start, stop=it.stop).times)]
+
+
+def test_the_summary_of_a_stage_has_its_own_totals_when_the_script_is_run_again() -> None:
+    model = rv.Model()
+    model.add_population("cell", 1, params={"I_e": 600})
+
+    def script() -> list[object]:
+        simulation = rv.Simulation(model, "run", progress=False)
+        summaries = [simulation.run(duration).summary for duration in (40, 60)]
+        return [
+            it[name] for it in summaries for name in ("spikes", "spike_digest", "rates_hz", "mean_rate_hz")
+        ]
+
+    assert script() == script()
+    rv.run(model, "long", 100, window=100, progress=False)
+    assert rv.run(model, "long", 40, progress=False).summary["spikes"] is None

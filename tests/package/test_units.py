@@ -195,6 +195,36 @@ def test_times_on_a_binary_grid_stay_as_they_are(times: Any) -> None:
     assert rv.run(model, 40001, progress=False).spikes().times.tolist() == np.asarray(times).tolist()
 
 
+@pytest.mark.parametrize(
+    ("dt", "start"),
+    [(0.1, 40_000), (0.1, 200_000), (0.025, 1000), (0.01, 9000), (1 / 32, 40_000), (1 / 64, 17_000)],
+)
+def test_late_times_in_single_precision_fall_on_their_steps(dt: float, start: float) -> None:
+    steps = np.arange(1, 2000, 3) + round(start / dt)
+    times = steps * dt
+    single, in_seconds = times.astype(np.float32), (times / 1000).astype(np.float32)
+    computed = steps.astype(np.float32) * np.float32(dt)
+    trains: list[Any] = [
+        single,
+        list(single),
+        pd.Series(single),
+        computed,
+        1000 * in_seconds,
+        single * pq.ms,
+        in_seconds * pq.s,
+    ]
+    model = rv.Model(dt=dt)
+    model.add_spike_source("made", trains)
+    model.add_spike_source("set", [[1.0]] * len(trains)).set(times=trains)
+    model.add_spike_source("by_path", [[1.0]] * len(trains))
+    model.set("populations.by_path.params.times", trains)
+    run = rv.run(model, computed[-1], threads=1, progress=False)
+    assert round(run.committed / dt) == steps[-1]
+    assert np.array_equal(np.round(np.array(run.spikes().trains()) / dt), [steps] * 3 * len(trains))
+    for step, time in zip(steps[:20], computed, strict=False):
+        assert set(run.spikes(start=time - np.float32(2 * dt), stop=time).steps) == {step}
+
+
 def test_parameters_and_schedules_in_single_precision_mean_their_digits() -> None:
     def spelt(number: Any) -> object:
         model = rv.Model()

@@ -4,6 +4,7 @@ from typing import Any
 
 import numpy as np
 import pytest
+import quantities as pq
 
 import ranvier.pynn
 
@@ -133,3 +134,32 @@ def test_refractory_sources_keep_a_rate_that_is_set_several_times_in_a_dead_time
     times = sim.get_runs()[-1].spikes().times
     counts, _ = np.histogram(times, np.arange(15.05, 30.1, 3))
     assert counts == pytest.approx(20_000 * 0.09 * 3, rel=0.05)
+
+
+def test_the_default_delay_is_the_reported_minimum_also_after_drawn_delays() -> None:
+    cells = sim.Population(30, sim.IF_curr_exp())
+    drawn = sim.StaticSynapse(delay=sim.RandomDistribution("uniform", (1.0, 3.0)))
+    shortest = sim.Projection(cells, cells, sim.AllToAllConnector(), drawn).get("delay", "array").min()
+    default = sim.Projection(cells, cells, sim.OneToOneConnector()).get("delay", "list")[0][2]
+    assert default == sim.get_min_delay() == shortest
+
+
+@pytest.mark.parametrize(
+    "spell",
+    [
+        np.asarray,
+        list,
+        lambda it: sim.Sequence(list(it)),
+        lambda it: it * pq.ms,
+        lambda it: lambda _: sim.Sequence(it),
+    ],
+)
+def test_times_that_were_computed_in_single_precision_fall_on_their_steps(spell: Any) -> None:
+    sim.setup(timestep=0.025, threads=1)
+    steps = np.arange(41_001, 41_400)
+    source = sim.Population(
+        1, sim.SpikeSourceArray(spike_times=spell(steps.astype(np.float32) * np.float32(0.025)))
+    )
+    source.record("spikes")
+    sim.run(1040)
+    assert np.array_equal(np.round(source.get_data().segments[0].spiketrains[0].magnitude / 0.025), steps)

@@ -90,8 +90,8 @@ pub enum BuildError {
     )]
     SteepFormula { projection: usize, heaviest: f64, resolution: f64 },
     #[error(
-        "projections[{projection}].weight: the mean of {weight} would be about {percent:.0}% too low, since drawn weights end \
-         at 4.8 deviations: give a smaller std, or cut the tail off with \"max\" (\"min\" if they are negative)"
+        "projections[{projection}].weight: about {percent:.0}% of the mean of {weight} lies beyond 4.8 deviations, where drawn \
+         weights all have one size: give a smaller std, or cut the tail off with \"max\" (\"min\" if they are negative)"
     )]
     LongTail { projection: usize, weight: Value, percent: f64 },
     #[error(transparent)]

@@ -60,10 +60,10 @@ fn check_formula(projection: &Projection) -> Result<(), BuildError> {
     }
 }
 
-/// No other family has so much of its mean so far out. A list draws its weights with all bits of a word.
+/// No other family has so much of its mean so far out.
 fn check_tails(Projection { number, weight, rule, .. }: &Projection) -> Result<(), BuildError> {
     if matches!(weight, Value::Drawn(Distribution { family: Family::Lognormal { .. }, .. }))
-        && rule.list().is_none()
+        && rule.list().is_none_or(|list| !list.has_weights)
     {
         let share = wiring::share_lost_in_tails(weight);
         if share > MOST_LOST_IN_TAILS {

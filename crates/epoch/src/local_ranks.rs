@@ -4,7 +4,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
 use std::time::Duration;
 
-use ranvier_model::{Network, NeuronId, Step};
+use ranvier_model::{Network, NeuronId, SourceStage, Step};
 use ranvier_plan::{Plan, Rank, Transfer};
 use ranvier_store::{Piece, RunId, SavedState};
 use serde::{Deserialize, Serialize};
@@ -95,6 +95,8 @@ impl Command {
 pub struct Assignment {
     /// The run, whose copies of the connection lists the ranks read.
     pub run: RunId,
+    /// How its `refractory_source`s fired before the present model.
+    pub past: Vec<SourceStage>,
     /// Grows with each assignment. Events name it.
     pub epoch: u64,
     /// Who computes what.

@@ -101,7 +101,9 @@ fn shape(name: &str, key: &str) -> Json {
         (_, "neurons") => table("slice", &[schema::SLICE, schema::MASKS].concat()),
         ("model" | "population", "name") => json!({ "type": "string" }),
         ("population", "size") => json!({ "type": "integer", "minimum": 1 }),
-        (_, "allow_autapses" | "allow_multapses" | "clip" | "negative") => json!({ "type": "boolean" }),
+        (_, "allow_autapses" | "allow_multapses" | "clip" | "negative" | "this_run_only") => {
+            json!({ "type": "boolean" })
+        }
         _ => json!({}),
     }
 }

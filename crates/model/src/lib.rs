@@ -46,6 +46,7 @@ mod view;
 
 pub use activity::{NeuronId, Payload, Sample, Spike, Step};
 pub use continuation::{Continuation, GivenSpike, Relisted};
+pub use dead_time::SourceStage;
 pub use digest::Digest;
 pub use effect::Connectivity;
 pub use ends::{End, Ends, Overlap};

@@ -44,7 +44,7 @@ pub(crate) const NEURONS: Keys = &[
 ];
 pub(crate) const INITIAL: Keys = &["V_m"];
 pub(crate) const DRIVE: Keys = &["rate", "weight", "receptor", "start", "stop", "neurons"];
-pub(crate) const ASSIGNMENT: Keys = &["time", "variable", "value", "neurons"];
+pub(crate) const ASSIGNMENT: Keys = &["time", "variable", "value", "neurons", "this_run_only"];
 pub(crate) const SCHEDULE: Keys = &["times", "values", "interval"];
 pub(crate) const SINE: Keys = &["offset", "amplitude", "frequency", "phase"];
 pub(crate) const CURRENT: Keys = &["amplitude", "noise", "start", "stop", "neurons"];

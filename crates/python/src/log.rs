@@ -60,7 +60,7 @@ impl Log {
     /// Tells the run from every other that has been in the same place.
     #[getter]
     fn identity(&self) -> String {
-        self.identity.to_string()
+        self.identity.into()
     }
 
     /// Takes in new records. Gives the committed step, and whether that is the end.
@@ -93,10 +93,11 @@ impl Log {
     /// The model that a new run takes from this one, as far as it comes before the step `end`.
     fn model(&self, py: Python, end: Step) -> Result<String> {
         let summary = self.summary(py);
-        if summary.change().is_none_or(|change| change.step < end && !change.has_assignments()) {
-            return Ok(summary.model().to_string());
+        match summary.change() {
+            None => Ok(History::new(summary.header().clone()).model_for_new_runs(end).to_string()),
+            Some(change) if change.step < end && !change.has_assignments() => Ok(change.model.to_string()),
+            Some(_) => self.ask_history(py, |history| history.model_for_new_runs(end).to_string()),
         }
-        self.ask_history(py, |history| history.model_for_new_runs(end).to_string())
     }
 
     /// The digest of all spikes through a committed step.
@@ -169,6 +170,13 @@ impl Log {
 
     fn results<'py>(&self, py: Python<'py>) -> Result<Bound<'py, PyAny>> {
         plain(py, &Results::of(&self.summary(py)))
+    }
+
+    /// The same as far as a committed `step`, if a window ends there.
+    fn results_through<'py>(&self, py: Python<'py>, step: Step) -> Result<Bound<'py, PyAny>> {
+        let (log, steps) = (self.summary(py), step.saturating_sub(1)..step);
+        let commit = wait(py, async || Ok(Store::open(&self.location)?.commits(&log, steps).await?.pop()))?;
+        plain(py, &commit.filter(|it| it.end() == step).map(|it| Results::through(&log, Some(&it))))
     }
 
     fn status<'py>(&self, py: Python<'py>) -> Result<Bound<'py, PyAny>> {

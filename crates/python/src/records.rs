@@ -25,7 +25,7 @@ impl<'a> HeaderInfo<'a> {
             seed: *seed,
             trial: *trial,
             version,
-            other_numerics: ranvier_run::other_wiring(header),
+            other_numerics: ranvier_run::other_wiring(header, &header.model),
             dt_ms: *dt_ms,
             start: header.start(),
             parent,

@@ -24,6 +24,8 @@ const FLOOR: f32 = 1.0 / 32768.0;
 const STRETCH: f32 = (2.0 - FLOOR - 1.0 / 4_194_304.0) / 2_147_483_648.0;
 /// Where each cubic meets the true function: the Chebyshev nodes of -0.5..0.5.
 const NODES: [f64; 4] = [-0.461_939_766, -0.191_341_716, 0.191_341_716, 0.461_939_766];
+/// The middles of the four quarters of a segment.
+const QUARTERS: [f64; 4] = [-0.375, -0.125, 0.125, 0.375];
 /// Taylor's series of 2^x around x = 0.5, from the constant up. It errs by less than 4e-6 from 0 to 1.
 const EXP2: [f32; 6] =
     [std::f32::consts::SQRT_2, 0.980_258_1, 0.339_731_6, 0.078_494_66, 0.013_602_09, 0.001_885_65];
@@ -63,8 +65,17 @@ impl InverseCdf {
     /// Results stay between the quantiles of this probability and its complement: 5.3 sigma of a normal.
     pub const RAREST: f64 = 1.0 / (1 << 24) as f64;
 
+    /// The probability of a quarter of the outermost segment.
+    pub const QUARTER: f64 = FLOOR as f64 / 16.0;
+
     /// Approximates `value` in multiples of `unit`.
     pub fn new(value: &Value, unit: f64) -> Self {
+        Self::with_tail(value, unit, None)
+    }
+
+    /// The same for a steep distribution, of which only the middles of shares of [`Self::QUARTER`] will be drawn. The four
+    /// that lie farthest from its offset give the values in `tail` instead, the outermost first.
+    pub fn with_tail(value: &Value, unit: f64, tail: Option<[f64; 4]>) -> Self {
         // Cubics cannot follow the corner that clipping makes. They ignore it, and their results are clamped.
         let (smooth, quantile) = (value.unclipped(), |p| value.quantile(p) / unit);
         let extremes = [Self::RAREST, 1.0 - Self::RAREST].map(quantile);
@@ -86,14 +97,18 @@ impl InverseCdf {
             Some(distribution) => libm::log2((distribution.distance_from_offset(p) / unit).max(1e-30)),
             None => smooth.quantile(p) / unit - origin,
         };
-        let cubics = std::array::from_fn(|segment| {
+        let mut cubics = std::array::from_fn(|segment| {
             let heights = NODES.map(|t| {
                 let depth = f64::from(FLOOR) * ((1.5 + t) * f64::from(1 << (segment % 16)) - 1.0);
                 let tail = 0.5 * depth / (2.0 - f64::from(FLOOR));
                 height(if segment < 16 { tail } else { 1.0 - tail })
             });
-            cubic_through(heights).map(|coefficient| coefficient as f32)
+            cubic_through(NODES, heights)
         });
+        if let Some((Distribution { negative, offset, .. }, tail)) = steep.zip(tail) {
+            let heights = tail.map(|draw| libm::log2((draw - offset).abs() / unit));
+            cubics[if negative { 0 } else { 16 }] = cubic_through(QUARTERS, heights);
+        }
         // Rounded inward, so that no result passes a bound of the distribution.
         let [least, most] = extremes.map(|extreme| (extreme - origin) as f32);
         let (least, most) = if least < most { (least.next_up(), most.next_down()) } else { (least, most) };
@@ -195,14 +210,13 @@ fn exp2<S: Simd>(x: f32x16<S>) -> f32x16<S> {
     (rest.bitcast::<u32x16<S>>() + (whole << 23).cast_unsigned()).bitcast::<f32x16<S>>()
 }
 
-/// The cubic with these heights at the nodes, from its even and its odd part.
-fn cubic_through([far_left, left, right, far_right]: [f64; 4]) -> [f64; 4] {
-    let [_, _, near, far] = NODES;
+/// The cubic with these heights at some symmetric nodes, from its even and its odd part.
+fn cubic_through([_, _, near, far]: [f64; 4], [far_left, left, right, far_right]: [f64; 4]) -> [f32; 4] {
     let solve = |at_near: f64, at_far: f64| {
         let slope = (at_far - at_near) / (far * far - near * near);
         (at_near - slope * near * near, slope)
     };
     let (constant, square) = solve((right + left) / 2.0, (far_right + far_left) / 2.0);
     let (linear, cube) = solve((right - left) / (2.0 * near), (far_right - far_left) / (2.0 * far));
-    [constant, linear, square, cube]
+    [constant, linear, square, cube].map(|coefficient| coefficient as f32)
 }

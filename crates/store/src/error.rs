@@ -29,6 +29,9 @@ pub enum StoreError {
     /// The run that was being read or written is no longer in its place.
     #[error("this run is gone: it has been overwritten or removed from {0}, or moved away")]
     RunGone(String),
+    /// The place holds another run than the one that was [expected](crate::Store::expecting).
+    #[error("the run that was in {0} has been overwritten; give each run its own store")]
+    OtherRun(String),
     /// A record of the log cannot be trusted, and so nothing after it can.
     #[error("the log record {key} {why}; restore it from a backup, or run again into a new store")]
     DamagedLog {

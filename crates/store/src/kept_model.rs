@@ -34,6 +34,8 @@ impl Store {
                 let mut history = History::new(latest.header.clone());
                 self.read_through(&mut history, latest.records).await?;
                 change.model = history.model_for_new_runs(Step::MAX);
+            } else if latest.change.is_none() {
+                latest.header.model = History::new(latest.header.clone()).model_for_new_runs(Step::MAX);
             }
             Ok(latest)
         };

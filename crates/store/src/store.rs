@@ -16,6 +16,8 @@ const RACES_ON_SUSPICION: usize = 16;
 pub struct Store {
     pub(crate) backend: Arc<dyn Backend>,
     pub(crate) writer: u64,
+    /// The only run that may be read through this handle, if it is not whichever is there.
+    pub(crate) expected: Option<RunId>,
 }
 
 impl Store {
@@ -33,12 +35,17 @@ impl Store {
 
     /// A store on any backend. No other process may use the same `writer` id.
     pub fn new(backend: Arc<dyn Backend>, writer: u64) -> Self {
-        Self { backend, writer }
+        Self { backend, writer, expected: None }
+    }
+
+    /// The same store, for a caller that means a certain run. No other run's log is then read in its place.
+    pub fn expecting(self, run: Option<RunId>) -> Self {
+        Self { expected: run, ..self }
     }
 
     /// The same store, for a caller that decides itself when to try again.
     pub fn without_retries(&self) -> Self {
-        Self::new(self.backend.without_retries().unwrap_or_else(|| self.backend.clone()), self.writer)
+        Self { backend: self.backend.without_retries().unwrap_or_else(|| self.backend.clone()), ..*self }
     }
 
     /// The same store, for a caller that has too much to lose. Its calls wait for as long as the medium is away or full,

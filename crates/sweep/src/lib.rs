@@ -19,6 +19,7 @@ use std::sync::Arc;
 
 use ranvier_epoch::Parent;
 use ranvier_model::{Model, Network, Seeds};
+use ranvier_store::RunId;
 use serde::Serialize;
 
 pub use self::design::{Design, PointParameters, SweepPoint};
@@ -44,6 +45,8 @@ pub struct SweepRequest {
     pub duration_ms: f64,
     /// The store of a run from which all begin.
     pub parent: Option<String>,
+    /// The identity that this run has to have.
+    pub parent_id: Option<RunId>,
     /// The time of that run at which they begin, if that is not wherever it has come to.
     pub parent_time_ms: Option<f64>,
     /// Whether to remove the runs in the way, which have another model or parent.

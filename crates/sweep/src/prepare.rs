@@ -116,7 +116,8 @@ impl SweepRequest {
         names: impl Iterator<Item = String>,
     ) -> Result<Option<(Parent, Vec<String>)>, Error> {
         let Some(location) = self.parent.as_deref().map(absolute).transpose()? else { return Ok(None) };
-        let mut parent = Parent { store: Store::open(&location)?, location, pin: ParentPin::default() };
+        let store = Store::open(&location)?.expecting(self.parent_id);
+        let mut parent = Parent { store, location, pin: ParentPin::default() };
         let asked = |grid: TimeGrid| self.parent_time_ms.map(|ms| grid.last_step_by(ms));
         let (grid, step, fingerprint) = match parent.store.summary().await? {
             Some(log) => {
@@ -130,7 +131,9 @@ impl SweepRequest {
                 (grid, asked(grid).unwrap_or(start), fork.parent.and_then(|recorded| recorded.fingerprint))
             }
         };
-        parent.pin = ParentPin { step: Some(step), fingerprint };
+        // From here on the pin stands for it, which a warm-up that is made again also matches.
+        (parent.store, parent.pin) =
+            (parent.store.expecting(None), ParentPin { step: Some(step), fingerprint });
         let mut arguments =
             vec![format!("--from={}", parent.location), format!("--from-time={}", grid.ms(step))];
         arguments.extend(fingerprint.map(|fingerprint| format!("--from-fingerprint={fingerprint}")));

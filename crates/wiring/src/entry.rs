@@ -7,30 +7,18 @@
 //! A weight that comes from a formula is in the same 19 bits, as a short float: see [`ComputedWeights`].
 
 use ranvier_model::Projection;
-use ranvier_random::{InverseCdf, Value};
+use ranvier_random::Value;
 
 use crate::constants::MOST_NEURONS;
 use crate::scale::FixedPointScale;
+use crate::tails::weight_inverse_cdf;
 
 /// The bits of an entry that are its target.
 pub const TARGET_MASK: u32 = MOST_NEURONS - 1;
 
-/// The least probability that the random bits of an entry can tell apart.
-const WEIGHT_SHARE: f64 = MOST_NEURONS as f64 / (1u64 << 32) as f64;
-
-/// The share of the mean magnitude of drawn weights that is lost because their tails end with an entry's random bits.
-pub fn share_lost_in_tails(weight: &Value) -> f64 {
-    // Each tail is cut into ever narrower parts, and the last is stood for by its middle, as in an entry.
-    let mean = |narrowest: f64| {
-        let both = |p: f64| weight.quantile(p).abs() + weight.quantile(1.0 - p).abs();
-        let edges =
-            std::iter::successors(Some(narrowest), |edge| Some(2.0 * edge)).take_while(|&edge| edge < 0.5);
-        let part = |edge: f64| {
-            (0..4).map(|nth| both(edge * (1.125 + f64::from(nth) / 4.0))).sum::<f64>() * edge / 4.0
-        };
-        narrowest * both(narrowest / 2.0) + edges.map(part).sum::<f64>()
-    };
-    1.0 - mean(WEIGHT_SHARE) / mean(2.0 * Value::RAREST)
+/// The target's bits are replaced by a half, so that each weight stands for the middle of its share.
+pub(crate) fn middle_of_share(entry: u32) -> u32 {
+    (entry & !TARGET_MASK) | (MOST_NEURONS / 2)
 }
 
 /// The weights of a formula, as floats of a sign, 5 bits of exponent and 13 of fraction.
@@ -91,12 +79,11 @@ impl ComputedWeights {
 
 /// Gives the weight of an entry, as a count on a `scale`. An engine's kernels have to give the same.
 pub fn weight_counts(projection: &Projection, scale: FixedPointScale) -> impl Fn(u32) -> i64 + use<> {
-    let (weight, inverse_cdf) = (projection.weight, InverseCdf::new(&projection.weight, scale.quantum()));
+    let (weight, inverse_cdf) = (projection.weight, weight_inverse_cdf(&projection.weight, scale));
     let counts_a_unit = ComputedWeights::of(projection).map(|weights| weights.counts_a_unit(scale));
     move |entry| match (weight, counts_a_unit) {
         (_, Some(counts_a_unit)) => ComputedWeights::count(entry, counts_a_unit),
         (Value::Constant(weight), _) => scale.count(weight),
-        // The target's bits are replaced by a half, so that each weight stands for the middle of its share.
-        (Value::Drawn(_), _) => inverse_cdf.draw_whole((entry & !TARGET_MASK) | (MOST_NEURONS / 2)),
+        (Value::Drawn(_), _) => inverse_cdf.draw_whole(middle_of_share(entry)),
     }
 }

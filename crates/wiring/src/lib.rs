@@ -21,12 +21,13 @@ mod row_index;
 mod scale;
 mod spatial;
 mod table;
+mod tails;
 
 pub use bands::{Bands, DelaySampler};
 pub use batch::{BATCH, RowBatch, SynapseBatch, TileSynapse};
 pub use constants::{MOST_NEURONS, MOST_SYNAPSES};
 pub use drawn::{Executor, Request, RowLengths, TargetRule, Task, Tile, TileScratch, Tiling, in_turn, tiles};
-pub use entry::{ComputedWeights, TARGET_MASK, share_lost_in_tails};
+pub use entry::{ComputedWeights, TARGET_MASK};
 pub use listed::listed_synapses;
 pub use listing::{Listing, Method, synapse_digest, synapses, synapses_by, synapses_from};
 use ranvier_model::{ConnectionList, Degree, Network, Projection, Rule, SpatialRule};
@@ -34,6 +35,7 @@ pub use row_index::RowIndex;
 pub use scale::{FixedPointScale, coarsest_quantum, fixed_point_scale, incoming};
 pub use spatial::{Patch, SpatialScratch, SpatialWiring};
 pub use table::SynapseTable;
+pub use tails::{has_long_tail, share_lost_in_tails, weight_inverse_cdf};
 
 use crate::drawn::RuleDescriptor;
 

@@ -3,10 +3,12 @@
 use std::ops::Range;
 
 use ranvier_model::{ConnectionList, End, ModelError, Network, NeuronId, Synapse, Value};
-use ranvier_random::{InverseCdf, Key, Purpose};
+use ranvier_random::{Key, Purpose};
 
 use crate::FixedPointScale;
 use crate::bands::DelaySampler;
+use crate::entry::middle_of_share;
+use crate::tails::{has_long_tail, weight_inverse_cdf};
 
 /// The synapses onto `targets` of the projection with this `index`, which has this `list`, in no order.
 ///
@@ -23,8 +25,9 @@ pub fn listed_synapses(
     let projection = &network.projections[index];
     let mut synapses = list.read(network, projection, targets)?;
     let is_drawn = |value: Value, has_column: bool| !has_column && !matches!(value, Value::Constant(_));
-    let weights = is_drawn(projection.weight, list.has_weights)
-        .then(|| InverseCdf::new(&projection.weight, scale.quantum()));
+    let weights =
+        is_drawn(projection.weight, list.has_weights).then(|| weight_inverse_cdf(&projection.weight, scale));
+    let is_by_share = has_long_tail(&projection.weight);
     let delays = is_drawn(projection.delay_ms, list.has_delays)
         .then(|| DelaySampler::new(projection.delay_ms, network.dt_ms, network.delay_steps(projection)));
     if weights.is_none() && delays.is_none() {
@@ -43,7 +46,8 @@ pub fn listed_synapses(
         for (repeat, synapse) in (0..).zip(pair) {
             let [weight_word, delay_word] = key.words([repeat, source]);
             if let Some(weights) = &weights {
-                synapse.weight = weights.draw_whole(weight_word) as f64 * scale.quantum();
+                let word = if is_by_share { middle_of_share(weight_word) } else { weight_word };
+                synapse.weight = weights.draw_whole(word) as f64 * scale.quantum();
             }
             if let Some(delays) = &delays {
                 synapse.delay_steps = delays.draw(delay_word);

@@ -12,7 +12,7 @@ from pyNN import common
 from pyNN.connectors import FixedProbabilityConnector
 
 from ranvier.launch import Options
-from ranvier.pynn import simulator
+from ranvier.pynn import grid, simulator
 from ranvier.pynn.populations import Population
 from ranvier.pynn.projections import Projection
 from ranvier.pynn.synapses import StaticSynapse
@@ -80,6 +80,7 @@ def setup(
     # PyNN numbers populations without a label through the whole process. They would get other names each time
     # that a script is run in a notebook, and so the store would take it for another model.
     common.Population._nPop = 0
+    grid.dt = timestep
     simulator.state = simulator.State(timestep, min_delay, max_delay, store, ours)
     return 0
 

@@ -24,7 +24,7 @@ _NATIVE = (
 )
 # No draw of Ranvier's lies so many standard deviations from the mean.
 _NORMAL_REACH = 7
-# A rule's weights end at 4.8 deviations, where a wider lognormal has too much of its mean left.
+# Beyond 4.8 deviations a rule's weights have one size, and a wider lognormal has too much of its mean there.
 _WIDEST_LOGNORMAL = 3
 
 

@@ -4,16 +4,17 @@ from __future__ import annotations
 
 from typing import TYPE_CHECKING
 
+import numpy as np
 from pyNN.connectors import OneToOneConnector
 from pyNN.standardmodels.synapses import StaticSynapse
 
 from ranvier._tree import Tree, given
 from ranvier.pynn.distributions import Distribution
 from ranvier.pynn.sources import RateHistory, RateSpan, SpikeSourcePoisson, switched_rate
-from ranvier.pynn.unsupported import refuse
 from ranvier.pynn.values import by_neuron, part
 
 if TYPE_CHECKING:
+    from ranvier.pynn.populations import Population
     from ranvier.pynn.projections import Projection
 
 
@@ -21,6 +22,7 @@ class Drive:
     """Takes the place of such sources and their projection.
 
     Its events are drawn where they arrive, so they cost no spikes, and there can be any number in a step.
+    Once the sources are recorded they have to fire themselves, and it brings only what is still on its way.
     """
 
     def __init__(self, projection: Projection) -> None:
@@ -41,16 +43,19 @@ class Drive:
         source, _ = next(projection.sources.parts())
         return (
             isinstance(source.celltype, SpikeSourcePoisson)
-            and not any(source.recorder.recorded.values())
+            and not _is_recorded(source)
             and all(len(it) == source.size and it.is_ascending and len(list(it.parts())) == 1 for it in ends)
             and not isinstance(projection.shared.get("delay"), Distribution)
             and len(set(projection.delay_extremes())) == 1
         )
 
-    def native_entries(self, now: float) -> list[Tree]:
+    @property
+    def is_recorded(self) -> bool:
+        """Whether a script now asks for the spikes of the sources."""
+        return _is_recorded(self.source)
+
+    def native_entries(self, now: float, *, has_ended: bool) -> list[Tree]:
         """Return the target's entries of `poisson` from `now` on."""
-        if any(self.source.recorder.recorded.values()):
-            refuse(f"recording {self.source.name} only after run()", "Call record() before the first run.")
         projection = self.projection
         delay, way = (
             projection.delay_extremes()[0],
@@ -60,8 +65,21 @@ class Drive:
         weight = by_neuron(
             way.factor * (shared if isinstance(shared, float) else projection.column("weight"))
         )
-        entries = []
-        for hz, start, stop in self._history.spans(self.source.parameters, now, delay):
+        entries, parameters = [], self.source.parameters
+        if has_ended:
+            parameters = {**parameters, "rate": np.zeros(self.source.size)}
+        for hz, start, stop in self._history.spans(parameters, now, delay):
             rate = switched_rate(RateSpan(hz, start + delay, stop + delay))
             entries.append(given(**rate, weight=weight, receptor=way.receptor, neurons=part(self._indices)))
         return entries
+
+    def silent_entries(self) -> tuple[Tree, Tree]:
+        """Return the sources and their projection as a model has them in which they do nothing."""
+        population = {"name": self.source.name, "size": int(self.source.size), "model": "poisson_source"}
+        [native] = self.projection.native([])
+        wiring = {"rule": "one_to_one", "weight": 0, "delay": self.projection.delay_extremes()[0]}
+        return {**population, "params": {"rate": 0}, "record": {"spikes": False}}, native.entry | wiring
+
+
+def _is_recorded(source: Population) -> bool:
+    return any(source.recorder.recorded.values())

@@ -14,7 +14,8 @@ from typing import Any
 import quantities as pq
 from pyNN import connectors, parameters, space
 
-from ranvier._units import as_written, held, holds_unit
+from ranvier._units import held, holds_unit, on_grid
+from ranvier.pynn import grid
 from ranvier.pynn.units import in_unit
 
 
@@ -52,7 +53,7 @@ def _as_one_array(value: Any) -> Any:
     if is_list and holds_unit(value) and not any(isinstance(it, str) for it in value):
         numbers, unit = held(value)
         return pq.Quantity(numbers, "" if unit == "1" else unit)
-    return as_written(value) if is_list else value
+    return on_grid(value, grid.dt) if is_list else value
 
 
 def _probability(value: Any) -> Any:

@@ -188,5 +188,5 @@ def _further(columns: Mapping[str, NDArray[np.float64]]) -> dict[str, NDArray[np
 
 def _ids(model: Model, populations: list[Population]) -> NDArray[np.int64]:
     """Return PyNN's id for each neuron of a model that has some of the populations."""
-    names = model.populations
-    return np.concatenate([it.indices + int(it.first_id) for it in populations if it.name in names])
+    by_name = {it.name: it for it in populations}
+    return np.concatenate([by_name[it].indices + int(by_name[it].first_id) for it in model.populations])

@@ -13,7 +13,7 @@ from pyNN import common, errors
 from pyNN.parameters import LazyArray, ParameterSpace, simplify
 
 from ranvier._tree import Tree
-from ranvier._units import as_written
+from ranvier._units import on_grid
 from ranvier.pynn import blocks, files, simulator
 from ranvier.pynn.recording import Recorder
 from ranvier.pynn.units import in_pynn_units, in_unit, units_of
@@ -239,8 +239,9 @@ def _sequences(name: str, lazy: LazyArray, size: int) -> NDArray[Any]:
     values = lazy.evaluate(simplify=True)
     copies = np.empty(size, object)
     for index in range(size):
-        value = values[index] if isinstance(values, np.ndarray) else values
-        copies[index] = lazy.dtype(np.array(as_written(lazy.dtype(value).value), float, ndmin=1))
+        value = np.atleast_1d(values)[index] if isinstance(values, np.ndarray) else values
+        numbers = on_grid(lazy.dtype(value).value, simulator.state.dt)
+        copies[index] = lazy.dtype(np.array(numbers, float, ndmin=1))
         if name == "spike_times" and np.any(np.diff(copies[index].value) < 0):
             raise errors.InvalidParameterValueError(
                 f"the spike_times of cell {index} are not in rising order"

@@ -9,6 +9,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from ranvier._tree import Tree
 from ranvier.activity import Events, Samples
 from ranvier.errors import UsageError
 from ranvier.model import Model
@@ -33,6 +34,9 @@ class Segment:
         self._store, self._options = store, options
         self._simulations: list[Simulation] = []
         self._again: Segment | None = None
+        # Sources that were added on the way, each with its projection, and a run with room for the latest.
+        self._added: list[tuple[Tree, Tree]] = []
+        self._with_room: Run | None = None
 
     @classmethod
     def numbered(cls, number: int, folder: str | os.PathLike[str] | None, options: dict[str, Any]) -> Segment:
@@ -60,12 +64,22 @@ class Segment:
         if model and not self.runs:
             self._simulations = [Simulation(model, self._store, **self._options)]
         elif model and _recording(model) != _recording(self.model):
-            parent = self.runs[-1]
+            parent, self._with_room = self._with_room or self.runs[-1], None
             store = self._store and f"{self._store}-from-{self.time:.15g}ms"
             self._simulations.append(Simulation(model, store, **{**self._options, "start_from": parent}))
         elif model:
             self._simulations[-1].model = model
         self._simulations[-1].run_until(time)
+
+    def allow_for(self, added: list[tuple[Tree, Tree]]) -> None:
+        """Prepare for a model with more sources than the first had. `added` has all of them, silent.
+
+        A run cannot gain neurons. So the time so far is simulated again with them, to the same state.
+        """
+        if len(added) > len(self._added):
+            self._added, self._again = added, None
+            store = self._store and f"{self._store}-to-{self.time:.15g}ms"
+            self._with_room = self._repeated_in(Segment(store, self._options))
 
     def make_room_for(self, model: Model) -> None:
         """Prepare a script's first run. With `overwrite` it also replaces the segments beyond its own."""
@@ -84,11 +98,15 @@ class Segment:
             # The machines of a launcher cannot see a temporary store.
             store = f"{self._store}-again" if self._options.get("launcher") else None
             self._again = Segment(store, self._options | {"overwrite": True})
+        return self._repeated_in(self._again)
+
+    def _repeated_in(self, other: Segment) -> Run:
+        """Take another segment to the present time, by the same models."""
         models = {since: model for run in self.runs for since, model in run.models().items()}
         for model, until in zip(models.values(), [*list(models)[1:], self.time], strict=True):
-            if until > self._again.time:
-                self._again.run_until(until, model)
-        return self._again.runs[-1]
+            if until > other.time:
+                other.run_until(until, _with_sources(model, self._added))
+        return other.runs[-1]
 
     def spikes(
         self, population: str, start: float, stop: float
@@ -124,6 +142,16 @@ def _trial(of_script: int | None, segment: int) -> int:
 
 def _indices(events: Events, run: Run, population: str) -> NDArray[np.int64]:
     return events.neurons.astype(np.int64) - run.populations[population].first
+
+
+def _with_sources(model: Model, sources: list[tuple[Tree, Tree]]) -> Model:
+    """Add to a model those populations that it lacks, each with its projection."""
+    tree, lacking = model._tree, [it for it in sources if it[0]["name"] not in model.populations]
+    populations = [*tree["populations"], *(it for it, _ in lacking)]
+    projections = [*tree.get("projections", []), *(it for _, it in lacking)]
+    return (
+        model._adopt({**tree, "populations": populations, "projections": projections}) if lacking else model
+    )
 
 
 def _recording(model: Model) -> list[object]:

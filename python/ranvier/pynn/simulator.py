@@ -114,6 +114,8 @@ class State(common.control.BaseState):
             model = self.translation.model() if self.is_edited else None
             if model and not self._has_run:
                 self.segment.make_room_for(model)
+            if model and self.step > 0:
+                self.segment.allow_for(self.translation.silent_entries())
             self.segment.run_until(self.time_of(until), model)
             self._has_run = True
         self.step, self.is_edited = until, False

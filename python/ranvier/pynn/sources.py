@@ -61,21 +61,18 @@ class RateHistory:
         ]
 
 
-def switched_rate(*spans: RateSpan) -> Tree:
-    """Spell the rate of neurons that go through these spans."""
-    rate, start, stop = spans[0]
-    if len(spans) == 1 and np.ptp(start) == np.ptp(stop) == 0:
+def switched_rate(span: RateSpan) -> Tree:
+    """Spell the rate of neurons that each have their own start and stop."""
+    rate, start, stop = span
+    if np.ptp(start) == np.ptp(stop) == 0:
         return {"rate": by_neuron(rate), "start": float(start[0]), "stop": float(max(start[0], stop[0]))}
-    times = np.unique([(it.start, it.stop) for it in spans])
+    times = np.unique([start, stop])
     if len(times) * len(rate) > _MOST_SWITCHED_RATES:
         refuse(
             f"{len(rate)} sources in one population that start or stop at {len(times)} different times",
             "Split it into populations of 1000, or use a SpikeSourceArray.",
         )
-    values = [
-        by_neuron(np.sum([it.rate * ((it.start <= time) & (time < it.stop)) for it in spans], axis=0))
-        for time in times
-    ]
+    values = [by_neuron(rate * ((start <= time) & (time < stop))) for time in times]
     return {"rate": {"times": times.tolist(), "values": values}}
 
 

@@ -12,7 +12,7 @@ from ranvier.catalog import list_runs
 from ranvier.errors import StoreError, UsageError
 from ranvier.model import Model
 
-_NAME = re.compile(r"segment\d{3,}(-again)?(-from-[\d.e+-]+ms)?")
+_NAME = re.compile(r"segment\d{3,}(-again|-to-[\d.e+-]+ms)?(-from-[\d.e+-]+ms)?")
 
 
 def place_of(folder: str | os.PathLike[str] | None, segment: int) -> str | None:

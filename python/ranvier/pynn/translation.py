@@ -3,13 +3,13 @@
 from __future__ import annotations
 
 import warnings
-from collections import Counter, defaultdict
+from collections import Counter
 from typing import TYPE_CHECKING
 
 from ranvier._tree import Tree, checked, given
 from ranvier.model import Model
 from ranvier.pynn.drives import Drive
-from ranvier.pynn.sources import RateHistory, SpikeSourcePoisson, SpikeSourcePoissonRefractory, switched_rate
+from ranvier.pynn.sources import SpikeSourcePoisson
 from ranvier.pynn.unsupported import refuse
 from ranvier.pynn.values import by_neuron
 
@@ -26,6 +26,8 @@ _NOTICEABLE_SPIKES_A_STEP = 0.1
 class Translation:
     """Makes the models of one segment, which all have the same populations and projections.
 
+    Only the sources of a drive may be added, when a script begins to record them. They come last.
+
     Attributes:
         running: For each projection, those that stand for it in the first model, by their numbers.
     """
@@ -33,27 +35,34 @@ class Translation:
     def __init__(self, state: State) -> None:
         self._state = state
         self.running: dict[Projection, dict[int, NativeProjection]] = {}
-        self._histories: dict[tuple[Population, bytes], RateHistory] = defaultdict(RateHistory)
         uses = Counter(population for it in state.projections for population, _ in it.sources.parts())
         drives = (Drive(it) for it in state.projections if Drive.can_replace(it))
         self._drives = [it for it in drives if uses[it.source] == 1]
+        # Those whose sources have come to fire themselves, in that order.
+        self._ended: list[Drive] = []
 
     def model(self) -> Model:
         """Return the network as it is now."""
         state = self._state
+        self._ended += [it for it in self._drives if it.is_recorded and it not in self._ended]
         replaced = {part for it in self._drives for part in (it.source, it.projection)}
-        entries = {it: self._entry(it) for it in state.populations if it not in replaced}
+        populations = [it for it in state.populations if it not in replaced] + [
+            it.source for it in self._ended
+        ]
+        entries = {it: self._entry(it) for it in populations}
         definitions = {
             it["model"]: found for population, it in entries.items() if (found := _definition(population, it))
         }
         for drive in self._drives:
-            entries[drive.target].setdefault("poisson", []).extend(drive.native_entries(state.t))
+            events = drive.native_entries(state.t, has_ended=drive in self._ended)
+            entries[drive.target].setdefault("poisson", []).extend(events)
         for source in state.current_sources:
             for population, current in source.native_currents():
                 entries[population].setdefault("currents", []).append(current)
 
         projections: list[Tree] = []
-        for projection in (it for it in state.projections if it not in replaced):
+        kept = [it for it in state.projections if it not in replaced]
+        for projection in kept + [it.projection for it in self._ended]:
             natives = projection.native(list(self.running.get(projection, {}).values()))
             self.running.setdefault(projection, dict(enumerate(natives, len(projections))))
             for native in natives:
@@ -77,6 +86,10 @@ class Translation:
         model._lists = state.lists
         return model._adopt(checked(given(**tree, neuron_models=definitions or None)))
 
+    def silent_entries(self) -> list[tuple[Tree, Tree]]:
+        """Return the sources that the first model lacked, each with its projection, as doing nothing."""
+        return [it.silent_entries() for it in self._ended]
+
     def _entry(self, population: Population) -> Tree:
         celltype, state = population.celltype, self._state
         entry = {
@@ -87,8 +100,6 @@ class Translation:
         entry["record"] = population.recorder.native_record()
         if isinstance(celltype, SpikeSourcePoisson):
             _check_rate(population, state.dt)
-        if isinstance(celltype, SpikeSourcePoissonRefractory):
-            self._recall_rates(population, entry["params"])
         initial, assignments = {}, []
         for variable, values in population.first_values.items():
             name, factor = celltype.native_variable(variable)
@@ -102,16 +113,6 @@ class Translation:
         return given(
             **entry, initial=initial or None, assignments=assignments + population.assignments or None
         )
-
-    def _recall_rates(self, source: Population, params: Tree) -> None:
-        """Add the rates of the last dead time. Without them a source cannot keep its rate after a change."""
-        state, dead_times = self._state, source.parameters["tau_refrac"]
-        history = self._histories[source, dead_times.tobytes()]
-        spans = history.spans(source.parameters, state.t, dead_times.max() + state.dt)
-        if len(spans) > 1:
-            params.pop("start", None)
-            params.pop("stop", None)
-            params |= switched_rate(*spans)
 
 
 def _definition(population: Population, entry: Tree) -> Tree | None:

@@ -15,7 +15,8 @@ from pyNN.errors import InvalidParameterValueError
 from pyNN.parameters import ArrayParameter, LazyArray
 from pyNN.random import RandomDistribution
 
-from ranvier._units import as_written, has_unit, plain
+from ranvier._units import has_unit, on_grid, plain
+from ranvier.pynn import grid
 
 
 def in_pynn_units(values: Mapping[str, Any], units: Mapping[str, str]) -> dict[str, Any]:
@@ -33,6 +34,7 @@ def in_unit(name: str, value: Any, unit: str | None) -> Any:
             raise InvalidParameterValueError(
                 f"{name} has a unit, which PyNN would drop; give a plain number in ms, mV, nA, nF, uS or Hz"
             )
+        value = on_grid(value, grid.dt) if _is_rounded_up(name, unit) else value
         numbers = plain(value, f"1{unit}" if unit.startswith("/") else f"1*{unit}")
         return np.array(numbers) if isinstance(numbers, list) else numbers
     if isinstance(value, ArrayParameter) and has_unit(value.value):
@@ -52,8 +54,12 @@ def in_unit(name: str, value: Any, unit: str | None) -> Any:
         items = list(value)
         converted = [in_unit(name, it, unit) for it in items]
         return converted if any(new is not old for new, old in zip(converted, items, strict=True)) else value
-    # Most times are rounded up to the grid. Delays go to the nearest step, by their bits as with NEST.
-    return as_written(value) if unit == "ms" and name != "delay" else value
+    return on_grid(value, grid.dt) if _is_rounded_up(name, unit) else value
+
+
+def _is_rounded_up(name: str, unit: str | None) -> bool:
+    """Most times are. Delays go to the nearest step, by their bits as with NEST."""
+    return unit == "ms" and name != "delay"
 
 
 def _may_hold_units(value: Any) -> bool:

@@ -4,9 +4,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::{Args, value_parser};
+use ranvier_store::RunId;
 use serde_json::Value;
 
-use super::values::{age, axis, bytes, not_negative, positive, whole_numbers};
+use super::values::{age, axis, bytes, identity, not_negative, positive, whole_numbers};
 use super::{ModelArgs, ProgressStyle, ProvenanceArgs};
 
 #[derive(Debug, Args)]
@@ -37,6 +38,9 @@ pub struct SweepArgs {
     /// The time of the run in --from at which they have to begin. Only a script gives this
     #[arg(long, hide = true, requires = "from")]
     pub from_time: Option<f64>,
+    /// The identity that it has to have
+    #[arg(long, hide = true, requires = "from", value_parser = identity)]
+    pub from_id: Option<RunId>,
     /// Replace the runs in the way that have another model or parent. Those that are right stay
     #[arg(long)]
     pub overwrite: bool,
@@ -149,4 +153,7 @@ pub struct NoteArgs {
     pub store: String,
     /// It replaces the run's note. An empty one removes it
     pub text: String,
+    /// The identity that the run has to have. Only a script gives this
+    #[arg(long, hide = true, value_parser = identity)]
+    pub run_id: Option<RunId>,
 }

@@ -14,9 +14,10 @@ use ranvier_engine::SynapseMode;
 use ranvier_model::Digest;
 use ranvier_plan::{ExchangeMode, Pattern, Placement};
 use ranvier_statistics::Binning;
+use ranvier_store::RunId;
 
 pub use self::many::{DiffArgs, FilterArgs, ListArgs, NoteArgs, PruneArgs, SweepArgs, SweepPlacementArgs};
-use self::values::{bytes, not_negative, ports, positive, seconds};
+use self::values::{bytes, identity, not_negative, ports, positive, seconds};
 pub use self::weights::WeightsArgs;
 
 /// Simulates very large spiking networks on one machine or many. Times are in ms.
@@ -184,6 +185,12 @@ pub struct CallerArgs {
     /// The fingerprint that the run in --from has to have
     #[arg(long, hide = true, requires = "from_time")]
     pub from_fingerprint: Option<Digest>,
+    /// The identity that the run in --from has to have
+    #[arg(long, hide = true, requires = "from", value_parser = identity)]
+    pub from_id: Option<RunId>,
+    /// The identity that the run to be changed has to have
+    #[arg(long, hide = true, requires = "change_at", value_parser = identity)]
+    pub run_id: Option<RunId>,
     /// Replace the run in the store only if it is another
     #[arg(long, hide = true, requires = "out", conflicts_with_all = ["overwrite", "change_at"])]
     pub overwrite_another: bool,
@@ -281,6 +288,9 @@ pub struct SelectionArgs {
     /// Only this population; can be repeated. `spikes`, `voltages` and `samples` also take a part: E[10:50], E[3,17]
     #[arg(long, value_name = "NAME")]
     pub population: Vec<String>,
+    /// The identity that the run has to have. Only a script gives this
+    #[arg(long, hide = true, value_parser = identity)]
+    pub run_id: Option<RunId>,
 }
 
 #[derive(Debug, Args)]
@@ -386,6 +396,9 @@ pub struct VerifyArgs {
     /// Compute damaged or missing parts again
     #[arg(long)]
     pub repair: bool,
+    /// The identity that the run has to have. Only a script gives this
+    #[arg(long, hide = true, value_parser = identity)]
+    pub run_id: Option<RunId>,
     /// Print one JSON object
     #[arg(long)]
     pub json: bool,

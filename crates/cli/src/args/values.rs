@@ -3,7 +3,12 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use ranvier_store::RunId;
 use serde_json::Value;
+
+pub fn identity(text: &str) -> Result<RunId, String> {
+    text.to_owned().try_into()
+}
 
 pub fn not_negative(text: &str) -> Result<f64, &'static str> {
     text.parse().ok().filter(|x: &f64| x.is_finite() && *x >= 0.0).ok_or("give a number, 0 or greater")

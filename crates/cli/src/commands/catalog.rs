@@ -72,8 +72,8 @@ pub async fn prune(PruneArgs { folder, delete, conditions }: PruneArgs) -> Resul
     Ok(Exit::Done)
 }
 
-pub async fn set_note(NoteArgs { store, text }: NoteArgs) -> Result<Exit> {
-    let store = Store::open(&store)?;
+pub async fn set_note(NoteArgs { store, text, run_id }: NoteArgs) -> Result<Exit> {
+    let store = Store::open(&store)?.expecting(run_id);
     let run = store.existing_summary().await?.run();
     store.set_note(run, &text).await?;
     store.confirm(run).await?;

@@ -52,7 +52,7 @@ async fn export_samples(args: &SelectionArgs, variable: &str, file: &Path) -> Re
 
 pub async fn report(WriteArgs { selection: args, file }: WriteArgs) -> Result<Exit> {
     // Most of a report is about the whole run, so this is one reader that needs all of the log.
-    let store = Store::open(&args.store)?;
+    let store = Store::open(&args.store)?.expecting(args.run_id);
     let history = store.existing_history().await?;
     let selection = Selection::of_history(store, &history, &args.whole_query(history.header(), false)?);
     unless_interrupted(async {
@@ -66,7 +66,7 @@ pub async fn report(WriteArgs { selection: args, file }: WriteArgs) -> Result<Ex
 }
 
 async fn selection(args: &SelectionArgs, needs_recording: bool) -> Result<Selection> {
-    let store = Store::open(&args.store)?;
+    let store = Store::open(&args.store)?.expecting(args.run_id);
     let log = store.existing_summary().await?;
     let query = args.whole_query(log.header(), needs_recording)?;
     Ok(Selection::new(store, log, &query).await?)

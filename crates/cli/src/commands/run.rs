@@ -13,7 +13,7 @@ use ranvier_run::{
     CheckedLaunch, Downloads, Invocation, Launch, Launcher, LayoutRequest, ModelSource, MpiJob, MpiNode,
     Overwrite, ProvenanceWriter, RunSummary,
 };
-use ranvier_store::Store;
+use ranvier_store::{RunId, Store};
 use serde::Serialize;
 use serde_json::json;
 
@@ -96,6 +96,7 @@ struct JsonSummary<'a> {
     #[serde(flatten)]
     summary: &'a RunSummary,
     store: &'a str,
+    run_id: RunId,
 }
 
 /// Reads the model, checks the launch, and only then removes what it overwrites. It may be dropped at any time.
@@ -170,6 +171,8 @@ async fn prepare(
         store: store.clone(),
         overwrite,
         parent: args.from,
+        run_id: args.caller.run_id,
+        parent_id: args.caller.from_id,
         parent_time_ms: args.caller.from_time,
         parent_fingerprint: args.caller.from_fingerprint,
         change_at_ms: args.change_at,
@@ -267,7 +270,7 @@ async fn take_part(machine: Machine, interrupts: impl Stream<Item = Interrupt>) 
         note(format_args!("stopped with {} ms committed; {how_to_resume}", summary.results.committed_ms));
     }
     let printed = if json {
-        print_json(&JsonSummary { summary: &summary, store: &store })
+        print_json(&JsonSummary { summary: &summary, store: &store, run_id: outcome.log.run() })
     } else {
         print_table([table(&summary), vec![("store", store)]].concat())
     };

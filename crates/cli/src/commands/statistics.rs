@@ -13,7 +13,7 @@ use crate::{Exit, args};
 
 pub async fn statistics(args: args::StatisticsArgs) -> Result<Exit> {
     let args::StatisticsArgs { selection, fano_bin, correlation_bin, by_neuron, json } = args;
-    let store = Store::open(&selection.store)?;
+    let store = Store::open(&selection.store)?.expecting(selection.run_id);
     let log = store.existing_summary().await?;
     let query = selection.whole_query(log.header(), true)?;
     let selection = Selection::new(store, log, &query).await?;

@@ -34,6 +34,7 @@ pub async fn sweep(args: args::SweepArgs, command: Vec<OsString>, typed: &[OsStr
         out: args.out,
         duration_ms: args.duration,
         parent: args.from,
+        parent_id: args.from_id,
         parent_time_ms: args.from_time,
         overwrite: args.overwrite,
         threads: threads.or(slurm.then_some(SlurmOptions::DEFAULT_THREADS)),

@@ -17,7 +17,7 @@ use crate::output::{Csv, count, note};
 use crate::{Exit, args};
 
 pub async fn weights(args: args::WeightsArgs) -> Result<Exit> {
-    let store = Store::open(&args.store)?;
+    let store = Store::open(&args.store)?.expecting(args.run_id);
     let log = store.existing_summary().await?;
     let (header, grid) = (log.header(), log.header().time_grid());
     let (network, _downloads) =
@@ -42,7 +42,9 @@ pub async fn weights(args: args::WeightsArgs) -> Result<Exit> {
     };
 
     if let Some(file) = &args.out {
-        return unless_interrupted(async { export(&weights, grid, file).await.map(tell_commit) }).await;
+        let latest = args.no_later_than.map_or(Step::MAX, |ms| grid.last_step_by(ms));
+        return unless_interrupted(async { export(&weights, grid, latest, file).await.map(tell_commit) })
+            .await;
     } else if args.traces {
         let (synapses, traces) = weights.traces(steps).await?;
         let mut csv = Csv::new("step,source,target,weight")?;
@@ -83,7 +85,7 @@ pub async fn weights(args: args::WeightsArgs) -> Result<Exit> {
 }
 
 /// Gives the step whose weights it wrote.
-async fn export(weights: &WeightReader<'_>, grid: TimeGrid, file: &Path) -> Result<Step> {
+async fn export(weights: &WeightReader<'_>, grid: TimeGrid, latest: Step, file: &Path) -> Result<Step> {
     ensure!(
         matches!(FileFormat::of(file), Ok(FileFormat::Parquet)),
         "weights are written as Parquet; end the name in .parquet"
@@ -92,6 +94,7 @@ async fn export(weights: &WeightReader<'_>, grid: TimeGrid, file: &Path) -> Resu
     let mut writer = SynapseWriter::new(&output, grid)?;
     let step =
         weights.for_each(|projection, synapses| anyhow::Ok(writer.write(projection, &synapses)?)).await?;
+    ensure!(step <= latest, "the run has gone on to {} ms, and no longer has those weights", grid.ms(step));
     let rows = writer.finish()?;
     output.publish().await?;
     note(format_args!("wrote {} synapses to {}", count(rows), file.display()));

@@ -119,6 +119,38 @@ fn a_sparse_checkout_and_untracked_files_in_a_submodule_are_no_changes() {
 }
 
 #[test]
+fn a_split_or_a_sparse_index_tells_whether_there_are_changes() {
+    let kinds = ["update-index --split-index", "sparse-checkout set --sparse-index kept"];
+    for (kind, hash) in kinds.into_iter().flat_map(|kind| [(kind, "sha1"), (kind, "sha256")]) {
+        let lab = Lab::with_model(MODEL);
+        for folder in ["kept", "other", "other/deeper"] {
+            fs::create_dir(lab.path(folder)).unwrap();
+            fs::write(lab.path(folder).join("file"), "first").unwrap();
+        }
+        let init = format!("init --object-format={hash}");
+        [&init, "add model kept other", "commit -m first", kind]
+            .iter()
+            .for_each(|line| drop(git(&lab, line)));
+        let is_modified = || {
+            lab.run("store", 1.0, "--overwrite");
+            lab.status("store")["launches"][0]["git"]["modified"].as_bool().unwrap()
+        };
+        assert!(!is_modified(), "{kind} with {hash}");
+        fs::write(lab.path("kept/file"), "other").unwrap();
+        assert!(is_modified());
+        git(&lab, "commit -a -m second");
+        fs::write(lab.path("kept/new"), "").unwrap();
+        assert!(!is_modified());
+        git(&lab, "add kept/new");
+        assert!(is_modified());
+        git(&lab, "commit -m third");
+        assert!(!is_modified());
+        fs::remove_file(lab.path("kept/new")).unwrap();
+        assert!(is_modified());
+    }
+}
+
+#[test]
 fn a_file_that_no_memory_holds_does_not_end_the_list_of_a_shared_folder() {
     let lab = Lab::with_model(MODEL);
     ["runs/ours", "runs/theirs"].iter().for_each(|store| drop(lab.run(store, 1.0, "")));

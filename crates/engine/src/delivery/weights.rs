@@ -16,7 +16,9 @@ use ranvier_model::{Projection, Receptor, Value};
 use ranvier_random::{Draws, InverseCdf};
 use ranvier_simd::hints::{self, Prefetcher};
 use ranvier_simd::{self as simd, Aligned, LANES, dispatch};
-use ranvier_wiring::{BATCH, ComputedWeights, FixedPointScale, MOST_NEURONS, TARGET_MASK};
+use ranvier_wiring::{
+    BATCH, ComputedWeights, FixedPointScale, MOST_NEURONS, TARGET_MASK, weight_inverse_cdf,
+};
 
 use crate::sums::Sums;
 
@@ -71,7 +73,7 @@ impl Weights {
         match (&projection.weight, ComputedWeights::of(projection)) {
             (_, Some(computed)) => Self::Computed(computed.counts_a_unit(scale)),
             (Value::Constant(weight), _) => Self::Constant(scale.count(*weight)),
-            (weight, _) => Self::Drawn(Box::new(InverseCdf::new(weight, scale.quantum()))),
+            (weight, _) => Self::Drawn(Box::new(weight_inverse_cdf(weight, scale))),
         }
     }
 

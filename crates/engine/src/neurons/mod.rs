@@ -140,7 +140,15 @@ impl Neurons {
                 Box::new(PoissonSource { level, key: firing_keys.noise, first: members.first_index, rates })
             }),
             Dynamics::RenewalSource(process) => sources(&process.rate_hz, &|members, rates| {
-                RenewalSource::build(level, network, firing_keys, &process.intervals, members, rates)
+                RenewalSource::build(
+                    level,
+                    network,
+                    &population.name,
+                    firing_keys,
+                    &process.intervals,
+                    members,
+                    rates,
+                )
             }),
             Dynamics::SpikeSource(trains) => {
                 let source = |neurons: Range<u32>| {

@@ -30,6 +30,7 @@ impl RenewalSource {
     pub fn build(
         level: Level,
         network: &Network,
+        population: &str,
         keys: PopulationKeys,
         intervals: &IntervalDistribution,
         members: &Members,
@@ -42,9 +43,18 @@ impl RenewalSource {
                 Box::new(GammaSource { source, orders: draw(order), trial: keys.trial.into() })
             }
             IntervalDistribution::Refractory { dead_time_ms } => {
-                let dead_steps = draw(dead_time_ms).map(|ms| network.ceil_to_steps(ms).into());
-                let past = PastRates { signal: source.rates.signal(), shares: None }.into();
-                Box::new(RefractorySource { source, dead_steps, past })
+                let in_steps = |ms: Values| ms.map(|ms| network.ceil_to_steps(ms).into());
+                let (dead_steps, signal) = (in_steps(draw(dead_time_ms)), source.rates.signal());
+                let past = network.past.iter().filter(|stage| stage.population == population);
+                let mut stages = Vec::from_iter(past.map(|stage| Stage {
+                    steps: stage.steps.clone(),
+                    signal: signal.with_spans(stage.rate_hz.as_slice().into()),
+                    dead_steps: in_steps(draw(&stage.dead_time_ms)),
+                }));
+                let since = stages.last().map_or(0, |stage| stage.steps.end);
+                stages.push(Stage { steps: since..Step::MAX, signal, dead_steps: dead_steps.clone() });
+                let shares = DeadShares { stages, known: None }.into();
+                Box::new(RefractorySource { source, dead_steps, shares })
             }
         }
     }
@@ -142,36 +152,50 @@ impl NeuronModel for GammaSource {
 /// A neuron is dead in a step with the probability that it fired within one dead time before, its *dead share*. It
 /// makes up for that while it is alive, and so has its rate in every step, however that changes (Deger et al. 2010).
 ///
-/// The dead share follows from the model's rates, except just after a saved state of a model with other rates.
-/// The difference that such a state brings fades evenly over one dead time. So a neuron's variables are the last step
-/// of its dead time, its dead share, and the last step of that fading.
+/// The dead share follows from the rates of the run's models. So a neuron's only variable is the last step of its
+/// dead time.
 struct RefractorySource {
     source: RenewalSource,
     dead_steps: Values,
     /// Only a cache.
-    past: RefCell<PastRates>,
+    shares: RefCell<DeadShares>,
 }
 
-struct PastRates {
+struct DeadShares {
+    /// The oldest first. The last is that of the present model.
+    stages: Vec<Stage>,
+    /// A step, and the dead shares in it.
+    known: Option<(Step, Values)>,
+}
+
+/// The rates and dead times that one model gave to the steps `(start, end]`.
+struct Stage {
+    steps: Range<Step>,
     signal: Signal,
-    /// A step, and the dead shares that the model's rates give in it and in the next.
-    shares: Option<(Step, [Values; 2])>,
+    dead_steps: Values,
 }
 
-impl RefractorySource {
-    /// Each neuron's expected number of spikes in the dead time before `step`. There were none before time 0.
-    fn dead_shares(&self, signal: &mut Signal, step: Step) -> Values {
-        let (mut shares, mut from) =
-            (Values::Shared(0.0), step.saturating_sub(self.dead_steps.greatest() as Step).max(1));
-        while from < step {
-            signal.enter(from);
-            let end = signal.steady_until(from).min(step);
-            if let Some(rates_hz) = signal.values() {
+impl DeadShares {
+    /// Each neuron's expected number of spikes that keep it dead in `step`.
+    fn at(&mut self, step: Step, rates: &SourceRates) -> &Values {
+        self.known.take_if(|(known, _)| *known != step);
+        let add = |shares, stage: &mut Stage| stage.add_to(shares, step, rates);
+        &self.known.get_or_insert_with(|| (step, self.stages.iter_mut().fold(Values::Shared(0.0), add))).1
+    }
+}
+
+impl Stage {
+    fn add_to(&mut self, mut shares: Values, step: Step, rates: &SourceRates) -> Values {
+        let mut from = step.saturating_sub(self.dead_steps.greatest() as Step).max(self.steps.start + 1);
+        let until = step.min(self.steps.end.saturating_add(1));
+        while from < until {
+            self.signal.enter(from);
+            let end = self.signal.steady_until(from).min(until);
+            if let Some(rates_hz) = self.signal.values() {
                 let steps = self
                     .dead_steps
                     .map(|dead| (dead - f64::from(step - end)).clamp(0.0, (end - from).into()));
-                let spikes =
-                    rates_hz.combine(&steps, |hz, steps| self.source.rates.spikes_a_step(hz) * steps);
+                let spikes = rates_hz.combine(&steps, |hz, steps| rates.spikes_a_step(hz) * steps);
                 shares = shares.combine(&spikes, |sum, spikes| sum + spikes);
             }
             from = end;
@@ -182,7 +206,7 @@ impl RefractorySource {
 
 impl NeuronModel for RefractorySource {
     fn variables(&self) -> usize {
-        3
+        1
     }
 
     fn step(
@@ -192,43 +216,21 @@ impl NeuronModel for RefractorySource {
         input: &mut StripInput,
         StepOutput { fired, .. }: &mut StepOutput,
     ) {
-        let ([dead_through, dead_shares, fading_through], source) = (state.variables, &self.source) else {
-            return;
-        };
-        let step = f64::from(input.step);
+        let ([dead_through], source) = (state.variables, &self.source) else { return };
+        let (step, mut shares) = (f64::from(input.step), self.shares.borrow_mut());
         source.rates.with(&neurons, input.step, |rates_hz| {
+            let dead_shares = shares.at(input.step, &source.rates);
             let mut words = Words::<{ STRIP + Key::FILL }>::default();
             let first = source.first + neurons.start as u32;
             let words = dispatch!(source.level, simd => words.draw(simd, source.key, first, neurons.len(), input.step));
             for (at, place) in neurons.clone().enumerate() {
                 let uniform = (f64::from(words[at]) + 0.5) / 2f64.powi(32);
                 let spikes = source.rates.spikes_a_step(rates_hz.at(place));
-                if uniform * (1.0 - dead_shares[at]).max(0.0) < spikes && step > dead_through[at] {
+                if uniform * (1.0 - dead_shares.at(place)).max(0.0) < spikes && step > dead_through[at] {
                     dead_through[at] = step + self.dead_steps.at(place);
                     fired.push(place as u32);
                 }
             }
         });
-
-        let PastRates { signal, shares } = &mut *self.past.borrow_mut();
-        let now = match shares.take_if(|(known, _)| *known != input.step) {
-            Some((known, [_, next])) if known + 1 == input.step => Some(next),
-            _ => None,
-        };
-        let (_, [now, next]) = shares.get_or_insert_with(|| {
-            let now = now.unwrap_or_else(|| self.dead_shares(signal, input.step));
-            (input.step, [now, self.dead_shares(signal, input.step + 1)])
-        });
-        for (at, place) in neurons.enumerate() {
-            let difference = dead_shares[at] - now.at(place);
-            dead_shares[at] = next.at(place);
-            if difference != 0.0 {
-                if fading_through[at] < step {
-                    fading_through[at] = step + (self.dead_steps.at(place) - 1.0).max(0.0);
-                }
-                let steps_left = fading_through[at] - step;
-                dead_shares[at] += difference * steps_left / (steps_left + 1.0);
-            }
-        }
     }
 }

@@ -41,6 +41,11 @@ impl Signal {
         Self { level, spans, members, key, dt_ms, steps: 0..0, sine: None, values: None }
     }
 
+    /// The signal that other `spans` would give the same neurons.
+    pub fn with_spans(&self, spans: Arc<[Span]>) -> Self {
+        Self::new(self.level, spans, self.members.clone(), self.key, self.dt_ms)
+    }
+
     /// The memory that one neuron takes at most.
     pub fn bytes_each(spans: &[Span]) -> usize {
         let is_sine = |span: &Span| matches!(span.waveform, Waveform::Sine(_));

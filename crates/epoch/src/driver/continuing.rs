@@ -1,7 +1,7 @@
 //! Going on from a saved state with another model: in a new store, or by a change in the same one.
 
-use ranvier_model::{Continuation, Digest, Model, ModelError, Network, Relisted, Step, Synapse};
-use ranvier_store::{Appended, LogSummary, PastRates, Record, Store};
+use ranvier_model::{Continuation, Digest, Network, Relisted, Step, Synapse};
+use ranvier_store::{Appended, LogSummary, Record, Store};
 use ranvier_wiring::{synapse_digest, synapses};
 
 use super::calls::test_store;
@@ -113,10 +113,8 @@ impl Experiment {
 
     /// Describes a `refractory_source` that would miss its rate after the state that `log` has committed.
     async fn missed_rate(&self, store: &Store, log: &LogSummary) -> Result<Option<String>, Error> {
-        let stage = |PastRates { since, model }| Ok((since, Model::from_tree(model)?.check_populations()?));
-        let stages: Result<Vec<_>, ModelError> =
-            store.past_rates(log).await?.into_iter().map(stage).collect();
-        Ok(self.network.missed_rate(&stages.map_err(cannot_compare)?, log.committed()))
+        let past = store.source_stages(log, log.committed()).await?;
+        Ok(self.network.missed_rate(&past, log.committed()))
     }
 
     /// Offers our model to `log` for the steps after the committed one.

@@ -61,9 +61,9 @@ pub async fn take_part(
     if !opened.as_ref().is_ok_and(|opened| opened.log.committed() < settings.until) {
         opening.withdraw().await;
     }
-    let Opened { log, rate_limit, secret, is_tested, warnings } = opened?;
+    let Opened { log, rate_limit, secret, is_tested, warnings, past } = opened?;
     warnings.into_iter().map(Event::Warning).for_each(&mut on_event);
-    let known = Knowledge::new(settings, &experiment.network, host.launched, &log, heartbeat);
+    let known = Knowledge::new(settings, &experiment.network, past, host.launched, &log, heartbeat);
     if log.committed() >= settings.until {
         return Ok(Outcome { ending: Ending::Finished, log, cost: known.log.meter.cost });
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{join, try_join};
+use ranvier_model::SourceStage;
 use ranvier_store::{History, LogSummary, RunHeader, RunId, Store, StoreError};
 use tokio::sync::{Mutex, Notify};
 use tokio::time::{Instant, timeout};
@@ -50,6 +51,8 @@ pub(super) struct Opened {
     /// Whether this machine has tested the store. It must before it writes to the log.
     pub is_tested: bool,
     pub warnings: Vec<String>,
+    /// What the ranks have to know of the run's earlier models.
+    pub past: Vec<SourceStage>,
 }
 
 impl<'a, S> Opening<'a, S> {
@@ -212,7 +215,14 @@ impl<'a, S> Opening<'a, S> {
             ));
         }
         if log.committed() >= settings.until {
-            return Ok(Opened { log, rate_limit: None, secret: host.secret, is_tested: false, warnings });
+            return Ok(Opened {
+                log,
+                rate_limit: None,
+                secret: host.secret,
+                is_tested: false,
+                warnings,
+                past: Vec::new(),
+            });
         }
         self.settle_on(&log).await?;
         // The store has been tested if a change was offered to it.
@@ -225,7 +235,8 @@ impl<'a, S> Opening<'a, S> {
         let (((), secret), rate_limit) =
             try_join(checks, RateLimit::read(store, &log, network, settings)).await?;
         self.patient_store.keep_lists(log.run(), network).await?;
-        Ok(Opened { log, rate_limit, secret, is_tested: tests || was_tested, warnings })
+        let past = store.source_stages(&log, log.model_since()).await?;
+        Ok(Opened { log, rate_limit, secret, is_tested: tests || was_tested, warnings, past })
     }
 
     async fn create_run(&self) -> Result<Opened, Error> {
@@ -270,7 +281,8 @@ impl<'a, S> Opening<'a, S> {
             store.keep_lists(log.run(), &experiment.network).await?;
         }
         let rate_limit = RateLimit::read(store, &log, &experiment.network, settings).await?;
-        Ok(Opened { log, rate_limit, secret, is_tested: true, warnings })
+        let past = store.source_stages(&log, log.model_since()).await?;
+        Ok(Opened { log, rate_limit, secret, is_tested: true, warnings, past })
     }
 
     /// Creates the run, once the store has its lists and the state of any `parent`.

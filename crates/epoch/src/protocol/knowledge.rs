@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use ranvier_model::Network;
+use ranvier_model::SourceStage;
 use ranvier_store::LogSummary;
 use tokio::time::Instant;
 
@@ -16,6 +17,8 @@ use crate::{Command, EpochMetadata, Event, Probe, Settings};
 pub(crate) struct Knowledge<'a> {
     pub settings: &'a Settings,
     pub network: &'a Network,
+    /// What the ranks have to know of the run's earlier models.
+    pub past: Vec<SourceStage>,
     pub launched: Instant,
     pub log: LogView,
     /// What this machine will next say of itself in the store.
@@ -44,12 +47,14 @@ impl<'a> Knowledge<'a> {
     pub fn new(
         settings: &'a Settings,
         network: &'a Network,
+        past: Vec<SourceStage>,
         launched: Instant,
         log: &LogSummary,
         heartbeat: Heartbeat,
     ) -> Self {
         Self {
             settings,
+            past,
             network,
             launched,
             log: LogView::new(log),

@@ -100,6 +100,7 @@ impl Membership {
         });
         known.command(Command::Begin(Box::new(Assignment {
             run: known.log.summary.run(),
+            past: known.past.clone(),
             epoch: number,
             plan,
             ranks,

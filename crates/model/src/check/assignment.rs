@@ -35,6 +35,8 @@ fn assignment(
         return node.refuse("these neurons have no variables to set", "remove this");
     }
     let neurons = view::chosen(node.table(schema::ASSIGNMENT)?, whole)?;
+    // Only the store cares what it says.
+    node.optional("this_run_only", Node::flag)?;
     let (time, variable) = (node.require("time")?, node.require("variable")?);
     let name = variable.one_of("variable", variable.text()?, &names)?;
     let (value, size) = (node.require("value")?, neurons.as_ref().map_or(whole.size, View::size));

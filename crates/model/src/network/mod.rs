@@ -29,6 +29,8 @@ pub struct Network {
     pub projections: Vec<Projection>,
     /// A population whose mean rate over a window passes this stops the run. It changes no spike.
     pub rate_limit_hz: Option<f64>,
+    /// How its `refractory_source`s fired before it took over in a run, the oldest first. No model file says that.
+    pub past: Vec<crate::SourceStage>,
 }
 
 /// The index of a population, and some consecutive neurons of it.

@@ -55,7 +55,7 @@ impl Dynamics {
             Self::RenewalSource(process) => match process.intervals {
                 IntervalDistribution::Gamma { .. } => vec!["age", "interval", "trial"],
                 IntervalDistribution::Refractory { .. } => {
-                    vec!["dead_through", "dead_share", "fading_through"]
+                    vec!["dead_through"]
                 }
             },
             Self::PoissonSource(_) | Self::SpikeSource(_) => Vec::new(),

@@ -218,28 +218,16 @@ fn a_refractory_source_goes_on_only_where_it_keeps_its_rate() {
     let paused = r#""dead_time": 10, "rate": {"times": [0, 15], "values": [90, 0]}"#;
     let steady = r#""dead_time": 10, "rate": 90"#;
     for (before, after, is_missed) in [
-        (paused, steady, true),
-        (steady, paused, false),
-        (steady, r#""dead_time": 2, "rate": 90"#, true),
-        (paused, r#""dead_time": 10, "rate": {"times": [0, 15, 20], "values": [90, 0, 90]}"#, false),
-        (steady, r#""dead_time": 10, "rate": {"uniform": {"min": 0, "max": 50}}"#, false),
-        (steady, r#""dead_time": 10, "rate": 50, "start": 20"#, false),
-        (r#""dead_time": 2, "rate": 10"#, r#""dead_time": 3, "rate": 20"#, false),
-        (
-            r#""dead_time": 2, "rate": {"sine": {"offset": 50, "amplitude": 50, "frequency": 10}}"#,
-            r#""dead_time": 2, "rate": 5"#,
-            false,
-        ),
+        (paused, steady, false),
+        (steady, r#""dead_time": 2, "rate": 90"#, false),
+        (steady, r#""dead_time": 1, "rate": 500"#, true),
+        (steady, r#""dead_time": 1, "rate": 500, "start": 30"#, false),
+        (steady, r#""dead_time": 1, "rate": {"uniform": {"min": 0, "max": 500}}"#, true),
+        (r#""dead_time": 1, "rate": 900"#, steady, false),
     ] {
-        assert_eq!(
-            source(after).missed_rate(&[(0, source(before))], 200).is_some(),
-            is_missed,
-            "{before} to {after}"
-        );
+        let past = Vec::from_iter(source(before).source_stages(0..200));
+        assert_eq!(source(after).missed_rate(&past, 200).is_some(), is_missed, "{before} to {after}");
     }
-    // Each of these models is steady, but the pause lies within a dead time of the second change, or does not.
-    let stages = [(0, source(steady)), (150, source(r#""dead_time": 10, "rate": 0"#))];
-    assert_eq!([200, 250].map(|last| source(steady).missed_rate(&stages, last).is_some()), [true, false]);
 }
 
 #[test]

@@ -12,10 +12,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ranvier_epoch::{Command, RankEvent};
+use ranvier_epoch::{Assignment, Command, RankEvent};
 use ranvier_model::Network;
 use ranvier_model::Seeds;
-use ranvier_store::RunId;
 use serde::{Deserialize, Serialize};
 
 pub use self::heartbeat::*;
@@ -55,13 +54,15 @@ pub struct Setup {
 impl Setup {
     /// The network for a rank to build, which reads its lists whenever it does. A run in a directory has copies before
     /// its first epoch begins, and nobody edits or deletes those as they may the originals.
-    pub fn network_of(&self, run: RunId) -> Arc<Network> {
-        let Some(folder) = self.lists_folder.as_ref().filter(|_| self.network.lists().next().is_some())
-        else {
+    pub fn network_of(&self, Assignment { run, past, .. }: &Assignment) -> Arc<Network> {
+        let folder = self.lists_folder.as_ref().filter(|_| self.network.lists().next().is_some());
+        if folder.is_none() && past.is_empty() {
             return self.network.clone();
-        };
-        let mut network = Network::clone(&self.network);
-        network.lists_mut().for_each(|list| list.path = folder.join(run.list_name(&list.id)));
+        }
+        let mut network = Network { past: past.clone(), ..Network::clone(&self.network) };
+        if let Some(folder) = folder {
+            network.lists_mut().for_each(|list| list.path = folder.join(run.list_name(&list.id)));
+        }
         Arc::new(network)
     }
 }

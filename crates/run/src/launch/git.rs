@@ -11,11 +11,18 @@ use git2::{
 };
 use ranvier_store::GitState;
 
+use super::git_index::whole_index;
+
 /// The state of the repository that holds `folder`. `None` if there is none, or before its first commit.
 pub fn git_state(folder: &Path) -> Option<GitState> {
     let no_ceilings: [&Path; 0] = [];
     let repository = Repository::open_ext(folder, RepositoryOpenFlags::FROM_ENV, no_ceilings).ok()?;
     let commit = repository.head().ok()?.target()?.to_string();
+    if repository.index().is_err()
+        && let Some(mut index) = whole_index(&repository)
+    {
+        repository.set_index(&mut index).ok()?;
+    }
     let changes = repository.statuses(Some(StatusOptions::new().include_untracked(false)));
     // Files that could not be compared are not known to be those of the commit.
     let is_clean =

@@ -3,6 +3,7 @@
 mod checked;
 mod cluster;
 mod git;
+mod git_index;
 mod hint_socket;
 mod launcher;
 mod mpi_node;
@@ -20,7 +21,7 @@ use ranvier_engine::NUMERICS_VERSION;
 use ranvier_epoch::{Experiment, Parent, ParentPin, Settings, Timeouts, WindowLength};
 use ranvier_model::{Digest, Network, Seeds, Step};
 use ranvier_plan::Carrier;
-use ranvier_store::Store;
+use ranvier_store::{RunId, Store};
 
 pub use self::checked::CheckedLaunch;
 pub use self::cluster::ClusterOptions;
@@ -41,10 +42,14 @@ pub struct Launch {
     pub seeds: Seeds,
     /// A directory or an `s3://` URL.
     pub store: String,
+    /// The identity that the run in it has to have.
+    pub run_id: Option<RunId>,
     /// Whether to remove the run that is in the store, in the place of resuming it.
     pub overwrite: Overwrite,
     /// The store of a run whose last commit this one starts from.
     pub parent: Option<String>,
+    /// The identity that this run has to have.
+    pub parent_id: Option<RunId>,
     /// The time of that commit, if it must be a certain one.
     pub parent_time_ms: Option<f64>,
     /// The fingerprint that the parent must have.
@@ -95,7 +100,7 @@ impl Launch {
         if !self.is_alone() {
             settings.kept_state_bytes = kept_state_bytes(&resources.machine);
         }
-        let store = Store::open(&self.store)?;
+        let store = Store::open(&self.store)?.expecting(self.run_id);
         let relies_on_store = source.relies_on(&store);
         let experiment = self.experiment(&store, source, network.clone(), settings.until)?;
         let addresses = node.as_ref().map_or_else(|| self.addresses(), |node| Ok(vec![node.ip]))?;
@@ -153,9 +158,9 @@ impl Launch {
         }
         let step = self.parent_time_ms.map(|ms| network.whole_steps("--from-time", ms)).transpose()?;
         let pin = ParentPin { step, fingerprint: self.parent_fingerprint };
+        let open = |location: &str| Store::open(location).map(|store| store.expecting(self.parent_id));
         let parent = self.parent.clone();
-        let parent =
-            parent.map(|location| Store::open(&location).map(|store| Parent { store, location, pin }));
+        let parent = parent.map(|location| open(&location).map(|store| Parent { store, location, pin }));
         let parent = parent.transpose()?;
         let Seeds { seed, trial } = self.seeds;
         let takes_any_past = source.is_run_in(store) && self.overwrite == Overwrite::Never;

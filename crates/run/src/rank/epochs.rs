@@ -128,7 +128,7 @@ impl Beginning<'_> {
             ..resources.engine_config(network, plan, rank, until - start)
         };
         let mut build = Build {
-            network: context.setup.network_of(assignment.run),
+            network: context.setup.network_of(assignment),
             seeds: *seeds,
             owned,
             config,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::{iter, mem};
 
 use ranvier_engine::{BuildError, CpuEngine, Engine, NeuronFault};
-use ranvier_model::Step;
+use ranvier_model::{Network, Step};
 use ranvier_store::{
     LOG_CHECKPOINT_INTERVAL, PartContent, RankOutput, SavedState, StateReader, Store, Verification,
 };
@@ -57,7 +57,7 @@ pub async fn repair(
     let ends = stages.iter().skip(1).map(|&(start, _)| start.min(last_damaged)).chain([last_damaged]);
     for (&(start, change), end) in stages.iter().zip(ends).filter(|((start, _), end)| start < end) {
         let (network, _downloads) = ModelSource::of_run(store, header, change)?.network().await?;
-        let network = Arc::new(network);
+        let network = Arc::new(Network { past: store.source_stages(history, start).await?, ..network });
         let layout = LayoutRequest::default();
         let resources = Resources::new(&network, &layout, Step::MAX)?;
         let plan = resources.first_plan(&network, &layout, None);

@@ -2,10 +2,11 @@
 
 use std::path::Path;
 
-use ranvier_engine::{NUMERICS_VERSION, SAME_WIRING};
+use ranvier_engine::{NUMERICS_VERSION, SAME_WIRING, has_long_tail};
 use ranvier_model::{ErrorKind, Model, Network, Seeds};
 use ranvier_store::{ModelChange, RunHeader, Store};
 use serde::Deserialize;
+use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::{Error, is_same_place};
@@ -48,9 +49,20 @@ pub fn other_numerics(RunHeader { numerics, version, .. }: &RunHeader) -> Option
     })
 }
 
-/// The same message, but only if this release cannot tell which synapses the run had.
-pub fn other_wiring(header: &RunHeader) -> Option<String> {
-    other_numerics(header).filter(|_| !SAME_WIRING.contains(&header.numerics))
+/// The same, but only if this release cannot tell which synapses the run had with this `model`.
+pub fn other_wiring(header: &RunHeader, model: &Value) -> Option<String> {
+    let message = other_numerics(header)?;
+    if !SAME_WIRING.contains(&header.numerics) {
+        return Some(message);
+    }
+    let network = Model::deserialize(model).ok()?.check_for_reading().ok()?;
+    let has_other_weights = network.projections.iter().any(|it| has_long_tail(&it.weight));
+    has_other_weights.then(|| {
+        format!(
+            "the run was made by Ranvier {}, whose wide lognormal weights ended sooner than those of this release",
+            header.version
+        )
+    })
 }
 
 impl ModelSource {
@@ -87,7 +99,7 @@ impl ModelSource {
     /// model keeps the variables that were set between its stages.
     pub async fn open_to_resume(location: &Path, out: &str, stores: &[&str]) -> Result<Self, Error> {
         let (source, store) = (Self::open(location, stores).await?, Store::open(out)?);
-        if source.changed_at_ms.is_none() || !source.is_run_in(&store) {
+        if !source.is_run_in(&store) {
             return Ok(source);
         }
         let latest = store.latest_model().await?;
@@ -108,7 +120,7 @@ impl ModelSource {
             model,
             seeds: Some(header.seeds()),
             other_numerics: other_numerics(header),
-            other_wiring: other_wiring(header),
+            other_wiring: other_wiring(header, tree),
             changed_at_ms: change.map(|change| header.time_grid().ms(change.step)),
             lists_in: Some(store.clone()),
         })

@@ -163,6 +163,9 @@ impl Store {
         let Some((header, key)) = self.header_and_key().await? else {
             return self.check_no_old_log_is_lost().await.map(|()| None);
         };
+        if self.expected.is_some_and(|run| run != header.id) {
+            return Err(StoreError::OtherRun(self.to_string()));
+        }
         if key != FIRST_RECORD {
             self.check_log_is_not_lost(header.id).await?;
         }

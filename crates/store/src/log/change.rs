@@ -5,8 +5,15 @@ use serde_json::{Value, json};
 
 use super::access::damaged;
 use super::lineage::{digest_of_text, without_list_files};
-use super::{LogSummary, ModelChange, Record};
+use super::{LogSummary, ModelChange, PastRates, Record};
 use crate::{Result, Store};
+
+impl LogSummary {
+    /// The step after which the latest model holds.
+    pub fn model_since(&self) -> Step {
+        self.change().map_or(self.header().start(), |change| change.step)
+    }
+}
 
 impl Store {
     /// The change that would give the steps after the committed one to `model`, which is `network` once checked.
@@ -18,14 +25,15 @@ impl Store {
         network: &Network,
     ) -> Result<ModelChange> {
         let step = log.committed();
-        let earlier =
-            self.change_in_force(log, step).await?.map(|change| change.fingerprint).unwrap_or_default();
+        let earlier = self.change_in_force(log, step).await?;
+        let ended = PastRates::of(earlier.as_ref().map_or(&log.header().model, |it| &it.model), step..step);
         let own = digest_of_text(&json!([step, without_list_files(model.clone())]).to_string());
         Ok(ModelChange {
             step,
             model,
             lists: network.lists().map(|list| list.id).collect(),
-            fingerprint: earlier + own,
+            fingerprint: earlier.as_ref().map(|it| it.fingerprint).unwrap_or_default() + own,
+            dead_through: ended.map(|it| it.dead_through).max(earlier.and_then(|it| it.dead_through)),
         })
     }
 

@@ -27,7 +27,7 @@ impl ParentRun {
             fingerprint: Some(store.fingerprint(log, log.committed()).await?),
             meaning: store.meaning(log, log.committed()).await?,
             until: store.until_when_committed(log, log.last_commit()).await?,
-            past_rates: store.past_rates(log).await?,
+            past_rates: store.past_rates(log, log.committed()).await?,
             state,
         })
     }

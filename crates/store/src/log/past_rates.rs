@@ -1,41 +1,64 @@
-//! The recent past of a run's `refractory_source`s, by which a change or a fork is judged.
+//! The recent past of a run's `refractory_source`s, which they need to keep their rates after a change or a fork.
 
-use ranvier_model::{Model, Step};
+use std::ops::Range;
+
+use ranvier_model::{Model, SourceStage, Step};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::LogSummary;
+use super::{LogSummary, ModelChange};
 use crate::{Result, Store};
 
 /// What a run's `refractory_source`s were like for a while.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PastRates {
-    /// The step after which they were so.
-    pub since: Step,
+    /// They were so in the steps `(start, end]`.
+    pub steps: Range<Step>,
+    /// The last step in which a spike of those steps can keep a neuron dead.
+    pub dead_through: Step,
     /// A model that has only them.
     pub model: Value,
 }
 
+impl PastRates {
+    /// `None` if the `model` has no such source.
+    pub(super) fn of(model: &Value, steps: Range<Step>) -> Option<Self> {
+        let (sources, dead_steps) = Model::refractory_sources_of(model)?;
+        Some(Self { dead_through: steps.end.saturating_add(dead_steps), steps, model: json!(sources) })
+    }
+
+    fn stages(self) -> Option<Vec<SourceStage>> {
+        Some(Model::from_tree(self.model).ok()?.check_populations().ok()?.source_stages(self.steps).collect())
+    }
+}
+
 impl Store {
-    /// All that still act on the state that `log` has committed, the oldest first. Some may be those of its parent.
-    pub async fn past_rates(&self, log: &LogSummary) -> Result<Vec<PastRates>> {
-        let header = log.header();
-        let mut inherited = header.parent.iter().flat_map(|parent| &parent.past_rates).rev();
-        let (mut found, mut end, mut remembered) = (Vec::new(), log.committed(), 1);
-        while end > log.committed().saturating_sub(remembered) {
-            let change = self.change_in_force(log, end).await?.filter(|change| change.step < end);
-            let (since, model) = match &change {
-                Some(change) => (change.step, &change.model),
-                None if end > header.start() => (header.start(), &header.model),
-                None => match inherited.next() {
-                    Some(past) => (past.since, &past.model),
-                    None => break,
-                },
-            };
-            let Some((sources, steps)) = Model::refractory_sources_of(model) else { break };
-            found.insert(0, PastRates { since, model: json!(sources) });
-            (end, remembered) = (since, remembered.max(steps));
+    /// How the sources have fired through a committed `step`, as far as that still acts after it, the oldest first.
+    pub async fn source_stages(&self, log: &LogSummary, step: Step) -> Result<Vec<SourceStage>> {
+        Ok(self.past_rates(log, step).await?.into_iter().filter_map(PastRates::stages).flatten().collect())
+    }
+
+    /// The same as it is saved. Some may be the parent's. The latest is always there, since it says where the past ends.
+    pub(super) async fn past_rates(&self, log: &LogSummary, step: Step) -> Result<Vec<PastRates>> {
+        let (header, mut own, mut end) = (log.header(), Vec::new(), step);
+        if Model::refractory_sources_of(&header.model).is_none() {
+            return Ok(own);
         }
-        Ok(found)
+        while end > header.start() {
+            let Some(ModelChange { step: since, model, dead_through, .. }) =
+                self.change_in_force(log, end).await?.filter(|change| change.step < end)
+            else {
+                own.extend(PastRates::of(&header.model, header.start()..end));
+                break;
+            };
+            own.extend(PastRates::of(&model, since..end));
+            if dead_through <= Some(step) {
+                break;
+            }
+            end = since;
+        }
+        let inherited = header.parent.iter().flat_map(|parent| &parent.past_rates).cloned();
+        let all = inherited.chain(own.into_iter().rev());
+        Ok(all.filter(|past| past.dead_through > step || past.steps.end == step).collect())
     }
 }

@@ -163,7 +163,7 @@ pub struct ParentRun {
     pub meaning: Option<Digest>,
     /// The step at which it was to end. Older stores lack it, as do forks of a run without a commit.
     pub until: Option<Step>,
-    /// What its state remembers, so that a change soon after the fork can be judged without it.
+    /// What still keeps the neurons of its `refractory_source`s dead.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub past_rates: Vec<super::PastRates>,
     /// Our copy of its state, kept for ever.
@@ -182,6 +182,9 @@ pub struct ModelChange {
     pub lists: Vec<ListId>,
     /// A digest of the steps and the models of this change and of all before it that a window was computed with.
     pub fingerprint: Digest,
+    /// The last step in which a spike of the run's earlier models can keep a neuron of a `refractory_source` dead.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dead_through: Option<Step>,
 }
 
 /// Begins an epoch: it says which machines compute which neurons, from the last commit on.

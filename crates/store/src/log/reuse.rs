@@ -6,8 +6,8 @@ use serde_json::Value;
 use super::{History, ModelChange};
 
 impl History {
-    /// The latest model from before the step `end`, without the assignments that came with a change at their very time.
-    /// Those set a variable between two stages of this run, and are nothing that another run should repeat.
+    /// The latest model from before the step `end`, without the assignments that are for `this_run_only`, or that came
+    /// with a change at their very time. Those set a variable before a stage, and are nothing that another run should repeat.
     pub fn model_for_new_runs(&self, end: Step) -> Value {
         let (mut latest, mut between_stages) = (&self.header().model, Vec::new());
         for change in self.changes().iter().filter(|change| change.step < end) {
@@ -23,7 +23,7 @@ impl History {
         let populations = model.get_mut("populations").and_then(Value::as_array_mut).into_iter().flatten();
         for (index, population) in populations.filter_map(Value::as_object_mut).enumerate() {
             if let Some(Value::Array(own)) = population.get_mut("assignments") {
-                own.retain(|it| !between_stages.contains(&(index, it)));
+                own.retain(|it| it["this_run_only"] != true && !between_stages.contains(&(index, it)));
                 if own.is_empty() {
                     population.shift_remove("assignments");
                 }

@@ -50,6 +50,7 @@ impl Script {
             });
         }
         let network = Network {
+            past: Vec::new(),
             name: "script".into(),
             dt_ms: 0.1,
             populations,

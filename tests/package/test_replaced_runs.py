@@ -1,0 +1,103 @@
+"""A store that another process changes just as Python hands it to the command."""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import pytest
+from pyarrow import parquet
+
+import ranvier as rv
+from ranvier import _command, job
+
+QUIET: dict[str, Any] = {"threads": 1, "progress": False}
+
+Meddling = Callable[[Callable[[], object]], None]
+
+
+def learning(current: float = 400) -> rv.Model:
+    model = rv.Model()
+    cells = model.add_population("cells", 2, params={"I_e": current})
+    model.connect(cells, cells, rv.AllToAll(), weight=1, delay=1, synapse_model="stdp_synapse")
+    return model
+
+
+def overwrite() -> rv.Run:
+    return rv.run(learning(900), "run", 40, overwrite=True, **QUIET)
+
+
+@pytest.fixture
+def before_the_command(monkeypatch: pytest.MonkeyPatch) -> Meddling:
+    """Does something once, when Python has made its checks and spells the options of the next command."""
+    flags = _command.flags
+
+    def arrange(meddle: Callable[[], object]) -> None:
+        def after_meddling(options: Any) -> list[str]:
+            monkeypatch.setattr(_command, "flags", flags)
+            meddle()
+            return flags(options)
+
+        monkeypatch.setattr(_command, "flags", after_meddling)
+
+    return arrange
+
+
+def test_a_simulation_does_not_extend_the_run_that_has_replaced_its_own(before_the_command: Meddling) -> None:
+    simulation = rv.Simulation(learning(), "run", **QUIET)
+    simulation.run(40)
+    before_the_command(overwrite)
+    with pytest.raises(rv.DifferentRunError, match="overwritten"):
+        simulation.run(10)
+    assert rv.open("run").committed == 40
+
+
+@pytest.mark.parametrize("verb", ["export", "export_weights", "report"])
+def test_no_file_is_written_of_another_run(verb: str, before_the_command: Meddling) -> None:
+    run = rv.run(learning(), "run", 40, **QUIET)
+    before_the_command(overwrite)
+    with pytest.raises(rv.NoRunError):
+        getattr(run, verb)("out.parquet")
+    assert not Path("out.parquet").exists()
+
+
+def test_a_note_is_not_written_on_another_run() -> None:
+    run, other = rv.run(learning(), "run", 40, **QUIET), overwrite()
+    with pytest.raises(rv.NoRunError):
+        run.note = "400 pA"
+    assert other.note is None
+
+
+def test_no_file_has_more_than_its_stage(before_the_command: Meddling) -> None:
+    simulation = rv.Simulation(learning(), "run", **QUIET)
+    stage = simulation.run(40)
+    stage.export("expected.parquet")
+    before_the_command(lambda: simulation.run(100))
+    stage.export("spikes.parquet")
+    assert parquet.read_table("spikes.parquet") == parquet.read_table("expected.parquet")
+
+    stage = simulation.results
+    before_the_command(lambda: simulation.run(100))
+    with pytest.raises(rv.StoreError, match="has gone on to 240 ms"):
+        stage.export_weights("weights.parquet")
+    assert not Path("weights.parquet").exists()
+
+
+@pytest.mark.parametrize("begin", [rv.run, rv.sweep])
+def test_nothing_begins_from_the_run_that_has_replaced_a_parent(
+    begin: Any, before_the_command: Meddling
+) -> None:
+    warm = rv.run(learning(), "run", 40, **QUIET)
+    before_the_command(overwrite)
+    with pytest.raises(rv.RanvierError, match="overwritten"):
+        begin(learning(), "forks", 50, start_from=warm, progress=False)
+    assert not rv.list_runs(name="*fork*")
+
+
+def test_a_launch_does_not_return_the_run_that_has_replaced_its_own(monkeypatch: pytest.MonkeyPatch) -> None:
+    def opened_too_late(store: str) -> rv.Run:
+        monkeypatch.setattr(job, "Run", rv.Run)
+        return overwrite()
+
+    monkeypatch.setattr(job, "Run", opened_too_late)
+    with pytest.raises(rv.NoRunError, match="overwritten"):
+        rv.run(learning(), "run", 40, **QUIET)
