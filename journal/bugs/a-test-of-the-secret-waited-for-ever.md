@@ -7,6 +7,7 @@ Under a umask of 0 they may, so nothing needs renewing, and it fails every time.
 is still on its way, is rightly taken for live.
 
 **Fix.** The test sets the store's rights itself, and `Job::pause` waits until every thread has stopped. Its assertions, options and limits are as they were. CI sets its own umask.
+The tests of the workspace and of the package were then run under a umask of 0, and one more rested on it: `the_secret_is_agreed_and_private`.
 
 **Test.** The same, under the umasks 0, 022 and 077.
 

@@ -235,7 +235,8 @@ def test_a_block_raises_the_failure_of_a_job_that_is_already_over(model: rv.Mode
         pass
 
 
-# No read of a part ever returns. Half a second into one, the process gets SIGINT.
+# No read of a part ever returns. Half a second into the first, the process gets SIGINT.
+# Parts are read side by side, and a second signal could interrupt the report of the first.
 HANGING_READ = r"""
 #include <signal.h>
 #include <stdio.h>
@@ -244,11 +245,12 @@ HANGING_READ = r"""
 #include <unistd.h>
 
 ssize_t read(int file, void *bytes, size_t count) {
+    static _Atomic int hanging;
     char link[32], path[4096] = "";
     snprintf(link, sizeof link, "/proc/self/fd/%d", file);
     if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, ".part")) {
         usleep(500000);
-        kill(getpid(), SIGINT);
+        if (hanging++ == 0) kill(getpid(), SIGINT);
         for (;;) pause();
     }
     return syscall(SYS_read, file, bytes, count);

@@ -54,6 +54,8 @@ async fn a_medium_without_conditional_writes_is_refused() {
 #[tokio::test]
 async fn the_secret_is_agreed_and_private() {
     let (folder, store) = temporary();
+    // The secret is for all who may write the store, and that depends on the umask.
+    fs::set_permissions(folder.path(), fs::Permissions::from_mode(0o755)).unwrap();
     let other = open(folder.path());
     let (a, b) = tokio::join!(store.secret(RUN, [1; 32]), other.secret(RUN, [2; 32]));
     assert_eq!(a.unwrap(), b.unwrap());

@@ -1,0 +1,11 @@
+# A test of Ctrl-C sent its signal several times
+
+**How it showed.** Under a load of over 100 on 32 cores, `test_a_signal_ends_a_read_that_hangs` failed once: Python said "lost sys.stderr" in place of its traceback.
+
+**Cause.** The test's stand-in for `read` sent SIGINT from every read of a part, and parts are read side by side. One that came late interrupted the printing of the first one's traceback.
+
+**Fix.** Only the first sends it. So the test is stricter, since one signal must do.
+
+**Test.** The same.
+
+**Cost.** None.
