@@ -34,7 +34,7 @@ pub(crate) struct Heartbeat {
     /// The machines that it watches and exchanges no hints with, in ascending order.
     #[serde(default)]
     pub links_down: Vec<u64>,
-    /// The latest epoch that it has seen. The next seven fields speak of that epoch.
+    /// The latest epoch that it has seen. The next nine fields speak of that epoch.
     pub epoch: u64,
     /// `None` until its ranks are built.
     pub step: Option<Step>,
@@ -44,6 +44,9 @@ pub(crate) struct Heartbeat {
     /// Its ranks have taken no step for so long that people should be told.
     #[serde(default)]
     pub is_stalled: bool,
+    /// The epoch is to end for a stop, and its ranks have not begun it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_still_building: bool,
     /// The ranks to which a connection has broken.
     pub unreachable: Vec<Rank>,
     /// A rank on each host that did not answer a probe. Emptied when its own ranks move on.
@@ -52,6 +55,9 @@ pub(crate) struct Heartbeat {
     /// Only a leader has one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub schedule: Option<Schedule>,
+    /// The machines that want to leave, and that a leader has no window to keep for.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub dismissed: Vec<u64>,
     pub saved: Vec<Saved>,
     /// Why its calls on the store do not succeed.
     pub store_trouble: Option<String>,
@@ -114,7 +120,9 @@ impl Heartbeat {
             waiting_for: None,
             position: None,
             schedule: None,
+            dismissed: Vec::new(),
             is_stalled: false,
+            is_still_building: false,
             unreachable: Vec::new(),
             unanswered: Vec::new(),
             saved: Vec::new(),
@@ -142,7 +150,8 @@ impl Heartbeat {
         (self.epoch, self.step, self.waiting_for, self.is_stalled) = (epoch, None, None, false);
         self.unreachable.clear();
         self.unanswered.clear();
-        (self.position, self.schedule) = (None, None);
+        self.dismissed.clear();
+        (self.position, self.schedule, self.is_still_building) = (None, None, false);
     }
 
     /// The ranks that it cannot reach, for either reason.

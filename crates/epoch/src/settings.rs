@@ -68,7 +68,7 @@ pub struct Settings {
     pub spare: bool,
     /// How long a machine may be silent before the run goes on without it.
     pub timeouts: Timeouts,
-    /// How long a stop request waits for the window in progress.
+    /// How long a stop request waits for the window in progress to be committed.
     pub grace: Duration,
     /// How plans are made. The leader's options hold.
     pub plan: ranvier_plan::Options,

@@ -50,6 +50,10 @@ impl PlannedChange {
         Self { earliest, ..self }
     }
 
+    pub fn is_offered(&self) -> bool {
+        self.is_offered
+    }
+
     /// Holds the ranks of the `running` epoch, and says when the new one can begin.
     pub fn next<'a>(
         &mut self,

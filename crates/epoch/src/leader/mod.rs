@@ -2,6 +2,7 @@
 //! becomes a log record, which counts only if nobody else has written one since the leader last looked.
 
 mod change;
+mod closing;
 mod diagnosis;
 mod quarantine;
 mod selection;
@@ -14,6 +15,7 @@ use ranvier_plan::{Plan, ProposedPlan, Rank};
 use tokio::time::Instant;
 
 use self::change::{ChangeProgress, PlannedChange};
+use self::closing::{Closing, FailedHandover};
 use self::diagnosis::{Diagnosis, FailureDiagnosis};
 use self::quarantine::{Eligibility, Quarantine};
 use self::selection::MemberSelection;
@@ -61,6 +63,9 @@ pub(crate) struct Leader {
     opportunity: Option<Option<ProposedPlan>>,
     /// A better epoch, which begins once the ranks stand at a window's end.
     change: Option<PlannedChange>,
+    /// Set once the epoch is to end for a stop.
+    closing: Option<Closing>,
+    failed_handover: Option<FailedHandover>,
     /// Of the latest epoch that it has led.
     scheduler: Option<WindowScheduler>,
 }
@@ -73,7 +78,7 @@ impl Leader {
 
     pub fn epoch_began(&mut self, epoch: &Epoch, settings: &Settings) {
         (self.diagnosis, self.vacancy) = (FailureDiagnosis::default(), None);
-        (self.opportunity, self.change) = (None, None);
+        (self.opportunity, self.change, self.closing, self.failed_handover) = (None, None, None, None);
         let earlier = self.scheduler.as_ref();
         self.scheduler =
             Some(WindowScheduler::new(settings.window, epoch.until, epoch.first_schedule(), earlier));
@@ -93,18 +98,32 @@ impl Leader {
     pub fn schedule(&mut self, view: &LeaderView) -> Option<&Schedule> {
         let epoch = view.epoch.filter(|_| self.vacancy.is_none())?;
         let is_alone = epoch.workers().all(|member| member.process.id == view.me.id());
-        let is_leaving =
-            |id| view.heartbeat(id).is_some_and(|it| it.leaving) && view.liveness(id) == Liveness::Alive;
         let scheduler = self.scheduler.as_mut()?;
+        if let Some(closing) = &mut self.closing {
+            closing.update(view, epoch, scheduler);
+        } else if !self.change.as_ref().is_some_and(PlannedChange::is_offered) {
+            // A handover that may be in the log has to go ahead. The epoch that it begins is closed instead.
+            self.closing = Closing::begin(view, epoch, scheduler);
+            self.change.take_if(|_| self.closing.is_some());
+        }
         scheduler.update(&Situation {
             now: view.now,
             committed: view.committed,
             position: view.position(epoch),
             delay: if is_alone { Duration::ZERO } else { view.intervals.linked_heartbeat() },
             is_saving: view.committed < epoch.start,
-            is_hurried: epoch.ids().any(is_leaving),
         });
         Some(scheduler.schedule())
+    }
+
+    /// The other members that want to leave and may. While the epoch goes on, those are some that stand by.
+    pub fn dismissed(&self, view: &LeaderView) -> Vec<u64> {
+        let is_settled =
+            self.closing.is_none() && !self.change.as_ref().is_some_and(PlannedChange::is_offered);
+        let Some(epoch) = view.epoch.filter(|_| is_settled || self.vacancy.is_some()) else {
+            return Vec::new();
+        };
+        epoch.ids().filter(|&id| view.detector.heartbeat(id).is_some_and(|it| it.leaving)).collect()
     }
 
     pub fn decide<'a>(&mut self, view: &LeaderView<'a>, plan_for: &mut PlanFor) -> Decision<'a> {
@@ -127,7 +146,12 @@ impl Leader {
         if view.committed >= epoch.until {
             return Err("the machines launched for a shorter run have finished".into());
         }
-        if let Some(proposal) = self.opportunity.take() {
+        let closing = self.closing.as_ref().zip(self.scheduler.as_ref());
+        if let Some(reason) = closing.and_then(|(closing, scheduler)| closing.outcome(view, epoch, scheduler))
+        {
+            return Err(reason);
+        }
+        if let Some(proposal) = self.opportunity.take().filter(|_| self.closing.is_none()) {
             self.change = self.improve(view, epoch, proposal, plan_for);
         }
         if let Some(shares) = view.next_shares() {
@@ -139,13 +163,7 @@ impl Leader {
                 Err("machines disagreed on a window's end".into())
             };
         }
-        let why =
-            match self.diagnosis.judge(view, &epoch.while_handing_over(view.committed), &mut self.quarantine)
-            {
-                Diagnosis::Sound => None,
-                Diagnosis::Doubtful(why) => Some(why),
-                Diagnosis::Over(why) => return Err(why),
-            };
+        let why = self.judge(view, epoch)?;
         if let Some((change, scheduler)) = self.change.as_mut().zip(self.scheduler.as_mut()) {
             match change.next(view, epoch, scheduler) {
                 ChangeProgress::Wait => {}
@@ -158,6 +176,27 @@ impl Leader {
             }
         }
         Ok(Decision::Wait(why))
+    }
+
+    /// Says what holds the epoch up, if anything does, or else why it is over.
+    fn judge(&mut self, view: &LeaderView, epoch: &Epoch) -> Result<Option<String>, String> {
+        let failure = match self.failed_handover.take() {
+            Some(failure) => failure,
+            None => match self.diagnosis.judge(
+                view,
+                &epoch.while_handing_over(view.committed),
+                &mut self.quarantine,
+            ) {
+                Diagnosis::Sound => return Ok(None),
+                Diagnosis::Doubtful(why) => return Ok(Some(why)),
+                Diagnosis::Over(reason) => FailedHandover { reason, since: view.detector.store_time() },
+            },
+        };
+        if !failure.is_worth_waiting_for(view, epoch) {
+            return Err(failure.reason);
+        }
+        self.failed_handover = Some(failure);
+        Ok(None)
     }
 
     /// Whether the epoch is beyond saving.

@@ -85,12 +85,17 @@ impl<'a> Leadership<'a> {
         self.leader.as_ref().map_or_else(|| vacancy(known).is_some(), Leader::needs_new_epoch)
     }
 
-    /// Puts the leader's latest schedule into its heartbeat.
+    /// Puts the leader's latest schedule into its heartbeat, and whom it lets go.
     pub(super) fn publish_schedule(&mut self, known: &mut Knowledge) {
         let schedule = self.leader.as_mut().and_then(|leader| leader.schedule(&known.view()));
         if schedule != known.heartbeat.schedule.as_ref() {
             known.news.is_unwritten |= known.log.workers().any(|member| member.process.id != known.id());
             known.heartbeat.schedule = schedule.cloned();
+        }
+        let dismissed =
+            self.leader.as_ref().map(|leader| leader.dismissed(&known.view())).unwrap_or_default();
+        if dismissed != known.heartbeat.dismissed {
+            (known.heartbeat.dismissed, known.news.is_unwritten) = (dismissed, true);
         }
     }
 

@@ -1,7 +1,10 @@
 //! A machine's part in the epochs: beginning each, and keeping its ranks and the leader informed of each other.
 
+use std::time::Duration;
+
 use ranvier_model::Step;
 use ranvier_store::{Commit, RunId, SavedState, StateReader};
+use tokio::time::Instant;
 
 use super::knowledge::{Action, Knowledge};
 use super::loading::Loading;
@@ -12,6 +15,9 @@ use crate::{Assignment, Command, Epoch, Error, Event, Origin, RankEvent, Schedul
 
 /// Ranks that fail this often without a commit will not do better next time.
 const MOST_RANK_FAILURES: u32 = 6;
+
+/// What the ranks have said takes far less than this to reach their machine.
+const WORD_FROM_RANKS: Duration = Duration::from_millis(250);
 
 pub(crate) struct Membership {
     /// Set while this machine's ranks take part in the latest epoch.
@@ -34,6 +40,8 @@ struct Participation {
     /// What the ranks were last told.
     schedule: Schedule,
     stall: Stall,
+    /// When it learnt of a stop, its own or another's.
+    asked_at: Option<Instant>,
 }
 
 impl Membership {
@@ -97,6 +105,7 @@ impl Membership {
             loading,
             schedule: schedule.clone(),
             stall: Stall::beginning_an_epoch(last.is_some_and(|last| last.start >= start)),
+            asked_at: None,
         });
         known.command(Command::Begin(Box::new(Assignment {
             run: known.log.summary.run(),
@@ -193,16 +202,17 @@ impl Membership {
         }
     }
 
-    /// A step of the window in progress, if this machine is a member.
-    pub(super) fn step_in_progress(&self, known: &Knowledge) -> Option<Step> {
-        if let Some(current) = &self.current {
-            // This may lie beyond a window that is not finished, since ranks step on while they hand one in.
-            return Some(known.heartbeat.step.unwrap_or(0).max(current.epoch.start) + 1);
-        }
-        // One that stands by computes nothing. Its leaving still ends the epoch if it leads, or if too few are left.
-        let steps =
-            known.log.workers().filter_map(|worker| known.detector.heartbeat(worker.process.id)?.step);
-        known.stands_by().then(|| steps.fold(known.log.committed, Step::max) + 1)
+    /// Says in the heartbeat whether a stop has found the ranks still building. Word that they have begun may be on its
+    /// way up to this process, and is given a moment to arrive.
+    pub(super) fn publish_building(&mut self, known: &mut Knowledge) {
+        let is_building = self.current.as_mut().is_some_and(|current| {
+            let is_asked = known.heartbeat.leaving || current.schedule.is_last;
+            is_asked
+                && current.asked_at.get_or_insert_with(Instant::now).elapsed() >= WORD_FROM_RANKS
+                && known.heartbeat.position.is_none()
+        });
+        known.news.is_unwritten |=
+            std::mem::replace(&mut known.heartbeat.is_still_building, is_building) != is_building;
     }
 
     pub fn handle_rank_event(&mut self, known: &mut Knowledge, event: RankEvent) -> Result<(), Error> {

@@ -14,6 +14,7 @@ mod own_heartbeat;
 mod planner;
 mod probing;
 mod saver;
+mod stopping;
 mod upload_limit;
 mod watching;
 
@@ -38,16 +39,8 @@ pub(crate) struct Protocol<'a> {
     pub leadership: Leadership<'a>,
     pub maintenance: Maintenance,
     rate_limit: Option<RateLimit>,
-    stop: Option<StopRequest>,
-}
-
-/// A request to leave once the window in progress is committed.
-struct StopRequest {
-    /// The epoch in which the window can be committed. Any later one has dropped it.
-    epoch: u64,
-    /// A step of that window.
-    step: Step,
-    deadline: Instant,
+    /// When to leave at the latest, once it has been asked to stop.
+    stop_deadline: Option<Instant>,
 }
 
 impl<'a> Protocol<'a> {
@@ -57,7 +50,7 @@ impl<'a> Protocol<'a> {
             leadership: Leadership::new(&known),
             maintenance: Maintenance::new(&known.log.summary),
             rate_limit,
-            stop: None,
+            stop_deadline: None,
             known,
         }
     }
@@ -127,10 +120,6 @@ impl<'a> Protocol<'a> {
         let known = &mut self.known;
         let predecessor = known.log.leader().map(|leader| leader.id);
         known.log.enter(epoch)?;
-        // A handover loses no work, so the window that a stop waits for can still be committed.
-        if let Some(stop) = self.stop.as_mut().filter(|_| epoch.handover.is_some()) {
-            stop.epoch += 1;
-        }
         self.membership.enter(known, epoch);
         // What was there at the launch is most often the end of an earlier one, and no news.
         if known.news.written > 0 && !epoch.members.is_empty() {
@@ -158,30 +147,13 @@ impl<'a> Protocol<'a> {
     pub fn update(&mut self, store_trouble: Option<String>) -> bool {
         self.leadership.publish_schedule(&mut self.known);
         self.membership.follow_schedule(&mut self.known);
-        if self.stop.as_ref().is_some_and(|stop| self.may_stop(stop)) {
+        self.membership.publish_building(&mut self.known);
+        if self.may_stop() {
             return true;
         }
         self.known.set_waiting(store_trouble, self.leadership.held_up.as_deref());
         self.known.publish_links();
         false
-    }
-
-    pub fn handle_stop_request(&mut self) {
-        let known = &mut self.known;
-        let step = self.membership.step_in_progress(known).unwrap_or(known.log.committed);
-        let deadline = Instant::now() + known.settings.grace;
-        self.stop.get_or_insert(StopRequest { epoch: known.log.latest_epoch, step, deadline });
-        (known.heartbeat.leaving, known.news.is_unwritten) = (true, true);
-    }
-
-    /// True also when the window in progress can no longer be committed.
-    fn may_stop(&self, stop: &StopRequest) -> bool {
-        let known = &self.known;
-        known.log.committed >= stop.step
-            || known.log.latest_epoch != stop.epoch
-            || self.membership.step_in_progress(known).is_none()
-            || self.leadership.is_epoch_over(known)
-            || Instant::now() >= stop.deadline
     }
 
     /// The time between two listings of the heartbeats, if this machine makes any. A listing finds the machines whose

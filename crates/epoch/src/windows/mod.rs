@@ -89,6 +89,9 @@ pub struct Schedule {
     /// The ranks will stand still at `limit` until the log names their next plan. Saving the state of that window
     /// should wait for this, so that the record does not queue behind it.
     pub awaits_handover: bool,
+    /// A machine wants to leave, so the epoch ends with the next agreed end. There is no use in proposing a step ahead.
+    #[serde(default)]
+    pub is_last: bool,
 }
 
 /// Where some ranks stand.

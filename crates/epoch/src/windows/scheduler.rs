@@ -26,8 +26,6 @@ pub(crate) struct Situation {
     pub delay: Duration,
     /// The last window of the epoch before is still on its way to the store.
     pub is_saving: bool,
-    /// A machine wants to leave, and waits for a commit.
-    pub is_hurried: bool,
 }
 
 /// Keeps the [`Schedule`] of one epoch.
@@ -101,6 +99,19 @@ impl WindowScheduler {
         }
     }
 
+    /// Has the ranks end the window in progress, and stand still there for good. This replaces any other hold.
+    pub fn close(&mut self, now: Instant) {
+        (self.schedule.is_last, self.schedule.awaits_handover) = (true, false);
+        self.hold = Hold::Requested { earliest: 0, for_handover: false };
+        self.request(now);
+    }
+
+    /// The same, but the window need not reach its fixed length.
+    pub fn cut_short(&mut self, now: Instant) {
+        self.length.steps = None;
+        self.close(now);
+    }
+
     /// The step at which they will stand still, once it is agreed.
     pub fn held_at(&self) -> Option<Step> {
         matches!(self.hold, Hold::At { .. }).then_some(self.schedule.limit)
@@ -167,7 +178,7 @@ impl WindowScheduler {
         let Some(time) = self.length.time.filter(|_| is_store_free) else { return false };
         // A window that would still be on its way to the store when the run ends only delays the last commit.
         let is_nearly_over = position.step_after(self.cycle_time.max(self.saving_time)) >= self.until;
-        situation.is_hurried || (situation.now - window_began >= time.max(self.least_time) && !is_nearly_over)
+        situation.now - window_began >= time.max(self.least_time) && !is_nearly_over
     }
 
     /// Whether the agreed end should have come by now, and is still as far away. It was proposed at a speed that no
@@ -217,7 +228,6 @@ mod tests {
                 position: Some(Position { step, steps_per_s: 10.0, proposal }),
                 delay: Duration::ZERO,
                 is_saving: false,
-                is_hurried: false,
             });
         }
         scheduler.schedule.ends.clone()
@@ -252,7 +262,6 @@ mod tests {
             position: Some(Position { step, steps_per_s: 1.0, proposal }),
             delay: Duration::ZERO,
             is_saving: false,
-            is_hurried: false,
         };
         let (mut now, mut times_s) = (Instant::now(), Vec::new());
         for (step, &stall_ms) in (0..).zip(stalls_ms.iter().chain(&[0])) {

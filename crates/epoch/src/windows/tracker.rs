@@ -67,10 +67,9 @@ impl WindowTracker {
         self.schedule = schedule;
         if let Some(request) = self.schedule.request.filter(|_| is_new_request) {
             let answer_time = self.answer_times.into_iter().min().filter(|&time| time < Duration::MAX);
-            let ahead = steps_in(
-                PROPOSAL_MARGIN * answer_time.unwrap_or(FIRST_ANSWER_TIME),
-                self.speedometer.cautious(step),
-            );
+            let margin = if self.schedule.is_last { 0 } else { PROPOSAL_MARGIN };
+            let ahead =
+                steps_in(margin * answer_time.unwrap_or(FIRST_ANSWER_TIME), self.speedometer.cautious(step));
             let step =
                 step.saturating_add(ahead).min(self.limit()).max(step).max(self.start + 1).min(self.until);
             self.proposal = Some((Proposal { request, step }, now));

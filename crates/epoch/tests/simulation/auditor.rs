@@ -21,6 +21,8 @@ pub enum Promise {
     WholeInput,
     /// Not one of the four, but worthless without.
     Progress,
+    /// Nor is this: a stop commits every step that the machine had taken, and ends in time.
+    CleanStop,
 }
 
 pub struct Auditor {

@@ -218,6 +218,10 @@ impl RunningRanks {
         }
         self.ranks = workers;
 
+        if self.ranks.iter().all(|worker| worker.has_begun) {
+            machine.began.borrow_mut().entry(epoch).or_insert(world.now());
+        }
+        machine.reached.set((epoch, self.ranks.iter().map(|it| it.neurons.step).fold(0, Step::max)));
         machine
             .finished
             .set(self.ranks.iter().map(|it| it.windows.start()).min().expect("a machine has ranks"));

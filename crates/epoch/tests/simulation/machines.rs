@@ -1,6 +1,7 @@
 //! One launch of the command: the real protocol, with simulated ranks, in a process that can be paused or killed.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::rc::Rc;
@@ -55,7 +56,15 @@ pub struct Machine {
     pub datagrams: DatagramQueue,
     /// The end of the last window that its ranks have finished.
     pub finished: Cell<Step>,
+    /// The epoch of its ranks, and the furthest step that one of them has taken.
+    pub reached: Cell<(u64, Step)>,
+    /// By epoch, when its ranks were ready for their first step.
+    pub began: RefCell<BTreeMap<u64, Duration>>,
+    /// When it left of its own accord.
+    pub exited: Cell<Option<Duration>>,
     is_paused: Cell<bool>,
+    /// Only the command is paused, and its ranks go on.
+    lags: Cell<bool>,
     scheduler: AtomicWaker,
     running: RefCell<Option<RunningRanks>>,
     /// When starting ranks will be ready.
@@ -103,7 +112,11 @@ impl Machine {
             inbox: RefCell::default(),
             datagrams: DatagramQueue::default(),
             finished: Cell::new(0),
+            reached: Cell::default(),
+            began: RefCell::default(),
+            exited: Cell::new(None),
             is_paused: Cell::new(false),
+            lags: Cell::new(false),
             scheduler: AtomicWaker::new(),
             running: RefCell::default(),
             ready: Cell::new(Some(Instant::now())),
@@ -146,6 +159,11 @@ impl Machine {
 
     pub fn set_paused(&self, is_paused: bool) {
         self.is_paused.set(is_paused);
+        self.scheduler.wake();
+    }
+
+    pub fn set_lagging(&self, lags: bool) {
+        self.lags.set(lags);
         self.scheduler.wake();
     }
 
@@ -229,7 +247,7 @@ async fn live(mut local_ranks: Ranks, interrupts: UnboundedReceiver<Interrupt>) 
         }
     };
     let store = world.medium.store(machine.process.id);
-    let protocol = ranvier_epoch::take_part(
+    let mut protocol = pin!(ranvier_epoch::take_part(
         &store,
         &machine.experiment,
         &machine.settings,
@@ -237,10 +255,14 @@ async fn live(mut local_ranks: Ranks, interrupts: UnboundedReceiver<Interrupt>) 
         &mut local_ranks,
         interrupts,
         on_event,
-    );
+    ));
+    let protocol = std::future::poll_fn(|context| {
+        if machine.lags.get() { Poll::Pending } else { protocol.as_mut().poll(context) }
+    });
     let result = tokio::select! { biased; result = protocol => result, never = work => never };
     world.trace(format!("{} exits: {:?}", machine.process, result.as_ref().map(|outcome| outcome.ending)));
     machine.result.replace(Some(result));
+    machine.exited.set(Some(world.now()));
     machine.end(Fate::Exited);
 }
 

@@ -19,5 +19,6 @@ mod replacement;
 mod schedule;
 mod seeded;
 mod standalone;
+mod stops;
 mod windows;
 mod world;

@@ -34,7 +34,7 @@ fn number(variable: &str) -> Option<u64> {
 }
 
 /// The seeds of the family that begins at `first`. `SCHEDULES` asks for another number of them, and `SKIP` for fresh ones.
-fn seeds(first: u64, usual: u64) -> Range<u64> {
+pub fn seeds(first: u64, usual: u64) -> Range<u64> {
     let start = first + number("SKIP").unwrap_or(0);
     start..start + number("SCHEDULES").unwrap_or(usual)
 }

@@ -165,18 +165,22 @@ fn a_stop_commits_the_window_in_progress_and_an_abort_does_not() {
 }
 
 #[test]
-fn a_stop_also_commits_the_window_that_ranks_have_begun_while_they_still_hand_in_the_one_before() {
-    scenario(LAPTOP, async |world| {
-        let machine = launch(world, &world.experiment, 3000);
-        world.pass(0).await;
-        // Simulated ranks hand in a window at once. Real ones step on meanwhile, and may report this.
-        machine.report(RankEvent::Progress { epoch: 1, step: 61, waiting_for: None });
-        sleep(MS).await;
-        assert_eq!(machine.finished.get(), 30);
-        machine.interrupt(Interrupt::Stop);
-        world.settle().await;
-        assert_eq!((machine.outcome().ending, machine.outcome().log.committed()), (Ending::Stopped, 90));
-    });
+fn a_stop_also_commits_the_windows_that_the_ranks_have_not_told_of() {
+    for (lag, least_reached) in [(11 * MS, 61), (1000 * MS, 300)] {
+        scenario(LAPTOP, async |world| {
+            let machine = launch(world, &world.experiment, 3000);
+            world.pass(0).await;
+            machine.set_lagging(true);
+            sleep(lag).await;
+            let reached = world.auditor.furthest.get();
+            assert!(reached >= least_reached && world.committed() == 30, "{reached}");
+            machine.interrupt(Interrupt::Stop);
+            machine.set_lagging(false);
+            world.settle().await;
+            assert_eq!(machine.outcome().ending, Ending::Stopped);
+            assert_eq!(machine.outcome().log.committed(), (reached + 1).next_multiple_of(30));
+        });
+    }
 }
 
 #[test]

@@ -1,0 +1,85 @@
+//! Ending an epoch without losing a step, because a machine that it needs has been asked to stop.
+//!
+//! The ranks agree on a last window and stand still at its end. Once that is committed, the leader dismisses the
+//! machines that want to leave. So whoever is stopped a moment later has nothing left to save.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::view::LeaderView;
+use crate::detector::Liveness;
+use crate::epoch::{Epoch, Member, names};
+use crate::heartbeat::Heartbeat;
+use crate::windows::WindowScheduler;
+
+/// A window of a fixed length gets this fraction of the grace period to reach its end. The rest is for saving it.
+const PATIENCE_DIVISOR: u32 = 5;
+
+/// An epoch's way to its last commit. There is no way back.
+#[derive(Debug)]
+pub(super) struct Closing {
+    /// For the next epoch.
+    reason: String,
+    /// When the last window is to end wherever the ranks are. `None` once that has been asked for.
+    cut_short_at: Option<Instant>,
+}
+
+impl Closing {
+    /// Asks the ranks for a last window, if the `epoch` cannot go on without those who are leaving.
+    pub fn begin(view: &LeaderView, epoch: &Epoch, scheduler: &mut WindowScheduler) -> Option<Self> {
+        let is_present = |id| view.liveness(id) < Liveness::Silent;
+        let is_leaving = |id| is_present(id) && view.heartbeat(id).is_some_and(|it| it.leaving);
+        let staying = epoch.ids().filter(|&id| is_present(id) && !is_leaving(id)).count();
+        let is_needed = |member: &&Member| !member.stands_by || staying < view.settings.min_machines;
+        let epoch = epoch.while_handing_over(view.committed);
+        let others = epoch.members.iter().filter(is_needed).map(|member| &member.process);
+        let needed = others.filter(|process| process.id != view.me.id()).chain([&view.me.process]);
+        let leaving = names(needed.filter(|process| is_leaving(process.id)));
+        if leaving.is_empty() {
+            return None;
+        }
+        scheduler.close(view.now);
+        let cut_short_at = Some(view.now + view.settings.grace / PATIENCE_DIVISOR);
+        Some(Self { reason: format!("{leaving} left"), cut_short_at })
+    }
+
+    pub fn update(&mut self, view: &LeaderView, epoch: &Epoch, scheduler: &mut WindowScheduler) {
+        let is_under_way =
+            view.position(epoch).zip(scheduler.held_at()).is_some_and(|(at, end)| at.step < end);
+        if is_under_way && self.cut_short_at.take_if(|at| view.now >= *at).is_some() {
+            scheduler.cut_short(view.now);
+        }
+    }
+
+    /// Gives the reason for the next epoch, once this one has nothing more to commit.
+    pub fn outcome(&self, view: &LeaderView, epoch: &Epoch, scheduler: &WindowScheduler) -> Option<String> {
+        let is_building = |it: &Heartbeat| it.epoch == epoch.number && it.is_still_building;
+        let has_no_window = epoch.workers().any(|it| view.heartbeat(it.process.id).is_some_and(is_building));
+        let end = if has_no_window { epoch.start } else { scheduler.held_at()? };
+        (view.committed >= end).then(|| self.reason.clone())
+    }
+}
+
+/// A handover whose new epoch has failed, as when the machine that was to join has left. The window that ends there can
+/// still be committed if all who computed it are well.
+#[derive(Debug)]
+pub(super) struct FailedHandover {
+    pub reason: String,
+    /// By the store's clock.
+    pub since: Duration,
+}
+
+impl FailedHandover {
+    /// Whether to wait for that commit, before the next epoch would drop the window.
+    pub fn is_worth_waiting_for(&self, view: &LeaderView, epoch: &Epoch) -> bool {
+        let is_well = |member: &Member| {
+            let is_unharmed = |it: &Heartbeat| it.restarts == member.restarts && it.store_trouble.is_none();
+            view.liveness(member.process.id) == Liveness::Alive
+                && view.heartbeat(member.process.id).is_some_and(is_unharmed)
+        };
+        view.committed < epoch.start
+            && view.saving_epoch.is_some_and(|earlier| earlier.workers().all(is_well))
+            && view.detector.store_time() - self.since < view.settings.grace
+    }
+}

@@ -1,0 +1,30 @@
+//! When a machine that has been asked to stop may leave. The leader's side is in `leader::closing`.
+
+use tokio::time::Instant;
+
+use super::Protocol;
+
+impl Protocol<'_> {
+    pub fn handle_stop_request(&mut self) {
+        let known = &mut self.known;
+        self.stop_deadline.get_or_insert(Instant::now() + known.settings.grace);
+        (known.heartbeat.leaving, known.news.is_unwritten) = (true, true);
+    }
+
+    /// Whether it was asked to stop, and no window waits for it any more, or can be committed in time.
+    pub(super) fn may_stop(&self) -> bool {
+        let (Some(deadline), known) = (self.stop_deadline, &self.known) else { return false };
+        let (me, view) = (known.id(), known.view());
+        let takes_part = known.leads() || self.membership.is_member() || known.stands_by();
+        let has_nothing_to_save = known.heartbeat.is_still_building
+            && view.epoch.is_some_and(|epoch| view.committed >= epoch.start);
+        let leader = known.log.leader().and_then(|leader| view.heartbeat(leader.id));
+        let is_dismissed =
+            leader.is_some_and(|it| it.epoch == known.log.latest_epoch && it.dismissed.contains(&me));
+        !takes_part
+            || has_nothing_to_save
+            || is_dismissed
+            || self.leadership.is_epoch_over(known)
+            || Instant::now() >= deadline
+    }
+}

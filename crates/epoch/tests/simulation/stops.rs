@@ -1,0 +1,254 @@
+//! Machines that are asked to stop. All times are simulated.
+//!
+//! `STOP_SEED=6000000123 cargo test -p ranvier-epoch --test simulation stops -- --nocapture` replays a schedule.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use ranvier_epoch::{Ending, Epoch, Interrupt, Settings, Timeouts, WindowLength};
+use ranvier_model::Step;
+use ranvier_plan::{Options, Placement};
+use rayon::prelude::*;
+use tokio::time::sleep;
+
+use crate::auditor::Promise;
+use crate::machines::{Fate, Machine};
+use crate::recovery::{CLUSTER, SECOND, recovery, running, settings, sizes};
+use crate::seeded::seeds;
+use crate::world::{Aftermath, Physics, World, scenario, simulate};
+
+/// The first seed of the schedules in which machines are stopped, and nothing else goes wrong. In every fourth a machine
+/// or the store is lost as well, and the stops need only end in time.
+const STOPS: u64 = 6_000_000_000;
+
+/// What those schedules must reach.
+const OCCASIONS: [&str; 7] = [
+    "the leader was a spare",
+    "the leader stood by",
+    "the leader had left",
+    "in a handover",
+    "in a build",
+    "with steps to save",
+    "with nothing else to wait for than the deadline",
+];
+
+/// A signal, and what the machine's ranks had done by then.
+struct Stop {
+    machine: Rc<Machine>,
+    at: Duration,
+    committed: Step,
+    epoch: u64,
+    step: Step,
+}
+
+impl Stop {
+    fn of(world: &World, machine: &Rc<Machine>) -> Self {
+        let (epoch, step) = machine.reached.get();
+        world.trace(format!("STOP of {}, at step {step} of epoch {epoch}", machine.process));
+        machine.interrupt(Interrupt::Stop);
+        Self { machine: machine.clone(), at: world.now(), committed: world.committed(), epoch, step }
+    }
+
+    fn took(&self) -> Duration {
+        self.machine.exited.get().map_or(Duration::MAX, |exited| exited.saturating_sub(self.at))
+    }
+}
+
+/// Whether all who work in the `epoch` had built their ranks before any of its machines was stopped. Only then has it a
+/// window in progress.
+fn was_under_way(world: &World, epoch: &Epoch, stops: &[Stop]) -> bool {
+    let processes = || epoch.members.iter().map(|it| &it.process).chain([&epoch.metadata.leader]);
+    let own_stops = stops.iter().filter(|stop| processes().any(|it| *it == stop.machine.process));
+    let first_stop = own_stops.map(|stop| stop.at).min().unwrap_or(Duration::MAX);
+    epoch.workers().all(|worker| {
+        let machine = world.machine(worker.process.pid as usize);
+        machine.began.borrow().get(&epoch.number).is_some_and(|&began| began < first_stop)
+    })
+}
+
+/// Holds each of the `stops` to its promise, and says which [`OCCASIONS`] they met.
+async fn audit(world: &World, stops: &[Stop]) -> Vec<&'static str> {
+    let (epochs, mut occasions) = (world.epochs().await, Vec::new());
+    for stop in stops {
+        let Some(epoch) = epochs.iter().find(|epoch| epoch.number == stop.epoch) else { continue };
+        let is_under_way = was_under_way(world, epoch, stops);
+        let (owed, kept) =
+            (if is_under_way { stop.step } else { epoch.start }, stop.machine.outcome().log.committed());
+        world.auditor.require(kept >= owed, Promise::CleanStop, || {
+            format!("{} left with {kept} of {owed} steps committed", stop.machine.process)
+        });
+        let leader = world.machine(epoch.metadata.leader.pid as usize);
+        let is_handing_over =
+            |it: &Epoch| it.handover.is_some() && (stop.committed + 1..=stop.step).contains(&it.start);
+        let met = [
+            leader.settings.spare && epoch.members.iter().all(|it| it.process != leader.process),
+            epoch.members.iter().any(|it| it.process == leader.process && it.stands_by),
+            leader.exited.get().is_some_and(|exited| exited < stop.at),
+            epochs.iter().any(is_handing_over),
+            !is_under_way,
+            owed > stop.committed,
+        ];
+        occasions.extend(OCCASIONS.into_iter().zip(met).filter_map(|(it, is_met)| is_met.then_some(it)));
+    }
+    occasions
+}
+
+fn draw_settings(rng: &mut Rng, until: Step) -> Settings {
+    let machines = rng.usize(1..=5);
+    let window = match rng.u8(..4) {
+        0 => WindowLength::fixed(rng.u32(2..40)),
+        1 => WindowLength::fixed(until),
+        kind => {
+            WindowLength { steps: (kind == 2).then_some(50), time: Some(SECOND), ..WindowLength::fixed(1) }
+        }
+    };
+    let placement = [Placement::Auto, Placement::Area, Placement::Interleaved][rng.usize(..3)];
+    Settings {
+        machines,
+        min_machines: if rng.bool() { rng.usize(1..=machines) } else { 1 },
+        timeouts: if rng.bool() { Timeouts::default() } else { Timeouts::all(8 * SECOND) },
+        plan: Options { placement, ..Options::default() },
+        ..Settings::new(until, window)
+    }
+}
+
+fn play(seed: u64) -> Aftermath<Option<Vec<&'static str>>> {
+    let (mut rng, ms) = (Rng::with_seed(!seed), Duration::from_millis);
+    let physics = Physics {
+        until: 600,
+        tick: ms(rng.u64(50..120)),
+        build: ms(rng.u64(1..3000)),
+        store_latency_ms: rng.u64(1..60),
+        ..CLUSTER
+    };
+    let (settings, has_loss) = (draw_settings(&mut rng, physics.until), seed.is_multiple_of(4));
+    simulate(seed, physics, None, async |world| {
+        world.trace(format!("{physics:?}\n{settings:?}"));
+        world.medium.disk().weather.part_time = ms(rng.u64(..1000)).mul_f64(rng.f64());
+        if rng.u8(..4) == 0 {
+            let mut faults = world.hint_faults.get();
+            faults.lost = 1.0;
+            world.hint_faults.set(faults);
+        }
+        let launch = |rng: &mut Rng, spare| {
+            let (host, experiment) = (format!("host{}", rng.u8(..)), world.experiment.clone());
+            Machine::launch(world, host, rng.u32(1..=3), experiment, Settings { spare, ..settings.clone() })
+        };
+        if settings.machines > 1 && rng.u8(..3) == 0 {
+            launch(&mut rng, true);
+            sleep(SECOND).await;
+        }
+        (0..settings.machines).for_each(|_| _ = launch(&mut rng, false));
+        sleep(ms(rng.u64(..8000))).await;
+        if rng.bool() {
+            launch(&mut rng, false);
+            world.within(5 * SECOND, || world.medium.disk().handover_attempts > 0).await;
+        }
+
+        let (mut machines, mut stops) = (world.alive(), Vec::new());
+        rng.shuffle(&mut machines);
+        let spread = ms([0, 100, 1000, 5000][rng.usize(..4)]);
+        for machine in &machines {
+            sleep(spread.mul_f64(rng.f64())).await;
+            if has_loss && rng.bool() {
+                match rng.u8(..4) {
+                    0 => world.medium.disk().weather.is_full = true,
+                    1 => world.medium.disk().weather.is_away = true,
+                    kind => machine.end(if kind == 2 { Fate::Killed } else { Fate::Vanished }),
+                }
+            }
+            if rng.u8(..4) == 0 {
+                machine.set_lagging(true);
+                sleep(ms(rng.u64(..600))).await;
+            }
+            stops.extend(machine.is_alive().then(|| Stop::of(world, machine)));
+            machine.set_lagging(false);
+        }
+        world.settle().await;
+
+        let longest = stops.iter().map(Stop::took).max().unwrap_or_default();
+        // Signing off gets a few seconds of its own.
+        let allowed = if has_loss { settings.grace + 5 * SECOND } else { settings.grace - SECOND };
+        world.auditor.require(longest < allowed, Promise::CleanStop, || format!("a stop took {longest:?}"));
+        match has_loss {
+            true => Vec::from_iter((longest >= settings.grace).then_some(OCCASIONS[6])),
+            false if stops.iter().any(|stop| stop.epoch > 0) => audit(world, &stops).await,
+            false => Vec::new(),
+        }
+    })
+}
+
+#[test]
+fn stops_at_any_moment_commit_every_step_that_was_taken_and_end_in_time() {
+    if let Ok(seed) = std::env::var("STOP_SEED") {
+        let aftermath = play(seed.parse().expect("a number"));
+        println!("{}", aftermath.trace);
+        return assert_eq!(aftermath.breaches, []);
+    }
+    let summarise = |seed| {
+        let Aftermath { value, breaches, .. } = play(seed);
+        (value.unwrap_or_default(), breaches.first().map(|breach| format!("STOP_SEED={seed}: {breach:?}")))
+    };
+    let (occasions, failures): (Vec<_>, Vec<_>) = seeds(STOPS, 1000).into_par_iter().map(summarise).unzip();
+    let failures = Vec::from_iter(failures.into_iter().flatten());
+    assert!(failures.is_empty(), "{} failed: {:#?}", failures.len(), &failures[..failures.len().min(20)]);
+    assert_eq!(BTreeSet::from_iter(occasions.concat()), BTreeSet::from(OCCASIONS));
+}
+
+#[test]
+fn a_stop_during_a_build_leaves_at_once_whoever_builds() {
+    for (spare_leads, stopped) in [(false, 0), (false, 1), (true, 0), (true, 1)] {
+        scenario(Physics { build: 100 * SECOND, ..CLUSTER }, async |world| {
+            world.launch(&Settings { spare: spare_leads, ..settings(2) });
+            sleep(SECOND).await;
+            (0..=usize::from(spare_leads)).for_each(|_| _ = world.launch(&settings(2)));
+            sleep(10 * SECOND).await;
+            let stop = Stop::of(world, &world.machine(stopped));
+            sleep(2 * SECOND).await;
+            assert!(stop.took() < 2 * SECOND && stop.machine.outcome().ending == Ending::Stopped);
+        });
+    }
+}
+
+#[test]
+fn a_stop_cuts_a_window_short_whose_fixed_end_is_far() {
+    scenario(CLUSTER, async |world| {
+        let settings = Settings { window: WindowLength::fixed(CLUSTER.until), ..settings(2) };
+        let machines = [(); 2].map(|()| world.launch(&settings));
+        sleep(5 * SECOND).await;
+        let stop = Stop::of(world, &machines[0]);
+        sleep(8 * SECOND).await;
+        assert!(
+            stop.step > 0 && (stop.step..CLUSTER.until).contains(&stop.machine.outcome().log.committed())
+        );
+    });
+}
+
+#[test]
+fn a_stop_costs_the_machines_that_stay_no_step() {
+    for leaver in [0, 1] {
+        scenario(CLUSTER, async |world| {
+            running(world, &settings(3)).await[leaver].interrupt(Interrupt::Stop);
+            recovery(world).await;
+            world.settle().await;
+            let all = u64::from(CLUSTER.until * world.experiment.network.neuron_count());
+            assert_eq!(world.auditor.neuron_steps.get(), all);
+        });
+    }
+}
+
+#[test]
+fn the_stop_of_a_machine_that_stands_by_ends_no_epoch_while_enough_are_left() {
+    scenario(CLUSTER, async |world| {
+        let machines =
+            running(world, &Settings { min_machines: 3, plan: Options::default(), ..settings(4) }).await;
+        let first = world.epochs().await.remove(0);
+        let idle = machines[1..].iter().find(|it| first.workers().all(|worker| worker.process != it.process));
+        let stop = Stop::of(world, idle.unwrap());
+        world.settle().await;
+        assert!(stop.took() < SECOND);
+        assert_eq!(sizes(world).await, [4]);
+    });
+}
