@@ -26,6 +26,10 @@ pub trait LocalRanks {
     /// Begins a probe, in place of any that is under way. Its result comes as [`RankEvent::Probed`], if at all.
     fn probe(&mut self, probe: Probe);
 
+    /// Tries to connect to a rank of another `machine`, for at most `timeout`. [`RankEvent::Refused`] follows if its host
+    /// says that nobody listens at that `address`.
+    fn knock(&mut self, machine: u64, address: SocketAddr, timeout: Duration);
+
     /// Whether every rank of `plan` fits into the memory of its machine. If not, says what is lacking.
     fn fits(&self, plan: &Plan, machines: &[ranvier_plan::Machine]) -> Result<(), String>;
 
@@ -239,6 +243,11 @@ pub enum RankEvent {
         /// Those of its ranks whose hosts gave no answer.
         unanswered: Vec<Rank>,
     },
+    /// A host has refused a [knock](LocalRanks::knock).
+    Refused {
+        /// From the knock.
+        machine: u64,
+    },
     /// A rank died or fell silent. All ranks restart by themselves, and report [`RankEvent::Ready`] again.
     Lost {
         /// Names the rank and what happened to it.
@@ -261,7 +270,7 @@ impl RankEvent {
             | Self::Progress { epoch, .. }
             | Self::LinkBroken { epoch, .. }
             | Self::Probed { epoch, .. } => Some(*epoch),
-            Self::Ready(_) | Self::Lost { .. } | Self::Fatal { .. } => None,
+            Self::Ready(_) | Self::Refused { .. } | Self::Lost { .. } | Self::Fatal { .. } => None,
         }
     }
 }

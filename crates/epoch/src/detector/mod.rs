@@ -18,7 +18,7 @@ use tokio::time::Instant;
 
 use self::clock::ObserverClock;
 use self::link::HintLink;
-use self::peer::{HeartbeatReading, WatchedMachine};
+use self::peer::{HeartbeatReading, Knock, WatchedMachine};
 use crate::heartbeat::Heartbeat;
 use crate::intervals::{Intervals, SHORTEST_POLL};
 use crate::{Hint, Process};
@@ -27,13 +27,16 @@ use crate::{Hint, Process};
 const MOST_DIRECT_DOUBLINGS: u32 = 5;
 const MOST_STORE_DOUBLINGS: u32 = 3;
 
+/// After this share of its timeout, a silent machine's host is asked whether the process is still there.
+const SHARE_BEFORE_KNOCK: f64 = 0.375;
+
 /// How a machine's silence compares with its timeout.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Liveness {
     Alive,
     /// Silent for half of its timeout.
     Suspect,
-    /// Silent for all of it.
+    /// Silent for all of it, or for half while its host says that its ranks are not there.
     Silent,
     /// It has taken down its heartbeat, or its process is known to have ended.
     Gone,
@@ -174,10 +177,33 @@ impl FailureDetector {
         });
     }
 
+    /// The machines to knock at now, each where one of its ranks listens. Each silence gets one knock.
+    pub fn take_due_knocks(&mut self) -> Vec<(u64, SocketAddr)> {
+        let is_due = |peer: &WatchedMachine| {
+            peer.knock == Knock::NotMade && self.share_of_timeout(peer) >= SHARE_BEFORE_KNOCK
+        };
+        let due = self.peers.iter().filter(|(_, peer)| is_due(peer));
+        let knocks = Vec::from_iter(due.filter_map(|(&id, peer)| Some((id, peer.rank_address()?))));
+        for (id, _) in &knocks {
+            self.peers.entry(*id).and_modify(|peer| peer.knock = Knock::Made);
+        }
+        knocks
+    }
+
+    /// The host of this machine has refused a knock. That says nothing if the machine has been heard since.
+    pub fn note_refusal(&mut self, id: u64) {
+        if let Some(peer) = self.peers.get_mut(&id).filter(|peer| peer.knock == Knock::Made) {
+            peer.knock = Knock::Refused;
+        }
+    }
+
     /// A machine whose silence ended an epoch, and that then speaks, was slow and not dead. If the run cannot commit
     /// without it, the same timeout would only give it up again, so until the next commit it gets twice as long.
     fn update<T: Default>(&mut self, id: u64, change: impl FnOnce(&mut WatchedMachine) -> T) -> T {
         let result = self.peers.get_mut(&id).map(change).unwrap_or_default();
+        if self.peers.get(&id).is_some_and(|peer| self.share_of_timeout(peer) < SHARE_BEFORE_KNOCK) {
+            self.peers.entry(id).and_modify(|peer| peer.knock = Knock::NotMade);
+        }
         if self.liveness(id) == Liveness::Alive {
             let returned = |peer: &mut WatchedMachine| {
                 peer.doublings += u32::from(std::mem::take(&mut peer.has_ended_epoch))
@@ -192,9 +218,20 @@ impl FailureDetector {
     /// A machine that is not watched, like this one, counts as alive.
     pub fn liveness(&self, id: u64) -> Liveness {
         let Some(peer) = self.peers.get(&id) else { return Liveness::Alive };
+        match self.share_of_timeout(peer) {
+            _ if peer.reading.is_some() && peer.heartbeat().is_none() => Liveness::Gone,
+            1.0.. => Liveness::Silent,
+            0.5.. if peer.knock == Knock::Refused => Liveness::Silent,
+            0.5.. => Liveness::Suspect,
+            _ => Liveness::Alive,
+        }
+    }
+
+    /// How much of its timeout it has been silent for.
+    fn share_of_timeout(&self, peer: &WatchedMachine) -> f64 {
         let (timeouts, factor) = (self.intervals.timeouts, |most: u32| 1 << peer.doublings.min(most));
         let in_store = peer.store_silence().div_duration_f64(factor(MOST_STORE_DOUBLINGS) * timeouts.store);
-        let share_of_timeout = match peer.link.silence(self.direct_clock.now()) {
+        match peer.link.silence(self.direct_clock.now()) {
             // A store can stall for some machines only. One whose hints still come is given time for that to pass,
             // but not for ever, since it cannot save its windows.
             Some(silence) => {
@@ -204,12 +241,6 @@ impl FailureDetector {
                 direct.max(in_store / 2.0)
             }
             None => in_store,
-        };
-        match share_of_timeout {
-            _ if peer.reading.is_some() && peer.heartbeat().is_none() => Liveness::Gone,
-            1.0.. => Liveness::Silent,
-            0.5.. => Liveness::Suspect,
-            _ => Liveness::Alive,
         }
     }
 

@@ -30,6 +30,17 @@ pub(super) struct WatchedMachine {
     pub doublings: u32,
     /// Added to its direct timeout, so that followers do not all give up their leader at the same moment.
     pub allowance: Duration,
+    /// Of its present silence.
+    pub knock: Knock,
+}
+
+/// A connection to one of a silent machine's ranks. Those die with their machine, so a host that refuses it tells what a
+/// broken link would. A machine that computes alone has no links, and nor has one that only leads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Knock {
+    NotMade,
+    Made,
+    Refused,
 }
 
 /// The last read of a peer's heartbeat.
@@ -55,6 +66,7 @@ impl WatchedMachine {
             has_ended_epoch: false,
             doublings: 0,
             allowance: Duration::ZERO,
+            knock: Knock::NotMade,
         }
     }
 
@@ -67,6 +79,12 @@ impl WatchedMachine {
 
     pub fn heartbeat(&self) -> Option<&Heartbeat> {
         self.reading.as_ref()?.heartbeat.as_ref()
+    }
+
+    /// Where its first rank listens, unless that is on loopback for a machine that runs alone.
+    pub fn rank_address(&self) -> Option<SocketAddr> {
+        let listeners = self.heartbeat()?.listeners.as_ref().filter(|_| self.hint_address.is_some())?;
+        Some(SocketAddr::new(listeners.ip, *listeners.ports.first()?))
     }
 
     pub fn store_silence(&self) -> Duration {

@@ -204,6 +204,7 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
             match output {
                 Action::Command(command) => self.ranks.command(command),
                 Action::Probe(probe) => self.ranks.probe(probe),
+                Action::Knock(id, address, timeout) => self.ranks.knock(id, address, timeout),
                 Action::Event(event) => (self.on_event)(event),
                 Action::CancelTransfers => {
                     calls.cancel(|kind| matches!(kind, CallKind::Load | CallKind::Write(_)))

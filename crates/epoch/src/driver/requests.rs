@@ -79,7 +79,8 @@ impl<'a> Requests<'a> {
         }
         membership.saver.defer(membership.handover_step());
         if let Some(heartbeat) = calls.recent_span(CallKind::WriteHeartbeat) {
-            membership.saver.observe(heartbeat, Instant::now());
+            let is_writing = calls.count_running(|kind| matches!(kind, CallKind::Write(_))) > 0;
+            membership.saver.observe(heartbeat, is_writing, Instant::now());
         }
         // They share the link, so each may take as long as all.
         let bytes = membership.saver.to_write().map(|(_, part)| part.bytes()).sum();

@@ -269,9 +269,11 @@ impl Leader {
         if may_wait && is_open && selection.regulars() < machines.max(before) {
             return Decision::Wait(None);
         }
+        // Whoever relaunches one machine of a run that goes on is not starting the others.
+        let has_survivor = selection.chosen.iter().any(|heartbeat| view.is_member(heartbeat.id()));
         let gathering = match view.epoch {
             None if present < machines => FIRST_GATHERING.max(view.intervals.timeouts.store),
-            Some(epoch) if epoch.involves(view.me.id()) => Duration::ZERO,
+            Some(epoch) if has_survivor || epoch.involves(view.me.id()) => Duration::ZERO,
             _ => view.settings.timeouts.store,
         };
         if view.me.role != MachineRole::Standalone

@@ -1,5 +1,6 @@
 //! What a machine knows of the run, and what it asks its driver to do.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use ranvier_model::Network;
@@ -35,6 +36,8 @@ pub(crate) struct Knowledge<'a> {
 pub(crate) enum Action {
     Command(Command),
     Probe(Probe),
+    /// At a rank of the machine with this id, for at most so long.
+    Knock(u64, SocketAddr, Duration),
     Event(Event),
     /// Give up loading state and writing parts.
     CancelTransfers,

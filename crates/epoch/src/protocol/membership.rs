@@ -82,7 +82,7 @@ impl Membership {
         let Epoch { number, start, until, window, .. } = *epoch;
         let (ranks, mut schedule) = (epoch.ranks_of(place), epoch.first_schedule());
         match epoch.working_places().position(|working| working == place) {
-            Some(share) => self.saver.join(number, share, ranks.clone()),
+            Some(share) => self.saver.join(number, share, epoch.workers().count(), ranks.clone()),
             None => schedule.limit = start,
         }
         let earlier = known.log.earlier_epoch.as_ref().filter(|_| epoch.handover.is_some());
@@ -232,6 +232,7 @@ impl Membership {
                 self.count_failure(&reason)?;
                 known.report(Event::Warning(format!("{reason}; starting this machine's ranks afresh")));
             }
+            (RankEvent::Refused { machine }, _) => known.detector.note_refusal(machine),
             (RankEvent::Fatal { reason }, _) => return Err(Error::LocalRanks(reason)),
             // After a handover, the last window of the epoch before is still to be saved.
             (RankEvent::Piece(piece), current) => {

@@ -153,6 +153,7 @@ impl<'a> Protocol<'a> {
         }
         self.known.set_waiting(store_trouble, self.leadership.held_up.as_deref());
         self.known.publish_links();
+        self.known.knock_at_the_silent();
         false
     }
 

@@ -55,8 +55,9 @@ impl Saver {
         }
     }
 
-    /// From now on it takes the pieces of these ranks in this epoch.
-    pub fn join(&mut self, epoch: u64, share: usize, ranks: Range<Rank>) {
+    /// From now on it takes the pieces of these ranks in this epoch, for one of so many `shares`.
+    pub fn join(&mut self, epoch: u64, share: usize, shares: usize, ranks: Range<Rank>) {
+        self.limit.is_alone = shares == 1;
         self.roles.retain(|&earlier, _| earlier + 1 == epoch);
         self.roles.insert(epoch, (share, ranks));
     }
@@ -88,9 +89,9 @@ impl Saver {
         self.deferred = step;
     }
 
-    /// Takes note of when a recent small call on the store began and ended.
-    pub fn observe(&mut self, small_call: Range<Instant>, now: Instant) {
-        if !self.unwritten.is_empty() {
+    /// Takes note of when a recent small call on the store began and ended, and of whether a part `is_on_its_way`.
+    pub fn observe(&mut self, small_call: Range<Instant>, is_on_its_way: bool, now: Instant) {
+        if is_on_its_way || !(self.unwritten.is_empty() || self.limit.is_paused()) {
             self.limit.set_busy(now);
         }
         self.limit.observe(small_call);
@@ -128,7 +129,7 @@ impl Saver {
         let parts = self.unwritten.iter().map(|(&number, (_, part))| (number, part));
         let parts = parts.filter(move |(_, part)| !(part.is_state() && Some(part.step()) == deferred));
         let mut bytes_before = 0;
-        parts.take(MOST_WRITES).take_while(move |(_, part)| {
+        parts.take(if self.limit.is_paused() { 0 } else { MOST_WRITES }).take_while(move |(_, part)| {
             // A part goes if the greater half of it fits, and the first always.
             let has_room = bytes_before == 0 || bytes_before + part.bytes() / 2 <= self.limit.bytes();
             bytes_before += part.bytes();
@@ -138,6 +139,7 @@ impl Saver {
 
     pub fn written(&mut self, number: u64, write: Range<Instant>) {
         let Some((start, part)) = self.unwritten.remove(&number) else { return };
+        self.limit.set_busy(write.end);
         self.limit.written(part.bytes(), write);
         let kept_bytes: u64 = self.kept.iter().map(|(_, part)| part.bytes()).sum();
         if part.is_state() && kept_bytes + part.bytes() <= self.kept_state_bytes {

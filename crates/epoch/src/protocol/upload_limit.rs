@@ -28,6 +28,10 @@ const TARGET_OVER_IDLE: u32 = 4;
 /// without a bound they would outbid each other until all seem dead.
 const BASE_DELAY_DIVISOR: u32 = 4;
 
+/// A delay that a pause of the parts does not end counts for up to this fraction of the timeout. For the same reason that
+/// too is bounded, and a machine that saves alone has the whole timeout, since nobody waits for its heartbeats.
+const PAUSED_DELAY_DIVISOR: u32 = 2;
+
 /// How many bytes may be on their way to the store, and in parts of what size.
 pub(super) struct UploadLimit {
     full_part_bytes: u64,
@@ -40,6 +44,12 @@ pub(super) struct UploadLimit {
     idle_delay: Duration,
     /// The delay that remained at the lowest limit. It shows a store that turned slow while parts were on their way.
     base_delay: Duration,
+    /// No part is begun until a small call has shown whether more than the greatest base delay remains without them.
+    is_paused: bool,
+    /// What that call took, or any quicker one since.
+    paused_delay: Duration,
+    /// Whether no other machine of the run saves.
+    pub is_alone: bool,
     /// Since when every small call has been late in spite of the lowest limit, and the least of their delays.
     late_at_lowest: Option<(Instant, Duration)>,
     /// The last small call that took longer than it should.
@@ -59,6 +69,9 @@ impl UploadLimit {
             delay: Duration::ZERO,
             idle_delay: Duration::ZERO,
             base_delay: Duration::ZERO,
+            is_paused: false,
+            paused_delay: Duration::ZERO,
+            is_alone: false,
             late_at_lowest: None,
             late_call: None,
             busy_at: None,
@@ -69,6 +82,10 @@ impl UploadLimit {
     pub fn bytes(&self) -> u64 {
         let headroom = self.headroom(self.delay).min(1.0);
         ((self.bytes as f64 * headroom) as u64).max(self.least_bytes())
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.is_paused
     }
 
     pub fn most_bytes(&self) -> u64 {
@@ -84,9 +101,15 @@ impl UploadLimit {
     pub fn observe(&mut self, small_call: Range<Instant>) {
         self.delay = small_call.end - small_call.start;
         if self.busy_at < Some(small_call.start) {
-            self.idle_delay = self.delay;
+            if std::mem::take(&mut self.is_paused) {
+                // The same call is observed again, and must not pass for one of an idle machine then.
+                (self.paused_delay, self.busy_at) = (self.delay, Some(small_call.end));
+            } else {
+                self.idle_delay = self.delay;
+            }
         }
         self.base_delay = self.base_delay.min(self.delay);
+        self.paused_delay = self.paused_delay.min(self.delay);
         let (is_late, earlier) = (self.headroom(self.delay) < 1.0, self.late_at_lowest.take());
         if is_late && self.bytes == self.least_bytes() {
             let (since, least_delay) = earlier.unwrap_or((small_call.end, self.delay));
@@ -95,6 +118,8 @@ impl UploadLimit {
                 self.late_at_lowest = Some((since, least_delay));
             } else {
                 self.base_delay = least_delay.min(self.timeout / BASE_DELAY_DIVISOR);
+                self.is_paused |=
+                    (self.base_delay < least_delay) && least_delay < TARGET_DELAY + self.most_paused_delay();
             }
         }
         if is_late {
@@ -121,7 +146,13 @@ impl UploadLimit {
 
     /// By what factor this delay may still grow.
     fn headroom(&self, delay: Duration) -> f64 {
-        (TARGET_DELAY + self.base_delay.max(TARGET_OVER_IDLE * self.idle_delay)).div_duration_f64(delay)
+        let paused = (TARGET_OVER_IDLE * self.paused_delay).min(self.most_paused_delay());
+        (TARGET_DELAY + self.base_delay.max(TARGET_OVER_IDLE * self.idle_delay).max(paused))
+            .div_duration_f64(delay)
+    }
+
+    fn most_paused_delay(&self) -> Duration {
+        if self.is_alone { self.timeout } else { self.timeout / PAUSED_DELAY_DIVISOR }
     }
 
     fn least_bytes(&self) -> u64 {
@@ -168,30 +199,43 @@ mod tests {
         assert_eq!([slow_for_parts, slow_for_all], [64.0; 2]);
     }
 
-    /// The time to write 2 GiB without a pause, and the longest call after the first. The store was quick while the
+    /// The time to write 2 GiB, and the longest call after the first. The store was quick while the
     /// machine was idle. From then on `delay_s` gives the time of every call, for the MiB that are on their way.
     fn long_save_s(delay_s: impl Fn(f64) -> f64) -> (f64, f64) {
-        let (mut limit, began) = (UploadLimit::new(16 << 20, TIMEOUT), Instant::now());
+        long_save_of_all_s(1, delay_s)
+    }
+
+    /// The same for so many `machines`, which begin one after the other.
+    fn long_save_of_all_s(machines: usize, delay_s: impl Fn(f64) -> f64) -> (f64, f64) {
+        let new = |_| UploadLimit { is_alone: machines == 1, ..UploadLimit::new(16 << 20, TIMEOUT) };
+        let (mut limits, began) = (Vec::from_iter((0..machines).map(new)), Instant::now());
         let (mut now, mut written_mib, mut longest_s) = (began, 0.0, 0.0);
-        limit.observe(now..now + Duration::from_millis(10));
+        limits.iter_mut().for_each(|limit| limit.observe(now..now + Duration::from_millis(10)));
+        let mut saving = 0;
         while written_mib < 2048.0 {
-            let bytes = limit.bytes();
-            let call_s = delay_s(bytes as f64 / MIB);
-            let call = now..now + Duration::from_secs_f64(call_s);
+            saving = machines.min(saving + 1);
+            let on_their_way = |limit: &UploadLimit| if limit.is_paused() { 0 } else { limit.bytes() };
+            let mib = limits[..saving].iter().map(on_their_way).sum::<u64>() as f64 / MIB;
+            let call = now..now + Duration::from_secs_f64(delay_s(mib));
             if now > began {
-                longest_s = call_s.max(longest_s);
+                longest_s = delay_s(mib).max(longest_s);
             }
-            (now, written_mib) = (call.end, written_mib + bytes as f64 / MIB);
-            limit.set_busy(now);
-            limit.observe(call.clone());
-            limit.written(bytes, call);
+            (now, written_mib) = (call.end + Duration::from_millis(1), written_mib + mib);
+            for limit in &mut limits[..saving] {
+                let bytes = on_their_way(limit);
+                if bytes > 0 {
+                    limit.set_busy(call.end);
+                }
+                limit.observe(call.clone());
+                limit.written(bytes, call.clone());
+            }
         }
         ((now - began).as_secs_f64(), longest_s)
     }
 
     #[test]
     fn a_store_that_turns_slow_for_all_in_the_middle_of_a_save_does_not_hold_it_back_for_good() {
-        for delay_s in [0.7, 1.2, 2.0] {
+        for delay_s in [0.7, 1.2, 2.0, 2.4, 3.0, 6.0] {
             let (save_s, _) = long_save_s(|_| delay_s);
             assert!(save_s < 70.0 * delay_s, "{save_s} s at {delay_s} s a call");
         }
@@ -202,6 +246,21 @@ mod tests {
         for mib_per_s in [0.4, 0.2, 0.1] {
             let (_, longest_s) = long_save_s(|mib| mib / mib_per_s);
             assert!(longest_s < 2.6, "{longest_s} s at {mib_per_s} MiB/s");
+        }
+    }
+
+    #[test]
+    fn nor_does_a_slow_store_hold_back_several_machines() {
+        let (save_s, _) = long_save_of_all_s(4, |_| 3.0);
+        assert!(save_s < 40.0 * 3.0, "{save_s} s");
+    }
+
+    #[test]
+    fn machines_that_share_a_slow_link_do_not_outbid_each_other_until_they_seem_dead() {
+        for (machines, latency_s, mib_per_s) in [(8, 0.0, 0.8), (8, 0.0, 0.6), (3, 3.0, 1.0), (16, 2.5, 8.0)]
+        {
+            let (_, longest_s) = long_save_of_all_s(machines, |mib| latency_s + mib / mib_per_s);
+            assert!(longest_s < 0.75 * TIMEOUT.as_secs_f64(), "{longest_s} s for {machines}");
         }
     }
 

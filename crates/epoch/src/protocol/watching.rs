@@ -31,6 +31,13 @@ impl Knowledge<'_> {
         self.has_listed_machines = true;
     }
 
+    /// Asks the hosts of silent machines whether those are still there.
+    pub(super) fn knock_at_the_silent(&mut self) {
+        let timeout = self.intervals().timeouts.direct / 2;
+        let knocks = self.detector.take_due_knocks().into_iter();
+        self.actions.extend(knocks.map(|(id, address)| Action::Knock(id, address, timeout)));
+    }
+
     /// For an epoch that has just begun under this `leader`. The one before was led by the `predecessor`.
     pub(super) fn choose_whom_to_watch(&mut self, leader: &Process, predecessor: Option<u64>) {
         let is_takeover = predecessor != Some(leader.id);

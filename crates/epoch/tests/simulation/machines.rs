@@ -329,6 +329,16 @@ impl LocalRanks for Ranks {
         });
     }
 
+    /// A host refuses if it lives and can be reached, and those ranks are no more.
+    fn knock(&mut self, machine: u64, address: SocketAddr, _: Duration) {
+        let (me, host) = (self.machine.index, machine_at(&self.world, address));
+        let is_cut = self.world.is_cut(me, host.index) || self.world.is_cut(host.index, me);
+        let has_ranks = host.is_alive() && host.restarts.get() == address.port();
+        if !is_cut && !has_ranks && host.fate.get() != Some(Fate::Vanished) {
+            self.machine.report(RankEvent::Refused { machine });
+        }
+    }
+
     fn fits(&self, plan: &Plan, machines: &[ranvier_plan::Machine]) -> Result<(), String> {
         let owned = |machine| {
             plan.ranks_of(machine).flat_map(|rank| plan.owned(&self.world.experiment.network, rank))

@@ -45,11 +45,8 @@ pub async fn sizes(world: &World) -> Vec<usize> {
 
 /// The time to a commit that was not already on its way.
 pub async fn recovery(world: &World) -> Duration {
-    let (began, epochs) = (world.now(), sizes(world).await.len());
-    while sizes(world).await.len() == epochs {
-        assert!(world.now() - began < 600 * SECOND, "no new epoch");
-        sleep(SECOND / 10).await;
-    }
+    let began = world.now();
+    next_epoch(world).await;
     world.pass(world.committed()).await;
     world.now() - began
 }
@@ -400,6 +397,49 @@ fn a_killed_process_is_given_up_sooner_because_its_links_break() {
             assert!(took < 8 * SECOND);
         });
     }
+}
+
+/// The time until an epoch with members has begun.
+async fn next_epoch(world: &World) -> Duration {
+    let (began, epochs) = (world.now(), sizes(world).await.len());
+    while sizes(world).await.len() == epochs {
+        assert!(world.now() - began < 600 * SECOND, "no new epoch");
+        sleep(SECOND / 10).await;
+    }
+    world.now() - began
+}
+
+#[test]
+fn so_is_one_that_has_no_links_because_it_computes_alone_or_only_leads() {
+    let timeout = 8 * SECOND;
+    for (fate, least, most) in [(Fate::Killed, 0.4, 0.7), (Fate::Vanished, 0.9, 1.2)] {
+        for is_leader in [false, true] {
+            scenario(CLUSTER, async |world| {
+                let settings =
+                    Settings { timeouts: Timeouts::all(timeout), plan: Default::default(), ..settings(8) };
+                let machines = running(world, &settings).await;
+                let workers =
+                    Vec::from_iter(world.epochs().await[0].workers().map(|it| it.process.pid as usize));
+                assert!(workers.len() == 1 && workers[0] != machines[0].index);
+                world.machine(if is_leader { machines[0].index } else { workers[0] }).end(fate);
+                let took = next_epoch(world).await;
+                assert!((least..most).contains(&took.div_duration_f64(timeout)), "{took:?}");
+            });
+        }
+    }
+}
+
+#[test]
+fn an_earlier_loss_does_not_slow_the_relaunch_of_the_leader() {
+    scenario(CLUSTER, async |world| {
+        let machines = running(world, &settings(3)).await;
+        machines[1].end(Fate::Vanished);
+        recovery(world).await;
+        machines[0].end(Fate::Killed);
+        Machine::launch(world, machines[0].process.host.clone(), 1, world.experiment.clone(), settings(3));
+        assert!(next_epoch(world).await < 2 * SECOND);
+        assert_eq!(sizes(world).await, [3, 2, 2]);
+    });
 }
 
 #[test]

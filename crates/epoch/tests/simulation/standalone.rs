@@ -166,7 +166,7 @@ fn a_stop_commits_the_window_in_progress_and_an_abort_does_not() {
 
 #[test]
 fn a_stop_also_commits_the_windows_that_the_ranks_have_not_told_of() {
-    for (lag, least_reached) in [(11 * MS, 61), (1000 * MS, 300)] {
+    for (lag, least_reached) in [(11 * MS, 61), (1000 * MS, 91)] {
         scenario(LAPTOP, async |world| {
             let machine = launch(world, &world.experiment, 3000);
             world.pass(0).await;

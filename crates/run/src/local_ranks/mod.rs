@@ -17,8 +17,9 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, thread};
 
-use futures::FutureExt;
-use futures::future::{BoxFuture, Fuse};
+use futures::future::{BoxFuture, Fuse, ready};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use ranvier_epoch::{Command, Listeners, LocalRanks, Probe, Process, RankEvent};
 use ranvier_model::Network;
 use ranvier_plan::{Machine, Plan};
@@ -47,6 +48,8 @@ pub struct RankProcesses {
     pieces: Receiver<RankEvent>,
     /// The probe that is under way, if any.
     probing: Fuse<BoxFuture<'static, RankEvent>>,
+    /// Each gives an event if it is refused.
+    knocks: FuturesUnordered<BoxFuture<'static, Option<RankEvent>>>,
     _watch: Option<MainThreadWatch>,
     /// This field is dropped last, so that the thread is joined after `commands` has closed.
     _supervisor: Joined,
@@ -88,6 +91,7 @@ impl RankProcesses {
             events,
             pieces,
             probing: Fuse::terminated(),
+            knocks: FuturesUnordered::new(),
             _watch: watch,
             _supervisor: Joined(Some(supervisor)),
         })
@@ -176,16 +180,25 @@ impl LocalRanks for RankProcesses {
     }
 
     async fn next_event(&mut self, has_room: bool) -> RankEvent {
+        let mut refusals = self.knocks.by_ref().filter_map(ready);
         tokio::select! {
             Some(event) = self.events.recv() => event,
             Some(piece) = self.pieces.recv(), if has_room => piece,
             probed = &mut self.probing => probed,
+            Some(refusal) = refusals.next() => refusal,
         }
     }
 
     fn probe(&mut self, probe: Probe) {
         if self.ip.is_some() {
             self.probing = probe::run(probe).boxed().fuse();
+        }
+    }
+
+    fn knock(&mut self, machine: u64, address: SocketAddr, timeout: Duration) {
+        if self.ip.is_some() && self.knocks.len() < Probe::MOST_HOSTS {
+            let event = move |is_refused: bool| is_refused.then_some(RankEvent::Refused { machine });
+            self.knocks.push(probe::refuses(address, timeout).map(event).boxed());
         }
     }
 

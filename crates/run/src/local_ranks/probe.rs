@@ -31,6 +31,12 @@ pub async fn run(Probe { epoch, hosts, suspects_first, timeout }: Probe) -> Rank
     RankEvent::Probed { epoch, unanswered: silent.map(|(&(rank, _), _)| rank).collect() }
 }
 
+/// Whether the host says in time that nobody listens there.
+pub async fn refuses(address: SocketAddr, limit: Duration) -> bool {
+    let attempt = timeout(limit, TcpStream::connect(address)).await;
+    matches!(attempt, Ok(Err(error)) if error.kind() == std::io::ErrorKind::ConnectionRefused)
+}
+
 /// Whether the host answers. This counts attempts and not time, so that a pause of this process does not make a host
 /// look silent.
 async fn answers(address: SocketAddr, attempts: u32, spacing: Duration) -> bool {
@@ -75,6 +81,10 @@ mod tests {
             let _listeners = [busy.listen(16).unwrap(), silent.listen(0).unwrap()];
             // Connections to a full backlog are dropped.
             let _filler = TcpStream::connect(hosts[0].1).await.unwrap();
+
+            let refusals =
+                join_all(hosts.iter().map(|&(_, address)| refuses(address, Duration::from_secs(1))));
+            assert_eq!(refusals.await, [false, true, false]);
 
             for (suspects_first, expected) in [(true, &[0][..]), (true, &[]), (false, &[0])] {
                 let probe =
