@@ -52,6 +52,9 @@ pub struct EpochMetadata {
     /// `None` where there are no members, or where it was made by a release with another kind of plan.
     #[serde(default, deserialize_with = "plan_if_readable")]
     pub plan: Option<Plan>,
+    /// The spares that have been replaced. They are no members any more, but have to hand their neurons over first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub relieved: Vec<Member>,
 }
 
 /// No result depends on a plan, and the next epoch can be planned without the last one's.
@@ -243,13 +246,19 @@ impl Epoch {
     }
 
     /// The epoch as it is until its first commit shows that the handover is complete: those who hand their neurons
-    /// over are needed as much as those who work.
+    /// over are needed as much as those who work. The relieved come after the members, and have no neurons in the plan.
     pub(crate) fn while_handing_over(&self, committed: Step) -> Cow<'_, Self> {
-        let mut epoch = Cow::Borrowed(self);
-        if committed <= self.start && self.members.iter().any(|member| member.hands_over) {
-            epoch.to_mut().members.iter_mut().for_each(|member| member.stands_by &= !member.hands_over);
+        let has_givers = self.members.iter().chain(&self.metadata.relieved).any(|member| member.hands_over);
+        if committed > self.start || !has_givers {
+            return Cow::Borrowed(self);
         }
-        epoch
+        let mut epoch = self.clone();
+        for member in std::mem::take(&mut epoch.metadata.relieved) {
+            epoch.metadata.plan.iter_mut().for_each(|plan| plan.add_idle_machine(member.capacity));
+            epoch.members.push(member);
+        }
+        epoch.members.iter_mut().for_each(|member| member.stands_by &= !member.hands_over);
+        Cow::Owned(epoch)
     }
 }
 

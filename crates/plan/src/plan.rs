@@ -86,6 +86,11 @@ impl Plan {
         Self { machines: machines.to_vec(), costs: costs.clone(), layout, scheme }
     }
 
+    /// Adds a machine without neurons after the others, whose ranks and routes stay as they are.
+    pub fn add_idle_machine(&mut self, machine: Machine) {
+        self.machines.push(machine);
+    }
+
     /// How many ranks there are, idle ones included.
     pub fn ranks(&self) -> u32 {
         self.machines.iter().map(|machine| machine.ranks).sum()

@@ -31,7 +31,8 @@ pub(super) enum ChangeProgress<'a> {
     Abort,
     Begin {
         members: Vec<&'a Heartbeat>,
-        handover: Option<Step>,
+        /// Of the handover.
+        step: Step,
     },
 }
 
@@ -61,9 +62,7 @@ impl PlannedChange {
         running: &Epoch,
         scheduler: &mut WindowScheduler,
     ) -> ChangeProgress<'a> {
-        // A worker that is no member of the new epoch cannot hand its neurons over. They then go through the store.
-        let is_handover = running.workers().all(|worker| self.members.contains(&worker.process.id));
-        scheduler.hold(self.earliest, is_handover);
+        scheduler.hold(self.earliest);
         let Some(end) = scheduler.held_at() else { return ChangeProgress::Wait };
 
         // A machine that is asked to stop stays for its window, and giving up after the offer would lose that.
@@ -81,11 +80,9 @@ impl PlannedChange {
             scheduler.release();
             return ChangeProgress::GiveUp;
         };
-        if is_handover && view.position(running).is_some_and(|position| position.step == end) {
+        if view.committed == end || view.position(running).is_some_and(|position| position.step == end) {
             self.is_offered = true;
-            ChangeProgress::Begin { members, handover: Some(end) }
-        } else if view.committed == end {
-            ChangeProgress::Begin { members, handover: None }
+            ChangeProgress::Begin { members, step: end }
         } else {
             ChangeProgress::Wait
         }

@@ -123,6 +123,7 @@ impl Leader {
         let Some(epoch) = view.epoch.filter(|_| is_settled || self.vacancy.is_some()) else {
             return Vec::new();
         };
+        let epoch = epoch.while_handing_over(view.committed);
         epoch.ids().filter(|&id| view.detector.heartbeat(id).is_some_and(|it| it.leaving)).collect()
     }
 
@@ -169,9 +170,9 @@ impl Leader {
                 ChangeProgress::Wait => {}
                 ChangeProgress::GiveUp => self.change = None,
                 ChangeProgress::Abort => return Err("a machine dropped out of a handover".into()),
-                ChangeProgress::Begin { members, handover } => {
+                ChangeProgress::Begin { members, step } => {
                     let (plan, reason) = (change.plan.clone(), change.reason.clone());
-                    return Ok(Decision::NewEpoch { members, plan, reason, handover });
+                    return Ok(Decision::NewEpoch { members, plan, reason, handover: Some(step) });
                 }
             }
         }

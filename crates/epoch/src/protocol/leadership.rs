@@ -168,6 +168,11 @@ impl<'a> Leadership<'a> {
                 member.hands_over = handover.is_some() && givers.contains(&member.process.id);
             }
         }
+        let is_relieved = |worker: &&Member| {
+            handover.is_some() && members.iter().all(|it| it.process.id != worker.process.id)
+        };
+        let relieved =
+            log.workers().filter(is_relieved).map(|it| Member { hands_over: true, ..it.clone() }).collect();
         let start = handover.unwrap_or(log.committed);
         let epoch = Epoch {
             number: log.latest_epoch + 1,
@@ -184,6 +189,7 @@ impl<'a> Leadership<'a> {
                 direct_timeout: Some(settings.timeouts.direct),
                 machines_wanted: settings.machines,
                 plan,
+                relieved,
             },
         };
         NextRecord::Epoch(Box::new(epoch))

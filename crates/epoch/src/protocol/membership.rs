@@ -71,8 +71,8 @@ impl Membership {
         let with_givers = epoch.while_handing_over(committed).into_owned();
         let place = with_givers
             .working_places()
-            .find(|&it| (epoch.members[it].process.id, epoch.members[it].restarts) == me);
-        let Some((place, plan)) = place.zip(epoch.metadata.plan.clone()) else {
+            .find(|&it| (with_givers.members[it].process.id, with_givers.members[it].restarts) == me);
+        let Some((place, plan)) = place.zip(with_givers.metadata.plan.clone()) else {
             if last.is_some() {
                 known.command(Command::Halt);
             }
@@ -80,7 +80,7 @@ impl Membership {
         };
 
         let Epoch { number, start, until, window, .. } = *epoch;
-        let (ranks, mut schedule) = (epoch.ranks_of(place), epoch.first_schedule());
+        let (ranks, mut schedule) = (with_givers.ranks_of(place), epoch.first_schedule());
         match epoch.working_places().position(|working| working == place) {
             Some(share) => self.saver.join(number, share, epoch.workers().count(), ranks.clone()),
             None => schedule.limit = start,
@@ -90,7 +90,7 @@ impl Membership {
             .and_then(|earlier| Some((earlier, earlier.metadata.plan.clone()?)))
         {
             Some((earlier, plan)) => (
-                Origin::Handover { plan, places: earlier.ids().map(|id| epoch.place_of(id)).collect() },
+                Origin::Handover { plan, places: earlier.ids().map(|id| with_givers.place_of(id)).collect() },
                 None,
             ),
             None if start == 0 => (Origin::Model, None),
@@ -99,6 +99,7 @@ impl Membership {
                 (Origin::Store, StateReader::of_last_commit(&known.log.summary, &neurons).map(Loading::new))
             }
         };
+        let addresses = with_givers.addresses();
         self.current = Some(Participation {
             epoch: with_givers,
             place,
@@ -114,7 +115,7 @@ impl Membership {
             plan,
             ranks,
             working: epoch.workers_with_ranks().map(|(_, ranks)| ranks).collect(),
-            addresses: epoch.addresses(),
+            addresses,
             secret: self.secret,
             start,
             until,

@@ -41,28 +41,41 @@ pub(crate) struct WindowScheduler {
     agreed: Option<Instant>,
     /// When all ranks were seen to have reached the end that is now being saved.
     saving_began: Option<Instant>,
-    /// How long it took from there to the last commit.
-    saving_time: Duration,
-    /// How long it took from the last request to its commit.
-    cycle_time: Duration,
+    /// How long it took from there to the commit.
+    saving_time: UsualTime,
+    /// How long it took from a request to its commit.
+    cycle_time: UsualTime,
     /// What the stall of the last window calls for.
     least_time: Duration,
     hold: Hold,
 }
 
-/// Whether the ranks are to stand still at a window's end, for a change of plan.
+/// The shorter of the last two times that something took. One long time may have been an outage of the store, and says
+/// nothing of the next.
+#[derive(Clone, Copy, Debug, Default)]
+struct UsualTime([Duration; 2]);
+
+impl UsualTime {
+    fn add(&mut self, time: Duration) {
+        self.0 = [time, self.0[0]];
+    }
+
+    fn get(self) -> Duration {
+        self.0[0].min(self.0[1])
+    }
+}
+
+/// Whether the ranks are to stand still at a window's end, for a change of plan or for a stop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Hold {
     No,
     /// At the step `earliest`, or as soon after it as they can.
     Wanted {
         earliest: Step,
-        for_handover: bool,
     },
     /// The open request is for that.
     Requested {
         earliest: Step,
-        for_handover: bool,
     },
     /// At the schedule's limit.
     At {
@@ -81,8 +94,8 @@ impl WindowScheduler {
             window_began: None,
             agreed: None,
             saving_began: None,
-            saving_time: earlier.map_or(Duration::ZERO, |earlier| earlier.saving_time),
-            cycle_time: earlier.map_or(Duration::ZERO, |earlier| earlier.cycle_time),
+            saving_time: earlier.map(|earlier| earlier.saving_time).unwrap_or_default(),
+            cycle_time: earlier.map(|earlier| earlier.cycle_time).unwrap_or_default(),
             least_time: earlier.map_or(Duration::ZERO, |earlier| earlier.least_time),
             hold: Hold::No,
         }
@@ -92,17 +105,18 @@ impl WindowScheduler {
         &self.schedule
     }
 
-    /// Has the ranks end a window at the step `earliest`, or as soon after it as they can, and stand still there.
-    pub fn hold(&mut self, earliest: Step, for_handover: bool) {
+    /// Has the ranks end a window at the step `earliest`, or as soon after it as they can, and stand still there
+    /// for a handover.
+    pub fn hold(&mut self, earliest: Step) {
         if self.hold == Hold::No {
-            self.hold = Hold::Wanted { earliest, for_handover };
+            self.hold = Hold::Wanted { earliest };
         }
     }
 
     /// Has the ranks end the window in progress, and stand still there for good. This replaces any other hold.
     pub fn close(&mut self, now: Instant) {
         (self.schedule.is_last, self.schedule.awaits_handover) = (true, false);
-        self.hold = Hold::Requested { earliest: 0, for_handover: false };
+        self.hold = Hold::Requested { earliest: 0 };
         self.request(now);
     }
 
@@ -125,14 +139,14 @@ impl WindowScheduler {
     /// A window was committed, for which the ranks stood still for at most `stall`.
     pub fn committed(&mut self, end: Step, stall: Duration, now: Instant) {
         if let Some(requested) = self.window_began.filter(|_| self.schedule.ends == [end]) {
-            self.cycle_time = now - requested;
+            self.cycle_time.add(now - requested);
         }
         self.schedule.ends.retain(|&agreed| agreed > end);
         if let Some(began) = self.saving_began.take() {
-            self.saving_time = now - began;
+            self.saving_time.add(now - began);
         }
         let last_time = self.least_time.max(self.length.time.unwrap_or_default());
-        self.least_time = (TIME_OVER_STALL * stall).min(MOST_GROWTH * last_time.max(self.saving_time));
+        self.least_time = (TIME_OVER_STALL * stall).min(MOST_GROWTH * last_time.max(self.saving_time.get()));
     }
 
     /// Brings the schedule up to date.
@@ -149,14 +163,14 @@ impl WindowScheduler {
             }
             (Some(_), _) => {}
             (None, _) => match self.hold {
-                Hold::Wanted { earliest, for_handover }
+                Hold::Wanted { earliest }
                     if position.step_after(WINDOW_TIME + situation.delay) >= earliest =>
                 {
-                    self.hold = Hold::Requested { earliest, for_handover };
+                    self.hold = Hold::Requested { earliest };
                     self.request(situation.now);
                 }
                 Hold::At { earliest } if is_overdue => {
-                    self.hold = Hold::Requested { earliest, for_handover: self.schedule.awaits_handover };
+                    self.hold = Hold::Requested { earliest };
                     self.request(situation.now);
                 }
                 Hold::At { .. } => {}
@@ -177,7 +191,8 @@ impl WindowScheduler {
         let is_store_free = self.schedule.ends.is_empty() && !situation.is_saving;
         let Some(time) = self.length.time.filter(|_| is_store_free) else { return false };
         // A window that would still be on its way to the store when the run ends only delays the last commit.
-        let is_nearly_over = position.step_after(self.cycle_time.max(self.saving_time)) >= self.until;
+        let is_nearly_over =
+            position.step_after(self.cycle_time.get().max(self.saving_time.get())) >= self.until;
         situation.now - window_began >= time.max(self.least_time) && !is_nearly_over
     }
 
@@ -199,7 +214,7 @@ impl WindowScheduler {
             _ => proposed,
         }
         .min(self.until);
-        let Schedule { ends, request, limit, awaits_handover, .. } = &mut self.schedule;
+        let Schedule { ends, request, limit, awaits_handover, is_last, .. } = &mut self.schedule;
         (*request, self.agreed) = (None, Some(situation.now));
         // Ranks that have slowed down may propose less than is agreed already. None of them has got there.
         ends.retain(|&agreed| agreed <= end);
@@ -207,8 +222,8 @@ impl WindowScheduler {
         if is_needed && end > situation.committed && ends.last() < Some(&end) {
             ends.push(end);
         }
-        if let Hold::Requested { earliest, for_handover } = self.hold {
-            (self.hold, *limit, *awaits_handover) = (Hold::At { earliest }, end, for_handover);
+        if let Hold::Requested { earliest } = self.hold {
+            (self.hold, *limit, *awaits_handover) = (Hold::At { earliest }, end, !*is_last);
         }
     }
 }
@@ -241,7 +256,7 @@ mod tests {
             let began = Instant::now();
             assert!(ends_after(&mut scheduler, began, 0, 1).is_empty());
             if is_held {
-                scheduler.hold(0, true);
+                scheduler.hold(0);
             }
             for (windows, step, proposed, end) in
                 [(1, 0, 900, 900), (2, 10, 50, 50), (3, 20, 50, 50), (4, 45, 47, 50)]

@@ -15,6 +15,7 @@ use tokio::time::sleep;
 
 use crate::auditor::Promise;
 use crate::machines::{Fate, Machine};
+use crate::medium::Weather;
 use crate::recovery::{CLUSTER, SECOND, recovery, running, settings, sizes};
 use crate::seeded::seeds;
 use crate::world::{Aftermath, Physics, World, scenario, simulate};
@@ -24,13 +25,14 @@ use crate::world::{Aftermath, Physics, World, scenario, simulate};
 const STOPS: u64 = 6_000_000_000;
 
 /// What those schedules must reach.
-const OCCASIONS: [&str; 7] = [
+const OCCASIONS: [&str; 8] = [
     "the leader was a spare",
     "the leader stood by",
     "the leader had left",
     "in a handover",
     "in a build",
     "with steps to save",
+    "as a spare was relieved",
     "with nothing else to wait for than the deadline",
 ];
 
@@ -89,6 +91,7 @@ async fn audit(world: &World, stops: &[Stop]) -> Vec<&'static str> {
             epochs.iter().any(is_handing_over),
             !is_under_way,
             owed > stop.committed,
+            epochs.iter().any(|it| is_handing_over(it) && !it.metadata.relieved.is_empty()),
         ];
         occasions.extend(OCCASIONS.into_iter().zip(met).filter_map(|(it, is_met)| is_met.then_some(it)));
     }
@@ -100,9 +103,7 @@ fn draw_settings(rng: &mut Rng, until: Step) -> Settings {
     let window = match rng.u8(..4) {
         0 => WindowLength::fixed(rng.u32(2..40)),
         1 => WindowLength::fixed(until),
-        kind => {
-            WindowLength { steps: (kind == 2).then_some(50), time: Some(SECOND), ..WindowLength::fixed(1) }
-        }
+        kind => WindowLength { steps: (kind == 2).then_some(50), time: Some(SECOND) },
     };
     let placement = [Placement::Auto, Placement::Area, Placement::Interleaved][rng.usize(..3)];
     Settings {
@@ -117,7 +118,7 @@ fn draw_settings(rng: &mut Rng, until: Step) -> Settings {
 fn play(seed: u64) -> Aftermath<Option<Vec<&'static str>>> {
     let (mut rng, ms) = (Rng::with_seed(!seed), Duration::from_millis);
     let physics = Physics {
-        until: 600,
+        until: 400,
         tick: ms(rng.u64(50..120)),
         build: ms(rng.u64(1..3000)),
         store_latency_ms: rng.u64(1..60),
@@ -136,11 +137,16 @@ fn play(seed: u64) -> Aftermath<Option<Vec<&'static str>>> {
             let (host, experiment) = (format!("host{}", rng.u8(..)), world.experiment.clone());
             Machine::launch(world, host, rng.u32(1..=3), experiment, Settings { spare, ..settings.clone() })
         };
-        if settings.machines > 1 && rng.u8(..3) == 0 {
+        let has_spare = settings.machines > 1 && rng.bool();
+        if has_spare {
             launch(&mut rng, true);
             sleep(SECOND).await;
         }
-        (0..settings.machines).for_each(|_| _ = launch(&mut rng, false));
+        let is_spare_needed = has_spare && rng.bool();
+        (usize::from(is_spare_needed)..settings.machines).for_each(|_| _ = launch(&mut rng, false));
+        if is_spare_needed {
+            sleep(settings.timeouts.store).await;
+        }
         sleep(ms(rng.u64(..8000))).await;
         if rng.bool() {
             launch(&mut rng, false);
@@ -149,6 +155,7 @@ fn play(seed: u64) -> Aftermath<Option<Vec<&'static str>>> {
 
         let (mut machines, mut stops) = (world.alive(), Vec::new());
         rng.shuffle(&mut machines);
+        machines.truncate(rng.usize(1..10));
         let spread = ms([0, 100, 1000, 5000][rng.usize(..4)]);
         for machine in &machines {
             sleep(spread.mul_f64(rng.f64())).await;
@@ -166,16 +173,19 @@ fn play(seed: u64) -> Aftermath<Option<Vec<&'static str>>> {
             stops.extend(machine.is_alive().then(|| Stop::of(world, machine)));
             machine.set_lagging(false);
         }
+        world.within(2 * settings.grace, || machines.iter().all(|machine| !machine.is_alive())).await;
+        world.medium.disk().weather = Weather { latency_ms: physics.store_latency_ms, ..Weather::default() };
+        (0..settings.machines).for_each(|_| _ = launch(&mut rng, false));
         world.settle().await;
+        assert_eq!(world.committed(), physics.until);
 
         let longest = stops.iter().map(Stop::took).max().unwrap_or_default();
         // Signing off gets a few seconds of its own.
         let allowed = if has_loss { settings.grace + 5 * SECOND } else { settings.grace - SECOND };
         world.auditor.require(longest < allowed, Promise::CleanStop, || format!("a stop took {longest:?}"));
         match has_loss {
-            true => Vec::from_iter((longest >= settings.grace).then_some(OCCASIONS[6])),
-            false if stops.iter().any(|stop| stop.epoch > 0) => audit(world, &stops).await,
-            false => Vec::new(),
+            true => Vec::from_iter((longest >= settings.grace).then_some(OCCASIONS[7])),
+            false => audit(world, &stops).await,
         }
     })
 }

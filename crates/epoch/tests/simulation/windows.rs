@@ -191,6 +191,42 @@ fn a_join_and_a_new_plan_compute_no_step_twice_and_read_no_state() {
     }
 }
 
+#[test]
+fn nor_does_a_machine_that_takes_its_place_back_from_a_spare() {
+    scenario(QUICK, async |world| {
+        let machines = running(world, &by_clock(2)).await;
+        let spare = world.launch(&Settings { spare: true, ..by_clock(2) });
+        sleep(SECOND).await;
+        machines[1].end(Fate::Vanished);
+        recovery(world).await;
+        let state_reads = world.medium.disk().state_reads;
+        world.launch(&by_clock(2));
+        world.pass(QUICK.until / 2).await;
+        spare.end(Fate::Vanished);
+        world.settle().await;
+
+        let epochs = world.epochs().await;
+        assert!(epochs.len() == 3 && epochs[2].handover.is_some());
+        assert_eq!(world.medium.disk().state_reads, state_reads);
+    });
+}
+
+#[test]
+fn commits_come_every_second_again_after_an_outage_that_was_longer_than_the_rest_of_the_run() {
+    for machines in [1, 3] {
+        scenario(QUICK, async |world| {
+            running(world, &by_clock(machines)).await;
+            world.medium.disk().weather.is_full = true;
+            world.within(120 * SECOND, || world.auditor.furthest.get() > 2 * QUICK.until / 3).await;
+            world.medium.disk().weather.is_full = false;
+            let before = world.committed();
+            world.settle().await;
+            let gaps = gaps_after(world, before + 1).await;
+            assert!(gaps.len() > 2 && gaps.iter().all(|&gap| gap < 3 * SECOND), "{gaps:?}");
+        });
+    }
+}
+
 /// The newcomer falls silent while the leader cannot know whether its record is in the log.
 #[test]
 fn ranks_do_not_pass_the_step_of_a_handover_whose_record_may_still_arrive() {
@@ -219,8 +255,7 @@ fn after_a_loss_the_survivors_fetch_only_the_state_of_the_machine_that_was_lost(
 }
 
 /// With a rate limit windows also end at fixed steps, so a change can be decided while a later end is agreed already.
-/// Ranks that have slowed down since then propose an earlier one. A spare's neurons go through the store, so the
-/// change needs a commit at the step where the ranks are held.
+/// Ranks that have slowed down since then propose an earlier one.
 #[test]
 fn a_spare_is_relieved_however_the_speed_changes_while_the_end_of_its_last_window_is_agreed() {
     for seed in 0..32 {
