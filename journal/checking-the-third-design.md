@@ -132,7 +132,7 @@ computed beyond that commit could no longer be saved, and it left at once. The s
 No stop of these runs fell in the moment before a handover, where 5bf7e0a had failed. So that was tried with three launches on one machine, by sending the signal while the handover's record was being written.
 5bf7e0a left before the handover's step was committed in 31 of 51 tries, and c2ef0af in none of 50. These launches were too brief to report much progress, which is why they were held to that step.
 
-Two limits remain, by reading. Ranks report their step every 250 ms, so a stop may not wait for a window that began since. And a machine that is loading, or stands at a window's end, waits for a whole new window, within the 25 s.
+Two limits remain, by reading. Ranks report their step every 250 ms, so a stop may not wait for a window that began since. And a machine that is loading, or stands at a window's end, waits for a whole new window, within the 25 s. [Stops have been redesigned since](bugs/a-stop-dropped-its-window.md).
 
 Not repeated: runs B, E and F, faults of the store and of UDP, a machine that loses only the store or only what it receives, too few machines, and the exports and reports. Without run F, `no_step_on_partial_input` had little to see.
 

@@ -57,7 +57,8 @@ Now, if every heartbeat is late for a whole timeout in spite of the lowest limit
 A link that drops packets has lucky heartbeats, and should not meet this rule, but the runs on Ceph above were not repeated.
 
 We thought of pausing the parts to measure the idle delay again, as LEDBAT++ does. But a machine would then measure the queue of the run's other machines, allow itself four times that, and make them do the same.
-For that reason what is added is at most a quarter of the timeout. So a store that suddenly takes more than 2.5 s for every call still gets one part at a time until that save is over, unless `--timeout` is longer.
+For that reason what is added is at most a quarter of the timeout. That left a store that suddenly takes more than 2.5 s for every call with one part at a time.
+For those the parts [are now paused after all](bugs/a-store-that-turned-slow-crawled.md), and what a machine may conclude from that is bounded too.
 
 ## What it costs, and what is left
 

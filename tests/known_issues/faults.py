@@ -10,10 +10,6 @@ import pytest
 
 from .lab import Machine
 
-# Before a command, this makes each of its syncs take 0.3 s, as on a busy shared file system.
-SLOW_DISK = ["strace", "-DD", "-f", "--seccomp-bpf", "-o", os.devnull, "-e", "trace=fsync,fdatasync"]
-SLOW_DISK += ["-e", "inject=fsync,fdatasync:delay_enter=300ms"]
-
 
 def on_host(name: str) -> list[str]:
     """What to put before a command, so that it seems to run on another machine."""

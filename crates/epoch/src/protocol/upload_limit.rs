@@ -255,6 +255,13 @@ mod tests {
         assert!(save_s < 40.0 * 3.0, "{save_s} s");
     }
 
+    /// A known issue. No machine can tell such a delay from the parts of the others, which would make it seem dead.
+    #[test]
+    #[should_panic(expected = "it crawls")]
+    fn nor_does_one_that_takes_more_than_half_the_timeout() {
+        assert!(long_save_of_all_s(4, |_| 5.0).0 < 70.0 * 5.0, "it crawls");
+    }
+
     #[test]
     fn machines_that_share_a_slow_link_do_not_outbid_each_other_until_they_seem_dead() {
         for (machines, latency_s, mib_per_s) in [(8, 0.0, 0.8), (8, 0.0, 0.6), (3, 3.0, 1.0), (16, 2.5, 8.0)]

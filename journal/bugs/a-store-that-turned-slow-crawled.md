@@ -1,0 +1,16 @@
+# A store that turned slow during a save was written at a crawl
+
+**How it showed.** From the first part of a save on, each write took 3 s. The 50 MB were not saved in 90 s. They took half a minute if the store had been as slow from the start.
+
+**Cause.** The machine took its late heartbeats for a queue of its own parts, and [lowered its limit](../limiting-uploads.md) to one part of 256 KiB. It put at most 2 s of the delay down to the store.
+
+**Fix.** If more than that remains for a whole timeout, the machine begins no part until it has timed a heartbeat without any. A link that is slow for its own parts is quick then, and nothing changes. A store that is still slow is
+allowed four times that delay. What was measured may be the queue of other machines, and they could outbid each other. So the allowance ends at half the timeout, where nobody seems dead yet, or at the whole timeout for a machine that saves alone.
+That run now takes 45 s.
+
+**Test.** `a_store_that_turns_slow_for_all_in_the_middle_of_a_save_does_not_hold_it_back_for_good` now goes up to 6 s a call. `nor_does_a_slow_store_hold_back_several_machines` and
+`machines_that_share_a_slow_link_do_not_outbid_each_other_until_they_seem_dead` are for several. All three use a model of the link. The runs on Ceph were not repeated.
+
+**Cost.** Where even the smallest parts delay a heartbeat by over 2 s, a machine pauses for one heartbeat in each timeout, and the queue of several may grow to 4.5 s.
+
+**What is left.** A store that turns slower than those bounds still crawls until that save is over: see `nor_does_one_that_takes_more_than_half_the_timeout`. Only a pause of all machines at once could tell it from their own queue.
