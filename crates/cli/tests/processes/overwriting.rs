@@ -222,10 +222,14 @@ fn a_launch_that_cannot_start_its_ranks_keeps_the_old_run() {
     let lab = Lab::new();
     lab.run("store", 10.0, "");
     let before = files(&lab.path("store"));
-    let launch = "run model --out store --duration 20 --threads 1 --overwrite --ranks 32";
-    let failed = lab.wrapped("prlimit --nofile=32", launch).output().unwrap();
-    assert!(String::from_utf8_lossy(&failed.stderr).contains("cannot start a rank"), "{failed:?}");
-    assert_eq!(files(&lab.path("store")), before);
+    for (limit, options, reason) in
+        [(60, "--ranks 32 --exchange group", "cannot start a rank"), (32, "--ranks 4", "open files")]
+    {
+        let launch = format!("run model --out store --duration 20 --threads 1 --overwrite {options}");
+        let failed = lab.wrapped(&format!("prlimit --nofile={limit}"), &launch).output().unwrap();
+        assert!(String::from_utf8_lossy(&failed.stderr).contains(reason), "{failed:?}");
+        assert_eq!(files(&lab.path("store")), before);
+    }
 }
 
 #[test]

@@ -89,8 +89,9 @@ pub fn raise_open_file_limit() {
         .ok();
 }
 
+/// That of a rank, which has raised it.
 pub fn open_file_limit() -> u64 {
-    getrlimit(Resource::RLIMIT_NOFILE).map_or(u64::MAX, |(soft, _)| soft)
+    getrlimit(Resource::RLIMIT_NOFILE).map_or(u64::MAX, |(_, hard)| hard)
 }
 
 /// The wall clock, for records and for `status`. No decision of a run depends on it.

@@ -1,13 +1,16 @@
 //! Whether a launch replaces the run in its store. It may only once nothing is left that would refuse the new run.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use ranvier_epoch::{Experiment, LocalRanks, Parent, PreparedFork, RankEvent};
+use ranvier_exchange::pace_neighbours;
 use ranvier_model::Step;
 use ranvier_store::{RunId, Store, StoreError};
 
 use super::CheckedLaunch;
 use crate::local_ranks::RankProcesses;
+use crate::rank::check_open_files;
 use crate::results::{clear_for, refuse_if_in_use};
 use crate::{Error, SilentMachines, is_same_place};
 
@@ -101,6 +104,7 @@ impl CheckedLaunch {
         if self.node.is_some() || self.store.run_id().await?.is_none() {
             return Ok(());
         }
+        self.check_links_fit().map_err(Error::Refused)?;
         let (mut ranks, mut losses) = (RankProcesses::start(self.setup(), None, None)?, 0);
         loop {
             match ranks.next_event(false).await {
@@ -113,6 +117,22 @@ impl CheckedLaunch {
                 _ => {}
             }
         }
+    }
+
+    /// The ranks would find this out only in their first epoch.
+    fn check_links_fit(&self) -> Result<(), String> {
+        let (network, layout) = (&self.experiment.network, &self.request.layout);
+        if check_open_files(layout.machines as usize * layout.ranks as usize).is_ok() {
+            return Ok(());
+        }
+        let plan = self.resources.first_plan(network, layout, None);
+        let working = plan.working_machines().into_iter().enumerate().filter(|&(_, works)| works);
+        let working: Vec<_> = working.map(|(machine, _)| plan.ranks_of(machine)).collect();
+        plan.ranks_of(0).try_for_each(|rank| {
+            let mut peers = BTreeSet::from_iter(plan.routes(network, rank).peers());
+            peers.extend(pace_neighbours(&working, rank));
+            check_open_files(peers.len())
+        })
     }
 }
 

@@ -51,6 +51,18 @@ pub trait Fabric {
     }
 }
 
+/// Whether the system lets a rank have links over TCP to so many `peers`.
+pub fn check_open_files(peers: usize) -> Result<(), String> {
+    let (needed, limit) = (peers as u64 + OTHER_FILES, host::open_file_limit());
+    if needed > limit {
+        return Err(format!(
+            "a rank with {peers} peers needs {needed} open files, and the limit is {limit}; \
+             use --exchange group, or raise `ulimit -n`"
+        ));
+    }
+    Ok(())
+}
+
 impl Fabric for Listener {
     fn connect(
         &mut self,
@@ -59,14 +71,7 @@ impl Fabric for Listener {
         routes: &Routes,
         peers: &[Rank],
     ) -> Result<Links<'_>, String> {
-        let (needed, limit) = (peers.len() as u64 + OTHER_FILES, host::open_file_limit());
-        if needed > limit {
-            return Err(format!(
-                "a rank with {} peers needs {needed} open files, and the limit is {limit}; \
-                 use --exchange group, or raise `ulimit -n`",
-                peers.len()
-            ));
-        }
+        check_open_files(peers.len())?;
         let Assignment { epoch, plan, ranks, addresses, secret, .. } = assignment;
         let local = plan.ranks_of(plan.machine_of(ranks.start));
         let peer =
