@@ -12,4 +12,4 @@ A frozen file system and a full bucket take no touches either. So before it watc
 **Cost.** `status` takes 3 s for a run in a directory whose machines were killed on other hosts, or are suspended. `list` reads 64 stores at once, and not 16, so that this adds up less. In a full bucket, such a run can be removed only after something else.
 
 **What is left.** A machine that is cut off from the store leaves it exactly as a dead one does, so no look at the store can tell them apart, and a machine that runs alone listens to no other host. That is the question which `--force` leaves to the user.
-For the same reason `status`, which writes nothing, says `stopped` from another host while a file system is frozen or a bucket is full. The expected failure is in `tests/known_issues/test_live_runs.py`.
+For the same reason `status`, which writes nothing, says `stopped` from another host while a file system is frozen or a bucket is full. A lock could show life through a frozen file system, where its clients share their locks, and was not built. The expected failure is in `tests/known_issues/test_live_runs.py`.

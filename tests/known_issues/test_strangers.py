@@ -1,14 +1,15 @@
-"""What a stranger who can reach a rank's port can still do."""
+"""What those who may not write a store can still do, and what it costs to keep them out."""
 
 import json
 import os
 import socket
+import subprocess
 from pathlib import Path
 
 import pytest
 
-from .expecting import mostly_fails, mostly_passes, require
-from .lab import Lab
+from .expecting import fails, mostly_fails, mostly_passes, require
+from .lab import RANVIER, Lab, ranvier
 from .models import pair
 
 
@@ -30,3 +31,29 @@ def test_a_rank_answers_its_peers_through_a_flood(lab: Lab, delay: str) -> None:
             socket.create_connection(address, timeout=2).close()
         except TimeoutError:
             require(False, "its peers would take its host for gone")
+
+
+@mostly_fails
+def test_a_live_run_has_a_new_secret_as_soon_as_the_old_one_is_open(lab: Lab) -> None:
+    """Nothing tells a machine of a `chmod`, so it has to look now and then."""
+    lab.launch(pair(20))
+    lab.wait_for(lab.committed)
+    [secret] = lab.store.glob("*-secret")
+    old = secret.read_bytes()
+    lab.store.chmod(0o755)
+    secret.chmod(0o644)
+    require(secret.read_bytes() != old, "readers have the secret that is in use")
+
+
+@fails
+def test_in_a_container_a_run_is_removed_through_root_s_link(lab: Lab) -> None:
+    """There, root and all colleagues are one and the same user. Any user but ours stands for them."""
+    container = ["unshare", "--map-root-user"]
+    if os.geteuid() != 0 or subprocess.run([*container, "true"]).returncode:
+        pytest.skip("this takes root and user namespaces")
+    ranvier("run", lab.file_of(pair(20)), "--out", "run", "--duration", 1, "--threads", 1)
+    Path("run").chmod(0o755)
+    Path("link").symlink_to("run")
+    os.lchown("link", 61_001, 61_001)
+    removal = subprocess.run([*container, RANVIER, "remove", "link"], capture_output=True, timeout=300)
+    require(removal.returncode == 0, removal.stderr)

@@ -175,7 +175,7 @@ impl Log {
     /// The same as far as a committed `step`, if a window ends there.
     fn results_through<'py>(&self, py: Python<'py>, step: Step) -> Result<Bound<'py, PyAny>> {
         let (log, steps) = (self.summary(py), step.saturating_sub(1)..step);
-        let commit = wait(py, async || Ok(Store::open(&self.location)?.commits(&log, steps).await?.pop()))?;
+        let commit = wait(py, async || Ok(self.store()?.commits(&log, steps).await?.pop()))?;
         plain(py, &commit.filter(|it| it.end() == step).map(|it| Results::through(&log, Some(&it))))
     }
 

@@ -51,7 +51,7 @@ impl Store {
     /// The same store, for a caller that has too much to lose. Its calls wait for as long as the medium is away or full,
     /// and tell `on_wait` why when they begin to.
     pub fn with_patience(&self, on_wait: impl Fn(&str) + Send + Sync + 'static) -> Self {
-        Self::new(Arc::new(Patient::new(self.backend.clone(), on_wait)), self.writer)
+        Self { backend: Arc::new(Patient::new(self.backend.clone(), on_wait)), ..*self }
     }
 
     /// Whether the store is in a file system, and not on S3.
