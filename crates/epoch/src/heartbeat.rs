@@ -7,7 +7,7 @@ use ranvier_plan::{Machine, Rank};
 use ranvier_store::{Author, RunId, SILENT_MARK, Share, Store, StoreError};
 use serde::{Deserialize, Serialize};
 
-use crate::{Host, Listeners, Position, Process, Schedule, Settings, Timing};
+use crate::{Host, Listeners, Position, Process, Schedule, Settings, Standstill, Timing};
 
 /// Overwritten in the store every second or so. It may be out of date, but a [`Saved`] is never in it before it is true.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,6 +47,8 @@ pub(crate) struct Heartbeat {
     /// The epoch is to end for a stop, and its ranks have not begun it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_still_building: bool,
+    #[serde(default)]
+    pub standstill: Standstill,
     /// The ranks to which a connection has broken.
     pub unreachable: Vec<Rank>,
     /// A rank on each host that did not answer a probe. Emptied when its own ranks move on.
@@ -123,6 +125,7 @@ impl Heartbeat {
             dismissed: Vec::new(),
             is_stalled: false,
             is_still_building: false,
+            standstill: Standstill::default(),
             unreachable: Vec::new(),
             unanswered: Vec::new(),
             saved: Vec::new(),
@@ -148,6 +151,7 @@ impl Heartbeat {
 
     pub fn enter(&mut self, epoch: u64) {
         (self.epoch, self.step, self.waiting_for, self.is_stalled) = (epoch, None, None, false);
+        self.standstill = Standstill::default();
         self.unreachable.clear();
         self.unanswered.clear();
         self.dismissed.clear();

@@ -33,6 +33,7 @@ mod presence;
 mod protocol;
 mod rate_limit;
 mod settings;
+mod standstill;
 mod status;
 mod timing;
 mod windows;
@@ -48,6 +49,7 @@ pub use presence::{Presence, live_machine, live_machine_beyond, machines_present
 pub use protocol::PARTS_IN_FLIGHT;
 pub use rate_limit::check_rate_limit;
 pub use settings::*;
+pub use standstill::{Standstill, Waiter};
 pub use status::{MachineState, State, Status, status, watched_status};
 pub use timing::Timing;
 pub use windows::{Position, Proposal, Schedule, WINDOWS_AHEAD, WindowLength, WindowTracker};

@@ -10,7 +10,7 @@ use ranvier_store::{Piece, RunId, SavedState};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::{Position, Process, Schedule, WindowTracker};
+use crate::{Position, Process, Schedule, Standstill, WindowTracker};
 
 /// The ranks of one machine. They are already starting when the protocol is handed them, and it never ends them.
 pub trait LocalRanks {
@@ -228,6 +228,8 @@ pub enum RankEvent {
         step: Step,
         /// The rank that holds this machine up, if any. It may be one of its own.
         waiting_for: Option<Rank>,
+        /// Of all its ranks.
+        standstill: Standstill,
     },
     /// A rank cannot reach `peer`. It waits, with its other links open so that nobody blames it in turn.
     LinkBroken {

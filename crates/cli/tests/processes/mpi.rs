@@ -32,6 +32,15 @@ fn on_nodes(lab: &Lab, hosts: &str) -> Lab {
     mpirun(lab, &format!("--host {hosts} --map-by node {reach} {loopback}"))
 }
 
+/// The option that loads a library with this `source` into each rank.
+fn preloading(lab: &Lab, source: &str) -> String {
+    fs::write(lab.path("preloaded.c"), source).unwrap();
+    let mut compile = Command::new("mpicc");
+    compile.args(["-shared", "-fPIC", "preloaded.c", "-o", "preloaded.so", "-ldl"]).current_dir(lab.path(""));
+    assert!(compile.status().unwrap().success());
+    format!("-x LD_PRELOAD={}", lab.path("preloaded.so").display())
+}
+
 /// The living ranks in the lab, by their number in the world.
 fn ranks(lab: &Lab) -> Vec<Pid> {
     let here = all_processes().unwrap().flatten().filter(|it| it.cwd().is_ok_and(|cwd| cwd == lab.path("")));
@@ -137,11 +146,7 @@ fn a_library_that_allows_no_threads_is_refused() {
             return PMPI_Init_thread(argc, argv, MPI_THREAD_SINGLE, provided);
         }";
     let lab = Lab::new();
-    fs::write(lab.path("single.c"), NO_THREADS).unwrap();
-    let mut compile = Command::new("mpicc");
-    compile.args(["-shared", "-fPIC", "single.c", "-o", "single.so"]).current_dir(lab.path(""));
-    assert!(compile.status().unwrap().success());
-    let lab = mpirun(&lab, &format!("-n 2 -x LD_PRELOAD={}", lab.path("single.so").display()));
+    let lab = mpirun(&lab, &format!("-n 2 {}", preloading(&lab, NO_THREADS)));
     assert!(refusal(&lab, "").contains("MPI_THREAD_FUNNELED"));
 }
 
@@ -192,6 +197,30 @@ fn a_main_thread_that_stays_blocked_is_named_and_ends_a_job_on_one_node() {
     assert_ne!(job.exit_code(), Some(0));
     let words = fs::read_to_string(lab.path("complaints")).unwrap();
     assert!(words.contains(&format!("the main thread of a rank (pid {first}) was blocked")), "{words}");
+}
+
+#[test]
+fn so_is_one_that_is_stuck_in_the_middle_of_a_message() {
+    let lab = Lab::new();
+    let lab = mpirun(&lab, &format!("-n 2 {}", preloading(&lab, include_str!("faulty_mpi.c"))));
+    let mut job = under_way(&lab, "--timeout 2 --progress json");
+    fs::write(lab.path("stick"), "").unwrap();
+    assert_ne!(job.exit_code(), Some(0));
+    let words = fs::read_to_string(lab.path("complaints")).unwrap();
+    assert!(words.contains("the main thread of a rank"), "{words}");
+}
+
+#[test]
+fn a_fabric_that_loses_messages_ends_the_job() {
+    let lab = Lab::new();
+    let job_lab = on_nodes(&lab, &format!("a:2,b -n 3 {}", preloading(&lab, include_str!("faulty_mpi.c"))));
+    let mut job = under_way(&job_lab, "--timeout 3 --placement interleaved --no-replan");
+    fs::write(lab.path("lose"), "").unwrap();
+    assert_ne!(job.exit_code(), Some(0));
+    let words = fs::read_to_string(lab.path("complaints")).unwrap();
+    assert!(words.contains("MPI has lost messages"), "{words}");
+    eventually("the end of all ranks", || ranks(&lab).is_empty());
+    lab.finish_and_compare("store", "");
 }
 
 #[test]

@@ -4,6 +4,7 @@
 mod change;
 mod closing;
 mod diagnosis;
+mod lost_messages;
 mod quarantine;
 mod selection;
 mod view;
@@ -17,6 +18,7 @@ use tokio::time::Instant;
 use self::change::{ChangeProgress, PlannedChange};
 use self::closing::{Closing, FailedHandover};
 use self::diagnosis::{Diagnosis, FailureDiagnosis};
+pub(crate) use self::lost_messages::check_for_lost_messages;
 use self::quarantine::{Eligibility, Quarantine};
 use self::selection::MemberSelection;
 pub(crate) use self::view::LeaderView;

@@ -11,7 +11,7 @@ use super::knowledge::Knowledge;
 use super::planner::Planner;
 use crate::detector::Liveness;
 use crate::heartbeat::{Heartbeat, MachineRole, Saved};
-use crate::leader::{Decision, Leader};
+use crate::leader::{Decision, Leader, check_for_lost_messages};
 use crate::{Epoch, EpochMetadata, Error, LocalRanks, Member, Timing};
 
 pub(crate) struct Leadership<'a> {
@@ -127,6 +127,9 @@ impl<'a> Leadership<'a> {
             return Ok(None);
         };
         let (was_sound, view) = (!leader.needs_new_epoch(), known.view());
+        if was_sound {
+            check_for_lost_messages(&view)?;
+        }
         let decision = leader.decide(&view, &mut |members| self.planner.plan_for(members, view.epoch, ranks));
         let has_failed = was_sound && leader.needs_new_epoch();
         let record;

@@ -251,9 +251,9 @@ impl Membership {
                 let earlier = known.heartbeat.position.replace(position);
                 known.news.is_unwritten |= position.is_urgent(earlier, limit, delay) && !known.leads();
             }
-            (RankEvent::Progress { step, waiting_for, .. }, Some(current)) => {
+            (RankEvent::Progress { step, waiting_for, standstill, .. }, Some(current)) => {
                 current.note_step(known, step);
-                known.heartbeat.waiting_for = waiting_for;
+                (known.heartbeat.waiting_for, known.heartbeat.standstill) = (waiting_for, standstill);
                 known.report(Event::Progress { step, waiting_for });
             }
             (RankEvent::LinkBroken { peer, .. }, Some(current)) => {

@@ -241,6 +241,7 @@ impl RunningRanks {
                     .waiting_for()
                     .or(last.exchange.waiting_for())
                     .filter(|_| is_stalled),
+                standstill: Default::default(),
             });
         }
     }

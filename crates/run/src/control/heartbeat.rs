@@ -4,6 +4,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use ranvier_epoch::Standstill;
 use ranvier_model::Step;
 use ranvier_plan::Rank;
 use serde::{Deserialize, Serialize};
@@ -48,6 +49,7 @@ pub struct RankHeartbeat {
     pub least_wait: f64,
     /// The greatest share of waiting.
     pub most_wait: f64,
+    pub standstill: Standstill,
 }
 
 impl RankHeartbeat {
@@ -61,6 +63,7 @@ impl RankHeartbeat {
             busiest: rank,
             least_wait: 0.0,
             most_wait: 0.0,
+            standstill: Standstill::default(),
         }
     }
 
@@ -75,6 +78,7 @@ impl RankHeartbeat {
             silent: a.silent.or(b.silent),
             awaited: a.awaited.into_iter().chain(b.awaited).min(),
             most_wait: a.most_wait.max(b.most_wait),
+            standstill: a.standstill.with(b.standstill),
             ..if a.least_wait <= b.least_wait { a } else { b }
         })
     }
@@ -101,6 +105,7 @@ mod tests {
             busiest,
             least_wait: wait,
             most_wait: wait,
+            standstill: Standstill::default(),
         });
         RankHeartbeat::merge(heartbeats, &(0..ranks.len() as Rank)).unwrap().straggler()
     }

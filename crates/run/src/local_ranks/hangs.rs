@@ -13,9 +13,9 @@ use crate::control::StalledThread;
 const BLOCKED_TIMEOUTS: u32 = 1;
 const STEPPING_TIMEOUTS: u32 = 8;
 const BUILDING_TIMEOUTS: u32 = 32;
-/// The time limit for a blocked rank that cannot be restarted, as under MPI. Its loss ends the job, and the next job
-/// would make the same guess again. For that reason, such a rank is never given up while it works.
-const BLOCKED_TIMEOUTS_WITHOUT_RESTART: u32 = 16;
+/// All limits are this many times as long for a rank that cannot be restarted, as under MPI. Its loss ends the job, and
+/// the next job would make the same guess again.
+const PATIENCE_WITHOUT_RESTART: u32 = 16;
 /// The time limits grow by this factor at each restart. A machine gives up at its sixth failure without a commit, and
 /// by then they are a thousand times the first.
 const GROWTH: u32 = 4;
@@ -50,8 +50,6 @@ impl HangDetector {
         let seen = if stall.is_building { &mut self.seen.building } else { &mut self.seen.stepping };
         *seen = stall.duration.max(*seen);
 
-        let blocked_timeouts =
-            if self.may_restart { BLOCKED_TIMEOUTS } else { BLOCKED_TIMEOUTS_WITHOUT_RESTART };
         let (activity, allowed) = if stall.is_building {
             ("its build", self.allowance(BUILDING_TIMEOUTS, self.outlived.building))
         } else {
@@ -59,10 +57,11 @@ impl HangDetector {
         };
         let StalledThread { pid, thread, duration, .. } = stall;
         let who = format!("the {thread} thread of a rank (pid {pid})");
-        if stall.blocked > self.allowance(blocked_timeouts, self.outlived.blocked) {
+        if stall.blocked > self.allowance(BLOCKED_TIMEOUTS, self.outlived.blocked) {
             Some(format!("{who} was blocked for {:.1?}", stall.blocked))
-        } else if self.may_restart && *duration > allowed {
-            Some(format!("{who} did not finish {activity} in {duration:.1?}"))
+        } else if *duration > allowed {
+            let remedy = if self.may_restart { "" } else { " (if it needs more, give a longer --timeout)" };
+            Some(format!("{who} did not finish {activity} in {duration:.1?}{remedy}"))
         } else {
             None
         }
@@ -79,6 +78,7 @@ impl HangDetector {
     }
 
     fn allowance(&self, timeouts: u32, outlived: Duration) -> Duration {
+        let timeouts = timeouts * if self.may_restart { 1 } else { PATIENCE_WITHOUT_RESTART };
         let first = self.timeout.saturating_mul(timeouts).max(outlived.saturating_mul(GROWTH));
         first.saturating_mul(self.factor)
     }
@@ -150,8 +150,8 @@ mod tests {
     }
 
     #[test]
-    fn a_rank_that_cannot_be_restarted_is_given_up_only_when_it_is_blocked_for_long() {
+    fn a_rank_that_cannot_be_restarted_is_given_up_too_but_only_after_16_times_as_long() {
         let verdicts = KINDS.map(|kind| verdict_s(&mut detector(false), kind, WEEK_S));
-        assert_eq!(verdicts, [Some(129), None, None]);
+        assert_eq!(verdicts, [Some(129), Some(1025), Some(4097)]);
     }
 }

@@ -3,15 +3,19 @@
 //! Over TCP, other machines or another launch take over from a machine that hangs. An MPI job may have no other node,
 //! and would hold its allocation to the end.
 
-use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::Duration;
-use std::{process, thread};
+use std::{io, process, thread};
+
+use nix::unistd::{alarm, write};
 
 use super::hangs::HangDetector;
 use crate::control::HEARTBEAT_INTERVAL;
 use crate::rank::{WatchHandle, Watchdog};
 use crate::{Error, host};
+
+/// How long the last words may take.
+const LAST_WORDS_S: u32 = 5;
 
 /// The thread is watched for as long as this is kept.
 pub struct MainThreadWatch {
@@ -34,17 +38,19 @@ impl MainThreadWatch {
         thread::Builder::new().name("watch".to_owned()).spawn(move || {
             while for_thread.strong_count() > 0 {
                 if let Some(reason) = watchdog.tick(host::is_thread_working).and_then(|it| hangs.judge(&it)) {
-                    // The thread that reports all other errors is the one that hangs.
-                    _ = writeln!(
-                        io::stderr(),
-                        "error: {}",
-                        Error::Job(format!("on {}, {reason}", host::name()))
-                    );
-                    process::exit(1);
+                    end_process(&Error::Job(format!("on {}, {reason}", host::name())));
                 }
                 thread::sleep(HEARTBEAT_INTERVAL);
             }
         })?;
         Ok(Self { _handle: handle })
     }
+}
+
+/// The thread that reports all other errors is the one that hangs, and perhaps in the middle of a report. So this goes
+/// round the lock on standard error, and the alarm ends the process if nobody reads there.
+fn end_process(error: &Error) -> ! {
+    alarm::set(LAST_WORDS_S);
+    _ = write(io::stderr(), format!("error: {error}\n").as_bytes());
+    process::exit(1)
 }

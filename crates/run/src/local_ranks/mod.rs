@@ -154,6 +154,7 @@ async fn supervise(
                     epoch: heartbeat.epoch,
                     step: heartbeat.step,
                     waiting_for: heartbeat.straggler(),
+                    standstill: heartbeat.standstill,
                 },
             };
             if let RankEvent::Lost { reason } = &event

@@ -173,6 +173,7 @@ impl Beginning<'_> {
                 let (built, arrived) = handover.migrate(
                     transport,
                     exchange,
+                    &context.rank_progress,
                     || build.run(),
                     |is_built, sender| {
                         if is_built {

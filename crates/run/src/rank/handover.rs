@@ -12,6 +12,7 @@ use ranvier_store::SavedState;
 
 use super::computation::{Computation, LinkCounts};
 use super::context::{Interruption, RankContext};
+use super::rank_progress::RankProgress;
 
 /// How often a rank looks whether its engine is built, or its outbox has room.
 const POLL: Duration = Duration::from_millis(1);
@@ -62,6 +63,7 @@ impl NeuronTransfer {
         self,
         transport: &mut dyn Transport,
         exchange: &mut Exchange,
+        progress: &RankProgress,
         build: impl FnOnce() -> T + Send,
         mut meanwhile: impl FnMut(bool, Option<Rank>) -> Result<(), Interruption>,
     ) -> Result<(T, Vec<SavedState>), Interruption> {
@@ -77,6 +79,7 @@ impl NeuronTransfer {
                 meanwhile(building.is_finished(), migration.waiting_for())?;
                 let mut refused = None;
                 let received = transport.receive(POLL, &mut |from, frame| {
+                    progress.hear();
                     let is_sound = if !migration.awaits(from) {
                         exchange.handle(from, frame).is_ok()
                     } else if let Some(message) = migration.handle(from, frame) {

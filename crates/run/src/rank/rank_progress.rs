@@ -4,12 +4,12 @@ use std::mem;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use ranvier_epoch::Assignment;
+use ranvier_epoch::{Assignment, Standstill, Waiter};
 use ranvier_model::Step;
 use ranvier_plan::Rank;
 
 use super::lock::lock;
-use crate::control::RankHeartbeat;
+use crate::control::{HEARTBEAT_INTERVAL, RankHeartbeat};
 
 #[derive(Default)]
 pub struct RankProgress(Mutex<ProgressState>);
@@ -23,6 +23,10 @@ struct ProgressState {
     waited: Duration,
     /// For which peer, if not for a commit, and since when.
     waiting: Option<(Option<Rank>, Instant)>,
+    /// The peer of its latest wait, which may be over.
+    last_awaited: Option<Rank>,
+    /// For how long it has done nothing but wait. This counts heartbeats, so a pause of the process adds nothing.
+    standstill: Duration,
 }
 
 impl RankProgress {
@@ -45,11 +49,18 @@ impl RankProgress {
     }
 
     pub fn reach(&self, step: Step) {
-        self.reading().step = step;
+        let mut reading = self.reading();
+        (reading.step, reading.standstill) = (step, Duration::ZERO);
+    }
+
+    /// A frame has come while it waited.
+    pub fn hear(&self) {
+        self.reading().standstill = Duration::ZERO;
     }
 
     pub fn begin_wait(&self, peer: Option<Rank>, now: Instant) {
-        self.reading().waiting = Some((peer, now));
+        let mut reading = self.reading();
+        (reading.waiting, reading.last_awaited) = (Some((peer, now)), peer);
     }
 
     pub fn end_wait(&self, now: Instant) {
@@ -78,9 +89,11 @@ impl HeartbeatSampler {
     pub fn take(&mut self) -> Option<RankHeartbeat> {
         let now = Instant::now();
         let interval = now - mem::replace(&mut self.last, now);
-        let ProgressState { role, step, waited, waiting } = &mut *self.rank_progress.reading();
+        let ProgressState { role, step, waited, waiting, last_awaited, standstill } =
+            &mut *self.rank_progress.reading();
         let ongoing = waiting.as_mut().map_or(Duration::ZERO, |(_, since)| now - mem::replace(since, now));
         let wait = (mem::take(waited) + ongoing).div_duration_f64(interval).min(1.0);
+        *standstill = if wait > 0.5 { *standstill + HEARTBEAT_INTERVAL } else { Duration::ZERO };
         role.map(|(epoch, rank)| RankHeartbeat {
             epoch,
             step: *step,
@@ -89,6 +102,10 @@ impl HeartbeatSampler {
             busiest: rank,
             least_wait: wait,
             most_wait: wait,
+            standstill: Standstill {
+                time: *standstill,
+                waiter: last_awaited.map(|peer| Waiter { step: *step, rank, peer }),
+            },
         })
     }
 }
@@ -99,8 +116,7 @@ mod tests {
 
     /// The heartbeat of a rank that has spent a whole heartbeat interval computing, or in the wait that is given.
     fn heartbeat(rank: Rank, wait: Option<Option<Rank>>) -> RankHeartbeat {
-        let (rank_progress, last) =
-            (Arc::new(RankProgress::default()), Instant::now() - crate::control::HEARTBEAT_INTERVAL);
+        let (rank_progress, last) = (Arc::new(RankProgress::default()), Instant::now() - HEARTBEAT_INTERVAL);
         rank_progress.reading().role = Some((1, rank));
         wait.into_iter().for_each(|peer| rank_progress.begin_wait(peer, last));
         HeartbeatSampler { rank_progress, last }.take().unwrap()

@@ -172,6 +172,7 @@ impl<'a> Stepper<'a> {
     fn receive(&mut self, wait: Duration, phase: Phase) -> Result<(), Interruption> {
         let arrival = self.progress.receive(wait)?;
         if !wait.is_zero() {
+            arrival.inspect(|_| self.context.rank_progress.hear());
             let phase =
                 if phase == Phase::Wait(None) { Phase::Wait(arrival.map(|it| it.from)) } else { phase };
             let step = self.step();
