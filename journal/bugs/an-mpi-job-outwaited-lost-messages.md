@@ -10,4 +10,4 @@ waits for no rank, and a slow fabric still brings frames, so none of these ends 
 
 **Test.** `a_fabric_that_loses_messages_ends_the_job`, and `a_message_is_lost_only_if_the_slowest_rank_waits_for_one_and_nobody_works`.
 
-**Cost.** One more field in the heartbeats.
+**Cost.** One more field in the heartbeats. Where a later message does show the gap, the job goes on in a new epoch as before. It then cannot finalise MPI, and says so a minute after its last commit.

@@ -83,8 +83,7 @@ fn dispatch(
 }
 
 fn block_on(command: impl Future<Output = Result<Exit>>) -> Result<Exit> {
-    ranvier_run::check_room_for_threads()?;
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = ranvier_run::command_runtime()?;
     let outcome = runtime.block_on(command);
     // A call into a file system that hangs must not keep Ctrl-C waiting.
     runtime.shutdown_background();

@@ -29,9 +29,7 @@ mod results;
 pub use control::WORKER_COMMAND;
 pub use error::Error;
 pub use forecast::*;
-pub use host::{
-    check_room_for_threads, cores, ignores_signal, memory_bytes, stop_with_parent, unix_ms, user,
-};
+pub use host::{command_runtime, cores, ignores_signal, memory_bytes, stop_with_parent, unix_ms, user};
 pub use launch::{CheckedLaunch, ClusterOptions, Invocation, Launch, Launcher, Overwrite, ProvenanceWriter};
 pub use local_ranks::{MpiNode, work};
 pub use mpi::MpiJob;

@@ -1,11 +1,13 @@
 //! Whoever may write a store's directory can extend its run. Only root can play several users, so for anyone else
 //! these tests do nothing.
 
-use std::fs::{self, Permissions};
+use std::fs::{self, File, Permissions};
+use std::io::Write;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink};
 use std::process::{Command, Output};
 
-use nix::unistd::geteuid;
+use nix::sys::stat::Mode;
+use nix::unistd::{geteuid, mkfifo};
 
 use crate::lab::{FOR_EVER_MS, Job, Lab};
 
@@ -118,6 +120,24 @@ fn a_limit_on_threads_gives_a_message_and_no_panic() {
         let words = String::from_utf8(stderr).unwrap();
         assert!(status.code() == Some(1) && words.contains("ulimit -u"), "{words}");
     }
+}
+
+#[test]
+fn so_does_one_that_is_reached_after_the_command_has_begun() {
+    let Some(lab) = lab_with_store(0o777) else { return };
+    mkfifo(&lab.path("pipe"), Mode::S_IRWXU).unwrap();
+    chown(lab.path("pipe"), Some(OWNER), None).unwrap();
+    let mut command = as_user(&lab, OWNER, "022", "./ranvier run pipe --out store --duration 10 --ranks 2");
+    let mut job = Job::of(command.stderr(File::create(lab.path("complaints")).unwrap()));
+    // This returns once the command has begun to read its model.
+    let mut pipe = File::options().write(true).open(lab.path("pipe")).unwrap();
+    let limit = format!("prlimit --nproc=1 --pid {}", job.pid());
+    assert!(as_user(&lab, OWNER, "022", &limit).status().unwrap().success());
+    pipe.write_all(&fs::read(lab.path("model")).unwrap()).unwrap();
+    drop(pipe);
+    let code = job.exit_code();
+    let words = fs::read_to_string(lab.path("complaints")).unwrap();
+    assert!(code == Some(1) && words.contains("ulimit -u") && !words.contains("panicked"), "{words}");
 }
 
 #[test]

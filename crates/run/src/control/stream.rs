@@ -21,10 +21,11 @@ use bytes::{Buf, Bytes, BytesMut};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use super::heartbeat::HEARTBEAT_INTERVAL;
+use crate::host::in_background;
 
 /// A message of this size takes about a millisecond to encode or decode.
 const LARGE_MESSAGE_BYTES: usize = 1 << 20;
@@ -59,7 +60,7 @@ impl SignOfLife {
 pub struct MessageReader<R> {
     reader: R,
     received: BytesMut,
-    decoding: Option<JoinHandle<Option<Box<dyn Any + Send>>>>,
+    decoding: Option<oneshot::Receiver<Option<Box<dyn Any + Send>>>>,
     pub sign_of_life: SignOfLife,
 }
 
@@ -76,7 +77,7 @@ impl<R: AsyncRead + Unpin> MessageReader<R> {
                 0 => {}
                 1..LARGE_MESSAGE_BYTES => return decode(&frame),
                 _ => {
-                    self.decoding = Some(spawn_blocking(move || Some(Box::new(decode::<T>(&frame)?) as _)));
+                    self.decoding = Some(in_background(move || Some(Box::new(decode::<T>(&frame)?) as _)));
                 }
             }
         }
@@ -121,7 +122,7 @@ fn decode<T: DeserializeOwned + StreamMessage>(frame: &Bytes) -> Option<T> {
 pub struct MessageWriter<W> {
     writer: W,
     unsent: Bytes,
-    encoding: Option<JoinHandle<io::Result<Bytes>>>,
+    encoding: Option<oneshot::Receiver<io::Result<Bytes>>>,
     /// The message's large chunks, which are sent after it without being copied.
     detached: VecDeque<Bytes>,
 }
@@ -155,7 +156,7 @@ impl<W: AsyncWrite + Unpin> MessageWriter<W> {
         if length < LARGE_MESSAGE_BYTES {
             self.unsent = encode()?;
         } else {
-            self.encoding = Some(spawn_blocking(encode));
+            self.encoding = Some(in_background(encode));
         }
         Ok(())
     }
@@ -173,7 +174,7 @@ impl<W: AsyncWrite + Unpin> MessageWriter<W> {
             match timeout(HEARTBEAT_INTERVAL / 2, encoding).await {
                 Ok(encoded) => {
                     self.encoding = None;
-                    self.unsent = encoded??;
+                    self.unsent = encoded.map_err(io::Error::other)??;
                 }
                 Err(_) => self.unsent = EMPTY_FRAME,
             }

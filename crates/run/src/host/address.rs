@@ -63,7 +63,8 @@ pub fn network_stack() -> NetworkStack {
 
 fn addresses_of_name() -> Vec<IpAddr> {
     let (answer, answered) = mpsc::channel();
-    thread::spawn(move || {
+    // Without a thread there is no answer either.
+    _ = thread::Builder::new().spawn(move || {
         let found = (system::name(), 0).to_socket_addrs().into_iter().flatten();
         answer.send(found.map(|address| address.ip()).collect()).ok()
     });

@@ -76,13 +76,26 @@ impl RankProcesses {
         let (network, resources) = (setup.network.clone(), setup.resources.clone());
         let ip = externals.is_none().then_some(setup.ip);
         let watch = externals.is_some().then(|| MainThreadWatch::start(setup.timeout)).transpose()?;
-        let runtime = worker::runtime()?;
         // The kernel kills the children when the thread that started them ends, so they are started by a thread of
         // their own.
         let supervisor = thread::Builder::new().name("supervisor".to_owned()).spawn(move || {
             worker::leave_signals_to_the_machine();
-            runtime.block_on(supervise(setup, externals, trace, command_queue, &event_queue, &piece_queue));
-        })?;
+            // A runtime that was made outside would panic when it is dropped, if this thread cannot be started.
+            match worker::runtime() {
+                Ok(runtime) => {
+                    _ = runtime.block_on(supervise(
+                        setup,
+                        externals,
+                        trace,
+                        command_queue,
+                        &event_queue,
+                        &piece_queue,
+                    ))
+                }
+                Err(error) => _ = event_queue.send(worker::cannot_start(&error)),
+            }
+        });
+        let supervisor = supervisor.map_err(|_| io::Error::other(host::NO_THREAD))?;
         Ok(Self {
             network,
             resources,
