@@ -41,7 +41,7 @@ leaving the machine out costs the whole save again.
 | the first version above, on the same 3 | commits after 39, 86 and 107 s |
 | the last, on all 8 and for a shorter run | commits after 47 and 70 s |
 
-Both are about the speed of the disks. The parts did not get smaller here. A section of plastic state repeats a column for all sources, and is kept at least 32 times as large as that, which was 16 MB.
+Both are about the speed of the disks. The parts did not get smaller here. A section of plastic state then repeated a column for all sources, and was kept at least 32 times as large as that, which was 16 MB.
 
 ## Why the heartbeat, and not the time of a part
 

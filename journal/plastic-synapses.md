@@ -26,7 +26,7 @@ These were weighed on paper, and only the last was built. A test resumes after e
 | With each synapse | 28 bytes a synapse instead of 8 |
 | With the source, whose owner sends it with each spike | Small, but a target then cannot know how long a silent source has been silent, and so can never forget a spike |
 | With the source, and sent to all listeners when an epoch begins | A new kind of message in every path that loads state |
-| **In a column that all neurons of a piece share** | Chosen. `split` stops at 32 times that column, so it adds at most 3% where rows are long. The store, the handover and forks needed no other change |
+| **In a column that all neurons of a piece share** | Chosen. `split` repeats that column in each piece if it adds at most 3%, and else [saves it apart](bugs/huge-parts-of-plastic-state.md) |
 
 `hpc-benchmark.toml` has 648 MB of weights, and its state takes 695 MB on the disk after a second, with the archived spikes of a network that had run away.
 Where rows have one synapse the shared column is as bad as the first option, and no worse.
@@ -36,7 +36,8 @@ Where rows have one synapse the shared column is as bad as the first option, and
 The research note proposed sweeps that apply the pending potentiation, after which old spikes can go. Then the weight that is read is no longer NEST's,
 which lacks what is pending, and a comparison to 10⁻⁹ would need a second weight. Instead a trace is exactly 0 after 40 time constants. A silent source then
 holds back only the spikes within that time of its last one, and the rest can be dropped whenever it is convenient without changing a bit.
-What is kept depends on the block's other sources, so two plans save different bytes for the same meaning. The tests compare everything but those columns.
+That is no bound if sources fall silent one after the other. So [a sweep does apply it](bugs/stdp-grew-with-the-duration.md), but only for the oldest spikes of a target that
+holds back very many.
 
 ## Speed
 

@@ -9,5 +9,4 @@ the cells in which synapses are drawn, so it is kept for that as `sampled_synaps
 
 **Test.** `the_estimate_holds_between_a_large_sheet_and_a_small_patch` in `crates/wiring/tests/spatial.rs`.
 
-**Cost.** A second sample for such projections. Two large sheets that meet only at a corner are uneven from both ends, and their estimate is still
-rough.
+**Cost.** A second sample for such projections. Two large sheets that meet only at a corner are uneven from both ends, and [need a third](synapses-between-two-corners.md).

@@ -1,4 +1,4 @@
-"""The leader plans on the thread that sends its heartbeats and hears its signals. And one plan panics."""
+"""The leader plans on the thread that sends its heartbeats and hears its signals."""
 
 import random
 import signal
@@ -6,8 +6,8 @@ import time
 
 import pytest
 
-from .expecting import fails, mostly_fails, mostly_passes, require
-from .lab import Lab, call, within
+from .expecting import mostly_fails, mostly_passes, require
+from .lab import Lab, within
 from .models import Tree, cells, driven, fast, network, synapses
 
 
@@ -68,14 +68,3 @@ def test_ctrl_c_ends_the_command_at_once_while_the_leader_plans(lab: Lab) -> Non
     for machine in machines:
         machine.process.send_signal(signal.SIGINT)
     require(within(1.5, lambda: not any(it.is_alive() for it in machines)), "one is still planning")
-
-
-@pytest.mark.parametrize(
-    "count", [pytest.param(2**32 - 2, id="control"), pytest.param(2**32 - 1, marks=fails)]
-)
-def test_the_largest_model_can_be_planned_interleaved(lab: Lab, count: int) -> None:
-    """`span.end + 1` wraps in `Forecaster::end_within`, and the planner panics."""
-    model = network([cells("A", count - 2**30), cells("B", 2**30)], [fast("A", "B", 10), fast("B", "A", 10)])
-    layout = "--machines 64 --ranks 4 --threads 1 --memory 200GiB --placement interleaved"
-    done = call("plan", lab.file_of(model), *layout.split())
-    require("panicked" not in done.stderr, done.stderr[:300])

@@ -41,7 +41,9 @@ impl Selection {
         selection
     }
 
-    fn without_commits(store: Store, log: LogSummary, query: &Query) -> Self {
+    /// Like [`Self::new`], for a caller that needs only its span and its populations. It knows of no
+    /// [windows](Self::windows) and no changes of the model, and so takes no memory for them.
+    pub fn without_commits(store: Store, log: LogSummary, query: &Query) -> Self {
         let header = log.header();
         let is_asked = |PopulationInfo { neurons, .. }: &PopulationInfo| {
             let touches = |asked: &Range<NeuronId>| asked.start < neurons.end && neurons.start < asked.end;

@@ -76,18 +76,47 @@ impl NeuronStates {
         Some(Self { columns: columns.collect(), neurons })
     }
 
-    /// Cuts it into pieces of at most `most_bytes`. A neuron that alone has more is a piece by itself. Each piece
-    /// repeats the common columns, so pieces stay large enough for that to matter little.
+    /// Cuts it into pieces of at most about `most_bytes`. A neuron that alone has more is a piece by itself.
+    ///
+    /// Each piece repeats the common columns if they are small. Else they follow in [supplements](Self::is_supplement).
     pub fn split(&self, most_bytes: usize) -> Vec<Self> {
         const LEAST_TIMES_COMMON: usize = 32;
-        let common = self.columns.iter().filter(|column| column.is_common);
-        let common_bytes: usize = common.map(|column| column.values.len()).sum();
-        if self.bytes() <= most_bytes.max(LEAST_TIMES_COMMON * common_bytes) || self.neurons.len() == 1 {
+        if self.bytes() <= most_bytes {
+            return vec![self.clone()];
+        }
+        let (common, own) = self.columns.iter().cloned().partition(StateColumn::is_common);
+        let [common, own] = [common, own].map(|columns| Self { neurons: self.neurons.clone(), columns });
+        if LEAST_TIMES_COMMON * common.bytes() <= most_bytes {
+            return self.split_by_neuron(most_bytes);
+        }
+        let mut pieces = if self.is_supplement() { Vec::new() } else { own.split_by_neuron(most_bytes) };
+        let count = common.bytes().div_ceil(most_bytes.max(1));
+        pieces.extend((0..count).map(|nth| Self {
+            neurons: self.neurons.clone(),
+            columns: common.columns.iter().map(|column| column.fraction(nth, count)).collect(),
+        }));
+        pieces
+    }
+
+    fn split_by_neuron(&self, most_bytes: usize) -> Vec<Self> {
+        if self.bytes() <= most_bytes || self.neurons.len() == 1 {
             return vec![self.clone()];
         }
         let middle = self.neurons.start.midpoint(self.neurons.end);
         let halves = [self.neurons.start..middle, middle..self.neurons.end];
-        halves.iter().filter_map(|half| self.slice(half)).flat_map(|half| half.split(most_bytes)).collect()
+        let halves = halves.iter().filter_map(|half| self.slice(half));
+        halves.flat_map(|half| half.split_by_neuron(most_bytes)).collect()
+    }
+
+    /// Whether it has only common columns, and perhaps only some of their values. Its neurons are then in another
+    /// piece too, which has their own state.
+    pub fn is_supplement(&self) -> bool {
+        self.has_common_columns() && self.columns.iter().all(StateColumn::is_common)
+    }
+
+    /// Whether any of its columns is common.
+    pub fn has_common_columns(&self) -> bool {
+        self.columns.iter().any(StateColumn::is_common)
     }
 
     /// The column with this name.
@@ -145,6 +174,13 @@ impl StateColumn {
         Some(
             offsets.windows(2).map(|pair| (u64::from_le_bytes(pair[1]) - u64::from_le_bytes(pair[0])) as u32),
         )
+    }
+
+    /// The `nth` of `count` equal parts of a common column. Columns of one length are cut at the same values.
+    fn fraction(&self, nth: usize, count: usize) -> Self {
+        let size = self.element.bytes();
+        let [start, end] = [nth, nth + 1].map(|parts| self.values.len() / size * parts / count * size);
+        Self { values: self.values.slice(start..end), ..self.clone() }
     }
 
     /// The part of the neurons at these places, counted from the column's first.

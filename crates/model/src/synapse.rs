@@ -3,7 +3,7 @@
 use ranvier_plasticity::{RULES, RuleKind, RuleValues};
 use serde::{Deserialize, Serialize};
 
-use crate::{Step, Tsodyks, Value, View};
+use crate::{Network, Projection, Step, Tsodyks, Value, View};
 
 /// NEST's `synapse_model`, with its parameters.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -49,6 +49,17 @@ pub struct WeightRecord {
     pub interval_steps: Step,
     /// If the weights are only counted. Otherwise each is kept.
     pub histogram: Option<WeightBins>,
+}
+
+impl WeightRecord {
+    /// About how many samples each of its targets gives at a time, or at most so many for a histogram.
+    pub fn samples_a_target(&self, network: &Network, projection: &Projection) -> f64 {
+        let [sources, targets] =
+            [projection.source, projection.target].map(|at| network.populations[at].neurons.len() as f64);
+        let chosen =
+            network.expected_synapses(projection) * f64::from(self.sources.size()) / sources / targets;
+        self.histogram.map_or(chosen, |bins| chosen.min(bins.count.into()))
+    }
 }
 
 /// Equal parts of a range of weights.

@@ -93,11 +93,14 @@ impl<'a> Forecaster<'a> {
     pub fn end_within(&self, group: usize, span: &Range<u32>, mut room_s: f64) -> u32 {
         let (line, mut end) = (&self.lines[group], span.start);
         if line.is_interleaved {
-            let mut beyond = span.end + 1;
-            while end + 1 < beyond {
-                let middle = end.midpoint(beyond);
-                *(if self.work_s(group, &(span.start..middle)) <= room_s { &mut end } else { &mut beyond }) =
-                    middle;
+            let mut latest = span.end;
+            while end < latest {
+                let middle = end + (latest - end).div_ceil(2);
+                if self.work_s(group, &(span.start..middle)) <= room_s {
+                    end = middle;
+                } else {
+                    latest = middle - 1;
+                }
             }
             return end;
         }

@@ -1,11 +1,39 @@
-//! How many spikes a figure may read, so that the report of a huge run takes only seconds.
+//! How much a figure may read, so that the report of a huge run takes only seconds.
+
+use std::ops::Range;
 
 use ranvier_export::Selection;
+use ranvier_model::Step;
+use ranvier_store::Commit;
 
-/// No figure decodes more spikes than this, unless a single window holds more.
+/// No figure decodes more spikes than about this, unless a single step holds more.
 pub const MOST_SPIKES_READ: u64 = 20_000_000;
+/// The variables may read so many samples between them, and so may the weights.
+pub const MOST_SAMPLES_READ: f64 = 10_000_000.0;
 
 /// The spikes that reading one of the selection's windows decodes.
-pub fn spikes_to_read(selection: &Selection, commit: &ranvier_store::Commit) -> u64 {
+pub fn spikes_to_read(selection: &Selection, commit: &Commit) -> u64 {
     selection.recorded().map(|(index, _)| commit.activity.counts[index]).sum()
+}
+
+/// The longest end of the selection that begins no sooner than `earliest` and has about `most` spikes at most. Also
+/// gives about how many it has.
+pub fn affordable_end(selection: &Selection, earliest: Step, most: u64) -> (Range<Step>, f64) {
+    let end = selection.span().end;
+    let (mut start, mut spikes) = (end, 0.0);
+    for (commit, common) in selection.windows().rev().take_while(|(_, common)| earliest < common.end) {
+        let all = spikes_to_read(selection, commit) as f64;
+        let after = |step: Step| all * commit.spikes.share_of(commit.start, step..common.end);
+        // The last step is read however many spikes it has.
+        let (mut first, mut last) = (common.start.max(earliest), common.end.min(end - 1));
+        while first < last {
+            let middle = first.midpoint(last);
+            if spikes + after(middle) <= most as f64 { last = middle } else { first = middle + 1 }
+        }
+        (start, spikes) = (first, spikes + after(first));
+        if start > common.start {
+            break;
+        }
+    }
+    (start..end, spikes)
 }

@@ -9,7 +9,7 @@ use ranvier_store::StoreError;
 use serde::Serialize;
 
 use crate::bands::Band;
-use crate::budget::{MOST_SPIKES_READ, spikes_to_read};
+use crate::budget::{self, MOST_SPIKES_READ};
 
 const LONGEST_MS: f64 = 1000.0;
 const MOST_BANDS: usize = 256;
@@ -70,19 +70,8 @@ impl Raster {
 
 /// The last stretch that is short enough to see and cheap enough to read, with about how many spikes it has.
 pub(crate) fn affordable_end(selection: &Selection) -> (Range<Step>, f64) {
-    let end = selection.span().end;
-    let earliest = end.saturating_sub((LONGEST_MS / selection.ms(1)).round().max(1.0) as Step);
-    let (mut start, mut read, mut spikes) = (end, 0, 0.0);
-    for (commit, common) in selection.windows().rev() {
-        let more = spikes_to_read(selection, commit);
-        read += more;
-        if common.end <= earliest || (start < end && read > MOST_SPIKES_READ) {
-            break;
-        }
-        start = common.start.max(earliest);
-        spikes += more as f64 * f64::from(common.end - start) / f64::from(commit.end() - commit.start);
-    }
-    (start..end, spikes)
+    let visible_steps = (LONGEST_MS / selection.ms(1)).round().max(1.0) as Step;
+    budget::affordable_end(selection, selection.span().end.saturating_sub(visible_steps), MOST_SPIKES_READ)
 }
 
 /// So many of a band's recorded neurons, evenly spaced.

@@ -3,13 +3,12 @@
 use std::ops::Range;
 
 use ranvier_export::Selection;
-use ranvier_model::Step;
 use ranvier_statistics::{Binning, Means, NeuronGroup};
 use ranvier_store::StoreError;
 use serde::Serialize;
 
 use crate::bands::Band;
-use crate::budget::{MOST_SPIKES_READ, spikes_to_read};
+use crate::budget::{MOST_SPIKES_READ, affordable_end};
 use crate::labels::rounded;
 
 const MOST_BANDS: usize = 64;
@@ -49,7 +48,10 @@ impl StatisticsFigure {
             ..=MOST_BANDS => Band::by_population(selection.recorded(), MOST_BANDS),
             _ => Band::by_area(selection.recorded(), MOST_BANDS),
         };
-        let Some(span) = latest_readable(selection).filter(|_| !bands.is_empty()) else { return Ok(None) };
+        let (span, _) = affordable_end(selection, 0, MOST_SPIKES);
+        if span.is_empty() || bands.is_empty() {
+            return Ok(None);
+        }
         let (log, populations) = (selection.log(), &selection.log().header().populations);
         let group =
             |band: &Band| NeuronGroup::recorded(band.populations.iter().map(|&index| &populations[index]));
@@ -85,19 +87,6 @@ impl StatisticsFigure {
             bands: bands.into_iter().enumerate().map(describe).collect(),
         }))
     }
-}
-
-/// As many of the selection's last windows as can be read, and at least one if it has any.
-fn latest_readable(selection: &Selection) -> Option<Range<Step>> {
-    let (mut spikes, mut start) = (0, None);
-    for (commit, common) in selection.windows().rev() {
-        spikes += spikes_to_read(selection, commit);
-        if start.is_some() && spikes > MOST_SPIKES {
-            break;
-        }
-        start = Some(common.start);
-    }
-    Some(start?..selection.span().end)
 }
 
 fn quantiles(numbers: impl Iterator<Item = f64>) -> Option<[f64; 5]> {

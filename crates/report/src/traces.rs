@@ -7,7 +7,7 @@ use ranvier_model::{Network, NeuronId, Sample, Step, Trace};
 use ranvier_store::StoreError;
 use serde::Serialize;
 
-use crate::budget::MOST_SPIKES_READ;
+use crate::budget::MOST_SAMPLES_READ;
 use crate::labels::rounded;
 
 const LONGEST_MS: f64 = 1000.0;
@@ -58,7 +58,7 @@ impl TraceFigure {
         number: usize,
         traces: &[&Trace],
     ) -> Result<Self, StoreError> {
-        let span = affordable_end(selection, traces);
+        let span = affordable_end(selection, network, traces);
         let recorded: Vec<_> = traces.iter().flat_map(|trace| &trace.neurons).copied().collect();
         let shown = recorded.len().min(MOST_NEURONS);
         let line = |nth: usize| {
@@ -84,10 +84,11 @@ impl TraceFigure {
 }
 
 /// The last stretch that is short enough to see and cheap enough to read.
-fn affordable_end(selection: &Selection, traces: &[&Trace]) -> Range<Step> {
+fn affordable_end(selection: &Selection, network: &Network, traces: &[&Trace]) -> Range<Step> {
     let samples_a_step: f64 =
         traces.iter().map(|it| it.neurons.len() as f64 / f64::from(it.interval_steps)).sum();
-    let affordable = (MOST_SPIKES_READ as usize / MOST_VARIABLES) as f64 / samples_a_step;
+    let shares = network.recorded_variables().len().clamp(MOST_VARIABLES / 2, MOST_VARIABLES);
+    let affordable = MOST_SAMPLES_READ / shares as f64 / samples_a_step;
     // A variable that is sampled at long intervals is meant to show something slow, so it gets a longer span.
     let longest_interval = traces.iter().map(|trace| trace.interval_steps).max().unwrap_or(1);
     let visible = (LONGEST_MS / selection.ms(1)).round().max(f64::from(longest_interval) * f64::from(BINS));

@@ -1,12 +1,14 @@
 //! What was recorded of plastic weights: histograms, and a few single synapses.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use ranvier_export::Selection;
-use ranvier_model::{Network, Step};
+use ranvier_model::{Network, Step, WeightRecord};
 use ranvier_weights::{Histograms, SynapseFilter, WeightReader, WeightsError};
 use serde::Serialize;
 
+use crate::budget::MOST_SAMPLES_READ;
 use crate::labels::rounded;
 
 const MOST_PROJECTIONS: usize = 16;
@@ -28,13 +30,16 @@ pub struct WeightFigure {
 impl WeightFigure {
     pub async fn all(selection: &Selection, network: &Network) -> Result<Vec<Self>, WeightsError> {
         let mut all = BTreeMap::<usize, Self>::new();
-        for (index, record, _) in network.weight_records() {
+        let is_selected =
+            |index: usize| selection.populations().any(|(at, _)| at == network.projections[index].target);
+        let recorded = network.weight_records().map(|(index, ..)| index).filter(|&index| is_selected(index));
+        let chosen = Vec::from_iter(BTreeSet::from_iter(recorded).into_iter().take(MOST_PROJECTIONS));
+        let records = Vec::from_iter(network.weight_records().filter(|(index, ..)| chosen.contains(index)));
+        for &(index, record, _) in &records {
+            let span =
+                affordable_end(selection, network, index, record, MOST_SAMPLES_READ / records.len() as f64);
             let projection = &network.projections[index];
             let [source, target] = [projection.source, projection.target].map(|at| &network.populations[at]);
-            let is_shown = selection.populations().any(|(at, _)| at == projection.target);
-            if !is_shown || all.len() == MOST_PROJECTIONS && !all.contains_key(&index) {
-                continue;
-            }
             let shown = all.entry(index).or_default();
             shown.name = format!("{}: {} → {}", projection.number, source.name, target.name);
             let weights = |targets| {
@@ -43,12 +48,11 @@ impl WeightFigure {
                 WeightReader::new(selection.store(), selection.log(), network, filter)
             };
             if record.histogram.is_some() {
-                let Histograms { bins, counts } =
-                    weights(target.neurons.clone())?.histograms(selection.span()).await?;
+                let Histograms { bins, counts } = weights(target.neurons.clone())?.histograms(span).await?;
                 (shown.edges, shown.histograms) = (bins.edges(), thinned(selection, counts).collect());
             } else {
                 let first = target.neurons.start + record.targets.index(0);
-                let traces = weights(first..first + 1)?.unnamed_traces(selection.span()).await?;
+                let traces = weights(first..first + 1)?.unnamed_traces(span).await?;
                 let lines = |all: Vec<f64>| {
                     all.iter()
                         .step_by(all.len().div_ceil(MOST_LINES))
@@ -60,6 +64,22 @@ impl WeightFigure {
         }
         Ok(all.into_values().collect())
     }
+}
+
+/// The last stretch in which a `record` has the `most` samples at most, and at least its last time.
+fn affordable_end(
+    selection: &Selection,
+    network: &Network,
+    index: usize,
+    record: &WeightRecord,
+    most: f64,
+) -> Range<Step> {
+    // The samples of a rank's targets lie together, so those of one cost as much to read as all.
+    let samples =
+        record.samples_a_target(network, &network.projections[index]) * f64::from(record.targets.size());
+    let times = ((most / samples) as Step).max(1);
+    let Range { start, end } = selection.span();
+    end.saturating_sub(times.saturating_mul(record.interval_steps)).max(start)..end
 }
 
 /// Evenly spaced times that end with the last.

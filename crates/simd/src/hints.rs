@@ -86,6 +86,20 @@ fn advise_huge_pages<T>(items: &mut Vec<T>) {
     }
 }
 
+/// From now on the allocator maps each block of `least_bytes` or more by itself, and so gives it back when it is freed.
+pub fn return_freed_blocks(least_bytes: i32) {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    #[expect(unsafe_code, reason = "no safe call sets the allocator's options")]
+    // SAFETY: these options take plain numbers, and decide only where later blocks come from.
+    unsafe {
+        use nix::libc::{M_MMAP_MAX, M_MMAP_THRESHOLD, M_TRIM_THRESHOLD, mallopt};
+        // This is half of the mappings that the kernel allows a process by default.
+        mallopt(M_MMAP_MAX, 1 << 15);
+        mallopt(M_MMAP_THRESHOLD, least_bytes);
+        mallopt(M_TRIM_THRESHOLD, 2 * least_bytes);
+    }
+}
+
 /// Zeros that take memory only where they are written, in huge pages.
 pub struct Zeroed<T> {
     items: Vec<T>,

@@ -36,7 +36,7 @@ impl PartnerSample {
     pub fn new(profile: &Profile, centers: &[Point], partners: &Positions, flipped: bool) -> Self {
         let (mut pairs, mut shares, mut random) = (Vec::new(), Vec::new(), Key::root(0).stream());
         for (nth, &center) in centers.iter().enumerate() {
-            for cell in neighbourhood(profile, center, partners) {
+            for cell in neighbourhood(profile, &Bounds::point(center), partners) {
                 let Bounds { center: middle, half } = cell.bounds;
                 let points: Vec<Point> = match cell.is_leaf() {
                     true => {
@@ -107,10 +107,10 @@ impl PartnerSample {
     }
 }
 
-/// Cells that cover all partners within reach of a center, the smaller the more they matter.
-fn neighbourhood(profile: &Profile, center: Point, partners: &Positions) -> Vec<Cell> {
+/// Cells that cover all partners within reach of some `centers`, the smaller the more they matter.
+pub fn neighbourhood(profile: &Profile, centers: &Bounds, partners: &Positions) -> Vec<Cell> {
     let promising = |cell: Cell| {
-        let bound = profile.envelope().get(profile.bin(&Bounds::point(center), &cell.bounds) as usize)?;
+        let bound = profile.envelope().get(profile.bin(centers, &cell.bounds) as usize)?;
         Some((f64::from(*bound) * (cell.neurons.len() - 1) as f64, cell))
     };
     let root = partners.root();

@@ -31,7 +31,7 @@ impl SavedState {
         Self { step, states: Vec::new(), in_flight: in_flight.copied().collect() }
     }
 
-    /// How many neurons' states it holds.
+    /// How many neurons' states it holds. A neuron counts again for each supplement.
     pub fn neuron_count(&self) -> u64 {
         self.states.iter().map(|states| states.neurons.len() as u64).sum()
     }
@@ -142,7 +142,8 @@ impl StateReader {
         let pieces = try_join_all(reads.collect::<Vec<_>>()).await?;
 
         let mut given = self.given.clone();
-        given.extend(pieces.iter().flat_map(|piece| &piece.states).map(|states| states.neurons.clone()));
+        let states = pieces.iter().flat_map(|piece| &piece.states).filter(|states| !states.is_supplement());
+        given.extend(states.map(|states| states.neurons.clone()));
         if pieces.len() == self.unread.len() && !self.is_each_neuron_once(&given) {
             let key = window_glob(self.log.run(), STATE, self.parts.author, self.parts.end);
             return Err(damaged(&key, "does not hold each neuron once"));

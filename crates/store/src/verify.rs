@@ -1,7 +1,7 @@
 //! Reading every part that the log names, and comparing it with what the log says.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use ranvier_model::{Digest, NeuronId, Sample, Spike, Step};
+use ranvier_model::{Digest, NeuronId, NeuronStates, Sample, Spike, Step};
 use serde::Serialize;
 
 use crate::layout::{SPIKES, STATE, checkpoint_key, header_key, list_key, window_glob};
@@ -210,7 +210,11 @@ impl Store {
                 held.push(section.header.neurons());
                 true
             }
-            SectionKind::States => section.into_states().map(|states| held.push(states.neurons)).is_some(),
+            SectionKind::States => {
+                let hold =
+                    |states: NeuronStates| held.extend((!states.is_supplement()).then_some(states.neurons));
+                section.into_states().map(hold).is_some()
+            }
             SectionKind::Spikes => all_events(section, |spike: Spike| spike.step <= parts.end),
             SectionKind::Samples | SectionKind::SamplesOf(_) => false,
         };

@@ -62,9 +62,8 @@ impl Snapshot {
         let mut snapshot = Self { step: log.committed(), file: tempfile::tempfile()?, pieces: Vec::new() };
         let Some(mut reader) = StateReader::of_last_commit(log, neurons) else { return Ok(snapshot) };
         while !reader.is_finished() {
-            for mut states in
-                reader.next(store, BYTES_AT_ONCE, &[]).await?.into_iter().flat_map(|it| it.states)
-            {
+            let states = reader.next(store, BYTES_AT_ONCE, &[]).await?.into_iter().flat_map(|it| it.states);
+            for mut states in states.filter(|states| !states.is_supplement()) {
                 states.columns.retain(|column| columns.contains(&column.name));
                 snapshot.append(&states)?;
             }

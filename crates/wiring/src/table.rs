@@ -50,34 +50,32 @@ impl SynapseTable {
         let (network, neurons) = (listing.network, listing.targets.clone());
         assert!(neurons.len() <= MOST_NEURONS as usize, "a place has 13 bits");
         let projection = &network.projections[listing.index];
-        let (all, delays) =
-            (&network.populations[projection.source].neurons, network.delay_steps(projection));
-        let (mut ends, mut onto_earlier) = (vec![0usize; all.len()], vec![0; neurons.len() + 1]);
+        let delays = network.delay_steps(projection);
+        let (mut lengths, mut onto_earlier) = (SourceCounts::default(), vec![0; neurons.len() + 1]);
         listing.emit(&mut |synapse| {
-            ends[(synapse.source - all.start) as usize] += 1;
+            lengths.add(synapse.source);
             onto_earlier[(synapse.target - neurons.start) as usize + 1] += 1;
         })?;
         (1..onto_earlier.len()).for_each(|place| onto_earlier[place] += onto_earlier[place - 1]);
-        let (mut sources, mut starts, mut count) = (Vec::new(), vec![0], 0);
-        for (source, end) in all.clone().zip(&mut ends).filter(|(_, length)| **length > 0) {
-            count += std::mem::replace(end, count);
-            sources.push(source);
-            starts.push(count);
-        }
+        let (sources, mut starts) = lengths.into_rows();
+        let count = starts[sources.len()];
+        let first = sources.first().copied().unwrap_or(0);
+        let mut rows = RowIndex::new(sources.last().map_or(1, |last| last - first + 1), sources.len() as f64);
+        sources.iter().for_each(|source| rows.extend(source - first, &[1]));
 
         let (mut places, mut weights) = (zeros(count), zeros(count));
         let mut extra_delays = zeros(if delays.start() < delays.end() { count } else { 0 });
         listing.emit(&mut |synapse| {
-            let end = &mut ends[(synapse.source - all.start) as usize];
+            let end = &mut starts[rows.of(synapse.source - first).start as usize];
             (places[*end], weights[*end]) = ((synapse.target - neurons.start) as u16, synapse.weight);
             if let Some(extra) = extra_delays.get_mut(*end) {
                 *extra = (synapse.delay_steps - delays.start()) as u16;
             }
             *end += 1;
         })?;
-        let first = sources.first().copied().unwrap_or(0);
-        let mut rows = RowIndex::new(sources.last().map_or(1, |last| last - first + 1), sources.len() as f64);
-        sources.iter().for_each(|source| rows.extend(source - first, &[1]));
+        // Each start has moved on to that of the next row.
+        starts.rotate_right(1);
+        starts[0] = 0;
         let least_delay = *delays.start();
         let mut table = Self {
             neurons,
@@ -216,6 +214,49 @@ impl SynapseTable {
                 extra_delay.into_iter().for_each(|extra| self.extra_delays[at] = extra);
             }
         }
+    }
+}
+
+/// How many synapses each source has. Its memory follows the sources that have any, and not their population.
+#[derive(Default)]
+struct SourceCounts {
+    counts: Vec<(NeuronId, usize)>,
+    /// So many of the first ascend, and have each source once.
+    merged: usize,
+}
+
+impl SourceCounts {
+    /// Fewer counts are not worth merging before the end.
+    const FEW: usize = 1 << 16;
+
+    fn add(&mut self, source: NeuronId) {
+        match self.counts.last_mut() {
+            Some((last, count)) if *last == source => *count += 1,
+            _ => self.counts.push((source, 1)),
+        }
+        if self.counts.len() > Self::FEW + 2 * self.merged {
+            self.merge();
+        }
+    }
+
+    fn merge(&mut self) {
+        // Sources come in long ascending runs, of which the stable sort makes use.
+        self.counts.sort_by_key(|&(source, _)| source);
+        self.counts.dedup_by(|later, earlier| {
+            let is_same = later.0 == earlier.0;
+            earlier.1 += if is_same { later.1 } else { 0 };
+            is_same
+        });
+        self.merged = self.counts.len();
+    }
+
+    /// The sources in order, and the number of synapses before each and then of all.
+    fn into_rows(mut self) -> (Vec<NeuronId>, Vec<usize>) {
+        self.merge();
+        let mut starts = Vec::with_capacity(self.counts.len() + 1);
+        starts.push(0);
+        self.counts.iter().for_each(|(_, count)| starts.push(starts[starts.len() - 1] + count));
+        (self.counts.iter().map(|&(source, _)| source).collect(), starts)
     }
 }
 

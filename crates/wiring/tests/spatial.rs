@@ -301,3 +301,19 @@ fn the_estimate_holds_between_a_large_sheet_and_a_small_patch() {
         }
     }
 }
+
+#[test]
+fn the_estimate_holds_between_two_large_sheets_that_meet_at_a_corner() {
+    let rule = json!({"rule": {"pairwise_bernoulli": 1}, "mask": {"circular": {"radius": 0.3}}});
+    for overlap in [0.5, 1.0, 1.7, 3.0, 5.0, 8.0, 20.0] {
+        for [x, y] in [[1.0, 1.0], [-1.0, 1.0], [1.0, -1.0], [-1.0, -1.0]] {
+            let other = json!({"extent": [20, 20], "center": [x * (20.0 - overlap), y * (20.0 - overlap)]});
+            let ends = [(4_000_000, &json!({"extent": [20, 20]})), (4_000_000, &other)];
+            let network = model(&ends, rule.clone()).check().unwrap();
+            let estimate = network.expected_synapses(&network.projections[0]);
+            // Either sheet has 10,000 neurons to the square unit.
+            let expected = (1e4 * overlap) * (1e4 * overlap) * std::f64::consts::PI * 0.3 * 0.3;
+            assert!((estimate / expected - 1.0).abs() < 0.3, "{overlap}: {estimate} for {expected}");
+        }
+    }
+}

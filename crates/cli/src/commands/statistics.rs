@@ -16,7 +16,7 @@ pub async fn statistics(args: args::StatisticsArgs) -> Result<Exit> {
     let store = Store::open(&selection.store)?.expecting(selection.run_id);
     let log = store.existing_summary().await?;
     let query = selection.whole_query(log.header(), true)?;
-    let selection = Selection::new(store, log, &query).await?;
+    let selection = Selection::without_commits(store, log, &query);
     let (span, committed_ms) = (selection.span(), selection.ms(selection.log().committed()));
     ensure!(
         !span.is_empty(),

@@ -1,5 +1,9 @@
 //! What `plan` foretells of memory, against what the kernel says that a run's processes took.
 
+use std::fs;
+use std::io::Read;
+use std::process::Stdio;
+
 use nix::sys::signal::Signal;
 use nix::unistd::Pid;
 use procfs::process::Process;
@@ -280,4 +284,125 @@ fn plan_keeps_as_many_machines_at_work_as_the_memory_takes() {
     let tight = plan(&lab, &format!("{options} --memory {memory_mib:.0}MiB"));
     assert_eq!(tight["lack"], Value::Null);
     assert!((3.0..8.0).contains(&number(&tight, "working_machines")), "{tight}");
+}
+
+#[test]
+fn the_memory_of_statistics_does_not_grow_with_the_windows() {
+    let source = |nth| json!({"name": format!("S{nth}"), "size": 20, "model": "poisson_source", "params": {"rate": 50}});
+    let lab = Lab::with_model(&json!({"populations": Value::from_iter((0..1000).map(source))}).to_string());
+    let [from_one, from_many] = [("one", 100.0), ("many", 0.1)].map(|(store, window_ms)| {
+        lab.run(store, 100.0, &format!("--window {window_ms}"));
+        // It prints once it has read all, and more than a pipe holds, so it is still there to be measured.
+        let mut command = lab.command(&format!("statistics {store} --by-neuron"));
+        let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
+        child.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        let mib = peak_mib(Pid::from_raw(child.id().cast_signed()));
+        assert!(child.wait_with_output().unwrap().status.success());
+        mib
+    });
+    assert!(from_many < from_one + 15.0, "{from_many} MiB against {from_one}");
+}
+
+/// So many `sources` with plastic synapses onto so many `targets`.
+fn plastic(sources: u32, rate_hz: u32, targets: u32, indegree: u32) -> Lab {
+    let input =
+        json!({"name": "in", "size": sources, "model": "poisson_source", "params": {"rate": rate_hz}});
+    let projection = json!({
+        "source": "in", "target": "cells", "rule": {"fixed_indegree": indegree}, "weight": 1e-4, "delay": 1,
+        "synapse_model": "stdp_synapse", "params": {"Wmax": 1e-3},
+    });
+    let cells = json!({"name": "cells", "size": targets, "model": "iaf_psc_exp"});
+    Lab::with_model(&json!({"populations": [input, cells], "projections": [projection]}).to_string())
+}
+
+/// The least memory in which the model fits with these `options`, in steps of 10 MiB.
+fn least_mib(lab: &Lab, options: &str) -> u32 {
+    let fits =
+        |mib: &u32| plan(lab, &format!("--threads 1 {options} --memory {mib}MiB"))["lack"] == Value::Null;
+    (100..).step_by(10).find(fits).unwrap()
+}
+
+/// What the processes of a machine have taken at most, without the pages of the program.
+fn private_peak_mib(job: &Job) -> f64 {
+    let of_files =
+        |pid: Pid| Process::new(pid.as_raw()).unwrap().status().unwrap().rssfile.unwrap() as f64 / 1024.0;
+    job.workers().into_iter().chain([job.pid()]).map(|pid| peak_mib(pid) - of_files(pid)).sum()
+}
+
+#[test]
+fn a_run_that_fits_in_its_memory_also_resumes_in_it() {
+    let lab = plastic(20_000, 5, 10_000, 2500);
+    let limit_mib = least_mib(&lab, "--ranks 2");
+    let options = format!("--ranks 2 --no-replan --timeout 1000 --memory {limit_mib}MiB");
+    lab.run("store", 20.0, &options);
+    let job = lab.start_run("store", &format!("{options} --window 20"));
+    eventually("a commit", || lab.committed_ms("store") > 20.0);
+    let taken_mib = private_peak_mib(&job);
+    assert!(taken_mib < 1.1 * f64::from(limit_mib), "{taken_mib} MiB of {limit_mib}");
+}
+
+#[test]
+fn the_parts_of_plastic_state_are_small_however_many_the_sources_are() {
+    let lab = plastic(250_000, 200, 2048, 2500);
+    lab.run("store", 20.0, "");
+    let folders = fs::read_dir(lab.path("store/state")).unwrap().map(|folder| folder.unwrap().path());
+    let parts = folders.flat_map(|folder| fs::read_dir(folder).unwrap());
+    let largest = parts.map(|part| part.unwrap().metadata().unwrap().len()).max().unwrap();
+    assert!(largest < 17 << 20, "a part has {largest} bytes");
+    lab.stdout("verify store");
+}
+
+/// The same as [`assert_foretold`], for the build of one rank of a model that is too large to run.
+fn assert_build_is_foretold(lab: &Lab, options: &str) {
+    let planned_mib = number(&plan(lab, options), "memory_per_rank_mib");
+    let built_mib = number(&plan(lab, &format!("{options} --dry-run 0")), "peak_rss_mib");
+    assert!(
+        built_mib < 1.25 * planned_mib + 8.0,
+        "{planned_mib:.0} MiB were planned and {built_mib:.0} taken"
+    );
+}
+
+#[test]
+fn building_plastic_synapses_takes_no_table_of_all_sources() {
+    let projection = json!({
+        "source": "all", "target": "all", "rule": {"fixed_indegree": 100}, "weight": 0, "delay": 1,
+        "synapse_model": "stdp_synapse",
+    });
+    let population = json!({"name": "all", "size": 16_000_000, "model": "iaf_psc_exp"});
+    let lab = Lab::with_model(&json!({"populations": [population], "projections": [projection]}).to_string());
+    assert_build_is_foretold(&lab, "--machines 2048 --threads 2 --memory 32GiB --placement area");
+}
+
+#[test]
+fn the_plan_counts_the_room_in_which_the_long_rows_of_few_sources_are_built() {
+    for (model, synapses) in [("static_synapse", 200_000), ("stdp_synapse", 50_000)] {
+        let projection = json!({
+            "source": "few", "target": "cells", "rule": {"fixed_indegree": synapses}, "weight": 1e-4,
+            "delay": {"uniform": {"min": 0.1, "max": 0.4}}, "synapse_model": model,
+        });
+        let few = json!({"name": "few", "size": 2, "model": "poisson_source", "params": {"rate": 0}});
+        let model = json!({"populations": [few, neurons("cells", 100)], "projections": [projection]});
+        assert_build_is_foretold(
+            &Lab::with_model(&model.to_string()),
+            "--threads 1 --synapses stored --memory 8GiB",
+        );
+    }
+}
+
+#[test]
+fn a_rank_of_a_sheet_keeps_no_boxes_of_the_ranks_that_are_out_of_its_reach() {
+    let peak_mib = |ranks: u32| {
+        let side = f64::from(ranks).sqrt();
+        let sheet = json!({"name": "sheet", "size": 2000 * ranks, "model": "iaf_psc_exp", "positions": {"extent": [side, side]}});
+        let near = json!({
+            "source": "sheet", "target": "sheet", "rule": {"pairwise_bernoulli": 0.1},
+            "mask": {"circular": {"radius": 0.3}}, "weight": 0, "delay": 1,
+        });
+        let lab = Lab::with_model(&json!({"populations": [sheet], "projections": [near]}).to_string());
+        let layout =
+            "--ranks 8 --threads 1 --memory 32GiB --placement area --exchange direct --synapses drawn";
+        number(&plan(&lab, &format!("--machines {} {layout} --dry-run 5", ranks / 8)), "peak_rss_mib")
+    };
+    let (among_few, among_many) = (peak_mib(64), peak_mib(8192));
+    assert!(among_many < among_few + 16.0, "{among_many} MiB against {among_few}");
 }

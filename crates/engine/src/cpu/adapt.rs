@@ -156,8 +156,9 @@ impl CpuEngine {
         let is_paid = |stall_ns: f64, gain_ns: f64| {
             stall_ns <= (f64::from(FORESIGHT) * measured.lost_ns).min(gain_ns * steps_ahead)
         };
-        let split =
-            split.filter(|split| is_paid(split.stall_ns, split.gain_ns) && layout.spare_bytes(network) > 0.0);
+        let split = split.filter(|split| {
+            is_paid(split.stall_ns, split.gain_ns) && layout.has_room_to_split(network, &split.blocks)
+        });
         split.map(|split| layout.blocks = split.blocks).is_some()
     }
 }

@@ -149,8 +149,10 @@ impl BlockState {
     }
 
     pub fn load(&mut self, states: &NeuronStates) -> Result<(), StateError> {
-        self.neurons.load(states)?;
-        self.factors.iter_mut().try_for_each(|factors| factors.load(states))?;
+        if !states.is_supplement() {
+            self.neurons.load(states)?;
+            self.factors.iter_mut().try_for_each(|factors| factors.load(states))?;
+        }
         self.ordered.iter_mut().try_for_each(|input| input.load(states))
     }
 }

@@ -58,6 +58,10 @@ impl Builder {
         for block in shared.blocks.drain(..) {
             let at = layout.blocks.binary_search_by_key(&block.ids.start, |planned| planned.neurons.start);
             if at.is_ok_and(|at| layout.blocks[at].neurons == block.ids) {
+                if keep == Keep::Synapses {
+                    // These are built anew with the neurons, and there may be no room for both.
+                    block.state().ordered.clear();
+                }
                 kept.insert(block.ids.start, block);
             } else if keep >= Keep::State && step > 0 {
                 states.extend(block.state().save(&block.ids));

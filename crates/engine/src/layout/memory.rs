@@ -82,6 +82,13 @@ impl EngineLayout {
             let stored = if is_stored { stored_bytes(network, spec, targets.len()) } else { 0.0 };
             INPUT_BYTES + drawn + stored + self.buffer_bytes(spec, targets.len(), is_stored)
         });
+        let archive_bytes = &ordered::archive_bytes(network);
+        let archives = self.blocks.iter().flat_map(|block| {
+            self.inputs_onto(block).map(move |(spec, targets, _)| {
+                let projection = &network.projections[spec.projection];
+                archive_bytes(projection, self.spikes_each[block.population]) * targets.len() as f64
+            })
+        });
         let specs = self.targets.values().flat_map(|target| &target.inputs);
         let positions = specs
             .map(|spec| SourcePositions::bytes(&network.ends(&network.projections[spec.projection]).sources));
@@ -93,9 +100,12 @@ impl EngineLayout {
         let building = self
             .all_inputs()
             .map(|(spec, targets, is_stored)| building_bytes(spec, targets.len(), is_stored));
+        let mut building = Vec::from_iter(building);
+        building.sort_by(f64::total_cmp);
         neurons.sum::<usize>() as f64
-            + inputs.chain(positions).chain(histories).sum::<f64>()
-            + self.threads() as f64 * (THREAD_BYTES + building.fold(0.0, f64::max))
+            + inputs.chain(archives).chain(positions).chain(histories).sum::<f64>()
+            + self.threads() as f64 * THREAD_BYTES
+            + building.iter().rev().take(self.config.threads).sum::<f64>()
     }
 
     /// How many neurons of a `population` can send spikes to the engine.
@@ -189,11 +199,16 @@ fn tile_bytes(network: &Network, spec: &InputSpec, tiling: &Tiling, targets: &Ra
 }
 
 /// A thread builds one input at a time, and the allocator may keep the room that the largest took.
-fn building_bytes(spec: &InputSpec, targets: usize, is_stored: bool) -> f64 {
+pub fn building_bytes(spec: &InputSpec, targets: usize, is_stored: bool) -> f64 {
+    // The synapses of a few sources are put in order together, and those of one are never taken apart.
+    let at_hand = spec.synapses(targets).min(spec.mean_row(targets).max(32_768.0));
     match spec.kind {
-        InputKind::List => spec.synapses(targets) * size_of::<Synapse>() as f64,
-        // A cell, an entry and a delay for each synapse of the sources at hand.
-        _ if is_stored => spec.synapses(targets).min(32_768.0) * 10.0,
+        // As they are read, and as they are sorted.
+        InputKind::List => spec.synapses(targets) * (size_of::<Synapse>() + size_of::<TileSynapse>()) as f64,
+        // As they are drawn, and as they are sorted.
+        _ if spec.is_ordered => at_hand * 2.0 * size_of::<TileSynapse>() as f64,
+        // A cell, an entry and a delay for each.
+        _ if is_stored => at_hand * 10.0,
         _ => 0.0,
     }
 }

@@ -52,7 +52,10 @@ impl EngineLayout {
         candidates.sort_by(|a, b| b.0.total_cmp(&a.0));
         let (mut room, mut spent_ns) = (self.spare_bytes(network), 0.0);
         for (_, bytes, storing_ns, at, input) in candidates {
-            if bytes <= room && spent_ns < most_ns {
+            let block = &self.blocks[at];
+            let spec = &self.inputs(block)[input];
+            let building = memory::building_bytes(spec, spec.targets_in(&block.neurons).len(), true);
+            if bytes + self.config.threads as f64 * building <= room && spent_ns < most_ns {
                 self.blocks[at].is_stored[input] = true;
                 (room, spent_ns) = (room - bytes, spent_ns + storing_ns);
             }
@@ -79,8 +82,18 @@ impl EngineLayout {
         }
     }
 
+    /// Whether there is room for the state of the blocks that other `blocks` would replace, while those are built.
+    pub fn has_room_to_split(&self, network: &Network, blocks: &[BlockLayout]) -> bool {
+        let stays = |block: &BlockLayout| blocks.iter().any(|other| other.neurons == block.neurons);
+        let inputs =
+            self.blocks.iter().filter(|block| !stays(block)).flat_map(|block| self.inputs_onto(block));
+        let ordered = inputs.filter(|(spec, ..)| spec.is_ordered);
+        let bytes = ordered.map(|(spec, targets, _)| memory::stored_bytes(network, spec, targets.len()));
+        bytes.sum::<f64>() < self.spare_bytes(network)
+    }
+
     /// The memory that is left for more stored synapses.
-    pub fn spare_bytes(&self, network: &Network) -> f64 {
+    fn spare_bytes(&self, network: &Network) -> f64 {
         self.config.memory_bytes as f64 * SHARE_OF_MEMORY - self.bytes(network)
     }
 }

@@ -69,12 +69,19 @@ pub fn build(listing: &Listing) -> Result<Box<dyn OrderedInput>, ModelError> {
 
 /// The memory of an input and its table, for so many `synapses` of a `projection` from so many `sources` onto so many `targets`.
 pub fn bytes(projection: &Projection, synapses: f64, sources: f64, targets: f64, has_one_delay: bool) -> f64 {
-    let bytes_each = if projection.stdp().is_some() { StdpInput::BYTES } else { [TsodyksInput::BYTES, 0, 0] };
-    let ([of_synapse, of_row, of_target], rows) = (bytes_each.map(|it| it as f64), rows(synapses, sources));
+    let bytes_each =
+        if projection.stdp().is_some() { StdpInput::BYTES } else { [TsodyksInput::BYTES as f64, 0.0, 0.0] };
+    let ([of_synapse, of_row, of_target], rows) = (bytes_each, rows(synapses, sources));
     SynapseTable::bytes(synapses, rows, has_one_delay)
         + synapses * of_synapse
         + rows * of_row
         + targets * of_target
+}
+
+/// What each target of a projection takes beyond that, by how many spikes it fires in a step.
+pub fn archive_bytes(network: &Network) -> impl Fn(&Projection, f64) -> f64 + use<> {
+    let bytes = StdpInput::further_bytes(network);
+    move |projection, spikes_a_step| projection.stdp().map_or(0.0, |_| bytes(spikes_a_step))
 }
 
 /// About how much the ordered inputs add to a checkpoint, for each neuron of each population.

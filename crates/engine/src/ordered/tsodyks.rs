@@ -151,7 +151,9 @@ impl OrderedInput for TsodyksInput {
     }
 
     fn load(&mut self, states: &NeuronStates) -> Result<(), StateError> {
-        let Some(own) = states.slice(&self.table.neurons) else { return Ok(()) };
+        let Some(own) = states.slice(&self.table.neurons).filter(|own| !own.is_supplement()) else {
+            return Ok(());
+        };
         for (name, values) in ResourceColumns::NAMES.iter().zip(&mut self.resources.values) {
             self.table
                 .load(&self.names.of(name), values, &own)

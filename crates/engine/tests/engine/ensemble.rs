@@ -164,8 +164,8 @@ impl Record {
     /// All the state, column by column, so that it does not show how the neurons were cut into blocks.
     pub fn state_bytes(&self) -> Vec<u8> {
         let mut columns = BTreeMap::<&str, Vec<u8>>::new();
-        // What plastic synapses remember of past spikes depends on the other neurons of a block.
-        let is_own = |column: &&StateColumn| !column.is_common() && !column.name.contains(".spike_");
+        // Which sources have their last spikes saved depends on the other neurons of a block.
+        let is_own = |column: &&StateColumn| !column.is_common();
         for column in self.states.iter().flat_map(|states| &states.columns).filter(is_own) {
             columns.entry(&column.name).or_default().extend(&column.values);
         }

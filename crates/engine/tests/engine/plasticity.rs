@@ -63,6 +63,85 @@ fn silent_sources_do_not_make_the_state_grow() {
     assert!(bytes(400_000) < 3 * bytes(20_000));
 }
 
+/// A `model` with so many more plastic targets that each holds back only about a hundred spikes.
+fn among_many_targets(mut model: Json) -> Arc<Network> {
+    let many = json!({"name": "many", "size": 1000, "model": "iaf_psc_delta"});
+    model["populations"].as_array_mut().unwrap().push(many);
+    let silent = json!({"source": "many", "target": "many", "rule": {"fixed_total_number": 1}, "weight": 1,
+        "delay": 1, "synapse_model": "stdp_synapse"});
+    model["projections"].as_array_mut().unwrap().extend(vec![silent; 8]);
+    network(model)
+}
+
+/// One source after the other fires for the last time, each while the trace of the one before is still there.
+fn falling_silent() -> Arc<Network> {
+    let times = Vec::from_iter((0..40).map(|source| [10 + 500 * source]));
+    among_many_targets(json!({"dt": 1,
+        "populations": [
+            {"name": "in", "size": 40, "model": "spike_source", "params": {"times": times}},
+            {"name": "out", "size": 20, "model": "iaf_psc_exp", "params": {"I_e": {"uniform": {"min": 400, "max": 900}}}}],
+        "projections": [{"source": "in", "target": "out", "rule": {"fixed_indegree": 30}, "weight": 5,
+            "delay": {"uniform": {"min": 1, "max": 8}}, "synapse_model": "stdp_triplet_synapse"}]}))
+}
+
+#[test]
+fn sources_that_fall_silent_one_by_one_do_not_make_the_state_grow() {
+    let network = falling_silent();
+    let [early, late] = [3000, 20_000].map(|steps| run_alone(&network, 1, steps).states[1].bytes());
+    assert!(late < 2 * early, "{late} after {early}");
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(12))]
+    #[test]
+    fn weights_that_learn_early_are_the_same_for_any_split_and_any_restart(
+        seed: u64,
+        legs in vec((any::<Index>(), split()), 1..4),
+    ) {
+        let network = falling_silent();
+        run_in_legs(&network, seed, &legs, 4000).assert_same(&run_alone(&network, seed, 4000), "shared");
+    }
+}
+
+#[test]
+fn a_source_that_was_silent_for_long_finds_the_weight_that_the_rule_gives() {
+    let (first, second, delay, tau_plus) = (10.0, 6000.0, 3.0, 2000.0);
+    let network = among_many_targets(json!({"dt": 1,
+        "populations": [
+            {"name": "in", "size": 1, "model": "spike_source", "params": {"times": [[first, second]]}},
+            {"name": "out", "size": 1, "model": "iaf_psc_exp", "params": {"I_e": 600}}],
+        "projections": [{"source": "in", "target": "out", "rule": "one_to_one", "weight": 5, "delay": delay,
+            "synapse_model": "stdp_synapse", "params": {"tau_plus": tau_plus, "alpha": 0}}]}));
+    let run = run_alone(&network, 1, 6010);
+    let arrivals = run.spikes.iter().filter(|it| it.neuron == 1).map(|it| f64::from(it.step) + delay);
+    let paired = Vec::from_iter(arrivals.filter(|&at| first < at && at <= second));
+    let expected = paired.iter().fold(0.05, |u, at| u + 0.01 * (1.0 - u) * ((first - at) / tau_plus).exp());
+    let saved = &run.states[1].column("projections.0.weights").unwrap().values;
+    let weight = f64::from_le_bytes(saved[..].try_into().unwrap());
+    assert!(paired.len() > 300 && (weight - 100.0 * expected).abs() < 1e-9, "{weight} for {expected}");
+}
+
+#[test]
+fn the_state_of_many_sources_is_cut_into_small_pieces_that_load_in_any_order() {
+    let network = network(json!({
+        "populations": [
+            {"name": "in", "size": 3000, "model": "poisson_source", "params": {"rate": 100}},
+            {"name": "out", "size": 100, "model": "iaf_psc_exp", "params": {"I_e": 600}}],
+        "projections": [
+            {"source": "in", "target": "out", "rule": {"fixed_indegree": 100}, "weight": 1, "delay": 1,
+                "synapse_model": "stdp_synapse"},
+            {"source": "out", "target": "out", "rule": {"fixed_indegree": 5}, "weight": 1, "delay": 1,
+                "synapse_model": "stdp_triplet_synapse"}]}));
+    let mut run = run_alone(&network, 1, 200);
+    let pieces =
+        run.states.iter().flat_map(|states| states.split(20_000)).flat_map(|states| states.split(4000));
+    run.states = pieces.collect();
+    assert!(run.states.iter().all(|piece| piece.bytes() < 4100));
+    let members = [0..3030, 3030..3100]
+        .map(|neurons| Member { owned: vec![neurons], ..Member::sole(&network, Config::default()) });
+    run.continued(&network, 1, &members, 500).assert_same(&run_alone(&network, 1, 500), "resumed");
+}
+
 #[test]
 fn a_weight_that_overflows_between_two_spikes_of_its_source_is_a_fault() {
     let network = network(json!({

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::calls::{CallKind, PendingStoreCalls, test_store};
 use crate::heartbeat::{Heartbeat, list_machines, name_of, set_aside, sign_off};
-use crate::protocol::{Knowledge, Maintenance, PARTS_IN_FLIGHT, Protocol};
+use crate::protocol::{Knowledge, Maintenance, PARTS_IN_BATCH, Protocol};
 use crate::{Error, LocalRanks};
 
 const MOST_READS_AT_ONCE: usize = 64;
@@ -72,7 +72,7 @@ impl<'a> Requests<'a> {
             membership.state_to_load().filter(|_| calls.is_due(CallKind::Load, Duration::ZERO))
         {
             let (mut reader, kept) = (reader.clone(), membership.saver.kept_state());
-            let most_bytes = PARTS_IN_FLIGHT * known.settings.part_bytes;
+            let most_bytes = PARTS_IN_BATCH * known.settings.part_bytes;
             calls.start_transfer(CallKind::Load, reader.unread_bytes().min(most_bytes), async move {
                 Ok(Response::Loaded(reader.next(store, most_bytes, &kept).await?, Box::new(reader)))
             });

@@ -2,6 +2,11 @@
 
 use ranvier_store::{SavedState, StateReader};
 
+use super::PARTS_IN_FLIGHT;
+
+/// Two batches are under way, in the machine or in its ranks. So loading needs no more memory than saving does.
+pub const PARTS_IN_BATCH: u64 = PARTS_IN_FLIGHT / 2;
+
 pub(super) struct Loading {
     reader: StateReader,
     /// How many neurons' states the ranks have been sent and have not taken in.

@@ -1,6 +1,8 @@
 //! Projections that have a mask, or whose probability, weight or delay is a formula of distance.
 
-use ranvier_space::{Fault, Formula, Interval, Mask, PartnerSample, Point, Positions, Profile, VARIABLES};
+use ranvier_space::{
+    Cell, Fault, Formula, Interval, Mask, PartnerSample, Point, Positions, Profile, VARIABLES, neighbourhood,
+};
 
 use super::value::{LARGEST, value};
 use super::{Assembly, delay, rule_name, space};
@@ -153,6 +155,19 @@ fn pair(
             synapses = other.mean * share(source_view, sources) * f64::from(target_view.size());
             sample = other;
         }
+    }
+    // Neither view is fair where two sheets meet at a corner. So each cell of sources near the targets is sampled.
+    if sample.unevenness() > MOST_UNEVENNESS {
+        let of_cell = |cell: Cell| {
+            let own = source_view.positions(&cell.neurons);
+            let index = (!own.is_empty()).then(|| source_view.index(own.start.midpoint(own.end)))?;
+            Some(
+                PartnerSample::new(&profile, &[sources.at(index)], targets, is_flipped).mean
+                    * own.len() as f64,
+            )
+        };
+        let cells = neighbourhood(&profile, &targets.root().bounds, sources);
+        synapses = cells.into_iter().filter_map(of_cell).sum::<f64>() * share(target_view, targets);
     }
 
     if let Some(weight) = &mut weight {

@@ -228,3 +228,11 @@ fn picks_what_was_measured_fastest_for_the_labs_model_on_one_machine() {
     let plan = Plan::new(&network, &machines(1, 32, 1, 32), &Costs::estimate(&network), &Options::default());
     assert_eq!(plan.summary(&network).choices.exchange, ExchangeMode::Direct);
 }
+
+#[test]
+fn the_largest_model_can_be_planned_interleaved() {
+    let network = wired("iaf_psc_exp", &[u32::MAX - (1 << 30), 1 << 30], &[(0, 1, 10, 10), (1, 0, 10, 10)]);
+    let options = Options { placement: Placement::Interleaved, ..Options::default() };
+    let plan = plan_at(&network, &machines(64, 4, 1, 32), 1e-4, options);
+    assert_eq!((0..64).map(|machine| neurons(&network, &plan, machine)).sum::<usize>(), u32::MAX as usize);
+}

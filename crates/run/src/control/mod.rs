@@ -96,7 +96,17 @@ pub enum Message {
 
 impl StreamMessage for Setup {}
 
-impl StreamMessage for FromParent {}
+impl StreamMessage for FromParent {
+    fn chunks(&mut self) -> Vec<&mut Bytes> {
+        let Self::Command(Command::Load(state)) = self else { return Vec::new() };
+        state
+            .states
+            .iter_mut()
+            .flat_map(|states| &mut states.columns)
+            .map(|column| &mut column.values)
+            .collect()
+    }
+}
 
 impl StreamMessage for Message {
     fn chunks(&mut self) -> Vec<&mut Bytes> {

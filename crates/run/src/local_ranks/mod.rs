@@ -70,6 +70,9 @@ impl RankProcesses {
         externals: Option<Vec<ExternalRank>>,
         trace: Option<TraceFile>,
     ) -> io::Result<Self> {
+        if externals.is_none() {
+            host::keep_no_freed_output();
+        }
         let (commands, command_queue) = unbounded_channel();
         let (event_queue, events) = unbounded_channel();
         let (piece_queue, pieces) = channel(1);

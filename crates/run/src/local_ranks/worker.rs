@@ -24,6 +24,7 @@ use crate::{Error, host};
 pub fn work() -> Result<(), Error> {
     leave_signals_to_the_machine();
     host::raise_open_file_limit();
+    host::keep_no_freed_output();
     // Unlike the closing of the socket, this also reaches a process that is stopped.
     prctl::set_pdeathsig(Signal::SIGKILL).map_err(io::Error::from)?;
     let socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);

@@ -74,6 +74,7 @@ impl RankThreads {
                 "the program was replaced by one with other numerics during the run",
             ));
         }
+        crate::host::keep_no_freed_tables();
         let (commands, command_queue) = mpsc::channel();
         let (message_queue, messages) = unbounded_channel();
         message_queue.send(Message::Event(RankEvent::Ready(listeners))).ok();

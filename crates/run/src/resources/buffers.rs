@@ -46,6 +46,25 @@ pub fn kept_state_bytes(machine: &Machine) -> u64 {
     (machine.memory_bytes as f64 * KEPT_STATE_SHARE) as u64
 }
 
+/// About what a neuron of each population saves, with the synapses onto it.
+pub struct StateSizes(Vec<f64>);
+
+impl StateSizes {
+    pub fn of(network: &Network) -> Self {
+        let own = network.populations.iter().map(|population| ranvier_engine::state_bytes(population) as f64);
+        Self(
+            own.zip(ranvier_engine::saved_bytes_each(network))
+                .map(|(own, synapses)| own + synapses)
+                .collect(),
+        )
+    }
+
+    pub fn bytes(&self, network: &Network, neurons: &[Range<NeuronId>]) -> f64 {
+        let pieces = neurons.iter().flat_map(|range| network.pieces(range.clone()));
+        pieces.fold(0.0, |sum, (population, neurons)| sum + neurons.len() as f64 * self.0[population])
+    }
+}
+
 /// What one rank's output takes at most, while its neurons fire at the expected rates.
 #[derive(Clone, Copy, Debug)]
 pub struct OutputMemory {
@@ -66,12 +85,9 @@ impl OutputMemory {
         owned: &[Range<NeuronId>],
         window_steps: Step,
     ) -> Self {
-        let (mut state_bytes, mut spike_bytes_a_step) = (0.0, 0.0);
-        let synapse_bytes = ranvier_engine::saved_bytes_each(network);
+        let (state_bytes, mut spike_bytes_a_step) = (StateSizes::of(network).bytes(network, owned), 0.0);
         for (population, neurons) in owned.iter().flat_map(|range| network.pieces(range.clone())) {
             let count = neurons.len() as f64;
-            state_bytes += count * ranvier_engine::state_bytes(&network.populations[population]) as f64;
-            state_bytes += count * synapse_bytes[population];
             spike_bytes_a_step +=
                 count * rates_hz[population] * network.dt_ms / 1e3 * size_of::<Spike>() as f64;
         }
@@ -86,6 +102,14 @@ impl OutputMemory {
             machine_bytes: (PARTS_IN_MACHINE as f64 * part_bytes) as u64,
             snapshot_bytes: state_bytes as u64,
         }
+    }
+
+    /// With its share of the state that its `machine` keeps while there are others.
+    pub fn with_kept_state(self, machine: &Machine) -> Self {
+        // The state of one commit is kept until that of the next is written.
+        let kept_bytes =
+            (kept_state_bytes(machine) / u64::from(machine.ranks)).min(self.snapshot_bytes.saturating_mul(2));
+        Self { machine_bytes: self.machine_bytes + kept_bytes, ..self }
     }
 
     /// Without the snapshot, which a rank can do without.
@@ -106,11 +130,8 @@ pub fn sample_bytes_a_step(network: &Network, owned: &[Range<NeuronId>]) -> f64 
     });
     let of_weights = network.weight_records().flat_map(|(index, record, _)| {
         let projection = &network.projections[index];
-        let [sources, targets] =
-            [projection.source, projection.target].map(|at| &network.populations[at].neurons);
-        let share = f64::from(record.sources.size()) / sources.len() as f64;
-        let chosen = network.expected_synapses(projection) * share / targets.len() as f64;
-        let each = record.histogram.map_or(chosen, |bins| chosen.min(bins.count.into()));
+        let targets = &network.populations[projection.target].neurons;
+        let each = record.samples_a_target(network, projection);
         owned.iter().map(move |range| {
             let index = |neuron: NeuronId| neuron.clamp(targets.start, targets.end) - targets.start;
             let targets = record.targets.positions(&(index(range.start)..index(range.end)));

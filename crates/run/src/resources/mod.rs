@@ -138,7 +138,10 @@ impl Resources {
 
     fn output_memory(&self, network: &Network, plan: &Plan, rank: Rank) -> OutputMemory {
         let machine = &plan.machines()[plan.machine_of(rank)];
-        OutputMemory::of(network, machine, plan.rates_hz(), &plan.owned(network, rank), self.window_steps)
+        let owned = plan.owned(network, rank);
+        let output = OutputMemory::of(network, machine, plan.rates_hz(), &owned, self.window_steps);
+        let working = plan.working_machines().into_iter().filter(|&works| works);
+        if working.count() > 1 { output.with_kept_state(machine) } else { output }
     }
 
     /// How long a rank looks for frames before it sleeps.

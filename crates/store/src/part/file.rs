@@ -69,10 +69,28 @@ impl SectionFilter {
     }
 }
 
+impl Part {
+    /// The last step that it covers. Format 1 does not tell.
+    pub(crate) fn last_step(&self) -> Option<Step> {
+        self.name.as_deref().and_then(parse_part_name)
+    }
+}
+
 impl Parts {
     /// The total size of the parts.
     pub fn bytes(&self) -> u64 {
         self.shares.iter().flatten().map(|part| part.bytes).sum()
+    }
+
+    /// About what share of the events of a window lies in the `steps` after their start, through their end. The window
+    /// begins after `start`. Each part is taken to be spread evenly over its own steps.
+    pub fn share_of(&self, start: Step, steps: Range<Step>) -> f64 {
+        let bytes = self.shares.iter().flatten().map(|part| {
+            let own = part.first_step.saturating_sub(1).max(start)..part.last_step().unwrap_or(self.end);
+            let common = own.start.max(steps.start)..own.end.min(steps.end);
+            part.bytes as f64 * common.len() as f64 / own.len().max(1) as f64
+        });
+        bytes.sum::<f64>() / self.bytes().max(1) as f64
     }
 
     /// Each part, with its key in `folder`.

@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use ranvier_model::Step;
 
 use crate::backend::CALLS_IN_FLIGHT;
-use crate::layout::{SPIKES, parse_part_name};
+use crate::layout::SPIKES;
 use crate::part::{Events, RecordedEvent, SectionFilter, malformed};
 use crate::{Part, Parts, Result, Store};
 
@@ -48,7 +48,7 @@ impl<E: RecordedEvent> Merge<E> {
     /// For the selected events that are later than `after`, through the step `last`.
     pub fn new(parts: &Parts, after: Step, last: Step, filter: &SectionFilter) -> Self {
         let is_wanted = |(_, part): &(String, &Part)| {
-            let last_step = part.name.as_deref().and_then(parse_part_name).unwrap_or(parts.end);
+            let last_step = part.last_step().unwrap_or(parts.end);
             after < last_step && part.first_step <= last && !filter.overlapping(&part.neurons).is_empty()
         };
         let mut unfetched: Vec<_> =

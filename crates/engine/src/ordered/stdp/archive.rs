@@ -1,7 +1,5 @@
 //! The spikes of the targets, kept until no synapse can need them any more.
 
-use std::ops::Range;
-
 use fearless_simd::prelude::*;
 use fearless_simd::u32x8;
 use ranvier_model::Step;
@@ -31,6 +29,9 @@ pub struct Seen {
 }
 
 impl Archive {
+    /// It makes room for so many spikes at a time. Doubling would waste as much as the spikes take.
+    pub const GROWTH: usize = 16;
+
     pub fn new(spikes: impl IntoIterator<Item = TracedSpike>) -> Self {
         let mut archive = Self { newest: [0; NEWEST], spikes: vec![TracedSpike::default()] };
         spikes.into_iter().for_each(|spike| archive.push(spike));
@@ -40,6 +41,9 @@ impl Archive {
     pub fn push(&mut self, spike: TracedSpike) {
         self.newest.rotate_right(1);
         self.newest[0] = spike.step;
+        if self.spikes.len() == self.spikes.capacity() {
+            self.spikes.reserve_exact(Self::GROWTH.max(self.spikes.len() / 8));
+        }
         self.spikes.push(spike);
     }
 
@@ -67,14 +71,13 @@ impl Archive {
         self.spikes.partition_point(|spike| spike.step <= step)
     }
 
-    /// Keeps the spikes later than `recent` and the one before them, which has the traces, and those in the `needed`
-    /// ranges of steps. The ranges ascend and do not overlap.
-    pub fn forget(&mut self, recent: Step, needed: &[Range<Step>]) {
-        let (old, new) = self.spikes[1..].split_at(self.search(recent).saturating_sub(2));
-        let is_needed = |spike: &&TracedSpike| {
-            let next = needed.get(needed.partition_point(|steps| steps.end <= spike.step));
-            next.is_some_and(|steps| steps.contains(&spike.step))
-        };
-        *self = Self::new(old.iter().filter(is_needed).chain(new).copied());
+    /// The index of the last spike through a `step`. It has the traces of all before it.
+    pub fn last_through(&self, step: Step) -> usize {
+        self.search(step) - 1
+    }
+
+    /// Keeps only the spikes with these ascending `indices`.
+    pub fn keep(&mut self, indices: impl Iterator<Item = usize>) {
+        *self = Self::new(indices.map(|at| self.spikes[at]));
     }
 }

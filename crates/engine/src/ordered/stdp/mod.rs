@@ -1,6 +1,6 @@
 //! Spike-timing-dependent plasticity, as NEST defines it.
 //!
-//! A synapse changes only when its source fires. The whole delay `d` counts as dendritic, so the synapse sees a spike
+//! A synapse catches up with its target's spikes when its source fires, or earlier if those are very many. The whole delay `d` counts as dendritic, so the synapse sees a spike
 //! of its target `d` steps late. For a presynaptic spike at `t` that follows one at `l`:
 //!
 //! ```text
@@ -14,6 +14,7 @@
 
 mod archive;
 mod decay;
+mod forgetting;
 mod recording;
 mod row;
 mod saving;
@@ -28,6 +29,7 @@ use ranvier_wiring::{Listing, SynapseTable};
 
 use self::archive::Archive;
 use self::decay::{Decay, TraceDecay, TracedSpike};
+use self::forgetting::{MOST_AWAITED, SWEEP_INTERVAL_MS, SYNAPSES_A_SPIKE, shared_spikes_each};
 use self::recording::WeightProbe;
 use self::row::RowScratch;
 pub use self::saving::{saved_synapses, weights_column};
@@ -61,8 +63,10 @@ pub struct StdpInput {
     last_spikes: Vec<TracedSpike>,
     /// The spikes of each target.
     archives: Vec<Archive>,
-    /// How many more spikes the archives take before those that no synapse needs are dropped.
-    room_in_archives: usize,
+    /// The archives are swept at the multiples of this.
+    sweep_steps: Step,
+    /// A sweep leaves a target so many awaited spikes, and some more for its synapses.
+    most_awaited: usize,
     pending: PendingEvents,
     probes: Vec<WeightProbe>,
     fault: Option<(Step, NeuronId, FaultKind)>,
@@ -72,9 +76,18 @@ pub struct StdpInput {
 }
 
 impl StdpInput {
-    /// The memory for the state of a synapse, of a row, and of a target with its recent spikes.
-    pub const BYTES: [usize; 3] =
-        [size_of::<f64>(), size_of::<TracedSpike>(), size_of::<Archive>() + 64 * size_of::<TracedSpike>()];
+    /// The memory for the state of a synapse, of a row, and of a target, with the spikes that a sweep may leave.
+    pub const BYTES: [f64; 3] = [
+        size_of::<f64>() as f64 + size_of::<TracedSpike>() as f64 / SYNAPSES_A_SPIKE as f64,
+        size_of::<TracedSpike>() as f64,
+        (size_of::<Archive>() + (MOST_AWAITED + Archive::GROWTH) * size_of::<TracedSpike>()) as f64,
+    ];
+
+    /// The memory for the spikes that a target adds to those, by how many it fires in a step.
+    pub fn further_bytes(network: &Network) -> impl Fn(f64) -> f64 + use<> {
+        let (shared, sweep_steps) = (shared_spikes_each(network) as f64, SWEEP_INTERVAL_MS / network.dt_ms);
+        move |spikes_a_step| (shared + spikes_a_step * sweep_steps) * size_of::<TracedSpike>() as f64
+    }
 
     pub fn new(listing: &Listing, stdp: &Stdp) -> Result<Self, ModelError> {
         let (network, (table, weights)) = (listing.network, initial_synapses(listing, stdp)?);
@@ -105,7 +118,8 @@ impl StdpInput {
                 table.sources.len()
             ],
             archives: vec![Archive::new([]); table.neurons.len()],
-            room_in_archives: table.neurons.len(),
+            sweep_steps: network.round_to_steps(SWEEP_INTERVAL_MS).max(1),
+            most_awaited: MOST_AWAITED + shared_spikes_each(network),
             pending: PendingEvents::new(longest_delay - table.least_delay),
             probes: records
                 .map(|(_, record, variable)| WeightProbe::new(network, projection, record, variable, &table))
@@ -156,29 +170,10 @@ impl StdpInput {
         }
     }
 
-    /// Drops the targets' spikes that no synapse can pair with any more, after this `step`.
-    ///
-    /// An old spike matters only to a source that has been silent since shortly before it. So however long a source
-    /// is silent, it holds back no more than the spikes within the lifetime of its trace.
-    fn forget(&mut self, step: Step) {
-        let with_trace = self.last_spikes.iter().filter(|spike| spike.trace > 0.0);
-        let mut lasts: Vec<_> = with_trace.map(|spike| spike.step).collect();
-        lasts.sort_unstable();
-        let mut needed = Vec::<Range<Step>>::new();
-        for last in lasts {
-            let steps =
-                last.saturating_sub(self.longest_delay)..last.saturating_add(self.pre_decay.fast.lifetime);
-            match needed.last_mut() {
-                Some(earlier) if steps.start <= earlier.end => earlier.end = steps.end,
-                _ => needed.push(steps),
-            }
-        }
-        let recent = step.saturating_sub(self.lookahead + self.longest_delay + 1);
-        self.archives.iter_mut().for_each(|archive| archive.forget(recent, &needed));
-        // This sweep took time in proportion to the kept spikes and the rows. Waiting for as many new spikes before
-        // the next one keeps the cost of a spike constant.
-        self.room_in_archives =
-            self.archived(0..self.archives.len()) + self.archives.len() + self.last_spikes.len() / 8;
+    /// For so many steps after the `last` spike of a source, a spike of a target finds something left of its trace.
+    #[inline(always)]
+    fn pairing_steps(&self, last: &TracedSpike) -> Step {
+        if last.trace > 0.0 { self.pre_decay.fast.lifetime - 1 } else { 0 }
     }
 
     /// How many spikes it keeps of the targets at some `places`.
@@ -217,8 +212,7 @@ impl OrderedInput for StdpInput {
             let archive = &mut self.archives[(spike.neuron - self.table.neurons.start) as usize];
             archive.push(self.post_decay.next(archive.last(), step));
         }
-        self.room_in_archives = self.room_in_archives.saturating_sub(fired.len());
-        if self.room_in_archives == 0 {
+        if step.is_multiple_of(self.sweep_steps) {
             self.forget(step);
         }
         self.probes.iter_mut().for_each(|probe| probe.sample(step, &self.table, &self.weights));

@@ -77,6 +77,8 @@ impl StdpInput {
     pub(super) fn learn<S: Simd>(&mut self, simd: S, row: usize, spike: &TracedSpike) {
         let Some(rule) = &self.rule else { return };
         let (synapses, last) = (self.table.row(row), self.last_spikes[row]);
+        // Later spikes of a target find nothing left of the trace. They may have been forgotten, so they must not count.
+        let lifetime = self.pairing_steps(&last);
         let (len, padded) = (synapses.len(), synapses.len().next_multiple_of(LANES));
         self.scratch.make_room(padded);
         let RowScratch { backlogs, weights, traces, own_slow, post_traces, seen } = &mut self.scratch;
@@ -86,8 +88,6 @@ impl StdpInput {
         let row_weights = &mut self.weights[synapses.clone()];
         let extra_delays = self.table.extra_delays.get(synapses.clone()).unwrap_or(&[]);
 
-        // Later spikes of a target find nothing left of the trace. They may have been forgotten, so they must not count.
-        let lifetime = if last.trace > 0.0 { self.pre_decay.fast.lifetime - 1 } else { 0 };
         let has_faded = spike.step - last.step > lifetime;
         let (archives, least_delay, mut waiting) = (&self.archives[..], self.table.least_delay, 0);
         for (synapse, (&place, post_trace)) in

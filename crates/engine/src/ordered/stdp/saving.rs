@@ -1,7 +1,7 @@
 //! The state of plastic synapses in a checkpoint.
 //!
 //! The weights and the archived spikes are lists of their target. The last spike of each source is needed by all of
-//! its targets, and would triple the size if each had a copy. So a piece of state has it once, in common columns.
+//! its targets, and would triple the size if each had a copy. So a block saves it once, in common columns.
 
 use std::ops::Range;
 
@@ -68,6 +68,12 @@ impl StdpInput {
 
     /// Takes over the saved `states`, all of whose neurons must be targets in its table.
     pub(super) fn load_columns(&mut self, states: &NeuronStates) -> Result<(), StateError> {
+        if states.has_common_columns() {
+            self.load_last_spikes(states)?;
+        }
+        if states.is_supplement() {
+            return Ok(());
+        }
         let (names, first) = (self.names, self.table.places_of(&states.neurons).start);
         load_weights(names, &self.table, &mut self.weights, states)?;
 
@@ -79,7 +85,11 @@ impl StdpInput {
         {
             *archive = Archive::new(spikes(steps, traces, slow));
         }
+        self.pending.load(&names, first, states)
+    }
 
+    fn load_last_spikes(&mut self, states: &NeuronStates) -> Result<(), StateError> {
+        let names = self.names;
         let last_spikes = spikes(
             read_values(states, &names.of(LAST_SPIKES[0]), u32::from_le_bytes)?,
             read_values(states, &names.of(LAST_SPIKES[1]), f64::from_le_bytes)?,
@@ -88,7 +98,7 @@ impl StdpInput {
         for (source, spike) in read_values(states, &names.of(SOURCES), u32::from_le_bytes)?.zip(last_spikes) {
             self.table.row_of(source).into_iter().for_each(|row| self.last_spikes[row] = spike);
         }
-        self.pending.load(&names, first, states)
+        Ok(())
     }
 }
 
@@ -97,7 +107,8 @@ impl StdpInput {
 pub fn saved_synapses(listing: &Listing, states: &[NeuronStates]) -> Result<Vec<Synapse>, BuildError> {
     let stdp = listing.network.projections[listing.index].stdp().expect("the projection is plastic");
     let (table, mut weights) = initial_synapses(listing, stdp)?;
-    for states in states.iter().filter_map(|states| states.slice(&table.neurons)) {
+    let own = states.iter().filter_map(|states| states.slice(&table.neurons));
+    for states in own.filter(|states| !states.is_supplement()) {
         load_weights(ColumnNames(listing.index), &table, &mut weights, &states)?;
     }
     let mut synapses = vec![Synapse { source: 0, target: 0, weight: 0.0, delay_steps: 0 }; weights.len()];

@@ -1,0 +1,12 @@
+# A report read more than its bounds
+
+**How it showed.** For one window of 4.4 billion spikes a report took 130 s. And it read 35 million samples of histograms, where 20 million are promised.
+
+**Cause.** The raster and the statistics each read at least one whole window. The figure of the weights had no bound at all.
+
+**Fix.** `budget::affordable_end` may begin inside a window. It finds out where the window's spikes lie from the sizes and the steps of its parts, so a burst at the end does not
+mislead it. Variables and weights now share the 20 million samples, and a record that has too many shows its last times.
+
+**Test.** `tests/results/test_bounds.py`.
+
+**Cost.** The figure of many large histograms covers less time, and so do those of more than eight variables. One step and one histogram are read however large they are.
