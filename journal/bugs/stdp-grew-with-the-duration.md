@@ -14,7 +14,7 @@ counts depend on the model and the target alone, so the bits are the same for an
 
 **Cost.** Every weight that is passed on keeps its bits, and so does every spike. But the weight that is *read* from a synapse that has learnt early includes pairings
 that NEST would report only after the source's next spike. Those pairings also use the learning rate of their sweep, if that is changed before the source fires. This is
-under numerics 6. The plan counts 0.375 bytes more for each plastic synapse, about 400 for each target, and 6 MiB for the network.
+under numerics 6. The plan counts 0.375 bytes more for each plastic synapse, about 200 for each target, and 6 MiB for the network.
 
 **Tried in vain.** Without that share, the comparison with NEST failed for twelve targets that fire at up to 150 Hz. On paper: a second, hidden weight would keep what is read exactly as in NEST. But after a stimulus that has ended, all synapses need one, which is 80% more
 memory that the plan would have to count for every model. Keeping only what a target's own synapses await is exact too, and still grows for long with thousands of sources.

@@ -55,18 +55,6 @@ def children_of(pid: int) -> list[int]:
     return found
 
 
-def memory_mib(pid: int, kind: str) -> float:
-    """A line of the process's status, or 0 if it has ended."""
-    with suppress(OSError, IndexError):
-        return int(Path(f"/proc/{pid}/status").read_text().split(f"{kind}:")[1].split()[0]) / 1024
-    return 0
-
-
-def private_mib(pid: int) -> float:
-    """The memory of a process and its descendants, without the program's own pages and other files."""
-    return memory_mib(pid, "RssAnon") + sum(map(private_mib, children_of(pid)))
-
-
 class Machine:
     """One `ranvier run` in a session of its own, with the events that it has reported so far."""
 
@@ -116,10 +104,6 @@ class Machine:
 
     def ranks(self) -> list[int]:
         return children_of(self.pid)
-
-    def largest_rank_mib(self) -> float:
-        """The most that any of its ranks has held."""
-        return max((memory_mib(rank, "VmHWM") for rank in self.ranks()), default=0)
 
     def is_alive(self) -> bool:
         return self.process.poll() is None
@@ -222,15 +206,3 @@ class Lab:
     def status(self) -> str:
         """Its first line."""
         return ranvier("status", self.store).splitlines()[0]
-
-    def peak_mib(self, model: Tree, *options: object, duration_ms: float, watch_s: float = 60) -> float:
-        """The most memory that a machine takes in its first `watch_s`, or 0 if the model does not fit."""
-        machine = self.launch(model, *options, duration_ms=duration_ms)
-        peak, end = 0.0, time.monotonic() + watch_s
-        while machine.is_alive() and time.monotonic() < end:
-            peak = max(peak, private_mib(machine.pid))
-            time.sleep(0.01)
-        code = machine.exit_code(0)
-        machine.kill()
-        assert not code or machine.says("does not fit in memory"), machine.last_words()
-        return 0 if code else peak

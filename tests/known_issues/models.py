@@ -17,10 +17,6 @@ def driven(name: str, size: int, **more: Any) -> Tree:
     return cells(name, size, poisson=[{"rate": 12_000, "weight": 0.15}], **more)
 
 
-def sources(name: str, size: int, rate: object, **more: Any) -> Tree:
-    return {"name": name, "size": size, "model": "poisson_source", "params": {"rate": rate}, **more}
-
-
 def synapses(source: str, target: str, indegree: int, **more: Any) -> Tree:
     rule = {"fixed_indegree": indegree}
     return {"source": source, "target": target, "rule": rule, "weight": 1e-5, "delay": 1.5, **more}
@@ -33,10 +29,6 @@ def stdp(weight: float, most: float) -> Tree:
 def fast(source: str, target: str, indegree: int, **more: Any) -> Tree:
     """Weak synapses with a delay of 1 ms."""
     return synapses(source, target, indegree, weight=1e-4, delay=1.0) | more
-
-
-def plastic(source: str, target: str, indegree: int) -> Tree:
-    return fast(source, target, indegree, **stdp(1e-4, 0.001))
 
 
 def small() -> Tree:

@@ -1,9 +1,11 @@
 //! What a machine is launched with.
 
+use std::fmt::Debug;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ranvier_model::{Digest, Model, Network, Step};
+use ranvier_plan::Plan;
 use ranvier_store::{LOG_CHECKPOINT_INTERVAL, PART_BYTES, Store};
 
 use crate::{Timeouts, WindowLength};
@@ -60,6 +62,8 @@ pub struct Settings {
     pub part_bytes: u64,
     /// How much state it may keep in memory after saving it, so that a rollback need not fetch it again.
     pub kept_state_bytes: u64,
+    /// Without it, there is taken to be room for every handover.
+    pub handover_memory: Option<Arc<dyn HandoverMemory>>,
     /// How many machines to wait for at the start. With 1 and no `spare`, this machine neither joins nor admits others.
     pub machines: usize,
     /// The run waits rather than go on with fewer.
@@ -73,7 +77,7 @@ pub struct Settings {
     /// How plans are made. The leader's options hold.
     pub plan: ranvier_plan::Options,
     /// A plan that the launch has already made and found to fit. It saves the search if a new run has just its machines.
-    pub first_plan: Option<ranvier_plan::Plan>,
+    pub first_plan: Option<Plan>,
     /// What the first plan takes a message to cost.
     pub carrier: ranvier_plan::Carrier,
     /// Whether to make a new plan when the measured costs call for one.
@@ -92,6 +96,7 @@ impl Settings {
             window,
             part_bytes: PART_BYTES,
             kept_state_bytes: 0,
+            handover_memory: None,
             machines: 1,
             min_machines: 1,
             spare: false,
@@ -105,6 +110,13 @@ impl Settings {
             log_checkpoint_interval: LOG_CHECKPOINT_INTERVAL,
         }
     }
+}
+
+/// Knows what ranks hold while neurons pass between them.
+pub trait HandoverMemory: Debug + Send + Sync {
+    /// Whether every machine has room for that, from an `old` plan to a `new` one. `places` has the place of each old
+    /// machine in the new plan.
+    fn has_room(&self, old: &Plan, new: &Plan, places: &[Option<usize>]) -> bool;
 }
 
 /// A request from outside to leave before the end.

@@ -304,7 +304,7 @@ fn the_memory_of_statistics_does_not_grow_with_the_windows() {
 }
 
 /// So many `sources` with plastic synapses onto so many `targets`.
-fn plastic(sources: u32, rate_hz: u32, targets: u32, indegree: u32) -> Lab {
+pub fn plastic(sources: u32, rate_hz: u32, targets: u32, indegree: u32) -> Lab {
     let input =
         json!({"name": "in", "size": sources, "model": "poisson_source", "params": {"rate": rate_hz}});
     let projection = json!({
@@ -316,17 +316,19 @@ fn plastic(sources: u32, rate_hz: u32, targets: u32, indegree: u32) -> Lab {
 }
 
 /// The least memory in which the model fits with these `options`, in steps of 10 MiB.
-fn least_mib(lab: &Lab, options: &str) -> u32 {
+pub fn least_mib(lab: &Lab, options: &str) -> u32 {
     let fits =
         |mib: &u32| plan(lab, &format!("--threads 1 {options} --memory {mib}MiB"))["lack"] == Value::Null;
     (100..).step_by(10).find(fits).unwrap()
 }
 
 /// What the processes of a machine have taken at most, without the pages of the program.
-fn private_peak_mib(job: &Job) -> f64 {
-    let of_files =
-        |pid: Pid| Process::new(pid.as_raw()).unwrap().status().unwrap().rssfile.unwrap() as f64 / 1024.0;
-    job.workers().into_iter().chain([job.pid()]).map(|pid| peak_mib(pid) - of_files(pid)).sum()
+pub fn private_peak_mib(job: &Job) -> f64 {
+    let private_kib = |pid: Pid| {
+        let status = Process::new(pid.as_raw()).ok()?.status().ok()?;
+        Some(status.vmhwm? - status.rssfile?)
+    };
+    job.workers().into_iter().chain([job.pid()]).filter_map(private_kib).sum::<u64>() as f64 / 1024.0
 }
 
 #[test]
@@ -338,6 +340,7 @@ fn a_run_that_fits_in_its_memory_also_resumes_in_it() {
     let job = lab.start_run("store", &format!("{options} --window 20"));
     eventually("a commit", || lab.committed_ms("store") > 20.0);
     let taken_mib = private_peak_mib(&job);
+    println!("{taken_mib} MiB of {limit_mib}");
     assert!(taken_mib < 1.1 * f64::from(limit_mib), "{taken_mib} MiB of {limit_mib}");
 }
 

@@ -20,6 +20,8 @@ pub(super) struct PlannedChange {
     /// Its record has been offered to the log with a handover. An append that seems to have failed may still take effect,
     /// so the ranks must never pass the step that it names.
     is_offered: bool,
+    /// Whether the machines have the memory for a handover, once that has been worked out.
+    has_room: Option<bool>,
 }
 
 pub(super) enum ChangeProgress<'a> {
@@ -31,8 +33,7 @@ pub(super) enum ChangeProgress<'a> {
     Abort,
     Begin {
         members: Vec<&'a Heartbeat>,
-        /// Of the handover.
-        step: Step,
+        handover: Option<Step>,
     },
 }
 
@@ -44,6 +45,7 @@ impl PlannedChange {
             reason,
             earliest: 0,
             is_offered: false,
+            has_room: None,
         }
     }
 
@@ -55,6 +57,16 @@ impl PlannedChange {
         self.is_offered
     }
 
+    fn has_room(&mut self, view: &LeaderView, running: &Epoch) -> bool {
+        *self.has_room.get_or_insert_with(|| {
+            let place = |id| self.members.iter().position(|&member| member == id);
+            let known = view.settings.handover_memory.as_ref().zip(running.metadata.plan.as_ref());
+            known.is_none_or(|(memory, old)| {
+                memory.has_room(old, &self.plan, &Vec::from_iter(running.ids().map(place)))
+            })
+        })
+    }
+
     /// Holds the ranks of the `running` epoch, and says when the new one can begin.
     pub fn next<'a>(
         &mut self,
@@ -62,7 +74,9 @@ impl PlannedChange {
         running: &Epoch,
         scheduler: &mut WindowScheduler,
     ) -> ChangeProgress<'a> {
-        scheduler.hold(self.earliest);
+        // Without room for their state on its way between the ranks, the neurons go through the store.
+        let is_handover = self.has_room(view, running);
+        scheduler.hold(self.earliest, is_handover);
         let Some(end) = scheduler.held_at() else { return ChangeProgress::Wait };
 
         // A machine that is asked to stop stays for its window, and giving up after the offer would lose that.
@@ -80,9 +94,14 @@ impl PlannedChange {
             scheduler.release();
             return ChangeProgress::GiveUp;
         };
-        if view.committed == end || view.position(running).is_some_and(|position| position.step == end) {
+        let is_committed = view.committed == end;
+        if is_handover
+            && (is_committed || view.position(running).is_some_and(|position| position.step == end))
+        {
             self.is_offered = true;
-            ChangeProgress::Begin { members, step: end }
+            ChangeProgress::Begin { members, handover: Some(end) }
+        } else if is_committed {
+            ChangeProgress::Begin { members, handover: None }
         } else {
             ChangeProgress::Wait
         }

@@ -172,9 +172,9 @@ impl Leader {
                 ChangeProgress::Wait => {}
                 ChangeProgress::GiveUp => self.change = None,
                 ChangeProgress::Abort => return Err("a machine dropped out of a handover".into()),
-                ChangeProgress::Begin { members, step } => {
+                ChangeProgress::Begin { members, handover } => {
                     let (plan, reason) = (change.plan.clone(), change.reason.clone());
-                    return Ok(Decision::NewEpoch { members, plan, reason, handover: Some(step) });
+                    return Ok(Decision::NewEpoch { members, plan, reason, handover });
                 }
             }
         }

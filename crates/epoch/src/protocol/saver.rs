@@ -142,7 +142,8 @@ impl Saver {
         self.limit.set_busy(write.end);
         self.limit.written(part.bytes(), write);
         let kept_bytes: u64 = self.kept.iter().map(|(_, part)| part.bytes()).sum();
-        if part.is_state() && kept_bytes + part.bytes() <= self.kept_state_bytes {
+        // A machine that computes alone can lose no other.
+        if part.is_state() && !self.limit.is_alone && kept_bytes + part.bytes() <= self.kept_state_bytes {
             self.kept.push((start, part));
         }
     }

@@ -48,6 +48,8 @@ pub(crate) struct WindowScheduler {
     /// What the stall of the last window calls for.
     least_time: Duration,
     hold: Hold,
+    /// Whether the ranks are held to hand neurons over, and not only until their window is committed.
+    is_for_handover: bool,
 }
 
 /// The shorter of the last two times that something took. One long time may have been an outage of the store, and says
@@ -98,6 +100,7 @@ impl WindowScheduler {
             cycle_time: earlier.map(|earlier| earlier.cycle_time).unwrap_or_default(),
             least_time: earlier.map_or(Duration::ZERO, |earlier| earlier.least_time),
             hold: Hold::No,
+            is_for_handover: false,
         }
     }
 
@@ -105,11 +108,10 @@ impl WindowScheduler {
         &self.schedule
     }
 
-    /// Has the ranks end a window at the step `earliest`, or as soon after it as they can, and stand still there
-    /// for a handover.
-    pub fn hold(&mut self, earliest: Step) {
+    /// Has the ranks end a window at the step `earliest`, or as soon after it as they can, and stand still there.
+    pub fn hold(&mut self, earliest: Step, for_handover: bool) {
         if self.hold == Hold::No {
-            self.hold = Hold::Wanted { earliest };
+            (self.hold, self.is_for_handover) = (Hold::Wanted { earliest }, for_handover);
         }
     }
 
@@ -223,7 +225,8 @@ impl WindowScheduler {
             ends.push(end);
         }
         if let Hold::Requested { earliest } = self.hold {
-            (self.hold, *limit, *awaits_handover) = (Hold::At { earliest }, end, !*is_last);
+            (self.hold, *limit, *awaits_handover) =
+                (Hold::At { earliest }, end, self.is_for_handover && !*is_last);
         }
     }
 }
@@ -256,7 +259,7 @@ mod tests {
             let began = Instant::now();
             assert!(ends_after(&mut scheduler, began, 0, 1).is_empty());
             if is_held {
-                scheduler.hold(0);
+                scheduler.hold(0, true);
             }
             for (windows, step, proposed, end) in
                 [(1, 0, 900, 900), (2, 10, 50, 50), (3, 20, 50, 50), (4, 45, 47, 50)]

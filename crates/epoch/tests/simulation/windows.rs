@@ -212,6 +212,35 @@ fn nor_does_a_machine_that_takes_its_place_back_from_a_spare() {
 }
 
 #[test]
+fn a_change_without_room_for_a_handover_goes_through_the_store_and_computes_no_step_twice() {
+    #[derive(Debug)]
+    struct Full;
+
+    impl ranvier_epoch::HandoverMemory for Full {
+        fn has_room(&self, _: &ranvier_plan::Plan, _: &ranvier_plan::Plan, _: &[Option<usize>]) -> bool {
+            false
+        }
+    }
+
+    for window in [by_clock(2).window, WindowLength::fixed(100)] {
+        scenario(QUICK, async |world| {
+            let handover_memory = Some(std::sync::Arc::new(Full) as _);
+            let settings = Settings { window, replan: true, handover_memory, ..by_clock(2) };
+            let machines = running(world, &settings).await;
+            world.launch(&settings);
+            world.pass(2000).await;
+            machines[1].neuron_step_s.set(0.004);
+            world.settle().await;
+
+            let epochs = world.epochs().await;
+            assert!(epochs.len() >= 2 && epochs.iter().all(|epoch| epoch.handover.is_none()));
+            let all = u64::from(QUICK.until * world.experiment.network.neuron_count());
+            assert_eq!(world.auditor.neuron_steps.get(), all);
+        });
+    }
+}
+
+#[test]
 fn commits_come_every_second_again_after_an_outage_that_was_longer_than_the_rest_of_the_run() {
     for machines in [1, 3] {
         scenario(QUICK, async |world| {

@@ -32,7 +32,7 @@ pub use self::provenance::{Invocation, ProvenanceWriter};
 use crate::control::TraceFile;
 use crate::host::address;
 use crate::local_ranks::MpiNode;
-use crate::resources::{LayoutRequest, Resources, end_step, kept_state_bytes, part_bytes};
+use crate::resources::{HandoverEstimate, LayoutRequest, Resources, end_step, kept_state_bytes, part_bytes};
 use crate::{Error, ModelSource};
 
 /// Everything that `ranvier run` is told, except the model.
@@ -97,6 +97,8 @@ impl Launch {
         let longest_window = settings.window.steps.unwrap_or(Step::MAX).min(settings.until);
         let resources = Resources::new(&network, &self.layout, longest_window)?;
         settings.part_bytes = part_bytes(&resources.machine);
+        settings.handover_memory =
+            Some(Arc::new(HandoverEstimate { network: network.clone(), resources: resources.clone() }));
         if !self.is_alone() {
             settings.kept_state_bytes = kept_state_bytes(&resources.machine);
         }

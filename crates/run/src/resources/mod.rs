@@ -1,6 +1,7 @@
 //! How a machine's cores and memory are shared among its ranks.
 
 mod buffers;
+mod handover;
 mod lead;
 mod steps;
 
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use self::buffers::{OutputMemory, PIECES_IN_OUTBOX};
 pub use self::buffers::{kept_state_bytes, part_bytes, piece_bytes, sample_bytes_a_step};
+pub use self::handover::HandoverEstimate;
 pub use self::lead::lead_bytes;
 pub use self::steps::end_step;
 use crate::{Error, host};
@@ -80,6 +82,8 @@ pub struct Need {
     pub least_bytes: u64,
     /// Its resident size, with the synapses that it will choose to store.
     pub expected_bytes: u64,
+    /// Its share of what the process of its machine holds.
+    pub machine_bytes: u64,
     /// How much of its state it copies at once for saving. It stands still while any more is on its way.
     pub snapshot_bytes: u64,
     /// What it saves with each window.
@@ -173,6 +177,7 @@ impl Resources {
             expected_bytes: expected
                 .saturating_add(PROCESS_BYTES + self.network_bytes + PROGRAM_BYTES)
                 .saturating_add(output.rank_bytes + snapshot_bytes),
+            machine_bytes: output.machine_bytes,
             snapshot_bytes,
             state_bytes: output.snapshot_bytes,
             synapses: engine.synapses,

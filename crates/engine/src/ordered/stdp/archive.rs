@@ -30,7 +30,7 @@ pub struct Seen {
 
 impl Archive {
     /// It makes room for so many spikes at a time. Doubling would waste as much as the spikes take.
-    pub const GROWTH: usize = 16;
+    pub const GROWTH: usize = 8;
 
     pub fn new(spikes: impl IntoIterator<Item = TracedSpike>) -> Self {
         let mut archive = Self { newest: [0; NEWEST], spikes: vec![TracedSpike::default()] };

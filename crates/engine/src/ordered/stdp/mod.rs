@@ -22,7 +22,9 @@ mod saving;
 use std::ops::Range;
 
 use fearless_simd::{Level, Simd};
-use ranvier_model::{ModelError, NeuronId, NeuronStates, Sample, Spike, StateColumn, Stdp, Step, Value};
+use ranvier_model::{
+    ModelError, Network, NeuronId, NeuronStates, Sample, Spike, StateColumn, Stdp, Step, Value,
+};
 use ranvier_plasticity::Kernels;
 use ranvier_simd::dispatch;
 use ranvier_wiring::{Listing, SynapseTable};

@@ -1,0 +1,18 @@
+# A handover took far more memory than a machine was given
+
+**How it showed.** When two machines joined a run with plastic synapses, one of the first two took far more than its `--memory`.
+
+**Cause.** All state that leaves a rank is copied at once, encoded into a second copy and queued in a third, and all that arrives is gathered before any is loaded. Nothing
+counted that. And a rank that went back to a commit built its plastic synapses anew while it still had the old ones.
+
+**Fix.** The leader asks whether every machine has room for those copies. If not, the change goes through the store: the ranks stop at a window's end, that is committed, and
+the new epoch loads it a few parts at a time. No step is computed twice. A rank drops its old plastic synapses before it builds the new, and it splits a block only if there is
+room for that block's state.
+
+**Test.** `neurons_go_through_the_store_where_there_is_no_room_to_hand_them_over` in `crates/cli/tests/processes/moving.rs`, and
+`a_change_without_room_for_a_handover_goes_through_the_store_and_computes_no_step_twice` in the simulation of `crates/epoch`.
+
+**Cost.** Such a change takes a commit, a build and a load of all state. Where much state moves, the leader counts the memory of every rank under both plans, once.
+
+**Tried in vain.** On paper: streaming the state between ranks in bounded pieces. A rank can load nothing until it has sent all that leaves and has built its new blocks, so
+ranks that pass neurons round in a ring would wait for each other.
