@@ -5,7 +5,7 @@
 **Cause.** Only members of the new epoch could hand neurons over, and the spare was none.
 
 **Fix.** The epoch's record lists the spares that it has `relieved`. Until its first commit they count as members without neurons, after all others, and hand over as a machine does that is to stand by.
-The plan in the log does not have them, so the balancer cannot give them work again. Every planned change is now a handover, and the way through the store is deleted.
+The plan in the log does not have them, so the balancer cannot give them work again.
 
 **Test.** `nor_does_a_machine_that_takes_its_place_back_from_a_spare`. The schedules with stops must also meet such a handover.
 

@@ -12,7 +12,7 @@ A fixed window gets 5 s to reach its end, and is then cut short, so a long `--wi
 
 **Test.** `stops_at_any_moment_commit_every_step_that_was_taken_and_end_in_time` plays 1,000 schedules, and holds each stop to the furthest step of that machine's ranks. Others are
 `a_stop_also_commits_the_windows_that_the_ranks_have_not_told_of`, `a_stop_during_a_build_leaves_at_once_whoever_builds`, `a_stop_cuts_a_window_short_whose_fixed_end_is_far` and `a_stop_costs_the_machines_that_stay_no_step`.
-The first of these replaces a test that faked a rank's report of step 61. Now the ranks really take that step while their command is held up.
+The one on windows not told of replaces a test that faked a rank's report of step 61. Now the ranks really take that step while their command is held up.
 
 **Cost.** Heartbeats have two more fields and the schedule one. The machines that stay stand still while the last window is saved, where they used to compute steps that were thrown away.
 A machine that stands by needs an answer from the leader, and so waits its 25 s if the store is away. A stop in a build takes a quarter to half a second, in case word that the ranks have begun is on its way.

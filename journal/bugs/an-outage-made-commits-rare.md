@@ -4,8 +4,8 @@
 
 **Cause.** The leader asks for no window that would still be on its way when the run ends. It judged that by the time of the last commit, which included the outage. The same time lifted the bound on how fast windows may grow after a stall.
 
-**Fix.** Both now go by the shorter of the last two commits.
+**Fix.** A commit during which the store failed is no longer measured. Of the others, the shorter of the last two counts, since a paused machine can lengthen one too.
 
-**Test.** `commits_come_every_second_again_after_an_outage_that_was_longer_than_the_rest_of_the_run`.
+**Test.** `commits_come_every_second_again_after_outages_that_were_longer_than_the_rest_of_the_run`.
 
-**Cost.** A store that is really slow is believed one window later, so a short run on it may save once more. Two outages that strike two windows in a row still pass for a slow store, for one window.
+**Cost.** A store that is really slow is believed one window later, so a short run on it may save once more. So may a run whose parts take over 16 s each, which counts as failing.

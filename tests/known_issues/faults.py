@@ -1,4 +1,4 @@
-"""Ways to put a machine on another host, or to give it a wrong clock or a poor store."""
+"""Ways to put a machine on another host, or to give it a wrong clock or failing calls."""
 
 import os
 import subprocess
@@ -37,10 +37,3 @@ def calls_fail(machine: Machine, calls: str) -> Iterator[None]:
                 pytest.skip("strace may not attach to a process here")
         finally:
             tracer.kill()
-
-
-def with_a_poor_store(folder: Path, **variables: str) -> dict[str, str]:
-    """The environment of a command whose writes go through `poor_store.c`."""
-    source, library = Path(__file__).with_name("poor_store.c"), folder / "poor_store.so"
-    subprocess.run(["cc", "-shared", "-fPIC", source, "-o", library], check=True)
-    return os.environ | {"LD_PRELOAD": str(library)} | variables

@@ -108,12 +108,14 @@ impl Leader {
             self.closing = Closing::begin(view, epoch, scheduler);
             self.change.take_if(|_| self.closing.is_some());
         }
+        let has_trouble = |id| view.heartbeat(id).is_some_and(|it| it.store_trouble.is_some());
         scheduler.update(&Situation {
             now: view.now,
             committed: view.committed,
             position: view.position(epoch),
             delay: if is_alone { Duration::ZERO } else { view.intervals.linked_heartbeat() },
             is_saving: view.committed < epoch.start,
+            has_store_trouble: epoch.workers().map(|it| it.process.id).chain([view.me.id()]).any(has_trouble),
         });
         Some(scheduler.schedule())
     }

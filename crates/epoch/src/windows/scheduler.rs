@@ -26,6 +26,8 @@ pub(crate) struct Situation {
     pub delay: Duration,
     /// The last window of the epoch before is still on its way to the store.
     pub is_saving: bool,
+    /// The calls of some machine on the store are failing.
+    pub has_store_trouble: bool,
 }
 
 /// Keeps the [`Schedule`] of one epoch.
@@ -45,6 +47,8 @@ pub(crate) struct WindowScheduler {
     saving_time: UsualTime,
     /// How long it took from a request to its commit.
     cycle_time: UsualTime,
+    /// The store has failed since the last commit, so the next says nothing of its speed.
+    had_store_trouble: bool,
     /// What the stall of the last window calls for.
     least_time: Duration,
     hold: Hold,
@@ -52,7 +56,7 @@ pub(crate) struct WindowScheduler {
     is_for_handover: bool,
 }
 
-/// The shorter of the last two times that something took. One long time may have been an outage of the store, and says
+/// The shorter of the last two times that something took. One long time may have been a pause of some machine, and says
 /// nothing of the next.
 #[derive(Clone, Copy, Debug, Default)]
 struct UsualTime([Duration; 2]);
@@ -99,6 +103,7 @@ impl WindowScheduler {
             saving_time: earlier.map(|earlier| earlier.saving_time).unwrap_or_default(),
             cycle_time: earlier.map(|earlier| earlier.cycle_time).unwrap_or_default(),
             least_time: earlier.map_or(Duration::ZERO, |earlier| earlier.least_time),
+            had_store_trouble: false,
             hold: Hold::No,
             is_for_handover: false,
         }
@@ -140,11 +145,12 @@ impl WindowScheduler {
 
     /// A window was committed, for which the ranks stood still for at most `stall`.
     pub fn committed(&mut self, end: Step, stall: Duration, now: Instant) {
-        if let Some(requested) = self.window_began.filter(|_| self.schedule.ends == [end]) {
+        let is_telling = !std::mem::take(&mut self.had_store_trouble);
+        if let Some(requested) = self.window_began.filter(|_| is_telling && self.schedule.ends == [end]) {
             self.cycle_time.add(now - requested);
         }
         self.schedule.ends.retain(|&agreed| agreed > end);
-        if let Some(began) = self.saving_began.take() {
+        if let Some(began) = self.saving_began.take().filter(|_| is_telling) {
             self.saving_time.add(now - began);
         }
         let last_time = self.least_time.max(self.length.time.unwrap_or_default());
@@ -153,6 +159,7 @@ impl WindowScheduler {
 
     /// Brings the schedule up to date.
     pub fn update(&mut self, situation: &Situation) {
+        self.had_store_trouble |= situation.has_store_trouble;
         let Some(position) = situation.position else { return };
         let window_began = *self.window_began.get_or_insert(situation.now);
         if situation.is_saving || self.schedule.ends.first().is_some_and(|&end| position.step >= end) {
@@ -246,6 +253,7 @@ mod tests {
                 position: Some(Position { step, steps_per_s: 10.0, proposal }),
                 delay: Duration::ZERO,
                 is_saving: false,
+                has_store_trouble: false,
             });
         }
         scheduler.schedule.ends.clone()
@@ -280,6 +288,7 @@ mod tests {
             position: Some(Position { step, steps_per_s: 1.0, proposal }),
             delay: Duration::ZERO,
             is_saving: false,
+            has_store_trouble: false,
         };
         let (mut now, mut times_s) = (Instant::now(), Vec::new());
         for (step, &stall_ms) in (0..).zip(stalls_ms.iter().chain(&[0])) {

@@ -241,14 +241,25 @@ fn a_change_without_room_for_a_handover_goes_through_the_store_and_computes_no_s
 }
 
 #[test]
-fn commits_come_every_second_again_after_an_outage_that_was_longer_than_the_rest_of_the_run() {
-    for machines in [1, 3] {
+fn commits_come_every_second_again_after_outages_that_were_longer_than_the_rest_of_the_run() {
+    for (machines, outages) in [(1, 1), (1, 2), (3, 1), (3, 2)] {
         scenario(QUICK, async |world| {
             running(world, &by_clock(machines)).await;
-            world.medium.disk().weather.is_full = true;
-            world.within(120 * SECOND, || world.auditor.furthest.get() > 2 * QUICK.until / 3).await;
-            world.medium.disk().weather.is_full = false;
-            let before = world.committed();
+            let (usual, mut before) = (world.medium.disk().weather.clone(), 0);
+            for outage in 1..=outages {
+                world.pass(world.committed()).await;
+                // The next window has been asked for.
+                world.medium.disk().weather.part_time = 2 * SECOND;
+                sleep(3 * SECOND / 2).await;
+                world.medium.disk().weather = Weather { is_full: true, ..usual.clone() };
+                world
+                    .within(120 * SECOND, || {
+                        world.auditor.furthest.get() > outage * 3 * QUICK.until / (4 * outages)
+                    })
+                    .await;
+                world.medium.disk().weather = usual.clone();
+                before = world.committed();
+            }
             world.settle().await;
             let gaps = gaps_after(world, before + 1).await;
             assert!(gaps.len() > 2 && gaps.iter().all(|&gap| gap < 3 * SECOND), "{gaps:?}");
