@@ -8,7 +8,7 @@ new owners, and goes on while that window is still being saved. Any fault meanwh
 **The options.** The third was built.
 
 1. *Stand still, commit, and load the newcomers from the store.* No work is lost, and the log needs nothing new. But the run waits for a whole save, which took 1.3 s for 5M neurons on our Ceph, and 11 s on a slow one.
-   It was used for relieving a spare, until [that too became a handover](bugs/a-relieved-spare-went-through-the-store.md).
+   It is still used where the machines have no memory for a handover. It also relieved spares, until [that too became a handover](bugs/a-relieved-spare-went-through-the-store.md).
 2. *Change the plan inside an epoch*, with the plan in the leader's heartbeat. The log would no longer say who computed a window, and a join needs an epoch anyway.
 3. *An epoch that starts ahead of the commit.* Its record keeps `start` at the committed step and adds the step of the handover, and commits keep naming the latest epoch. So the log's checkpoints and its search
    did not change. One rule is new: up to that step, the shares are those of the epoch before.
