@@ -48,13 +48,13 @@ across several machines could have met that. Such a machine now finishes. Ranks 
 were innocent. The balancer had learnt that one machine was slow, the plan after the next failure spared it, and the others had no memory for its share. On all
 machines the search does not ask whether a plan fits, so the leader waited "for machines with more memory", on the very machines that had been running the model.
 The schedules' memory only asks that each machine has a neuron, so they hardly ever reach this. With a limit on a machine's neurons, two machines show it at once. A leader
-whose plan does not fit now tries the plan of a new run, which knows no speeds. That is still no search for a plan that fits.
+whose plan does not fit now tries the plan of a new run, which knows no speeds. That was still no search for a plan that fits, which [came later](bugs/a-small-machine-halts-the-run.md).
 
 Long sweeps then broke no promise. At e7d22da all of 40,000 schedules by the clock finished, and all but four of 40,000 with fixed windows (seeds 22839, 24975, 27009
 and 33095). At e379734 all but two of 20,000 with a change of the model did (2000004305 and 2000014658). All six end in that wait for memory, under `--placement area`, and
 need neurons on each of four or five machines. Five of them never get a first plan. The likely cause is an area of a few neurons that is cut among more ranks than that, which
-leaves a machine empty. No model that small lacks memory, so we left it. But a change to the planner can move one of the seeds of `make test` there.
+leaves a machine empty. No model that small lacks memory, so we left it at the time. The search by memory has since mended all six.
 
 **Blind spots.** The rank's loop, the process tree, TCP and the two real backends are replaced, and one bug lay exactly there
-(a rank that closed all its links when one broke). Computing takes no simulated time, so a leader that is slow because it plans
-is not seen. All clocks run at one speed. Random schedules start with at most five machines; 128 appear only in fixed scenarios.
+(a rank that closed all its links when one broke). Computing takes no simulated time, except for planning in the schedules
+that ask for it. All clocks run at one speed. Random schedules start with at most five machines; 128 appear only in fixed scenarios.

@@ -195,14 +195,6 @@ class Lab:
         """The last committed step."""
         return max((commit["spikes"]["end"] for commit in self.records("commit")), default=0)
 
-    def commits_again(self, within_s: float) -> bool:
-        before = self.committed()
-        return within(within_s, lambda: self.committed() > before)
-
-    def leader_among(self, machines: Sequence[Machine]) -> Machine:
-        pid = self.records("epoch")[-1]["plan"]["leader"]["pid"]
-        return next(machine for machine in machines if machine.pid == pid)
-
     def status(self) -> str:
         """Its first line."""
         return ranvier("status", self.store).splitlines()[0]

@@ -42,8 +42,3 @@ def pair(size: int = 400, indegree: int = 20, **synapse: Any) -> Tree:
         [cells(name, size, model="iaf_psc_exp", poisson=drive) for name in "AB"],
         [synapses(a, b, indegree, weight=-10, delay=2) | synapse for a in "AB" for b in "AB"],
     )
-
-
-def learning() -> Tree:
-    """It needs 180 MiB on one machine or 90 on each of two, and is quicker on two machines than on one."""
-    return network([driven("E", 4000)], [synapses("E", "E", 4000, **stdp(1e-4, 2e-4))])

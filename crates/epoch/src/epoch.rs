@@ -11,7 +11,7 @@ use ranvier_store::{EpochRecord, Handover, LogSummary, Record, StoreError};
 use serde::{Deserialize, Serialize};
 
 use crate::heartbeat::{Heartbeat, name_of};
-use crate::{Listeners, Process, Schedule, Timeouts};
+use crate::{DeadEnd, Listeners, Process, Schedule, Timeouts};
 
 /// An epoch. One without members is a machine's claim to lead; all ranks halt until the next.
 #[derive(Clone, Debug)]
@@ -55,6 +55,9 @@ pub struct EpochMetadata {
     /// The spares that have been replaced. They are no members any more, but have to hand their neurons over first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub relieved: Vec<Member>,
+    /// Set in an epoch without members that tells all machines of the run why it cannot go on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dead_end: Option<DeadEnd>,
 }
 
 /// No result depends on a plan, and the next epoch can be planned without the last one's.
@@ -230,10 +233,6 @@ impl Epoch {
 
     pub(crate) fn involves(&self, id: u64) -> bool {
         self.metadata.leader.id == id || self.place_of(id).is_some()
-    }
-
-    pub(crate) fn machines(&self) -> Vec<Machine> {
-        self.members.iter().map(|member| member.capacity).collect()
     }
 
     pub(crate) fn addresses(&self) -> Vec<SocketAddr> {

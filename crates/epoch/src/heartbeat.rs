@@ -63,6 +63,9 @@ pub(crate) struct Heartbeat {
     pub saved: Vec<Saved>,
     /// Why its calls on the store do not succeed.
     pub store_trouble: Option<String>,
+    /// It fails a trial of the store, or its calls on the log do. See [`StoreAccess`](crate::detector::StoreAccess).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub cannot_use_store: bool,
     /// Whom or what it waits for.
     pub waiting: Option<String>,
 }
@@ -130,6 +133,7 @@ impl Heartbeat {
             unanswered: Vec::new(),
             saved: Vec::new(),
             store_trouble: None,
+            cannot_use_store: false,
             waiting: None,
         }
     }

@@ -29,6 +29,7 @@ mod intervals;
 mod leader;
 mod local_ranks;
 mod outcome;
+mod planning;
 mod presence;
 mod protocol;
 mod rate_limit;

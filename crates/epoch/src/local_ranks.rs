@@ -2,15 +2,17 @@
 
 use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{BoxFuture, LocalBoxFuture};
 use ranvier_model::{Network, NeuronId, SourceStage, Step};
-use ranvier_plan::{Plan, Rank, Transfer};
+use ranvier_plan::{Memory, Plan, Rank, Transfer};
 use ranvier_store::{Piece, RunId, SavedState};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::{Position, Process, Schedule, Standstill, WindowTracker};
+use crate::{DeadEnd, Position, Process, Schedule, Standstill, WindowTracker};
 
 /// The ranks of one machine. They are already starting when the protocol is handed them, and it never ends them.
 pub trait LocalRanks {
@@ -30,14 +32,21 @@ pub trait LocalRanks {
     /// says that nobody listens at that `address`.
     fn knock(&mut self, machine: u64, address: SocketAddr, timeout: Duration);
 
-    /// Whether every rank of `plan` fits into the memory of its machine. If not, says what is lacking.
-    fn fits(&self, plan: &Plan, machines: &[ranvier_plan::Machine]) -> Result<(), String>;
-
     /// Whether `other` certainly ran on this host and has ended, so that no timeout is needed to tell.
     fn has_outlived(&self, other: &Process) -> bool;
 
+    /// What plans are made with.
+    fn survey(&self) -> Arc<dyn Survey>;
+
+    /// Has `work` done, which computes for long, where it holds up nothing else. The caller keeps polling the future
+    /// that it gets, and may drop that without waiting for the work.
+    fn aside(&self, work: BoxFuture<'static, ()>) -> LocalBoxFuture<'static, ()>;
+}
+
+/// What a plan has to know of real ranks and their network.
+pub trait Survey: Memory + Send + Sync {
     /// How long a message takes to one of these machines, if that can be found out in a moment.
-    fn latency(&self, _machines: &[&Listeners]) -> Option<Duration> {
+    fn latency(&self, _machines: &[Listeners]) -> Option<Duration> {
         None
     }
 }
@@ -255,6 +264,8 @@ pub enum RankEvent {
         /// Names the rank and what happened to it.
         reason: String,
     },
+    /// A step has no valid result, here or on any other machine.
+    DeadEnd(DeadEnd),
     /// Trying again cannot help: the model cannot be built, or a rank is lost where none can be restarted.
     Fatal {
         /// For the user.
@@ -272,7 +283,11 @@ impl RankEvent {
             | Self::Progress { epoch, .. }
             | Self::LinkBroken { epoch, .. }
             | Self::Probed { epoch, .. } => Some(*epoch),
-            Self::Ready(_) | Self::Refused { .. } | Self::Lost { .. } | Self::Fatal { .. } => None,
+            Self::Ready(_)
+            | Self::Refused { .. }
+            | Self::Lost { .. }
+            | Self::DeadEnd(_)
+            | Self::Fatal { .. } => None,
         }
     }
 }

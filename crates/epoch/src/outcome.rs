@@ -5,6 +5,7 @@ use std::net::IpAddr;
 use ranvier_model::Step;
 use ranvier_plan::Rank;
 use ranvier_store::{LogSummary, RunId, StoreError};
+use serde::{Deserialize, Serialize};
 
 /// News for a progress bar or a batch log.
 #[derive(Clone, Debug, PartialEq)]
@@ -126,6 +127,16 @@ pub struct Cost {
     pub busiest_over_mean: f64,
 }
 
+/// A step that the model cannot take, as when a neuron's variable becomes NaN in it. Any machine would meet the same.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{reason}")]
+pub struct DeadEnd {
+    /// A run that ends before this step is not concerned.
+    pub step: Step,
+    /// For the user.
+    pub reason: String,
+}
+
 /// Why a machine gave up. The store is intact, and the same command resumes once the cause is gone.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -181,6 +192,9 @@ pub enum Error {
     /// It was asked to leave while the store was slow to answer, and so cannot say what is committed.
     #[error("stopped before the store could be read")]
     Interrupted(Ending),
+    /// This machine or another has met a step that the model cannot take.
+    #[error(transparent)]
+    DeadEnd(DeadEnd),
     /// The ranks failed in a way that trying again does not cure.
     #[error("{0}")]
     LocalRanks(String),

@@ -8,8 +8,8 @@
 //! ```text
 //! balance     learns from what windows took, and says when a new plan would pay
 //! transfer    who gives which neurons to whom between two plans
-//! plan        the plan as it is kept in the log
-//! search      packs groups into bins of machines, cuts them into ranks, and keeps the best
+//! plan        the plan as it is kept in the log, and the `memory` that it has to fit
+//! search      packs groups into bins of machines, cuts them into ranks, and keeps the best that fits
 //! forecast    how long a step would take
 //! routes      the channels between ranks
 //! cost        what computing and waiting cost
@@ -22,6 +22,7 @@ mod cost;
 mod forecast;
 mod graph;
 mod machine;
+mod memory;
 mod options;
 mod placement;
 mod plan;
@@ -32,8 +33,9 @@ mod transfer;
 pub use balance::{Balancer, Measured, ProposedPlan};
 pub use cost::{Carrier, Costs, MeasuredWaits};
 pub use machine::Machine;
+pub use memory::{Memory, Unlimited};
 pub use options::{ExchangeMode, Options, Pattern, Placement, UnknownChoice};
-pub use plan::{Fits, Plan, Summary};
+pub use plan::{Plan, Summary};
 pub use routes::{ChannelId, Inbound, Outbound, Routes};
 pub use transfer::Transfer;
 

@@ -11,7 +11,7 @@ use crate::graph::PopulationGraph;
 use crate::placement::{Layout, Line, Ownership, Segment, grouping};
 use crate::routes::Scheme;
 use crate::search::Search;
-use crate::{Costs, ExchangeMode, Machine, Options, Pattern, Placement, Rank, Routes};
+use crate::{Costs, ExchangeMode, Machine, Memory, Options, Pattern, Placement, Rank, Routes, Unlimited};
 
 /// Who owns what, and how spikes travel. Its size is of the order of ranks plus populations.
 ///
@@ -24,9 +24,6 @@ pub struct Plan {
     pub(crate) layout: Layout,
     scheme: Scheme,
 }
-
-/// Says whether the ranks of a plan fit in the memory of their machines.
-pub type Fits<'a> = &'a dyn Fn(&Plan) -> bool;
 
 /// A plan in figures, for people.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -53,31 +50,52 @@ impl Plan {
     /// # Panics
     /// If there is no rank, a speed is not positive, or `costs` are for another network.
     pub fn new(network: &Network, machines: &[Machine], costs: &Costs, options: &Options) -> Self {
-        Self::fitting(network, machines, costs, options, &|_| true)
+        Self::fitting(network, machines, costs, options, &Unlimited)
     }
 
-    /// The same, but machines stand by only in a plan that `fits`.
+    /// The same for plans that fit the `memory`. If none is found, it is one that does not.
     pub fn fitting(
         network: &Network,
         machines: &[Machine],
         costs: &Costs,
         options: &Options,
-        fits: Fits,
+        memory: &dyn Memory,
     ) -> Self {
         let graph = PopulationGraph::new(network);
         let groups = grouping::groups(&graph, options.placement);
-        Self::search(&Forecaster::new(&graph, &groups, machines, costs), &[], options, fits)
+        Self::search(&Forecaster::new(&graph, &groups, machines, costs), &[], options, memory)
     }
 
     /// A quick plan in which the ranks keep most of the segments that are `held` now.
-    pub(crate) fn search(forecaster: &Forecaster, held: &[Segment], options: &Options, fits: Fits) -> Self {
+    pub(crate) fn search(
+        forecaster: &Forecaster,
+        held: &[Segment],
+        options: &Options,
+        memory: &dyn Memory,
+    ) -> Self {
         assert!(!forecaster.hosts.is_empty(), "a plan needs a rank");
         assert!(forecaster.machines.iter().all(|machine| machine.speed > 0.0), "a machine needs a speed");
         let plan = |layout| Self::of(forecaster, layout, options);
-        plan(
-            Search { forecaster, placement: options.placement, held }
-                .best(|layout| fits(&plan(layout.clone()))),
-        )
+        let fits = |layout: &Layout| memory.fits(&plan(layout.clone()));
+        let search = Search { forecaster, placement: options.placement, held, left_out: &[] };
+        let too_large = match search.by_speed(&fits) {
+            Ok(layout) => return plan(layout),
+            Err(layout) => plan(layout),
+        };
+        let overfull =
+            Vec::from_iter((0..too_large.machines.len()).filter(|&it| !memory.holds(&too_large, it)));
+        // Another way of sharing can help only if some machine has memory to spare.
+        if overfull.len() == too_large.machines.len() {
+            return too_large;
+        }
+        let holds = |layout, machine| {
+            let Self { machines, costs, scheme, .. } = &too_large;
+            memory.holds(
+                &Self { machines: machines.clone(), costs: costs.clone(), layout, scheme: *scheme },
+                machine,
+            )
+        };
+        search.by_memory(&overfull, &fits, &holds).map_or(too_large, plan)
     }
 
     pub(crate) fn of(forecaster: &Forecaster, layout: Layout, options: &Options) -> Self {

@@ -10,6 +10,8 @@ use crate::layout::{FOLDERS, PROBES, REMOVED, is_secret, target_of};
 use crate::{Backend, BackendError, Creation, Result, RunId, StoreError};
 
 const RACES_ON_SUSPICION: usize = 16;
+/// More than the largest packet, since a path with a wrong MTU lets the small ones through.
+const TRIAL_BYTES: usize = 16 << 10;
 
 /// A handle on a run's store. It caches nothing, is cheap to clone, and displays as its location.
 #[derive(Clone)]
@@ -69,6 +71,17 @@ impl Store {
             StoreError::Backend(BackendError::Permanent(why)) => self.unfit(why),
             other => other,
         })
+    }
+
+    /// Writes an object durably, reads it back and deletes it. This is the same work for every writer, so it tells a
+    /// fault of one machine from a fault of the store.
+    pub async fn trial(&self) -> Result<()> {
+        // The writer's own name is that of its probe, which may be under way.
+        let key = format!("{PROBES}/{:016x}", !self.writer);
+        self.backend.put(&key, vec![vec![0; TRIAL_BYTES].into()]).await?;
+        let read = self.backend.get(&key).await;
+        self.backend.delete(&key).await?;
+        read?.map(drop).ok_or_else(|| self.vanished(&key))
     }
 
     async fn refuse_foreign_files(&self) -> Result<()> {

@@ -82,3 +82,16 @@ fn a_nan_ends_the_run_and_nothing_after_it_is_committed() {
         assert!(all_of(&lab, store, "") == all_of(&lab, "reference", ""));
     }
 }
+
+#[test]
+fn a_nan_ends_every_machine_of_a_run_that_needs_them_all() {
+    let (lab, doomed) = (lab(), "--set populations.B/I.initial.fuel=47.25");
+    let options = "--threads 1 --machines 3 --min-machines 3 --address 127.0.0.1 --timeout 1000";
+    let launch = |duration_ms: f64| {
+        let line = format!("run model --out store --duration {duration_ms} {options} {doomed}");
+        ["a", "b", "c"].map(|output| lab.start(&line, output)).map(|mut machine| machine.exit_code())
+    };
+    assert_eq!(launch(100.0), [Some(1); 3]);
+    assert_eq!(launch(47.2), [Some(0); 3]);
+    assert_eq!(results(&lab.run("store", 47.2, doomed)), results(&lab.run("reference", 47.2, doomed)));
+}

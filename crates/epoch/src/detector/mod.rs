@@ -4,6 +4,7 @@
 //! silence on the direct link is enough. But the link may be what failed. So a machine that loses a link says so at
 //! once in its heartbeat, and the other end, on reading that, goes back to the slow heartbeats and their timeout.
 
+mod access;
 mod clock;
 mod link;
 mod peer;
@@ -16,6 +17,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+pub(crate) use self::access::StoreAccess;
 use self::clock::ObserverClock;
 use self::link::HintLink;
 use self::peer::{HeartbeatReading, Knock, WatchedMachine};
@@ -26,6 +28,9 @@ use crate::{Hint, Process};
 /// Timeouts double at most this often. By default both then reach 64 s.
 const MOST_DIRECT_DOUBLINGS: u32 = 5;
 const MOST_STORE_DOUBLINGS: u32 = 3;
+/// If more epochs than this are lost to machines that were only late, all machines get more time. Among hundreds, it
+/// would take too long until each has had its own turn.
+const FALSE_ALARMS_BY_CHANCE: u32 = 2;
 
 /// After this share of its timeout, a silent machine's host is asked whether the process is still there.
 const SHARE_BEFORE_KNOCK: f64 = 0.375;
@@ -60,12 +65,16 @@ pub(crate) struct FailureDetector {
     /// Advances only while this machine runs, so its own pause makes nobody seem silent.
     direct_clock: ObserverClock,
     peers: BTreeMap<u64, WatchedMachine>,
+    /// Whether a machine that ended an epoch has spoken again, since the last epoch was given up.
+    has_had_false_alarm: bool,
+    /// How often that has been so since the last commit.
+    false_alarms: u32,
 }
 
 impl FailureDetector {
     pub fn new(me: u64, intervals: Intervals) -> Self {
         let (store_clock, direct_clock, peers) = Default::default();
-        Self { me, intervals, store_clock, direct_clock, peers }
+        Self { me, intervals, store_clock, direct_clock, peers, has_had_false_alarm: false, false_alarms: 0 }
     }
 
     /// To be called at least once a hint interval, and before anything is judged.
@@ -87,7 +96,14 @@ impl FailureDetector {
 
     // Who is watched
 
+    /// For a machine that the store names.
     pub fn watch(&mut self, id: u64) {
+        self.watch_sender(id);
+        self.peers.entry(id).and_modify(|peer| peer.is_in_store = true);
+    }
+
+    /// For one that only a hint does, which may be false.
+    pub fn watch_sender(&mut self, id: u64) {
         if id != self.me {
             let link = HintLink::new(self.direct_clock.now());
             self.peers.entry(id).or_insert(WatchedMachine::new(link));
@@ -114,6 +130,7 @@ impl FailureDetector {
     /// The run moves, so the timeouts are long enough as they are.
     pub fn note_commit(&mut self) {
         self.peers.values_mut().for_each(|peer| (peer.doublings, peer.has_ended_epoch) = (0, false));
+        (self.false_alarms, self.has_had_false_alarm) = (0, false);
     }
 
     /// The leader has given up an epoch. The machines that are silent now may have been the cause.
@@ -122,6 +139,7 @@ impl FailureDetector {
         for id in silent {
             self.peers.entry(id).and_modify(|peer| peer.has_ended_epoch = true);
         }
+        self.false_alarms += u32::from(std::mem::take(&mut self.has_had_false_alarm));
     }
 
     /// Returns whom it no longer watches.
@@ -206,6 +224,7 @@ impl FailureDetector {
         }
         if self.liveness(id) == Liveness::Alive {
             let returned = |peer: &mut WatchedMachine| {
+                self.has_had_false_alarm |= peer.has_ended_epoch;
                 peer.doublings += u32::from(std::mem::take(&mut peer.has_ended_epoch))
             };
             self.peers.entry(id).and_modify(returned);
@@ -229,7 +248,8 @@ impl FailureDetector {
 
     /// How much of its timeout it has been silent for.
     fn share_of_timeout(&self, peer: &WatchedMachine) -> f64 {
-        let (timeouts, factor) = (self.intervals.timeouts, |most: u32| 1 << peer.doublings.min(most));
+        let doublings = peer.doublings.max(self.false_alarms.saturating_sub(FALSE_ALARMS_BY_CHANCE));
+        let (timeouts, factor) = (self.intervals.timeouts, |most: u32| 1 << doublings.min(most));
         let in_store = peer.store_silence().div_duration_f64(factor(MOST_STORE_DOUBLINGS) * timeouts.store);
         match peer.link.silence(self.direct_clock.now()) {
             // A store can stall for some machines only. One whose hints still come is given time for that to pass,
@@ -261,10 +281,12 @@ impl FailureDetector {
         self.peers.values().filter_map(WatchedMachine::heartbeat)
     }
 
-    /// Whether the heartbeat of every watched machine has been read. A shared file system can block the read of a
-    /// lost machine's file for a minute, so those under suspicion are not waited for.
+    /// Whether the heartbeat of every machine that the store names has been read. A shared file system can block the read
+    /// of a lost machine's file for a minute, so those under suspicion are not waited for.
     pub fn has_read_everyone(&self) -> bool {
-        self.peers.iter().all(|(&id, peer)| peer.reading.is_some() || self.liveness(id) > Liveness::Alive)
+        self.peers.iter().all(|(&id, peer)| {
+            !peer.is_in_store || peer.reading.is_some() || self.liveness(id) > Liveness::Alive
+        })
     }
 
     /// The machines whose heartbeats have not changed for so long.

@@ -16,6 +16,8 @@ const HINTS_REMEMBERED: usize = 128;
 pub(super) struct WatchedMachine {
     /// Always from the store, so that nobody can redirect hints by replaying one.
     pub hint_address: Option<SocketAddr>,
+    /// A listing of the heartbeats or the log has named it.
+    pub is_in_store: bool,
     pub link: HintLink,
     /// The highest numbers among its hints so far.
     hint_numbers: BTreeSet<u64>,
@@ -58,6 +60,7 @@ impl WatchedMachine {
     pub fn new(link: HintLink) -> Self {
         Self {
             hint_address: None,
+            is_in_store: false,
             link,
             hint_numbers: BTreeSet::new(),
             reading: None,

@@ -34,6 +34,8 @@ pub(super) enum CallKind {
     Collect,
     /// Writing a checkpoint of the log.
     Checkpoint,
+    /// Putting the store to a trial.
+    Trial,
 }
 
 impl CallKind {
@@ -45,6 +47,7 @@ impl CallKind {
             Self::Log | Self::ListHeartbeats | Self::ReadHeartbeat(_) | Self::Checkpoint => {
                 (intervals.timeouts.store / 2, 4 * intervals.timeouts.store)
             }
+            Self::Trial => (intervals.timeouts.store, intervals.timeouts.store),
             Self::Load | Self::Write(_) | Self::Collect => {
                 (2 * intervals.timeouts.store, 128 * intervals.timeouts.store)
             }
@@ -211,9 +214,13 @@ impl<'a, T> PendingStoreCalls<'a, T> {
         call.last_success = Some(call.started..Instant::now());
         (call.running, call.allowance) = (None, 4 * call.started.elapsed());
         // Heartbeats are small and regular, so they tell best when the store was away.
-        let Some(failure) = call.failure.take().filter(|_| kind == CallKind::WriteHeartbeat) else { return };
+        // A trial does so for a store that took only what is small.
+        let tells = matches!(kind, CallKind::WriteHeartbeat | CallKind::Trial);
+        let Some(failure) = call.failure.take().filter(|_| tells) else { return };
         let (outage, (_, longest_call)) = (call.started - failure.since, kind.time_limits(intervals));
-        self.unsettled_until = Instant::now() + outage.min(longest_call);
+        if kind == CallKind::WriteHeartbeat {
+            self.unsettled_until = Instant::now() + outage.min(longest_call);
+        }
         if outage >= intervals.timeouts.store {
             // What was given up on was not slow but lost, and so is what is under way.
             let others = self.by_kind.iter_mut().filter(|(other, _)| **other != kind);
@@ -224,6 +231,13 @@ impl<'a, T> PendingStoreCalls<'a, T> {
     /// Whether the store has worked for long enough that others' heartbeats must be getting through as well.
     pub fn is_settled(&self) -> bool {
         Instant::now() >= self.unsettled_until
+    }
+
+    /// Whether the calls of any `chosen` kind have been failing for so `long`.
+    pub fn have_failed(&self, long: Duration, chosen: impl Fn(CallKind) -> bool) -> bool {
+        let has_failed =
+            |call: &PendingCall<T>| call.failure.as_ref().is_some_and(|it| it.since.elapsed() >= long);
+        self.by_kind.iter().any(|(&kind, call)| chosen(kind) && has_failed(call))
     }
 
     /// What is wrong with the store, once a call that the run needs has been failing for a heartbeat interval.

@@ -58,7 +58,7 @@ impl<'a, S: HintSocket> Hints<'a, S> {
                 (self.announced_records, has_news) = (hint.log_records, true);
             }
             if known.leads() {
-                known.detector.watch(hint.from);
+                known.detector.watch_sender(hint.from);
             }
             has_news |= known.detector.note_hint(&hint, Instant::now());
         }

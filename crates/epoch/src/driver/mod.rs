@@ -3,6 +3,7 @@
 mod calls;
 mod compatibility;
 mod continuing;
+mod dead_end;
 mod forking;
 mod hints;
 mod opening;
@@ -23,10 +24,11 @@ use self::opening::{Opened, Opening};
 pub use self::replacing::PreparedFork;
 use self::requests::{LogTail, Requests, Response};
 use crate::heartbeat::Heartbeat;
+use crate::planning::Planning;
 use crate::protocol::{Action, Knowledge, Protocol};
 use crate::{
-    Cost, Ending, Error, Event, Experiment, HintSocket, Host, Interrupt, LocalRanks, Outcome, RankEvent,
-    Settings, Timeouts,
+    Cost, DeadEnd, Ending, Error, Event, Experiment, HintSocket, Host, Interrupt, LocalRanks, Outcome,
+    RankEvent, Settings, Timeouts,
 };
 
 /// Takes part in the run in `store` until `settings.until` is committed.
@@ -73,16 +75,23 @@ pub async fn take_part(
         protocol: Protocol::new(known, secret, rate_limit),
         requests: Requests { store, run, log: &log, is_tested, calls: PendingStoreCalls::new() },
         hints: Hints::new(&host.hint_socket, &secret),
+        planning: Planning::new(&experiment.network, settings),
         host,
         ranks,
         on_event: &mut on_event,
+        dead_end: None,
     };
     let ending = tokio::select! {
         biased;
-        ending = driver.serve(interrupts) => ending,
+        ending = driver.serve(&mut interrupts) => ending,
         error = loss_of_secret(store, run, &secret, settings.timeouts.store), if store.is_directory() => Err(error),
     };
     driver.carry_out_actions();
+    tokio::select! {
+        biased;
+        _ = interrupts.next() => {}
+        () = driver.tell_of_dead_end() => {}
+    }
     let cost = driver.protocol.known.log.meter.cost;
     driver.leave(matches!(ending, Ok(Ending::Aborted))).await;
     // A rank that misses its list, say, does not know why.
@@ -114,9 +123,12 @@ struct Driver<'a, R, S> {
     protocol: Protocol<'a>,
     requests: Requests<'a>,
     hints: Hints<'a, S>,
+    planning: Planning<'a>,
     host: &'a Host<S>,
     ranks: &'a mut R,
     on_event: &'a mut dyn FnMut(Event),
+    /// One that this machine's own ranks have met.
+    dead_end: Option<DeadEnd>,
 }
 
 impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
@@ -132,7 +144,7 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
         }
         loop {
             self.carry_out_actions();
-            let Self { protocol, requests, hints, host, ranks, .. } = self;
+            let Self { protocol, requests, hints, host, .. } = self;
             let intervals = protocol.known.intervals();
             hints.receive(&mut protocol.known);
             hints.send(&protocol.known);
@@ -141,7 +153,8 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
             }
             requests.transfer(protocol);
             protocol.membership.publish_progress(&mut protocol.known);
-            requests.append_or_read_log(protocol, &mut hints.announced_records, *ranks, host.unix_ms())?;
+            requests.append_or_read_log(protocol, &mut hints.announced_records, host.unix_ms())?;
+            requests.try_store(&mut protocol.known);
             if protocol.update(requests.calls.trouble(intervals)) {
                 return Ok(Ending::Stopped);
             }
@@ -155,6 +168,7 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
                     Interrupt::Stop => self.protocol.handle_stop_request(),
                     Interrupt::Abort => return Ok(Ending::Aborted),
                 },
+                answer = self.planning.next() => self.protocol.leadership.handle_answer(&self.protocol.known, answer),
                 response = self.requests.calls.next(intervals, self.hints.next_round) => {
                     response?.map_or(Ok(()), |response| self.handle_response(response))?
                 }
@@ -167,6 +181,9 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
     }
 
     fn handle_rank_event(&mut self, event: RankEvent) -> Result<(), Error> {
+        if let RankEvent::DeadEnd(dead_end) = &event {
+            self.dead_end = Some(dead_end.clone());
+        }
         self.protocol.membership.handle_rank_event(&mut self.protocol.known, event)
     }
 
@@ -176,7 +193,7 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
         match response {
             Response::Logged => {
                 let mut log = self.requests.log.try_lock().expect("no call on the log is pending");
-                self.protocol.handle_records(std::mem::take(&mut log.unseen), &log.summary, self.ranks)?;
+                self.protocol.handle_records(std::mem::take(&mut log.unseen), &log.summary)?;
             }
             Response::HeartbeatWritten => known.handle_heartbeat_written(calls.is_settled()),
             Response::Listed(ids) => known.handle_listing(ids),
@@ -190,6 +207,7 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
                 calls.cancel(|kind| kind == CallKind::Write(number));
                 membership.saver.written(number, write);
             }
+            Response::Tried(time_taken) => known.handle_passed_trial(time_taken),
             Response::Maintained { checkpointed, warning } => {
                 maintenance.checkpointed = checkpointed.unwrap_or(maintenance.checkpointed);
                 warning.into_iter().for_each(|warning| known.report(Event::Warning(warning)));
@@ -199,6 +217,9 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
     }
 
     fn carry_out_actions(&mut self) {
+        if let Some(question) = self.protocol.leadership.planner.question.take() {
+            self.planning.ask(question, self.ranks);
+        }
         let calls = &mut self.requests.calls;
         for output in self.protocol.known.actions.drain(..) {
             match output {

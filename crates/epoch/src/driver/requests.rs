@@ -4,15 +4,16 @@ use std::time::Duration;
 
 use futures::future::{join, try_join_all};
 use ranvier_store::{
-    LogFold, LogSummary, LogViolation, Record, RunId, SavedState, StateReader, Store, StoreError,
+    BackendError, LogFold, LogSummary, LogViolation, Record, RunId, SavedState, StateReader, Store,
+    StoreError,
 };
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
 use super::calls::{CallKind, PendingStoreCalls, test_store};
+use crate::Error;
 use crate::heartbeat::{Heartbeat, list_machines, name_of, set_aside, sign_off};
 use crate::protocol::{Knowledge, Maintenance, PARTS_IN_BATCH, Protocol};
-use crate::{Error, LocalRanks};
 
 const MOST_READS_AT_ONCE: usize = 64;
 
@@ -38,6 +39,8 @@ pub(super) enum Response {
     Loaded(Vec<SavedState>, Box<StateReader>),
     /// The part with this number is durable.
     Written(u64),
+    /// The store has passed a trial, in this time.
+    Tried(Duration),
     /// Garbage was collected, or a checkpoint of so many records was written. If that cannot be done, there is a warning.
     Maintained {
         checkpointed: Option<u64>,
@@ -99,13 +102,12 @@ impl<'a> Requests<'a> {
         &mut self,
         Protocol { known, leadership, membership, .. }: &mut Protocol,
         announced_records: &mut u64,
-        ranks: &impl LocalRanks,
         unix_ms: u64,
     ) -> Result<(), Error> {
         if !self.calls.is_due(CallKind::Log, Duration::ZERO) {
             return Ok(());
         }
-        let next = leadership.next_record(known, membership.is_member(), ranks)?;
+        let next = leadership.next_record(known, membership.is_member())?;
         let (store, log, seen) = (self.store, self.log, known.log.summary.records());
         if next.is_some()
             || *announced_records > seen
@@ -114,8 +116,14 @@ impl<'a> Requests<'a> {
             // Each hint causes one read at most, so a false one is soon forgotten.
             *announced_records = 0;
             let needs_test = next.is_some() && !known.leads() && !self.is_tested;
+            let is_repeated =
+                next.is_some() && self.calls.have_failed(Duration::ZERO, |kind| kind == CallKind::Log);
             self.calls.start(CallKind::Log, async move {
                 let mut log = log.lock().await;
+                // A leader that cannot write does not lose a race for the next record, and so has to look who did win.
+                if is_repeated && store.refresh(&mut *log).await? {
+                    return Ok(Response::Logged);
+                }
                 if needs_test {
                     test_store(store, &log.summary).await?;
                 }
@@ -163,6 +171,30 @@ impl<'a> Requests<'a> {
             protocol.known.detector.note_read(id);
             calls.start(CallKind::ReadHeartbeat(id), async move {
                 Ok(Response::HeartbeatRead(id, store.heartbeat(run, &name_of(id)).await?.map(Box::new)))
+            });
+        }
+    }
+
+    /// Finds out whether trouble with the store, here or on another machine, is the store's fault.
+    pub fn try_store(&mut self, known: &mut Knowledge) {
+        use CallKind::{ListHeartbeats, Log, ReadHeartbeat, Trial, WriteHeartbeat};
+        let (store, calls, intervals) = (self.store, &mut self.calls, known.intervals());
+        let fails_trial = calls.have_failed(Duration::ZERO, |kind| kind == Trial);
+        known.note_access(
+            fails_trial
+                || calls.have_failed(intervals.heartbeat, |kind| matches!(kind, Log | ListHeartbeats)),
+        );
+        let in_trouble = fails_trial
+            || calls.trouble(intervals).is_some()
+            || calls.have_failed(intervals.heartbeat, |kind| matches!(kind, ReadHeartbeat(_)));
+        // Without heartbeats nobody would hear of the result.
+        let is_heard = !calls.have_failed(Duration::ZERO, |kind| kind == WriteHeartbeat);
+        if known.needs_trial(in_trouble) && is_heard && calls.is_due(Trial, intervals.heartbeat) {
+            let began = Instant::now();
+            calls.start(Trial, async move {
+                // Whether a failure ends the launch is for the calls to tell that the run needs.
+                store.trial().await.map_err(|error| BackendError::Transient(error.to_string()))?;
+                Ok(Response::Tried(began.elapsed()))
             });
         }
     }

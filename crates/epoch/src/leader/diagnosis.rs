@@ -139,6 +139,7 @@ fn loss(view: &LeaderView, member: &Member, has_broken_connection: bool) -> Opti
     match view.liveness(member.process.id) {
         Liveness::Gone => Some("left or died"),
         liveness if liveness.is_lost(has_broken_connection) => Some("fell silent"),
+        _ if view.is_shut_out(member.process.id) => Some("cannot use the store"),
         _ => view.heartbeat(member.process.id).is_some_and(has_restarted).then_some("lost a rank"),
     }
 }

@@ -9,6 +9,7 @@ mod quarantine;
 mod selection;
 mod view;
 
+use std::task::{Poll, ready};
 use std::time::Duration;
 
 use ranvier_model::Step;
@@ -45,12 +46,14 @@ pub(crate) enum Decision<'a> {
     },
     /// Nothing, and if that holds the run up, why.
     Wait(Option<String>),
+    /// Nothing, until the plan for the next epoch is made.
+    AwaitPlan,
     /// The machines at hand cannot hold the model.
     TooSmall(String),
 }
 
-/// Gives a plan for some machines, or says why they cannot hold the model.
-pub(crate) type PlanFor<'p> = dyn FnMut(&[&Heartbeat]) -> Result<Plan, String> + 'p;
+/// Gives a plan for some machines, or says why they cannot hold the model, once that has been worked out.
+pub(crate) type PlanFor<'p> = dyn FnMut(&[&Heartbeat]) -> Poll<Result<Plan, String>> + 'p;
 
 /// What a leader remembers. Any machine can take over without it.
 #[derive(Debug, Default)]
@@ -61,6 +64,8 @@ pub(crate) struct Leader {
     diagnosis: FailureDiagnosis,
     /// Why a new epoch is needed, and since when, counting only the time in which the store worked.
     vacancy: Option<(String, Duration)>,
+    /// The machines for which the plan that ends the vacancy is being made.
+    planned_for: Option<Vec<u64>>,
     /// Set by a commit, after which it looks for a better epoch. Holds the balancer's proposal, if it made one.
     opportunity: Option<Option<ProposedPlan>>,
     /// A better epoch, which begins once the ranks stand at a window's end.
@@ -81,6 +86,7 @@ impl Leader {
     pub fn epoch_began(&mut self, epoch: &Epoch, settings: &Settings) {
         (self.diagnosis, self.vacancy) = (FailureDiagnosis::default(), None);
         (self.opportunity, self.change, self.closing, self.failed_handover) = (None, None, None, None);
+        self.planned_for = None;
         let earlier = self.scheduler.as_ref();
         self.scheduler =
             Some(WindowScheduler::new(settings.window, epoch.until, epoch.first_schedule(), earlier));
@@ -91,8 +97,9 @@ impl Leader {
         self.scheduler.iter_mut().for_each(|scheduler| scheduler.committed(end, stall, now));
     }
 
-    /// The running epoch has committed a window, from which the balancer may have made a `proposal`.
-    pub fn measured(&mut self, proposal: Option<ProposedPlan>) {
+    /// The running epoch has committed a window, or the balancer has made a `proposal` from one.
+    pub fn look_for_better_epoch(&mut self, proposal: Option<ProposedPlan>) {
+        let proposal = proposal.or(self.opportunity.take().flatten());
         self.opportunity = self.change.is_none().then_some(proposal);
     }
 
@@ -157,7 +164,10 @@ impl Leader {
             return Err(reason);
         }
         if let Some(proposal) = self.opportunity.take().filter(|_| self.closing.is_none()) {
-            self.change = self.improve(view, epoch, proposal, plan_for);
+            match self.improve(view, epoch, proposal.as_ref(), plan_for) {
+                Poll::Ready(change) => self.change = change,
+                Poll::Pending => self.opportunity = Some(proposal),
+            }
         }
         if let Some(shares) = view.next_shares() {
             let end = shares[0].1.share.end;
@@ -214,16 +224,16 @@ impl Leader {
         &mut self,
         view: &LeaderView,
         epoch: &Epoch,
-        proposal: Option<ProposedPlan>,
+        proposal: Option<&ProposedPlan>,
         plan_for: &mut PlanFor,
-    ) -> Option<PlannedChange> {
+    ) -> Poll<Option<PlannedChange>> {
         self.quarantine.note_members(epoch.ids(), view.since_launch(), view.intervals.timeouts);
         let staying = |member: &Member| {
             view.heartbeat(member.process.id)
                 .filter(|heartbeat| !heartbeat.leaving && heartbeat.listeners.is_some())
         };
         if view.me.leaving || epoch.workers().any(|member| staying(member).is_none()) {
-            return None;
+            return Poll::Ready(None);
         }
         let eligibility = |id| {
             if view.is_member(id) {
@@ -238,31 +248,33 @@ impl Leader {
             selection.chosen.iter().filter(|heartbeat| !view.is_member(heartbeat.id())).collect();
         if !joining.is_empty() && is_settled {
             let reason = format!("{} joined", names(joining.iter().map(|heartbeat| &heartbeat.process)));
-            if let Ok(plan) = plan_with_reserve(&mut selection, plan_for) {
-                return Some(PlannedChange::new(&selection.chosen, plan, reason));
+            if let Ok(plan) = ready!(plan_with_reserve(&mut selection, plan_for)) {
+                return Poll::Ready(Some(PlannedChange::new(&selection.chosen, plan, reason)));
             }
         }
-        let (ProposedPlan { plan, at }, reason) =
-            (proposal?, "the measured costs called for a new plan".into());
+        let Some(ProposedPlan { plan, at }) = proposal else { return Poll::Ready(None) };
+        let reason = "the measured costs called for a new plan".into();
         let is_alive = |heartbeat: &&Heartbeat| view.liveness(heartbeat.id()) < Liveness::Silent;
-        match epoch.members.iter().map(|member| staying(member).filter(is_alive)).collect::<Option<Vec<_>>>()
-        {
-            Some(members) => Some(PlannedChange::new(&members, plan, reason).not_before(at)),
+        let members: Option<Vec<_>> = epoch.members.iter().map(|it| staying(it).filter(is_alive)).collect();
+        Poll::Ready(match members {
+            Some(members) => Some(PlannedChange::new(&members, plan.clone(), reason).not_before(*at)),
             // The proposal counts on a machine that stood by and has gone since.
             None if is_settled && selection.chosen.len() >= view.settings.min_machines => {
-                let plan = plan_with_reserve(&mut selection, plan_for).ok()?;
-                Some(PlannedChange::new(&selection.chosen, plan, reason))
+                let plan = ready!(plan_with_reserve(&mut selection, plan_for));
+                plan.ok().map(|plan| PlannedChange::new(&selection.chosen, plan, reason))
             }
             None => None,
-        }
+        })
     }
 
-    fn next_epoch<'a>(&self, view: &LeaderView<'a>, plan_for: &mut PlanFor) -> Decision<'a> {
+    fn next_epoch<'a>(&mut self, view: &LeaderView<'a>, plan_for: &mut PlanFor) -> Decision<'a> {
         let Some((reason, since)) = self.vacancy.clone().filter(|_| !view.me.leaving) else {
             return Decision::Wait(None);
         };
         let Settings { machines, min_machines, .. } = *view.settings;
         let mut selection = MemberSelection::of(view, self.since, |id| self.eligibility(view, id, None));
+        // Among many machines, some are always a little late. Following each such change, no plan would ever be in time.
+        self.planned_for.take_if(|ids| !selection.hold_to(view, ids));
         let present = selection.chosen.len();
 
         let before = view.epoch.map_or(0, |epoch| epoch.ids().count());
@@ -293,7 +305,10 @@ impl Leader {
                 "for machines: {present} here, {min_machines} needed{missing}"
             )));
         }
-        match plan_with_reserve(&mut selection, plan_for) {
+        let plan = plan_with_reserve(&mut selection, plan_for);
+        self.planned_for = plan.is_pending().then(|| selection.chosen.iter().map(|it| it.id()).collect());
+        let Poll::Ready(plan) = plan else { return Decision::AwaitPlan };
+        match plan {
             Ok(plan) => Decision::NewEpoch { members: selection.chosen, plan, reason, handover: None },
             Err(lack) if view.me.role == MachineRole::Standalone => Decision::TooSmall(lack),
             Err(lack) => Decision::Wait(Some(format!("for machines with more memory: {lack}{missing}"))),
@@ -301,8 +316,11 @@ impl Leader {
     }
 
     fn eligibility(&self, view: &LeaderView, id: u64, just_committed: Option<Step>) -> Eligibility {
+        // Right after a commit, the store is known to work.
+        let complains = || view.heartbeat(id).is_some_and(|heartbeat| heartbeat.cannot_use_store);
         match view.me.role {
             MachineRole::Standalone => Eligibility::Eligible,
+            _ if view.is_shut_out(id) || just_committed.is_some() && complains() => Eligibility::Quarantined,
             _ => {
                 self.quarantine.eligibility(id, view.since_launch(), just_committed, view.intervals.timeouts)
             }
@@ -310,11 +328,11 @@ impl Leader {
     }
 }
 
-fn plan_with_reserve(selection: &mut MemberSelection, plan_for: &mut PlanFor) -> Result<Plan, String> {
+fn plan_with_reserve(selection: &mut MemberSelection, plan_for: &mut PlanFor) -> Poll<Result<Plan, String>> {
     loop {
-        let plan = plan_for(&selection.chosen);
+        let plan = ready!(plan_for(&selection.chosen));
         if plan.is_ok() || !selection.add_from_reserve(selection.chosen.len() + 1) {
-            return plan;
+            return Poll::Ready(plan);
         }
     }
 }

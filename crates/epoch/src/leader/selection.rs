@@ -63,6 +63,19 @@ impl<'a> MemberSelection<'a> {
         self.chosen.len() >= wanted
     }
 
+    /// Chooses the machines with these `ids` and no others, and tells whether it did. Their silence is no obstacle, since
+    /// the epoch will show whether it lasts. Only what they say themselves is.
+    pub fn hold_to(&mut self, view: &LeaderView<'a>, ids: &[u64]) -> bool {
+        let is_willing = |heartbeat: &&Heartbeat| !heartbeat.leaving && heartbeat.listeners.is_some();
+        let Some(held) = ids.iter().map(|&id| view.heartbeat(id).filter(is_willing)).collect() else {
+            return false;
+        };
+        self.reserve.splice(..0, std::mem::replace(&mut self.chosen, held));
+        self.reserve.retain(|heartbeat| !ids.contains(&heartbeat.id()));
+        self.undecided.clear();
+        true
+    }
+
     pub fn regulars(&self) -> usize {
         self.chosen.iter().filter(|heartbeat| heartbeat.role != MachineRole::Spare).count()
     }

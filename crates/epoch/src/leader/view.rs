@@ -7,7 +7,7 @@ use ranvier_model::Step;
 use ranvier_plan::Rank;
 use tokio::time::Instant;
 
-use crate::detector::{FailureDetector, Liveness};
+use crate::detector::{FailureDetector, Liveness, StoreAccess};
 use crate::epoch::{Epoch, Member};
 use crate::heartbeat::{Heartbeat, Saved};
 use crate::intervals::Intervals;
@@ -20,6 +20,7 @@ pub(crate) struct LeaderView<'a> {
     /// The leader's own heartbeat, which it need not read.
     pub me: &'a Heartbeat,
     pub detector: &'a FailureDetector,
+    pub access: &'a StoreAccess,
     pub committed: Step,
     /// The last epoch that had members.
     pub epoch: Option<&'a Epoch>,
@@ -36,6 +37,18 @@ impl<'a> LeaderView<'a> {
 
     pub(super) fn liveness(&self, id: u64) -> Liveness {
         self.detector.liveness(id)
+    }
+
+    /// Whether to go on without a machine because it cannot use the store. That takes enough others that can, and no
+    /// fewer than cannot.
+    pub(super) fn is_shut_out(&self, id: u64) -> bool {
+        if !self.access.is_at_fault(id) {
+            return false;
+        }
+        let alive = self.detector.heartbeats().filter(|it| self.liveness(it.id()) < Liveness::Silent);
+        let (unable, able): (Vec<&Heartbeat>, Vec<_>) =
+            alive.chain([self.me]).partition(|it| it.cannot_use_store);
+        able.len() >= unable.len().max(self.settings.min_machines)
     }
 
     pub(super) fn since_launch(&self) -> Duration {

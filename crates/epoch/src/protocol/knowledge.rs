@@ -9,7 +9,7 @@ use ranvier_store::LogSummary;
 use tokio::time::Instant;
 
 use super::log_view::LogView;
-use crate::detector::FailureDetector;
+use crate::detector::{FailureDetector, StoreAccess};
 use crate::heartbeat::{Heartbeat, HeartbeatNews, MachineRole};
 use crate::intervals::Intervals;
 use crate::leader::LeaderView;
@@ -27,6 +27,7 @@ pub(crate) struct Knowledge<'a> {
     pub news: HeartbeatNews,
     /// Has the heartbeats of the others.
     pub detector: FailureDetector,
+    pub access: StoreAccess,
     /// Whether the heartbeats in the store have been listed since the last change of leader.
     pub has_listed_machines: bool,
     pub actions: Vec<Action>,
@@ -67,6 +68,7 @@ impl<'a> Knowledge<'a> {
             ),
             heartbeat,
             news: HeartbeatNews { is_unwritten: true, ..HeartbeatNews::default() },
+            access: StoreAccess::default(),
             has_listed_machines: false,
             actions: Vec::new(),
         }
@@ -88,7 +90,7 @@ impl<'a> Knowledge<'a> {
         self.log.leader().is_some_and(|leader| leader.id == self.id())
     }
 
-    pub(super) fn is_standalone(&self) -> bool {
+    pub fn is_standalone(&self) -> bool {
         self.heartbeat.role == MachineRole::Standalone
     }
 
@@ -130,6 +132,7 @@ impl<'a> Knowledge<'a> {
             intervals: self.intervals(),
             me: &self.heartbeat,
             detector: &self.detector,
+            access: &self.access,
             committed,
             epoch,
             saving_epoch: if is_handing_over { self.log.earlier_epoch.as_ref() } else { epoch },

@@ -12,12 +12,13 @@ use super::planner::Planner;
 use crate::detector::Liveness;
 use crate::heartbeat::{Heartbeat, MachineRole, Saved};
 use crate::leader::{Decision, Leader, check_for_lost_messages};
-use crate::{Epoch, EpochMetadata, Error, LocalRanks, Member, Timing};
+use crate::planning::Answer;
+use crate::{DeadEnd, Epoch, EpochMetadata, Error, Member, Timing};
 
 pub(crate) struct Leadership<'a> {
     /// Set while this machine leads the latest epoch.
     leader: Option<Leader>,
-    planner: Planner<'a>,
+    pub planner: Planner<'a>,
     /// Whom the run waits for, as far as this machine can tell.
     pub(super) held_up: Option<String>,
 }
@@ -50,7 +51,7 @@ impl NextRecord {
 
 impl<'a> Leadership<'a> {
     pub(super) fn new(known: &Knowledge<'a>) -> Self {
-        Self { leader: None, planner: Planner::new(known.network, known.settings), held_up: None }
+        Self { leader: None, planner: Planner::new(known.settings), held_up: None }
     }
 
     pub(super) fn enter(&mut self, known: &Knowledge, epoch: &Epoch) {
@@ -65,18 +66,21 @@ impl<'a> Leadership<'a> {
         }
     }
 
-    pub(super) fn handle_commit(
-        &mut self,
-        known: &Knowledge,
-        commit: &Commit,
-        timing: &Timing,
-        ranks: &impl LocalRanks,
-    ) {
+    pub(super) fn handle_commit(&mut self, known: &Knowledge, commit: &Commit, timing: &Timing) {
         let (Some(leader), Some(epoch)) = (&mut self.leader, &known.log.epoch) else { return };
         leader.committed(commit.end(), Duration::from_micros(timing.checkpoint_us), Instant::now());
         if !commit.is_handed_over {
-            let observe = || self.planner.observe(epoch, commit, timing, ranks);
-            leader.measured(known.settings.replan.then(observe).flatten());
+            leader.look_for_better_epoch(None);
+            if known.settings.replan {
+                self.planner.observe(epoch, commit, timing);
+            }
+        }
+    }
+
+    pub fn handle_answer(&mut self, known: &Knowledge, answer: Answer) {
+        let proposal = self.planner.handle_answer(answer, known.log.epoch.as_ref());
+        if let Some(leader) = self.leader.as_mut().filter(|_| proposal.is_some()) {
+            leader.look_for_better_epoch(proposal);
         }
     }
 
@@ -104,7 +108,6 @@ impl<'a> Leadership<'a> {
         &mut self,
         known: &mut Knowledge,
         is_member: bool,
-        ranks: &impl LocalRanks,
     ) -> Result<Option<NextRecord>, Error> {
         let mut candidate = None;
         if self.leader.is_none() {
@@ -130,7 +133,7 @@ impl<'a> Leadership<'a> {
         if was_sound {
             check_for_lost_messages(&view)?;
         }
-        let decision = leader.decide(&view, &mut |members| self.planner.plan_for(members, view.epoch, ranks));
+        let decision = leader.decide(&view, &mut |members| self.planner.plan_for(members, view.epoch));
         let has_failed = was_sound && leader.needs_new_epoch();
         let record;
         (record, self.held_up) = match decision {
@@ -142,12 +145,29 @@ impl<'a> Leadership<'a> {
                 (Some(self.epoch(known, &members, Some(plan), reason, handover)), None)
             }
             Decision::Wait(why) => (None, why),
+            Decision::AwaitPlan => {
+                let is_noticeable = self.planner.waiting_time() >= known.intervals().timeouts.store;
+                (
+                    None,
+                    is_noticeable
+                        .then(|| format!("for {}, the leader, to make a plan", known.heartbeat.process)),
+                )
+            }
             Decision::TooSmall(lack) => return Err(Error::TooLarge(lack)),
         };
         if has_failed {
             known.detector.note_failed_epoch();
         }
         Ok(record)
+    }
+
+    /// The epoch that tells the other machines of a `dead_end`. Like any claim to lead, it needs nobody's consent.
+    pub fn last_word(&self, known: &Knowledge, dead_end: &DeadEnd) -> NextRecord {
+        let mut record = self.epoch(known, &[], None, dead_end.to_string(), None);
+        if let NextRecord::Epoch(epoch) = &mut record {
+            epoch.metadata.dead_end = Some(dead_end.clone());
+        }
+        record
     }
 
     /// The next epoch. It ends where the first of its machines does, so that each leaves at its own last step.
@@ -193,6 +213,7 @@ impl<'a> Leadership<'a> {
                 machines_wanted: settings.machines,
                 plan,
                 relieved,
+                dead_end: None,
             },
         };
         NextRecord::Epoch(Box::new(epoch))
@@ -203,6 +224,9 @@ impl<'a> Leadership<'a> {
 fn vacancy(known: &Knowledge) -> Option<String> {
     let Knowledge { log, detector, heartbeat, .. } = known;
     let Some(leader) = log.leader() else { return Some("the run began".into()) };
+    if known.access.is_at_fault(leader.id) && !heartbeat.cannot_use_store {
+        return Some(format!("{leader}, the leader, cannot use the store"));
+    }
     let epoch = log.epoch.as_ref();
     let unreachable = || heartbeat.unreachable.iter().filter_map(|&rank| epoch?.member_with(rank));
     let is_gone = |id| detector.liveness(id).is_lost(unreachable().any(|member| member.process.id == id));

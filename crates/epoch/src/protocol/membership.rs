@@ -234,6 +234,7 @@ impl Membership {
                 known.report(Event::Warning(format!("{reason}; starting this machine's ranks afresh")));
             }
             (RankEvent::Refused { machine }, _) => known.detector.note_refusal(machine),
+            (RankEvent::DeadEnd(dead_end), _) => return Err(Error::DeadEnd(dead_end)),
             (RankEvent::Fatal { reason }, _) => return Err(Error::LocalRanks(reason)),
             // After a handover, the last window of the epoch before is still to be saved.
             (RankEvent::Piece(piece), current) => {

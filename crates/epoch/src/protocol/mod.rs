@@ -15,6 +15,7 @@ mod planner;
 mod probing;
 mod saver;
 mod stopping;
+mod trials;
 mod upload_limit;
 mod watching;
 
@@ -32,7 +33,7 @@ use self::membership::Membership;
 pub use self::upload_limit::PARTS_IN_FLIGHT;
 use crate::intervals::SHORTEST_POLL;
 use crate::rate_limit::RateLimit;
-use crate::{Epoch, Error, Event, LocalRanks, Timing, address};
+use crate::{Epoch, Error, Event, Timing, address};
 
 pub(crate) struct Protocol<'a> {
     pub known: Knowledge<'a>,
@@ -57,23 +58,19 @@ impl<'a> Protocol<'a> {
     }
 
     /// Takes in the new `records`, with which the log has become `log`. Of their epochs it enters only the last.
-    pub fn handle_records(
-        &mut self,
-        records: Vec<Record>,
-        log: &LogSummary,
-        ranks: &impl LocalRanks,
-    ) -> Result<(), Error> {
+    pub fn handle_records(&mut self, records: Vec<Record>, log: &LogSummary) -> Result<(), Error> {
         let mut window = self.known.log.summary.epoch().and_then(|epoch| epoch.window_steps);
         self.known.log.summary = log.clone();
         // An epoch of a thousand machines takes a while to interpret, so the last one is kept for below.
         let mut interpreted = None;
         for record in records {
             match record {
-                Record::Commit(commit) => self.handle_commit(&commit, window, ranks)?,
+                Record::Commit(commit) => self.handle_commit(&commit, window)?,
                 Record::Epoch(record) => {
                     window = record.window_steps;
                     self.maintenance.epoch_began(&record);
                     let epoch = Epoch::of(&record)?;
+                    self.heed_dead_end(&epoch)?;
                     self.known.log.pass_epoch(&epoch, interpreted.take());
                     // All machines with the same address leave together, unless it has already proved to work.
                     if !self.membership.has_committed_with_others {
@@ -94,16 +91,21 @@ impl<'a> Protocol<'a> {
         let Some(latest) = log.epoch().filter(|epoch| epoch.number > self.known.log.latest_epoch) else {
             return Ok(());
         };
-        self.enter(&interpreted.map_or_else(|| Epoch::of(latest), Ok)?)
+        let epoch = interpreted.map_or_else(|| Epoch::of(latest), Ok)?;
+        // A machine that starts late would wait for those that have left. One that runs alone can see for itself.
+        if latest.change == log.change_record() && !self.known.is_standalone() {
+            self.heed_dead_end(&epoch)?;
+        }
+        self.enter(&epoch)
+    }
+
+    fn heed_dead_end(&self, epoch: &Epoch) -> Result<(), Error> {
+        let dead_end = epoch.metadata.dead_end.as_ref().filter(|it| it.step <= self.known.settings.until);
+        dead_end.cloned().map(Error::DeadEnd).map_or(Ok(()), Err)
     }
 
     /// `window` is the fixed length of a window in the commit's epoch.
-    fn handle_commit(
-        &mut self,
-        commit: &Commit,
-        window: Option<Step>,
-        ranks: &impl LocalRanks,
-    ) -> Result<(), Error> {
+    fn handle_commit(&mut self, commit: &Commit, window: Option<Step>) -> Result<(), Error> {
         let (known, timing) = (&mut self.known, Timing::of(commit));
         known.log.commit(commit, &timing, known.launched);
         known.report(Event::Committed { step: commit.end(), spikes: commit.totals.spikes() });
@@ -112,7 +114,7 @@ impl<'a> Protocol<'a> {
         }
         known.detector.note_commit();
         self.membership.handle_commit(known, commit);
-        self.leadership.handle_commit(known, commit, &timing, ranks);
+        self.leadership.handle_commit(known, commit, &timing);
         self.maintenance.has_old_state |= known.leads() && known.log.epoch.is_some();
         Ok(())
     }

@@ -1,23 +1,31 @@
-//! The leader's use of plans: new ones for new members, better ones from measured costs.
+//! What the leader asks of [planning](crate::planning): plans for new members, and better ones from measured costs.
 
 use std::collections::BTreeMap;
 use std::ops::AddAssign;
+use std::task::Poll;
+use std::time::Duration;
 
-use ranvier_model::Network;
-use ranvier_plan::{Balancer, Measured, Plan, ProposedPlan};
+use ranvier_plan::{Measured, Plan, ProposedPlan};
 use ranvier_store::Commit;
 use tokio::time::Instant;
 
 use crate::epoch::Epoch;
 use crate::heartbeat::Heartbeat;
-use crate::{LocalRanks, Settings, Timing};
+use crate::planning::{Answer, Question};
+use crate::{Settings, Timing};
 
-/// The balancer holds up commits while it thinks, so it gets no more than one part in this many of the time.
+/// The balancer takes a core from the ranks while it thinks, so it gets no more than one part in this many of the time.
 const REST: u32 = 20;
 
-pub(super) struct Planner<'a> {
-    balancer: Balancer<'a>,
+pub(crate) struct Planner<'a> {
     first_plan: Option<&'a Plan>,
+    /// For the driver to pass on.
+    pub question: Option<Question>,
+    /// There is one question at a time, so that none waits until it is out of date.
+    open: Option<OpenQuestion>,
+    /// By the ids of their machines: those that were made to follow the epoch with the number `plans_follow`.
+    plans: BTreeMap<Vec<u64>, Plan>,
+    plans_follow: Option<u64>,
     /// Sets of machines found too small. A waiting leader asks at every poll, and planning is not free.
     refused: BTreeMap<Vec<u64>, String>,
     /// What the last change of epoch cost.
@@ -27,11 +35,22 @@ pub(super) struct Planner<'a> {
     unweighed: Option<Measured>,
 }
 
+struct OpenQuestion {
+    since: Instant,
+    /// The number of the last epoch that had members then.
+    epoch: Option<u64>,
+    /// Of the machines for which a plan was asked.
+    ids: Vec<u64>,
+}
+
 impl<'a> Planner<'a> {
-    pub fn new(network: &'a Network, settings: &'a Settings) -> Self {
+    pub(super) fn new(settings: &'a Settings) -> Self {
         Self {
-            balancer: Balancer::new(network, settings.plan, settings.carrier),
             first_plan: settings.first_plan.as_ref(),
+            question: None,
+            open: None,
+            plans: BTreeMap::new(),
+            plans_follow: None,
             refused: BTreeMap::new(),
             move_s: 0.0,
             rests_until: Instant::now(),
@@ -39,47 +58,62 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// A plan for `members`, with all that the plan of the `last` epoch knew.
-    pub fn plan_for(
+    /// A plan for `members`, with all that the plan of the `last` epoch knew. If it has yet to be made, ask again after
+    /// the next answer.
+    pub(super) fn plan_for(
         &mut self,
         members: &[&Heartbeat],
         last: Option<&Epoch>,
-        local_ranks: &impl LocalRanks,
-    ) -> Result<Plan, String> {
+    ) -> Poll<Result<Plan, String>> {
         let ids: Vec<_> = members.iter().map(|heartbeat| heartbeat.id()).collect();
         if let Some(lack) = self.refused.get(&ids) {
-            return Err(lack.clone());
+            return Poll::Ready(Err(lack.clone()));
         }
-        let listeners: Vec<_> = members.iter().filter_map(|heartbeat| heartbeat.listeners.as_ref()).collect();
-        let latency_s = local_ranks.latency(&listeners).map(|latency| latency.as_secs_f64());
-        let place = |heartbeat: &Heartbeat| last.and_then(|last| last.place_of(heartbeat.id()));
-        let known: Vec<_> = members.iter().map(|heartbeat| (heartbeat.capacity, place(heartbeat))).collect();
+        let epoch = last.map(|last| last.number);
         let last_plan = last.and_then(|last| last.metadata.plan.as_ref());
-        let machines: Vec<_> = members.iter().map(|heartbeat| heartbeat.capacity).collect();
-        if let Some(plan) = self.first_plan.filter(|plan| last_plan.is_none() && plan.machines() == machines)
-        {
-            return Ok(plan.clone());
+        let is_for_them = |plan: &&Plan| plan.machines().iter().eq(members.iter().map(|it| &it.capacity));
+        let first = self.first_plan.filter(|_| last_plan.is_none()).filter(is_for_them);
+        if let Some(plan) = first.or(self.plans.get(&ids).filter(|_| self.plans_follow == epoch)) {
+            return Poll::Ready(Ok(plan.clone()));
         }
-        let fits = |plan: &Plan| local_ranks.fits(plan, &machines).is_ok();
-        let refined = last_plan.map(|last| self.balancer.plan_for(&known, Some(last), latency_s, &fits));
-        if let Some(plan) = refined.filter(fits) {
-            return Ok(plan);
+        if self.open.is_none() {
+            let place = |heartbeat: &Heartbeat| last.and_then(|last| last.place_of(heartbeat.id()));
+            self.open = Some(OpenQuestion { since: Instant::now(), epoch, ids });
+            self.question = Some(Question::Plan {
+                members: members.iter().map(|heartbeat| (heartbeat.capacity, place(heartbeat))).collect(),
+                listeners: members.iter().filter_map(|heartbeat| heartbeat.listeners.clone()).collect(),
+                last: last_plan.cloned(),
+            });
         }
-        // Sparing a slow machine may give the others more than their memory holds. A run's first plan spares nobody.
-        let newcomers: Vec<_> = machines.iter().map(|&machine| (machine, None)).collect();
-        let plan = self.balancer.plan_for(&newcomers, None, latency_s, &fits);
-        let fit = local_ranks.fits(&plan, &machines);
-        fit.map(|()| plan).inspect_err(|lack| _ = self.refused.insert(ids, lack.clone()))
+        Poll::Pending
     }
 
-    /// Takes in a window, and proposes a plan if one would repay the move and fits in memory.
-    pub fn observe(
-        &mut self,
-        epoch: &Epoch,
-        commit: &Commit,
-        timing: &Timing,
-        local_ranks: &impl LocalRanks,
-    ) -> Option<ProposedPlan> {
+    /// How long an answer has been awaited.
+    pub(super) fn waiting_time(&self) -> Duration {
+        self.open.as_ref().map_or(Duration::ZERO, |open| open.since.elapsed())
+    }
+
+    /// Gives the balancer's proposal, if it has made one for the `present` epoch.
+    pub(super) fn handle_answer(&mut self, answer: Answer, present: Option<&Epoch>) -> Option<ProposedPlan> {
+        let OpenQuestion { since, epoch, ids } = self.open.take()?;
+        match answer {
+            Answer::Plan(Ok(plan)) => {
+                if std::mem::replace(&mut self.plans_follow, epoch) != epoch {
+                    self.plans.clear();
+                }
+                self.plans.insert(ids, plan);
+            }
+            Answer::Plan(Err(lack)) => _ = self.refused.insert(ids, lack),
+            Answer::Proposal(proposal) => {
+                self.rests_until = since + REST * since.elapsed();
+                return proposal.filter(|_| present.map(|present| present.number) == epoch);
+            }
+        }
+        None
+    }
+
+    /// Takes in a window, and asks for a plan that would repay the move and fits in memory.
+    pub(super) fn observe(&mut self, epoch: &Epoch, commit: &Commit, timing: &Timing) {
         if commit.start == epoch.start {
             // All wait for the rank that is ready last.
             self.move_s = timing.build_s();
@@ -88,7 +122,7 @@ impl<'a> Planner<'a> {
         // Neurons that have moved need their synapses stored again, and all wait for that.
         let storing_s = timing.storing_us.iter().max().map_or(0.0, |&us| us as f64 / 1e6);
         self.move_s += storing_s;
-        let plan = epoch.metadata.plan.as_ref()?;
+        let Some(plan) = &epoch.metadata.plan else { return };
         let links =
             timing.round_trips_us.iter().map(|&(rank, peer, time_us)| ([rank, peer], time_us as f64 / 1e6));
         let (busy_s, wall_s) = busy_and_wall_s(timing, plan.ranks() as usize);
@@ -110,15 +144,13 @@ impl<'a> Planner<'a> {
             add(&mut measured.busy_s, &earlier.busy_s);
             add(&mut measured.synaptic_events, &earlier.synaptic_events);
         }
-        let began = Instant::now();
-        if began < self.rests_until {
+        let now = Instant::now();
+        if now < self.rests_until || self.open.is_some() {
             self.unweighed = Some(measured);
-            return None;
+            return;
         }
-        let fits = |plan: &Plan| local_ranks.fits(plan, &epoch.machines()).is_ok();
-        let proposal = self.balancer.observe(plan, &measured, epoch.until, &fits);
-        self.rests_until = began + REST * began.elapsed();
-        proposal
+        self.open = Some(OpenQuestion { since: now, epoch: Some(epoch.number), ids: Vec::new() });
+        self.question = Some(Question::Proposal { plan: plan.clone(), window: measured, until: epoch.until });
     }
 }
 

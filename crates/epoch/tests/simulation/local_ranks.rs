@@ -7,7 +7,8 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use ranvier_epoch::{
-    Assignment, Command, Listeners, Origin, PhaseTimes, Position, RankEvent, RankPiece, WindowTracker,
+    Assignment, Command, DeadEnd, Listeners, Origin, PhaseTimes, Position, RankEvent, RankPiece,
+    WindowTracker,
 };
 use ranvier_exchange::{Exchange, Migration, pace_neighbours};
 use ranvier_model::{NeuronId, Spike, Step};
@@ -277,6 +278,15 @@ impl RunningRanks {
             } else if step < until.min(worker.exchange.pace().limit())
                 && (is_one_short || step < worker.windows.stop())
             {
+                let is_unchanged = machine.experiment.change_at.is_none();
+                if world.dead_end.get() == Some(step + 1)
+                    && is_unchanged
+                    && worker.neurons.states.contains_key(&0)
+                {
+                    worker.is_broken = true;
+                    return machine
+                        .report(RankEvent::DeadEnd(DeadEnd { step: step + 1, reason: "NaN".into() }));
+                }
                 let fired = worker.neurons.take_step();
                 world.auditor.stepped(&worker.neurons);
                 worker.exchange.publish(step + 1, &fired);

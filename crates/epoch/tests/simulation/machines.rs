@@ -5,18 +5,21 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
+use futures::future::{BoxFuture, LocalBoxFuture};
+use futures::stream::FuturesUnordered;
 use futures::task::AtomicWaker;
 use ranvier_epoch::{
     Command, Error, Event, Experiment, Host, Interrupt, LocalRanks, Outcome, Probe, Process, RankEvent,
-    RankPiece, Settings,
+    RankPiece, Settings, Survey,
 };
-use ranvier_model::Step;
-use ranvier_plan::Plan;
+use ranvier_model::{Network, Step};
+use ranvier_plan::{Memory, Plan};
 use tokio::time::{Instant, sleep};
 
 use crate::datagrams::{DatagramQueue, Socket, address_of};
@@ -38,6 +41,8 @@ pub struct Machine {
     pub experiment: Experiment,
     pub settings: Settings,
     pub ranks: u32,
+    /// Its memory holds no more.
+    pub most_neurons: usize,
     /// What it reports as the cost of a neuron's step.
     pub neuron_step_s: Cell<f64>,
     /// How many times as long as usual its ranks' ticks take.
@@ -48,6 +53,8 @@ pub struct Machine {
     pub result: RefCell<Option<Result<Outcome, Error>>>,
     pub events: RefCell<Vec<Event>>,
     pub is_interrupted: Cell<bool>,
+    /// It is too small or cannot use the store, so the run must not count on it.
+    pub is_unfit: Cell<bool>,
     /// How often its ranks have been killed.
     pub restarts: Cell<u16>,
     /// How many of those losses it had heard of when it last took part in a commit.
@@ -101,12 +108,14 @@ impl Machine {
             settings,
             slept: Cell::default(),
             ranks,
+            most_neurons: world.most_neurons_a_machine.get(),
             neuron_step_s: Cell::new(1e-3),
             slowness: Cell::new(1),
             fate: Cell::new(None),
             result: RefCell::default(),
             events: RefCell::default(),
             is_interrupted: Cell::new(false),
+            is_unfit: Cell::new(false),
             restarts: Cell::new(0),
             losses_before_commit: Cell::new(0),
             inbox: RefCell::default(),
@@ -215,7 +224,7 @@ async fn live(mut local_ranks: Ranks, interrupts: UnboundedReceiver<Interrupt>) 
             ranks: machine.ranks,
             threads: 1,
             cores: 4,
-            memory_bytes: 1 << 30,
+            memory_bytes: machine.most_neurons as u64 * NEURON_BYTES,
             speed: 1.0,
             extra_latency_s: 0.0,
         },
@@ -339,24 +348,59 @@ impl LocalRanks for Ranks {
         }
     }
 
-    fn fits(&self, plan: &Plan, machines: &[ranvier_plan::Machine]) -> Result<(), String> {
-        let owned = |machine| {
-            plan.ranks_of(machine).flat_map(|rank| plan.owned(&self.world.experiment.network, rank))
+    fn survey(&self) -> Arc<dyn Survey> {
+        let (network, machines_needed) =
+            (self.world.experiment.network.clone(), self.world.physics.machines_for_memory);
+        Arc::new(NeuronMemory { network, machines_needed })
+    }
+
+    /// Whenever the work has something to do, that takes the world's `planning_time`.
+    fn aside(&self, mut work: BoxFuture<'static, ()>) -> LocalBoxFuture<'static, ()> {
+        let world = self.world.clone();
+        let slowly = async move {
+            loop {
+                if !world.planning_time.get().is_zero() {
+                    sleep(world.planning_time.get()).await;
+                }
+                assert!(futures::poll!(&mut work).is_pending());
+                futures::pending!();
+            }
         };
-        let most = self.world.most_neurons_a_machine.get();
-        if most < usize::MAX && (0..machines.len()).any(|machine| owned(machine).flatten().count() > most) {
-            return Err(format!("a machine can hold only {most} neurons"));
-        }
-        let needed = self.world.physics.machines_for_memory;
-        let working = plan.working_machines().into_iter().filter(|&works| works).count();
-        // With more ranks than neurons, no plan is sure to give some to every machine.
-        let is_crowded = plan.ranks() > self.world.experiment.network.neuron_count();
-        let usable = if is_crowded { machines.len() } else { working };
-        if usable >= needed { Ok(()) } else { Err(format!("the model needs {needed} GiB")) }
+        // In there, only the work's own waker resumes it.
+        Box::pin(FuturesUnordered::from_iter([slowly]).collect())
     }
 
     fn has_outlived(&self, other: &Process) -> bool {
         other.pid_space == self.machine.process.pid_space
             && !self.world.machine(other.pid as usize).is_alive()
+    }
+}
+
+const NEURON_BYTES: u64 = 1 << 20;
+
+struct NeuronMemory {
+    network: Arc<Network>,
+    machines_needed: usize,
+}
+
+impl Survey for NeuronMemory {}
+
+impl Memory for NeuronMemory {
+    fn holds(&self, plan: &Plan, machine: usize) -> bool {
+        let room = plan.machines()[machine].memory_bytes / NEURON_BYTES;
+        let owned = plan.ranks_of(machine).flat_map(|rank| plan.owned(&self.network, rank));
+        room >= self.network.neuron_count().into() || owned.flatten().count() as u64 <= room
+    }
+
+    fn check(&self, plan: &Plan) -> Result<(), String> {
+        let (machines, needed) = (plan.machines().len(), self.machines_needed);
+        if let Some(machine) = (0..machines).find(|&machine| !self.holds(plan, machine)) {
+            return Err(format!("machine {machine} cannot hold its neurons"));
+        }
+        let working = plan.working_machines().into_iter().filter(|&works| works).count();
+        // With more ranks than neurons, no plan is sure to give some to every machine.
+        let is_crowded = plan.ranks() > self.network.neuron_count();
+        let usable = if is_crowded { machines } else { working };
+        if usable >= needed { Ok(()) } else { Err(format!("the model needs {needed} GiB")) }
     }
 }

@@ -9,6 +9,7 @@ mod datagrams;
 mod detection;
 mod forks;
 mod local_ranks;
+mod lopsided;
 mod machines;
 mod medium;
 mod neurons;

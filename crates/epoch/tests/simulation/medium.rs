@@ -58,8 +58,22 @@ pub struct Weather {
     pub cut_off: BTreeSet<u64>,
     /// Clients whose small writes reach it, and whose parts never do.
     pub stuck_uploads: BTreeSet<u64>,
+    /// Clients that get their heartbeats through, but not all else.
+    pub handicaps: BTreeMap<u64, Handicap>,
     /// Calls that cannot reach it hang if their client's id has one of these bits, and are refused otherwise.
     pub hangs: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Handicap {
+    /// Whatever has to be synced fails.
+    CannotWrite,
+    /// It can tell what there is, but not what is in it.
+    CannotRead,
+    /// Its reads of state and of trials hang, as if only those were too large for its path.
+    CannotLoad,
+    /// A call that moves more bytes than this hangs, as on a path with a wrong MTU.
+    LargestCall(usize),
 }
 
 impl Medium {
@@ -222,6 +236,19 @@ impl Client {
         Ok(())
     }
 
+    /// For a call that moves so many `bytes`, and that fails under the `fatal` handicap.
+    async fn overcome_handicap(&self, bytes: usize, fatal: Option<Handicap>) -> Result<(), BackendError> {
+        let handicap = self.medium.disk().weather.handicaps.get(&self.id).copied();
+        match handicap {
+            Some(Handicap::LargestCall(most)) if bytes > most => std::future::pending().await,
+            Some(_) if handicap == fatal => {
+                self.medium.travel().await;
+                Err(failure("input/output error"))
+            }
+            _ => Ok(()),
+        }
+    }
+
     async fn read<T>(&self, read: impl FnOnce(&mut Disk) -> T) -> Result<T, BackendError> {
         self.reach().await?;
         // The answer is true of the call's start or of its end.
@@ -239,6 +266,13 @@ impl Client {
     /// A write is a task of its own, since it lands even if its author has given up or died.
     async fn write(&self, key: &str, write: Write) -> Result<Creation, BackendError> {
         self.reach().await?;
+        match &write {
+            Write::Put(bytes) | Write::Create(bytes) => {
+                self.overcome_handicap(bytes.len(), Some(Handicap::CannotWrite)).await?
+            }
+            Write::Overwrite(bytes) => self.overcome_handicap(bytes.len(), None).await?,
+            Write::Delete => {}
+        }
         let (medium, key, power_cuts) = (self.medium.clone(), key.to_owned(), self.medium.disk().power_cuts);
         let mut late_ms = medium.mishap().then(|| medium.disk().rng.u64(..3000));
         if matches!(&write, Write::Create(record) if String::from_utf8_lossy(record).contains("\"handover\":{"))
@@ -348,7 +382,12 @@ impl Backend for Client {
         let is_machine = ![0, u64::MAX].contains(&self.id);
         self.medium.disk().checkpoint_reads += u64::from(is_machine && key.starts_with(LOG_CHECKPOINTS));
         self.medium.disk().state_reads += u64::from(is_machine && key.starts_with("state/"));
-        self.read(|disk| disk.visible.get(key).cloned()).await
+        let Some(bytes) = self.read(|disk| disk.visible.get(key).cloned()).await? else { return Ok(None) };
+        let cannot_load = self.medium.disk().weather.handicaps.get(&self.id) == Some(&Handicap::CannotLoad);
+        if cannot_load && (key.starts_with("state/") || key.starts_with("probes/")) {
+            std::future::pending::<()>().await;
+        }
+        self.overcome_handicap(bytes.len(), Some(Handicap::CannotRead)).await.map(|()| Some(bytes))
     }
 
     async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Bytes>, BackendError> {

@@ -135,6 +135,16 @@ pub const REPLACEMENTS: u64 = 3_000_000_000;
 pub const DRIFT: u64 = 7_000_000_000;
 
 pub fn play_on(machines: RangeInclusive<usize>, seed: u64, bug: Option<Bug>) -> Aftermath<Option<Coverage>> {
+    play_with(machines, seed, bug, async |_| {})
+}
+
+/// The `prelude` may set a story off in another direction.
+pub fn play_with(
+    machines: RangeInclusive<usize>,
+    seed: u64,
+    bug: Option<Bug>,
+    prelude: impl AsyncFnOnce(&mut Story),
+) -> Aftermath<Option<Coverage>> {
     let mut rng = Rng::with_seed(!seed);
     let ms = Duration::from_millis;
     let (machines, timeout_ms) = (rng.usize(machines), rng.u64(500..1500));
@@ -179,8 +189,9 @@ pub fn play_on(machines: RangeInclusive<usize>, seed: u64, bug: Option<Bug>) -> 
             earlier_run = Some(EarlierRun::make_and_remove(world, &settings, &mut rng).await);
         }
         let (reader, remedies) = (world.spawn(read_live(world.clone())), Vec::new());
-        let story =
+        let mut story =
             Story { world: world.clone(), rng, settings, changed: None, reader, remedies, cuts_last: false };
+        prelude(&mut story).await;
         let mut coverage = story.tell(changes_model).await;
         if let Some(earlier_run) = earlier_run {
             coverage.features.extend(earlier_run.demand_its_end(world).await);
@@ -206,15 +217,15 @@ fn may_give_up(machine: &Machine) -> bool {
     machine.restarts.get() - machine.losses_before_commit.get() >= 6
 }
 
-struct Story {
-    world: Rc<World>,
-    rng: Rng,
-    settings: Settings,
+pub struct Story {
+    pub world: Rc<World>,
+    pub rng: Rng,
+    pub settings: Settings,
     /// What is launched once the user has changed the model.
     changed: Option<Experiment>,
     reader: JoinHandle<Option<()>>,
     /// Each ends a fault after a while.
-    remedies: Vec<JoinHandle<Option<()>>>,
+    pub remedies: Vec<JoinHandle<Option<()>>>,
     /// Whether partitions never heal.
     cuts_last: bool,
 }
@@ -265,7 +276,11 @@ impl Story {
             let Settings { until, machines, spare, .. } = machine.settings;
             let is_alike = (until, machines) == (self.settings.until, self.settings.machines) && !spare;
             let has_the_model = machine.experiment.change_at == change;
-            is_alike && has_the_model && !machine.is_interrupted.get() && !may_give_up(machine)
+            is_alike
+                && has_the_model
+                && !machine.is_unfit.get()
+                && !machine.is_interrupted.get()
+                && !may_give_up(machine)
         };
         for _ in world.alive().iter().filter(is_staying).count()..needed {
             let experiment = self.changed.clone().filter(|_| change.is_some());
@@ -373,7 +388,7 @@ impl Story {
     }
 
     /// After a change, the old command is still launched now and then, as by a batch system that requeues it.
-    fn launch(&mut self, host: Option<String>, settings: Settings) {
+    pub fn launch(&mut self, host: Option<String>, settings: Settings) {
         let changed =
             self.changed.clone().filter(|it| it.change_at < Some(settings.until) && self.rng.u8(..4) > 0);
         self.launch_with(host, changed, settings);
@@ -385,7 +400,7 @@ impl Story {
         Machine::launch(&self.world, host, self.rng.u32(1..=3), experiment, settings);
     }
 
-    fn strike(&mut self, fault: Fault) {
+    pub fn strike(&mut self, fault: Fault) {
         let (world, settings) = (self.world.clone(), self.settings.clone());
         let mut alive = world.alive();
         self.rng.shuffle(&mut alive);

@@ -29,7 +29,7 @@ const REASONS: [&str; 11] = [
     "measured costs",
 ];
 
-fn number(variable: &str) -> Option<u64> {
+pub fn number(variable: &str) -> Option<u64> {
     std::env::var(variable).ok().map(|text| text.parse().expect("a number"))
 }
 
@@ -74,13 +74,12 @@ fn so_do_schedules_whose_ranks_no_spikes_keep_together() {
     play_all(seeds(DRIFT, 1_000), &LOG_FEATURES);
 }
 
-/// A known issue. The model needs the memory of all five machines, and the leader waits for more.
+/// In each of these, the quickest plan leaves a machine without neurons.
 #[test]
-#[should_panic(expected = "the run never finishes")]
-fn a_schedule_that_needs_the_memory_of_all_its_machines_finishes() {
-    let breaches = play(3_004_722, None).breaches;
-    assert!(breaches.iter().all(|(promise, _)| *promise == Promise::Progress), "{breaches:?}");
-    assert!(breaches.is_empty(), "the run never finishes: {breaches:?}");
+fn schedules_that_need_the_memory_of_all_their_machines_finish() {
+    for seed in [3_004_722, 22_839, 24_975, 27_009, 33_095, 2_000_004_305, 2_000_014_658] {
+        assert_eq!(play(seed, None).breaches, [], "SEED={seed}");
+    }
 }
 
 /// Between them the schedules must meet every fault and every reason for an epoch, and have these `features`.

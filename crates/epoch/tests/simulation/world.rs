@@ -70,8 +70,12 @@ pub struct World {
     /// Pairs of machines where the first one's frames do not reach the second.
     pub cuts: RefCell<BTreeSet<(usize, usize)>>,
     pub hint_faults: Cell<HintFaults>,
-    /// No machine has memory for more.
+    /// A machine that is launched now has memory for no more.
     pub most_neurons_a_machine: Cell<usize>,
+    /// How long it takes to make a plan, and to look for a better one.
+    pub planning_time: Cell<Duration>,
+    /// The step that the first neuron cannot take, until the model is changed.
+    pub dead_end: Cell<Option<Step>>,
     began: Instant,
     trace: RefCell<Vec<String>>,
 }
@@ -143,7 +147,9 @@ impl World {
             machines,
             cuts,
             hint_faults,
-            most_neurons_a_machine: Cell::new(usize::MAX),
+            most_neurons_a_machine: Cell::new(1024),
+            planning_time: Cell::default(),
+            dead_end: Cell::default(),
             began,
             trace,
         })

@@ -27,7 +27,7 @@ use self::profile::StepProfile;
 use crate::forecast::Forecaster;
 use crate::graph::PopulationGraph;
 use crate::placement::{Layout, grouping};
-use crate::{Carrier, Costs, Fits, Machine, Options, Plan};
+use crate::{Carrier, Costs, Machine, Memory, Options, Plan, Unlimited};
 
 /// A gain of less than this share of the time is within the error of the forecast.
 const LEAST_GAIN: f64 = 0.03;
@@ -81,7 +81,7 @@ impl<'a> Balancer<'a> {
         members: &[(Machine, Option<usize>)],
         last: Option<&Plan>,
         latency_s: Option<f64>,
-        fits: Fits,
+        memory: &dyn Memory,
     ) -> Plan {
         let groups = grouping::groups(&self.graph, self.options.placement);
         let latency_s = latency_s.unwrap_or(0.0).max(self.carrier.usual_latency_s());
@@ -108,16 +108,16 @@ impl<'a> Balancer<'a> {
                 )
             }
         };
-        Plan::search(&Forecaster::new(&self.graph, &groups, &machines, &costs), &held, &self.options, fits)
+        Plan::search(&Forecaster::new(&self.graph, &groups, &machines, &costs), &held, &self.options, memory)
     }
 
-    /// Takes note of a `window` that ran under `plan`, in a run that ends at step `until`. A proposal `fits`.
+    /// Takes note of a `window` that ran under `plan`, in a run that ends at step `until`. A proposal fits the `memory`.
     pub fn observe(
         &mut self,
         plan: &Plan,
         window: &Measured,
         until: Step,
-        fits: Fits,
+        memory: &dyn Memory,
     ) -> Option<ProposedPlan> {
         let profile = StepProfile::new(self.graph.network, plan, window)?;
         let mut history = self.history.take_if(|it| it.plan == *plan).unwrap_or_else(|| {
@@ -134,16 +134,16 @@ impl<'a> Balancer<'a> {
             self.saving_s(&present, &challenger, &window.steps)
         });
         let present = history.push(&self.graph, profile, saved_s);
-        history.challenger = Some(self.refined(&present, &|_| true).layout);
+        history.challenger = Some(self.refined(&present, &Unlimited).layout);
 
         let (now, length, cause) = (window.steps.end, window.steps.len() as Step, history.cause());
-        let repaying = |steps| self.repaying(&present, window, steps, fits);
+        let repaying = |steps| self.repaying(&present, window, steps, memory);
         let mut phases = self.phases.coming(now..until, length);
         let is_near = |phase: &Range<Step>| (phase.start - now) / length < WINDOWS_OF_NOTICE;
         let announced = phases.clone().take_while(is_near).find_map(repaying);
         let proposal = if let Some(layout) = history.way_back() {
             let plan = Plan::of(&present.forecaster(&self.graph), layout.clone(), &self.options);
-            fits(&plan).then_some(ProposedPlan { plan, at: now })
+            memory.fits(&plan).then_some(ProposedPlan { plan, at: now })
         } else if history.lead_s >= self.backoff.threshold_s(cause, self.now_s, window.move_s) {
             // A plan for the present rates is of use only until they change again.
             let change = phases.next().filter(|_| cause == Cause::Rates).map(|phase| phase.start);
@@ -162,23 +162,23 @@ impl<'a> Balancer<'a> {
         present: &Plan,
         window: &Measured,
         steps: Range<Step>,
-        fits: Fits,
+        memory: &dyn Memory,
     ) -> Option<ProposedPlan> {
         let mut present = present.clone();
         present.costs.rates_hz =
             self.phases.expected_rates_hz(steps.start, &window.steps, present.rates_hz());
         let pays = |plan: &Plan| self.saving_s(&present, &plan.layout, &steps) > REPAYMENT * window.move_s;
-        // Asking `fits` takes long, so that comes last.
-        let mut plan = Some(self.refined(&present, &|_| true)).filter(pays)?;
-        if !fits(&plan) {
-            plan = Some(self.refined(&present, fits)).filter(|plan| pays(plan) && fits(plan))?;
+        // Asking the `memory` takes long, so that comes last.
+        let mut plan = Some(self.refined(&present, &Unlimited)).filter(pays)?;
+        if !memory.fits(&plan) {
+            plan = Some(self.refined(&present, memory)).filter(|plan| pays(plan) && memory.fits(plan))?;
         }
         Some(ProposedPlan { plan, at: steps.start })
     }
 
-    fn refined(&self, plan: &Plan, fits: Fits) -> Plan {
+    fn refined(&self, plan: &Plan, memory: &dyn Memory) -> Plan {
         let held = Vec::from_iter(plan.layout.segments());
-        Plan::search(&plan.forecaster(&self.graph), &held, &self.options, fits)
+        Plan::search(&plan.forecaster(&self.graph), &held, &self.options, memory)
     }
 
     /// How much sooner some `steps` are surely over with an `other` layout than with the `present` plan.

@@ -2,11 +2,13 @@
 
 mod bisection;
 mod cutting;
+mod filling;
 mod packing;
 
 use std::collections::BTreeSet;
 
 use self::cutting::Cutter;
+use self::filling::Filler;
 use self::packing::Packer;
 use crate::forecast::{Bin, Forecaster};
 use crate::placement::{Layout, Segment, overlaps};
@@ -31,40 +33,63 @@ pub(crate) struct Search<'a> {
     pub placement: Placement,
     /// What the ranks own now, in order. The neurons of a lost machine are in no segment.
     pub held: &'a [Segment],
+    /// The machines that are to get no neurons.
+    pub left_out: &'a [usize],
 }
 
 impl Search<'_> {
-    /// A layout that leaves machines idle must be one that `fits` the memory of the others. If it does not, only
-    /// layouts on more machines are looked at. On all of them there is nothing left to try, so `fits` is not asked.
-    pub fn best(&self, fits: impl Fn(&Layout) -> bool) -> Layout {
+    /// The quickest layout that `fits` the memory, or else, as an error, one on all machines that does not.
+    /// While a layout leaves machines idle and does not fit, only layouts on more machines are looked at.
+    pub fn by_speed(&self, fits: &dyn Fn(&Layout) -> bool) -> Result<Layout, Layout> {
         let Forecaster { machines, groups, .. } = self.forecaster;
         if groups.is_empty() {
-            return Layout::new(Vec::new(), Vec::new());
+            return Ok(Layout::new(Vec::new(), Vec::new()));
         }
-        let mut least_machines = if self.placement == Placement::Auto { 1 } else { machines.len() };
+        let usable = machines.len() - self.left_out.len();
+        let mut least_machines = if self.placement == Placement::Auto { 1 } else { usable };
         loop {
             let (layout, machines_in_bins) = self.best_on(least_machines);
-            if machines_in_bins == machines.len() || fits(&layout) {
-                return layout;
+            // With one machine there is nothing else to try.
+            if machines.len() == 1 || fits(&layout) {
+                return Ok(layout);
+            } else if machines_in_bins == usable {
+                return Err(layout);
             }
             least_machines = machines_in_bins + 1;
         }
     }
 
+    /// A layout that `fits` where none by speed does: no machine gets more than it `holds`. If it is quicker to do
+    /// without the `overfull` machines of the layout by speed, they get nothing.
+    pub fn by_memory(
+        &self,
+        overfull: &[usize],
+        fits: &dyn Fn(&Layout) -> bool,
+        holds: &dyn Fn(Layout, usize) -> bool,
+    ) -> Option<Layout> {
+        let filler = Filler::new(self.forecaster, holds);
+        let filling = |employs_all| filler.quickest(employs_all).filter(fits);
+        let layout = filling(true).or_else(|| filling(false))?;
+        let may_leave_out = self.placement == Placement::Auto && !overfull.is_empty();
+        let without = may_leave_out.then(|| Search { left_out: overfull, ..*self }.by_speed(fits).ok());
+        let layouts = without.flatten().into_iter().chain([layout]);
+        layouts.min_by(|a, b| self.score_of(a).total_cmp(&self.score_of(b)))
+    }
+
     fn best_on(&self, least_machines: usize) -> (Layout, usize) {
         let forecaster = self.forecaster;
         let present = self.holds_all().then(|| Layout::new(forecaster.groups.to_vec(), self.held.to_vec()));
-        let present = present.map(|layout| (layout.working_machine_count(forecaster.machines), layout));
+        let is_allowed =
+            self.held.iter().all(|it| !self.left_out.contains(&forecaster.hosts[it.rank as usize]));
+        let present = present
+            .filter(|_| is_allowed)
+            .map(|layout| (layout.working_machine_count(forecaster.machines), layout));
         let others = self.shortlist(least_machines).into_iter().flat_map(|bins| {
             let machines = machine_count(&bins);
             self.layouts(&bins).into_iter().map(move |layout| (machines, layout))
         });
         let layouts = present.filter(|&(machines, _)| machines >= least_machines).into_iter().chain(others);
-        let scored = layouts.map(|(machines, layout)| {
-            let (bins, machines_s) =
-                (forecaster.bins(layout.segments()), forecaster.machines_s(&forecaster.ranks_s(&layout)));
-            (self.score(&bins, &machines_s, self.staying(&layout)), layout, machines)
-        });
+        let scored = layouts.map(|(machines, layout)| (self.score_of(&layout), layout, machines));
         let (_, layout, machines) =
             scored.min_by(|a, b| a.0.total_cmp(&b.0)).expect("all machines can share one bin");
         (layout, machines)
@@ -147,7 +172,8 @@ impl Search<'_> {
             .iter()
             .flat_map(|bin| &bin.machines)
             .for_each(|&machine| merits[machine] *= 1.0 + PRICE_OF_MOVING);
-        let mut order = Vec::from_iter(0..machines.len());
+        let mut order =
+            Vec::from_iter((0..machines.len()).filter(|machine| !self.left_out.contains(machine)));
         order.sort_by(|&a, &b| machines[b].speed.total_cmp(&machines[a].speed));
         let mut spare_power = DISPENSABLE * machines.iter().map(Machine::power).sum::<f64>();
         while let Some(slowest) = order.last().map(|&slowest| &machines[slowest])
@@ -197,6 +223,12 @@ impl Search<'_> {
             layouts.push(layout(&|bin| Cutter(&by_neurons).cut_afresh(bin, self.held)));
         }
         layouts
+    }
+
+    fn score_of(&self, layout: &Layout) -> f64 {
+        let forecaster = self.forecaster;
+        let machines_s = forecaster.machines_s(&forecaster.ranks_s(layout));
+        self.score(&forecaster.bins(layout.segments()), &machines_s, self.staying(layout))
     }
 
     fn score(&self, bins: &[Bin], machines_s: &[f64], staying_neurons: u64) -> f64 {

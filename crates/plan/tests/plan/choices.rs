@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use ranvier_model::Network;
 use ranvier_plan::{Costs, ExchangeMode, Machine, Options, Pattern, Placement, Plan};
 
-use crate::fixtures::{example, machines, ring, wired, working};
+use crate::fixtures::{MemoryOf, example, machines, ring, wired, working};
 
 fn plan_at(network: &Network, machines: &[Machine], latency_s: f64, options: Options) -> Plan {
     let costs = Costs { latency_s, ..Costs::at_rates(vec![3.0; network.populations.len()]) };
@@ -161,8 +161,7 @@ fn leaves_machines_idle_only_if_that_is_faster_allowed_and_fits() {
 
     let costs = Costs { latency_s: 1e-3, ..Costs::at_rates(vec![3.0]) };
     for (needed, expected) in [(1, 1), (2, 2), (4, 4), (5, 4)] {
-        let plan =
-            Plan::fitting(&network, &roomy, &costs, &Options::default(), &|plan| working(plan) >= needed);
+        let plan = Plan::fitting(&network, &roomy, &costs, &Options::default(), &MemoryOf(needed));
         assert_eq!(working(&plan), expected, "if the memory of {needed} is needed");
     }
 }

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use ranvier_model::{Model, Network};
-use ranvier_plan::{Machine, Plan};
+use ranvier_plan::{Machine, Memory, Plan};
 use serde_json::{Value, json};
 
 pub fn example(name: &str) -> Network {
@@ -50,4 +50,17 @@ pub fn machines(count: usize, ranks: u32, threads: u32, cores: u32) -> Vec<Machi
 /// How many machines own any neurons.
 pub fn working(plan: &Plan) -> usize {
     plan.working_machines().into_iter().filter(|&works| works).count()
+}
+
+/// Any plan fits that has neurons on so many machines.
+pub struct MemoryOf(pub usize);
+
+impl Memory for MemoryOf {
+    fn holds(&self, _: &Plan, _: usize) -> bool {
+        true
+    }
+
+    fn check(&self, plan: &Plan) -> Result<(), String> {
+        if working(plan) >= self.0 { Ok(()) } else { Err("too few machines work".into()) }
+    }
 }

@@ -4,5 +4,6 @@ mod balancing;
 mod choices;
 mod estimates;
 mod fixtures;
+mod memory;
 mod routing;
 mod world;

@@ -10,7 +10,7 @@ use ranvier_engine::{Config, footprint, synapses};
 use ranvier_model::{Network, Projection, Step, Synapse};
 use ranvier_plan::{
     Balancer, Carrier, Costs, ExchangeMode, Inbound, Machine, Measured, Options, Pattern, Placement, Plan,
-    Rank, Routes, Transfer,
+    Rank, Routes, Transfer, Unlimited,
 };
 use serde_json::json;
 
@@ -239,7 +239,7 @@ proptest! {
             let next: Vec<_> = (0..pool.len()).filter(|&it| is_present[it] || it == 0).collect();
             let place_in = |members: &[usize], machine| members.iter().position(|&it| it == machine);
             let members: Vec<_> = next.iter().map(|&it| (pool[it], place_in(&present, it))).collect();
-            let new = balancer.plan_for(&members, plan.as_ref(), None, &|_| true);
+            let new = balancer.plan_for(&members, plan.as_ref(), None, &Unlimited);
             let places: Vec<_> = present.iter().map(|&it| place_in(&next, it)).collect();
             plan.iter().for_each(|old| assert_transfers_lead_to(&network, old, &new, &places));
 
@@ -252,7 +252,7 @@ proptest! {
                 round_trips_s: Vec::new(),
                 move_s: 0.0,
             };
-            let refined = balancer.observe(&new, &measured, 1000, &|_| true).map_or(new.clone(), |it| it.plan);
+            let refined = balancer.observe(&new, &measured, 1000, &Unlimited).map_or(new.clone(), |it| it.plan);
             assert_transfers_lead_to(&network, &new, &refined, &Vec::from_iter((0..next.len()).map(Some)));
             assert_sound(&network, &refined, 0);
             (present, plan) = (next, Some(refined));

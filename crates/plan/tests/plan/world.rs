@@ -5,10 +5,10 @@ use std::ops::Range;
 
 use fastrand::Rng;
 use ranvier_model::{Network, Step, rates_after_hz, stimulus_changes};
-use ranvier_plan::{Balancer, Carrier, Machine, Measured, Options, Plan, ProposedPlan};
+use ranvier_plan::{Balancer, Carrier, Machine, Measured, Options, Plan, ProposedPlan, Unlimited};
 use serde_json::json;
 
-use crate::fixtures::{checked, working};
+use crate::fixtures::{MemoryOf, checked};
 
 /// An ordinary network of 6M neurons, in which area `a` is populations `2a` and `2a + 1`. With `hot_spots`, one area
 /// after another is driven hard for 2 s.
@@ -95,7 +95,7 @@ impl<'a> World<'a> {
             |steps| rates_after_hz(network, steps).iter().map(|hz| 1.2 * hz.powf(0.92)).collect();
         Self {
             network,
-            plan: balancer.plan_for(&members, None, Some(round_trip_s / 2.0), &|_| true),
+            plan: balancer.plan_for(&members, None, Some(round_trip_s / 2.0), &Unlimited),
             balancer,
             rates_hz: None,
             hot_patch: (0..0, 1.0),
@@ -313,9 +313,8 @@ impl<'a> World<'a> {
             round_trips_s: round_trips_s.collect(),
             move_s: self.move_s,
         };
-        let proposal = self
-            .balancer
-            .observe(&self.plan, &measured, self.until, &|plan| self.least_machines <= working(plan));
+        let proposal =
+            self.balancer.observe(&self.plan, &measured, self.until, &MemoryOf(self.least_machines));
         match self.pending.take() {
             Some(due) if due.at <= end => {
                 self.elapsed_s += self.move_s;
@@ -344,7 +343,7 @@ impl<'a> World<'a> {
         let members: Vec<_> =
             old_places.iter().map(|&place| (self.machines[place.unwrap_or(0)], place)).collect();
         let probe_s = self.round_trip_s / 2.0 * self.noise(0.5);
-        let plan = self.balancer.plan_for(&members, Some(&self.plan), Some(probe_s), &|_| true);
+        let plan = self.balancer.plan_for(&members, Some(&self.plan), Some(probe_s), &Unlimited);
         self.machines = members.into_iter().map(|(machine, _)| machine).collect();
         self.speeds = old_places.iter().map(|place| place.map_or(1.0, |old| self.speeds[old])).collect();
         self.stalls_s = old_places.iter().map(|place| place.map_or(0.0, |old| self.stalls_s[old])).collect();

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 const MACHINES_TRIED: usize = 7;
 /// The first call may have to find its route, and any may be held up, so the quickest counts.
 const CALLS: usize = 2;
-/// The timeout is short because the leader is blocked meanwhile.
+/// The timeout is short because the run waits for its plan meanwhile.
 const TIMEOUT: Duration = Duration::from_millis(20);
 
 /// Half of the median round trip to some of `addresses`. The kernel answers, so a busy rank adds nothing.

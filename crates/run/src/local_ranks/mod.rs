@@ -8,21 +8,20 @@ mod hangs;
 mod latency;
 mod main_thread;
 mod node;
+mod planning;
 mod probe;
 mod tree;
 mod worker;
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{io, thread};
 
-use futures::future::{BoxFuture, Fuse, ready};
+use futures::future::{BoxFuture, Fuse, LocalBoxFuture, ready};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use ranvier_epoch::{Command, Listeners, LocalRanks, Probe, Process, RankEvent};
-use ranvier_model::Network;
-use ranvier_plan::{Machine, Plan};
+use ranvier_epoch::{Command, LocalRanks, Probe, Process, RankEvent, Survey};
 use tokio::sync::mpsc::{Receiver, Sender, UnboundedReceiver, UnboundedSender, channel, unbounded_channel};
 
 #[cfg(feature = "mpi")]
@@ -30,18 +29,15 @@ pub use self::external::serve_as_external_rank;
 use self::hangs::HangDetector;
 use self::main_thread::MainThreadWatch;
 pub use self::node::{ExternalRank, MpiNode};
+use self::planning::MachineSurvey;
 use self::tree::ProcessTree;
 pub use self::worker::work;
 use crate::control::{Message, RankGroup, Setup, TraceFile};
-use crate::resources::Resources;
 use crate::{Error, host};
 
 /// Dropping this ends all the processes, and waits for that.
 pub struct RankProcesses {
-    network: Arc<Network>,
-    resources: Resources,
-    /// Where the ranks listen, unless MPI carries their spikes.
-    ip: Option<IpAddr>,
+    survey: Arc<MachineSurvey>,
     commands: UnboundedSender<Command>,
     events: UnboundedReceiver<RankEvent>,
     /// The events that are pieces. The supervisor takes the next from the ranks only once this has room.
@@ -100,9 +96,7 @@ impl RankProcesses {
         });
         let supervisor = supervisor.map_err(|_| io::Error::other(host::NO_THREAD))?;
         Ok(Self {
-            network,
-            resources,
-            ip,
+            survey: Arc::new(MachineSurvey { network, resources, ip }),
             commands,
             events,
             pieces,
@@ -207,30 +201,27 @@ impl LocalRanks for RankProcesses {
     }
 
     fn probe(&mut self, probe: Probe) {
-        if self.ip.is_some() {
+        if self.survey.ip.is_some() {
             self.probing = probe::run(probe).boxed().fuse();
         }
     }
 
     fn knock(&mut self, machine: u64, address: SocketAddr, timeout: Duration) {
-        if self.ip.is_some() && self.knocks.len() < Probe::MOST_HOSTS {
+        if self.survey.ip.is_some() && self.knocks.len() < Probe::MOST_HOSTS {
             let event = move |is_refused: bool| is_refused.then_some(RankEvent::Refused { machine });
             self.knocks.push(probe::refuses(address, timeout).map(event).boxed());
         }
-    }
-
-    fn fits(&self, plan: &Plan, _: &[Machine]) -> Result<(), String> {
-        self.resources.check_fit(&self.network, plan)
     }
 
     fn has_outlived(&self, other: &Process) -> bool {
         host::has_ended(other)
     }
 
-    fn latency(&self, machines: &[&Listeners]) -> Option<Duration> {
-        let own_ip = self.ip?;
-        let others = machines.iter().filter(|listeners| listeners.ip != own_ip);
-        let addresses = others.filter_map(|it| Some(SocketAddr::new(it.ip, *it.ports.first()?)));
-        latency::one_way(&addresses.collect::<Vec<_>>())
+    fn survey(&self) -> Arc<dyn Survey> {
+        self.survey.clone()
+    }
+
+    fn aside(&self, work: BoxFuture<'static, ()>) -> LocalBoxFuture<'static, ()> {
+        planning::aside(work)
     }
 }

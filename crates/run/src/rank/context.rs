@@ -2,7 +2,8 @@
 
 use std::sync::{Arc, mpsc};
 
-use ranvier_epoch::{Command, WindowTracker};
+use ranvier_engine::NeuronFault;
+use ranvier_epoch::{Command, DeadEnd, WindowTracker};
 use ranvier_model::Step;
 use ranvier_plan::Rank;
 use tokio::sync::mpsc::UnboundedSender;
@@ -48,8 +49,15 @@ impl RankContext {
 pub enum Interruption {
     Command(Command),
     LinkBroken(Rank),
+    DeadEnd(DeadEnd),
     Failed(String),
     Dismissed,
+}
+
+impl From<NeuronFault> for Interruption {
+    fn from(fault: NeuronFault) -> Self {
+        Self::DeadEnd(DeadEnd { step: fault.step, reason: fault.to_string() })
+    }
 }
 
 impl From<LinkBroken> for Interruption {

@@ -241,6 +241,7 @@ impl Beginning<'_> {
             Interruption::Command(command) => return Some(command),
             Interruption::Dismissed => return None,
             Interruption::LinkBroken(peer) => RankEvent::LinkBroken { epoch, peer },
+            Interruption::DeadEnd(dead_end) => RankEvent::DeadEnd(dead_end),
             Interruption::Failed(reason) => RankEvent::Fatal { reason },
         };
         context.send(Message::Event(event));

@@ -112,7 +112,7 @@ impl<'a> Stepper<'a> {
         // After a fault nothing is sent and nothing is handed over, so neither a peer nor the store gets past it.
         let Computation { engine, recorder, stopwatch, stepped_at, .. } = &mut *self.computation;
         let fired = recorder.advance(engine, limit.min(step.saturating_add(self.stride)));
-        let (fired, until) = (fired.map_err(|fault| Interruption::Failed(fault.to_string()))?, engine.step());
+        let (fired, until) = (fired?, engine.step());
         let load = stopwatch.lap(Phase::Advance, until).div_duration_f64(self.stride_time);
         let load = load.max(size_of_val(fired) as f64 / self.piece_bytes as f64);
         *stepped_at = stopwatch.now();

@@ -3,19 +3,21 @@
 mod buffers;
 mod handover;
 mod lead;
+mod memory;
 mod steps;
 
 use std::time::Duration;
 
 use ranvier_engine::{Config, SynapseMode, footprint};
 use ranvier_model::{Network, Step};
-use ranvier_plan::{Costs, Machine, Options, Plan, Rank};
+use ranvier_plan::{Costs, Machine, Memory, Options, Plan, Rank};
 use serde::{Deserialize, Serialize};
 
 use self::buffers::{OutputMemory, PIECES_IN_OUTBOX};
 pub use self::buffers::{kept_state_bytes, part_bytes, piece_bytes, sample_bytes_a_step};
 pub use self::handover::HandoverEstimate;
 pub use self::lead::lead_bytes;
+pub use self::memory::RankMemory;
 pub use self::steps::end_step;
 use crate::{Error, host};
 
@@ -119,7 +121,7 @@ impl Resources {
         let machines = vec![self.machine; layout.machines as usize];
         let mut costs = Costs::estimate(network);
         costs.latency_s = round_trip_ms.map_or(costs.latency_s, |ms| ms / 2000.0);
-        Plan::fitting(network, &machines, &costs, &layout.plan, &|plan| self.check_fit(network, plan).is_ok())
+        Plan::fitting(network, &machines, &costs, &layout.plan, &RankMemory { resources: self, network })
     }
 
     /// How to build a rank of this machine.
@@ -193,29 +195,7 @@ impl Resources {
 
     /// Says what is lacking if the ranks of `plan` do not fit their machines.
     pub fn check_fit(&self, network: &Network, plan: &Plan) -> Result<(), String> {
-        let mut needs = self.needs(network, plan, 0).into_iter();
-        for machine in plan.machines() {
-            let needs: Vec<_> = needs.by_ref().take(machine.ranks as usize).collect();
-            let total = |part: fn(&Need) -> f64| needs.iter().map(part).sum::<f64>();
-            let least = total(|need| need.least_bytes as f64);
-            if least > machine.memory_bytes as f64 {
-                let fix = match self.synapses {
-                    _ if total(|need| need.always_stored_synapses) > total(|need| need.synapses) / 2.0 => {
-                        "use more machines, or a smaller model (--scale); plastic synapses and those of lists are always stored"
-                    }
-                    SynapseMode::Stored => "use --synapses auto, or more machines",
-                    _ if machine.ranks > 1 => {
-                        "use fewer --ranks, more machines, or a smaller model (--scale)"
-                    }
-                    _ => "use more machines, or a smaller model (--scale)",
-                };
-                let [least, available] = [least as u64, machine.memory_bytes].map(bytesize::ByteSize);
-                return Err(format!(
-                    "the model does not fit in memory: it needs {least} on a machine that has {available}; {fix}"
-                ));
-            }
-        }
-        Ok(())
+        RankMemory { resources: self, network }.check(plan)
     }
 
     fn even_config(&self, plan: &Plan, rank: Rank, steps_left: Step, output: OutputMemory) -> Config {

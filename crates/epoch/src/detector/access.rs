@@ -1,0 +1,58 @@
+//! Telling a machine that cannot use the store from a store that nobody can use.
+//!
+//! A machine whose calls fail puts the store to a [trial](ranvier_store::Store::trial), and says in its heartbeat if it
+//! fails that too, or cannot keep up with the log. Whoever watches it then makes the same trial, again and again. Only if
+//! all of those pass, and promptly, does the fault lie with the machine.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+#[derive(Debug, Default)]
+pub(crate) struct StoreAccess {
+    /// By the ids of the machines that say that they cannot use the store.
+    complaints: BTreeMap<u64, Complaint>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Complaint {
+    /// The store may fail for this machine too.
+    Untested,
+    /// It has worked for this machine since that moment, on the store clock.
+    Tested(Duration),
+    /// It has done so for long enough.
+    OwnFault,
+}
+
+impl StoreAccess {
+    /// These machines complain now, and no others.
+    pub fn note_complaints(&mut self, ids: BTreeSet<u64>) {
+        self.complaints.retain(|id, _| ids.contains(id));
+        ids.into_iter().for_each(|id| _ = self.complaints.entry(id).or_insert(Complaint::Untested));
+    }
+
+    pub fn needs_trials(&self) -> bool {
+        self.complaints.values().any(|&complaint| complaint != Complaint::OwnFault)
+    }
+
+    /// A complaint is settled once trials have passed for the time of the `patience`.
+    pub fn note_passed_trial(&mut self, now: Duration, patience: Duration) {
+        for complaint in self.complaints.values_mut() {
+            *complaint = match *complaint {
+                Complaint::Untested => Complaint::Tested(now),
+                Complaint::Tested(since) if now - since >= patience => Complaint::OwnFault,
+                other => other,
+            };
+        }
+    }
+
+    /// The store has failed this machine too, or was slow.
+    pub fn note_own_trouble(&mut self) {
+        let open = self.complaints.values_mut().filter(|complaint| **complaint != Complaint::OwnFault);
+        open.for_each(|complaint| *complaint = Complaint::Untested);
+    }
+
+    /// Whether a machine cannot use the store although this one can.
+    pub fn is_at_fault(&self, id: u64) -> bool {
+        self.complaints.get(&id) == Some(&Complaint::OwnFault)
+    }
+}

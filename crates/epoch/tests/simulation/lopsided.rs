@@ -1,0 +1,293 @@
+//! One machine is small, cannot use the store, is slow to plan or meets a NaN, and the others are not held up for good.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use ranvier_epoch::{Ending, Error, Interrupt, Settings, State};
+use ranvier_plan::{Options, Placement};
+use rayon::prelude::*;
+use strum::VariantArray;
+use tokio::time::sleep;
+
+use crate::auditor::Promise;
+use crate::machines::{Fate, Machine};
+use crate::medium::Handicap;
+use crate::neurons::changed;
+use crate::recovery::{CLUSTER, SECOND, recovery, running, settings, sizes};
+use crate::schedule::{BY_CLOCK, Fault, Story, play_with};
+use crate::seeded::{number, seeds};
+use crate::world::{World, scenario};
+
+const HANDICAPS: [Handicap; 3] = [Handicap::CannotWrite, Handicap::CannotRead, Handicap::LargestCall(1000)];
+
+fn launch_small(world: &Rc<World>, most_neurons: usize, settings: &Settings) -> Rc<Machine> {
+    let usual = world.most_neurons_a_machine.replace(most_neurons);
+    let machine = world.launch(settings);
+    world.most_neurons_a_machine.set(usual);
+    machine.is_unfit.set(true);
+    machine
+}
+
+fn handicap(world: &World, machine: &Machine, handicap: Handicap) {
+    world.trace(format!("HANDICAP {handicap:?} on {}", machine.process));
+    machine.is_unfit.set(true);
+    world.medium.disk().weather.handicaps.insert(machine.process.id, handicap);
+}
+
+fn has_met_dead_end(machine: &Machine) -> bool {
+    matches!(*machine.result.borrow(), Some(Err(Error::DeadEnd(_))))
+}
+
+#[test]
+fn a_small_machine_holds_up_neither_the_start_nor_a_recovery() {
+    for placement in [Placement::Auto, Placement::Area, Placement::Interleaved] {
+        for (most_neurons, spare) in [(0, false), (0, true), (2, false), (2, true)] {
+            scenario(CLUSTER, async |world| {
+                let settings = Settings { plan: Options { placement, ..Options::default() }, ..settings(3) };
+                let large = [world.launch(&settings), world.launch(&settings)];
+                launch_small(world, most_neurons, &Settings { spare, ..settings });
+                assert!(world.pass(0).await < 70 * SECOND);
+                large[0].lose_a_rank(SECOND);
+                large[1].end(Fate::Vanished);
+                assert!(recovery(world).await < 15 * SECOND);
+            });
+        }
+    }
+}
+
+#[test]
+fn a_machine_that_cannot_use_the_store_is_left_out_until_it_can_whether_it_leads_or_not() {
+    for (fault, victim, machines) in
+        HANDICAPS.into_iter().flat_map(|it| [(it, 0, 2), (it, 1, 2), (it, 0, 4), (it, 3, 4)])
+    {
+        scenario(CLUSTER, async |world| {
+            let victim = running(world, &settings(machines)).await[victim].clone();
+            handicap(world, &victim, fault);
+            assert!(recovery(world).await < 50 * SECOND, "{fault:?}");
+            let epochs = world.epochs().await;
+            let members = &epochs.last().unwrap().members;
+            assert!(members.len() == machines - 1 && members.iter().all(|it| it.process != victim.process));
+            sleep(20 * SECOND).await;
+            assert_eq!(world.epochs().await.len(), epochs.len(), "{fault:?}");
+            world.medium.disk().weather.handicaps.clear();
+            world.settle().await;
+            assert_eq!(victim.outcome().ending, Ending::Finished);
+        });
+    }
+}
+
+#[test]
+fn a_machine_that_cannot_load_its_state_is_left_out() {
+    scenario(CLUSTER, async |world| {
+        let machines = running(world, &settings(3)).await;
+        handicap(world, &machines[1], Handicap::CannotLoad);
+        machines[2].lose_a_rank(SECOND);
+        assert!(recovery(world).await < 60 * SECOND);
+        assert_eq!(sizes(world).await, [3, 3, 2]);
+    });
+}
+
+#[test]
+fn a_store_that_takes_only_heartbeats_from_all_evicts_and_deposes_nobody() {
+    let faults = [Handicap::CannotWrite, Handicap::CannotRead, Handicap::LargestCall(2000)];
+    for (fault, lasting_s) in faults.into_iter().flat_map(|it| [20, 33, 47, 61, 600].map(|s| (it, s))) {
+        scenario(CLUSTER, async |world| {
+            let machines = running(world, &settings(4)).await;
+            let epochs = world.history().await.epochs().len();
+            machines.iter().for_each(|machine| handicap(world, machine, fault));
+            sleep(lasting_s * SECOND).await;
+            world.medium.disk().weather.handicaps.clear();
+            world.settle().await;
+            assert_eq!(world.history().await.epochs().len(), epochs, "{fault:?} for {lasting_s} s");
+        });
+    }
+}
+
+#[test]
+fn a_machine_that_cannot_use_the_store_is_waited_for_if_it_is_needed_and_else_replaced_by_a_spare() {
+    scenario(CLUSTER, async |world| {
+        let settings = Settings { min_machines: 3, ..settings(3) };
+        let machines = running(world, &settings).await;
+        handicap(world, &machines[1], Handicap::CannotRead);
+        sleep(100 * SECOND).await;
+        let State::Waiting(why) = world.status().await.state else { panic!("it does not wait") };
+        assert!(why.contains(&format!("for the store, on {}", machines[1].process)), "{why}");
+        assert_eq!(sizes(world).await, [3]);
+        world.launch(&Settings { spare: true, ..settings });
+        assert!(recovery(world).await < 15 * SECOND);
+    });
+}
+
+#[test]
+fn a_leader_that_plans_for_minutes_stays_the_leader_and_holds_up_no_commit() {
+    scenario(CLUSTER, async |world| {
+        let settings = Settings { replan: true, ..settings(3) };
+        world.planning_time.set(120 * SECOND);
+        let machines = [(); 3].map(|()| world.launch(&settings));
+        assert!(world.pass(0).await < 130 * SECOND);
+        assert!(machines.iter().all(|machine| machine.has_waited("to make a plan")));
+        // The balancer is at work now, and a newcomer waits for its plan.
+        world.launch(&settings);
+        for _ in 0..10 {
+            assert!(world.pass(world.committed()).await < 3 * SECOND);
+        }
+        let history = world.history().await;
+        assert!(history.epochs().iter().all(|epoch| epoch.leader == history.epochs()[0].leader));
+    });
+}
+
+#[test]
+fn a_machine_leaves_at_once_while_it_plans() {
+    for (interrupt, ending) in [(Interrupt::Abort, Ending::Aborted), (Interrupt::Stop, Ending::Stopped)] {
+        scenario(CLUSTER, async |world| {
+            world.planning_time.set(120 * SECOND);
+            let machines = [(); 2].map(|()| world.launch(&settings(2)));
+            sleep(20 * SECOND).await;
+            machines.iter().for_each(|machine| machine.interrupt(interrupt));
+            sleep(SECOND).await;
+            assert!(machines.iter().all(|machine| machine.outcome().ending == ending));
+        });
+    }
+}
+
+#[test]
+fn a_dead_end_ends_every_machine_but_neither_a_shorter_launch_nor_another_model() {
+    scenario(CLUSTER, async |world| {
+        world.dead_end.set(Some(150));
+        let settings = Settings { min_machines: 3, ..settings(3) };
+        running(world, &settings).await;
+        let sleeper = world.launch(&Settings { spare: true, ..settings.clone() });
+        sleep(SECOND).await;
+        sleeper.set_paused(true);
+        assert!(world.within(30 * SECOND, || world.alive().len() == 1).await);
+        sleeper.set_paused(false);
+        world.launch(&settings);
+        world.settle().await;
+        assert!(world.machines.borrow().iter().all(|machine| has_met_dead_end(machine)));
+
+        for until in [145, 149] {
+            (0..3).for_each(|_| _ = world.launch(&Settings { until, ..settings.clone() }));
+            world.settle().await;
+            assert_eq!(world.committed(), until);
+        }
+        (0..3).for_each(|_| _ = world.launch(&settings));
+        world.settle().await;
+        let changed = changed(&world.experiment, 149);
+        (0..3).for_each(|at| {
+            _ = Machine::launch(world, format!("new{at}"), 1, changed.clone(), settings.clone())
+        });
+        world.settle().await;
+        assert_eq!(world.committed(), CLUSTER.until);
+    });
+}
+
+/// Beside the usual faults, each schedule has what its `prelude` adds. Every other one has windows by the clock.
+fn play_all(first: u64, prelude: impl AsyncFn(&mut Story) + Sync) {
+    let play = |seed| play_with(2..=5, seed, None, &prelude);
+    if let Some(seed) = number("SEED") {
+        let aftermath = play(seed);
+        println!("{}", aftermath.trace);
+        return assert_eq!(aftermath.breaches, []);
+    }
+    let seeds = seeds(first, 300).into_par_iter().map(|seed| seed + seed % 2 * BY_CLOCK);
+    let failures: Vec<_> =
+        seeds.filter_map(|seed| Some(format!("SEED={seed}: {:?}", play(seed).breaches.first()?))).collect();
+    assert!(
+        failures.is_empty(),
+        "{} schedules failed: {:#?}",
+        failures.len(),
+        &failures[..failures.len().min(20)]
+    );
+}
+
+/// Does something at a random moment among the faults.
+fn meanwhile(story: &mut Story, deed: impl FnOnce(&Rc<World>) + 'static) {
+    let (world, delay) =
+        (story.world.clone(), story.settings.timeouts.store.mul_f64(4.0 * story.rng.f64().powi(2)));
+    story.remedies.push(story.world.spawn(async move {
+        sleep(delay).await;
+        deed(&world);
+    }));
+}
+
+#[test]
+fn schedules_with_small_machines_keep_the_promises_and_finish() {
+    play_all(100_000_000, async |story| {
+        let (world, network) = (story.world.clone(), story.world.experiment.network.clone());
+        // An interleaved plan gives neurons away in lots of one from each population.
+        let (needed, lot) = (world.physics.machines_for_memory, network.populations.len());
+        world.most_neurons_a_machine.set((network.neuron_count() as usize).div_ceil(needed) + lot);
+        for _ in 0..story.rng.usize(1..=3) {
+            let most_neurons = story.rng.usize(..4) + if needed > 1 { lot } else { 0 };
+            let settings = Settings { spare: story.rng.bool(), ..story.settings.clone() };
+            meanwhile(story, move |world| _ = launch_small(world, most_neurons, &settings));
+        }
+    });
+}
+
+#[test]
+fn schedules_with_a_machine_that_cannot_use_the_store_keep_the_promises_and_finish() {
+    play_all(200_000_000, async |story| {
+        let largest = Handicap::LargestCall(story.rng.usize(500..9000));
+        let fault = [Handicap::CannotWrite, Handicap::CannotRead, Handicap::CannotLoad, largest]
+            [story.rng.usize(..4)];
+        let (choice, until) = (story.rng.usize(..1000), story.settings.until);
+        meanwhile(story, move |world| {
+            let alive = Vec::from_iter(world.alive().into_iter().filter(|it| it.settings.machines > 1));
+            if !alive.is_empty() {
+                handicap(world, &alive[choice % alive.len()], fault);
+            }
+        });
+        // It lasts until the run is over, and only then can that machine learn of it.
+        let world = story.world.clone();
+        story.world.spawn(async move {
+            world.within(Duration::from_secs(3600), || world.committed() == until).await;
+            loop {
+                world.medium.disk().weather.handicaps.clear();
+                sleep(SECOND).await;
+            }
+        });
+    });
+}
+
+#[test]
+fn schedules_with_slow_planning_keep_the_promises_and_finish() {
+    play_all(300_000_000, async |story| {
+        story.world.planning_time.set(story.settings.timeouts.store.mul_f64(3.0 * story.rng.f64().powi(2)));
+    });
+}
+
+/// Once all machines have left, the usual story is told of a launch that ends just before that step.
+#[test]
+fn schedules_with_a_dead_end_keep_the_promises_and_end_every_machine() {
+    play_all(400_000_000, async |story| {
+        let (world, settings) = (story.world.clone(), story.settings.clone());
+        let timeout = settings.timeouts.store;
+        world.dead_end.set(Some(settings.until));
+        (0..settings.machines).for_each(|_| story.launch(None, settings.clone()));
+        // Those two launch machines that the dead end need not concern.
+        let mut faults = Fault::VARIANTS.to_vec();
+        faults.retain(|fault| ![Fault::AddStranger, Fault::SecondLaunch].contains(fault));
+        let close = settings.until - story.rng.u32(1..40);
+        world.within(60 * timeout, || world.auditor.furthest.get() >= close).await;
+        for _ in 0..story.rng.usize(..6) {
+            sleep(timeout.mul_f64(story.rng.f64().powi(2))).await;
+            let fault = faults[story.rng.usize(..faults.len())];
+            story.strike(fault);
+        }
+        for remedy in std::mem::take(&mut story.remedies) {
+            remedy.await.unwrap();
+        }
+        let needed = settings.min_machines.max(world.physics.machines_for_memory);
+        let staying =
+            world.alive().iter().filter(|it| !it.is_interrupted.get() && !it.settings.spare).count();
+        (staying..needed).for_each(|_| story.launch(None, settings.clone()));
+        let has_ended = world.within(90 * SECOND + 60 * timeout, || world.alive().is_empty()).await;
+        let has_told = world.machines.borrow().iter().any(|machine| has_met_dead_end(machine));
+        world
+            .auditor
+            .require(has_ended && has_told, Promise::Progress, || "a dead end did not end all".into());
+        world.machines.borrow().iter().for_each(|machine| _ = machine.result.take());
+        story.settings.until -= 1;
+    });
+}

@@ -1,0 +1,17 @@
+# A machine that could not use the store halted the run
+
+**How it showed.** With `EIO` on a leader's syncs, or on any machine's reads, nothing was committed for as long as that machine's heartbeats arrived. On S3 a wrong MTU did the same.
+
+**Cause.** A leader was replaced only if it was silent. A member was left out only if the others had saved a window and it had not, but a machine that cannot read keeps all from ending one.
+
+**Fix.** Comparing what machines happen to be doing cannot tell a bad machine from a bad store, since one may load gigabytes while another has nothing to write. So both sides do the same
+thing. A machine whose calls fail makes a *trial*: it writes 16 KiB durably, reads them back and deletes them. If that fails too, or its calls on the log do, its heartbeat says so. Whoever
+watches it then makes trials as well. If all of those pass in half of their time limit, for two timeouts on end, the fault is that machine's. A member is then left out, if enough others can
+use the store and no fewer than cannot. A leader is deposed. The machine goes on with its trials, and joins again once it passes. A leader whose append has failed now reads the log before it tries again,
+and so learns that it was deposed.
+
+**Test.** `lopsided.rs` in the simulation: machines that cannot write, cannot read, cannot load, or whose large calls hang, in fixed scenarios and in
+`schedules_with_a_machine_that_cannot_use_the_store_keep_the_promises_and_finish`. `a_store_that_takes_only_heartbeats_from_all_evicts_and_deposes_nobody` is the other side.
+
+**Cost.** A field in the heartbeat, and while there is trouble three calls a second from each machine that has it or watches it. A launch for one machine makes no trials. The run stands still for
+two timeouts, and for three more if a transfer hangs. A fault that spares the trial and the log, such as one unreadable file of state on one machine, is still waited for.
