@@ -20,5 +20,6 @@ With processes, `a_rank_that_is_far_quicker_than_its_listener_does_not_fill_that
 
 **Cost.** A frame of some ten bytes each way on each link of the tree, usually every 64 steps. Ranks that exchange no spikes now have links, and so can be parted by a partition.
 They take at most 512 steps in a round trip through the tree. One window may still last for 512 steps that have just become dear.
+halvard-small on 32 ranks sends 206 messages a step, where it sent 204. Its time and the microcircuit's were measured only on an overloaded machine, whose noise hid any difference. Their digests are the same.
 
 **Tried in vain.** At first an end was overdue a window's time after its request. Where answers took longer than that, one request followed the other, and the ranks hardly moved: 8 of 8,000 schedules did not finish.

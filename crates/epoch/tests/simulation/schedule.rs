@@ -348,9 +348,9 @@ impl Story {
         // A run without a commit may still be waiting a minute for its machines.
         let gathering = Duration::from_secs(if world.committed() == 0 { 60 } else { 0 });
         let is_over = || world.alive().is_empty() && auditor.read.get() == until;
-        let is_in_time = world
-            .within(gathering + Duration::from_secs(30) + 60 * self.settings.timeouts.store, is_over)
-            .await;
+        // A step can take three ticks, so a longer run gets as much time again for each 120 steps.
+        let allowed = (Duration::from_secs(30) + 60 * self.settings.timeouts.store) * until.div_ceil(120);
+        let is_in_time = world.within(gathering + allowed, is_over).await;
         auditor.require(is_in_time, Promise::Progress, || {
             format!(
                 "{} of {until} committed, {} read, {} alive",
