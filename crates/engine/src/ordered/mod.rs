@@ -103,6 +103,17 @@ pub fn saved_bytes_each(network: &Network) -> Vec<f64> {
     bytes
 }
 
+/// The most that the archived spikes of a neuron of each population add to that, just after a sweep.
+pub fn most_archived_bytes_each(network: &Network) -> Vec<f64> {
+    let (mut bytes, of_target) =
+        (vec![0.0; network.populations.len()], StdpInput::most_archived_bytes(network));
+    for projection in network.projections.iter().filter(|projection| projection.stdp().is_some()) {
+        let neurons = network.populations[projection.target].neurons.len() as f64;
+        bytes[projection.target] += of_target(network.expected_synapses(projection) / neurons);
+    }
+    bytes
+}
+
 /// How many of the `sources` are expected to have any of the `synapses`.
 fn rows(synapses: f64, sources: f64) -> f64 {
     -sources * libm::expm1(-synapses / sources)

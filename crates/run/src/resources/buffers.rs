@@ -59,6 +59,14 @@ impl StateSizes {
         )
     }
 
+    /// With as many spikes as plastic synapses may hold back.
+    pub fn at_most(network: &Network) -> Self {
+        let archived = ranvier_engine::most_archived_bytes_each(network);
+        Self(
+            Self::of(network).0.into_iter().zip(archived).map(|(usual, archived)| usual + archived).collect(),
+        )
+    }
+
     pub fn bytes(&self, network: &Network, neurons: &[Range<NeuronId>]) -> f64 {
         let pieces = neurons.iter().flat_map(|range| network.pieces(range.clone()));
         pieces.fold(0.0, |sum, (population, neurons)| sum + neurons.len() as f64 * self.0[population])

@@ -24,7 +24,7 @@ pub struct HandoverEstimate {
 impl HandoverEstimate {
     /// What each machine of the `new` plan holds beside its ranks' own memory. `places` has the place of every old one.
     fn further_bytes(&self, [old, new]: [&Plan; 2], places: &[Option<usize>]) -> Vec<f64> {
-        let (network, sizes) = (&*self.network, StateSizes::of(&self.network));
+        let (network, sizes) = (&*self.network, StateSizes::at_most(&self.network));
         let mut bytes = vec![0.0; new.machines().len()];
         for Transfer { from, to, neurons } in new.transfers(network, old, places) {
             for rank in from.into_iter().chain([to]) {
@@ -74,5 +74,39 @@ impl HandoverMemory for HandoverEstimate {
             place.into_iter().for_each(|place| held[place] = held[place].max(bytes));
         }
         in_doubt.into_iter().all(|place| held[place] + further[place] <= memory(place))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ranvier_model::Model;
+    use ranvier_plan::{Costs, Machine, Options, Placement};
+
+    use super::*;
+    use crate::resources::LayoutRequest;
+
+    /// The weights take 8 MB, and the spikes that their targets hold back up to 130 MB.
+    #[test]
+    fn a_handover_needs_room_for_the_spikes_that_sparse_plastic_synapses_hold_back() {
+        let model = "populations = [{name = 'A', size = 100_000, model = 'iaf_psc_exp'}]
+            [[projections]]
+            source = 'A'
+            target = 'A'
+            rule = {fixed_indegree = 10}
+            weight = 1
+            delay = 1
+            synapse_model = 'stdp_synapse'";
+        let network = Arc::new(Model::from_toml(model).unwrap().check().unwrap());
+        let resources = Resources::new(&network, &LayoutRequest::default(), 100).unwrap();
+        let estimate = HandoverEstimate { network: network.clone(), resources };
+        let has_room = |memory_mib: u64| {
+            let options = Options { placement: Placement::Interleaved, ..Options::default() };
+            let [old, new] = [1, 2].map(|count| {
+                let machines = vec![Machine::new(1, 1, 1, memory_mib << 20); count];
+                Plan::new(&network, &machines, &Costs::estimate(&network), &options)
+            });
+            estimate.has_room(&old, &new, &[Some(0)])
+        };
+        assert_eq!([550, 2000].map(has_room), [false, true]);
     }
 }

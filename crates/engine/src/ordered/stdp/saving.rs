@@ -5,11 +5,12 @@
 
 use std::ops::Range;
 
-use ranvier_model::{ElementType, NeuronId, NeuronStates, StateColumn, Synapse};
+use ranvier_model::{ElementType, Network, NeuronId, NeuronStates, StateColumn, Synapse};
 use ranvier_wiring::{Listing, SynapseTable};
 
 use super::archive::Archive;
 use super::decay::TracedSpike;
+use super::forgetting::{MOST_AWAITED, SYNAPSES_A_SPIKE, shared_spikes_each};
 use super::{StdpInput, initial_synapses};
 use crate::ordered::columns::{ColumnNames, list_column, read_lists, read_values};
 use crate::ordered::pending::PendingEvents;
@@ -30,6 +31,12 @@ impl StdpInput {
         synapses * size_of::<f64>() as f64
             + rows * (size_of::<NeuronId>() + SPIKE_BYTES) as f64
             + targets * TARGET_BYTES as f64
+    }
+
+    /// The most that the spikes take which a sweep leaves to a target, by how many synapses that has.
+    pub fn most_archived_bytes(network: &Network) -> impl Fn(f64) -> f64 + use<> {
+        let spikes = (MOST_AWAITED + shared_spikes_each(network)) as f64;
+        move |synapses| (spikes + synapses / SYNAPSES_A_SPIKE as f64) * SPIKE_BYTES as f64
     }
 
     pub(super) fn column_bytes(&self, places: Range<usize>) -> usize {
