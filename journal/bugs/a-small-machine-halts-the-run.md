@@ -10,6 +10,9 @@ it left a machine without neurons.
 time. The shortest time that leaves no neuron over gives the layout. The usual search is also run without the machines that overflowed, and the quicker of the two is taken. A machine without
 neurons no longer counts as too small. The search asks the same function as the check of a plan, so it has no model of memory of its own.
 
+Fresh schedules showed a sibling. After a lasting partition, the side that was left at work could be too small. The large machine on the other side was then only ever added to it, and
+each epoch broke again. Now that side is also tried by itself (`a_large_machine_goes_on_alone_if_it_is_cut_off_from_small_ones_for_good`).
+
 **Test.** `memory.rs` in `crates/plan`, `a_small_machine_holds_up_neither_the_start_nor_a_recovery`, `schedules_with_small_machines_keep_the_promises_and_finish`, and
 `schedules_that_need_the_memory_of_all_their_machines_finish` with the seven seeds.
 

@@ -305,7 +305,14 @@ impl Leader {
                 "for machines: {present} here, {min_machines} needed{missing}"
             )));
         }
-        let plan = plan_with_reserve(&mut selection, plan_for);
+        let mut plan = plan_with_reserve(&mut selection, plan_for);
+        // The side that a partition left at work may be too small, and the other large enough by itself.
+        let side = self.quarantine.other_side(&selection.chosen).filter(|side| side.len() >= min_machines);
+        if let Some(side) = side.filter(|_| matches!(plan, Poll::Ready(Ok(_))))
+            && let alone @ (Poll::Pending | Poll::Ready(Ok(_))) = plan_for(&side)
+        {
+            (plan, selection.chosen) = (alone, side);
+        }
         self.planned_for = plan.is_pending().then(|| selection.chosen.iter().map(|it| it.id()).collect());
         let Poll::Ready(plan) = plan else { return Decision::AwaitPlan };
         match plan {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use ranvier_model::Step;
 
+use crate::heartbeat::Heartbeat;
 use crate::{Probe, Timeouts};
 
 /// A machine's failures are forgotten once it has been back for so many store timeouts without another.
@@ -92,6 +93,15 @@ impl Quarantine {
         cuts.iter().flatten().for_each(|&id| *counts.entry(id).or_insert(0) += 1);
         let past = |id| self.records.get(&id).map(|record| (record.cut_from.len(), record.failures));
         counts.into_iter().max_by_key(|&(id, count)| (count, past(id), !is_near(id))).map(|(id, _)| id)
+    }
+
+    /// The largest of the `chosen` that is kept out for its links, with those of them from which it was never cut.
+    pub fn other_side<'a>(&self, chosen: &[&'a Heartbeat]) -> Option<Vec<&'a Heartbeat>> {
+        let is_cut_off = |record: &&FailureRecord| record.since.is_some() && !record.cut_from.is_empty();
+        let cut_off =
+            chosen.iter().filter_map(|it| Some((it, self.records.get(&it.id()).filter(is_cut_off)?)));
+        let (_, record) = cut_off.max_by_key(|(it, _)| it.capacity.memory_bytes)?;
+        Some(chosen.iter().copied().filter(|it| !record.cut_from.contains(&it.id())).collect())
     }
 
     fn count_failure(&mut self, id: u64) -> &mut FailureRecord {

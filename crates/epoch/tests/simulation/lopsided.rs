@@ -56,6 +56,19 @@ fn a_small_machine_holds_up_neither_the_start_nor_a_recovery() {
 }
 
 #[test]
+fn a_large_machine_goes_on_alone_if_it_is_cut_off_from_small_ones_for_good() {
+    scenario(CLUSTER, async |world| {
+        let small = [(); 2].map(|()| launch_small(world, 2, &settings(3)));
+        sleep(SECOND).await;
+        let large = world.launch(&settings(3));
+        world.pass(0).await;
+        let cuts = small.iter().flat_map(|it| [(it.index, large.index), (large.index, it.index)]);
+        world.cuts.borrow_mut().extend(cuts);
+        assert!(world.within(1000 * SECOND, || world.committed() == CLUSTER.until).await);
+    });
+}
+
+#[test]
 fn a_machine_that_cannot_use_the_store_is_left_out_until_it_can_whether_it_leads_or_not() {
     for (fault, victim, machines) in
         HANDICAPS.into_iter().flat_map(|it| [(it, 0, 2), (it, 1, 2), (it, 0, 4), (it, 3, 4)])

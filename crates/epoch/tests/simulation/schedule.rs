@@ -415,7 +415,9 @@ impl Story {
             Fault::Kill => victim.end(Fate::Killed),
             Fault::KillAndRelaunch => {
                 victim.end(Fate::Killed);
-                self.launch(Some(victim.process.host.clone()), victim.settings.clone());
+                // The victim may be of an earlier launch, for longer than the story now goes.
+                let until = victim.settings.until.min(settings.until);
+                self.launch(Some(victim.process.host.clone()), Settings { until, ..victim.settings.clone() });
             }
             Fault::Vanish => victim.end(Fate::Vanished),
             Fault::Pause => {
