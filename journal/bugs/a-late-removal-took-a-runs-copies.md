@@ -8,7 +8,7 @@ Then the removal woke, and deleted that run's first state. The same went for lis
 **Fix.** Each side writes first and looks second. Whoever deletes such copies marks their run as discarded, and then looks for its header again. A run looks for marks once it has its header, on every machine, until it has begun.
 So either the copies are spared, or the run does not begin, and says what to do. A launch whose copy of a list is deleted just as it checks it now tries again, where it said that the list was lost.
 
-**Test.** `replacing::a_removal_that_wakes_late_spares_a_fork_that_was_paused_too_or_that_fork_does_not_begin` pauses a removal, and a deletion of leftovers, at each call.
+**Test.** `replacing::a_removal_that_wakes_late_spares_a_fork_that_was_paused_too_or_that_fork_does_not_begin` pauses a removal, and a deletion of leftovers, at each call. The new try is shown by `lists::a_copy_that_is_deleted_as_it_is_checked_is_made_again`.
 
 **Cost.** A listing for each launch of a new run with lists or a parent. A write, a deletion and a look at the headers for whoever deletes such leftovers. Nobody can know that the writer of a mark has ended,
 so one that is killed just then leaves an empty file for good. A launch that meets a mark fails, and leaves a run without records to be removed.

@@ -12,5 +12,6 @@ In a container, a link that may be root's is followed, but not to remove a run.
 and `colleagues::in_a_container_root_s_link_leads_to_a_store_but_no_run_is_removed_through_it`.
 
 **Cost.** One `openat` for each name in the path, a few times for each command. A link that an administrator has made to a folder of yours, under another account than root, is refused, since it is just what an attack looks like.
+So is a colleague's link to their group's folder on a host that does not know their groups, unless the link itself has that group.
 
 **What is left.** Nothing in a container tells root's link from a colleague's, so no fix is possible there. Neither leads to a removal, and either can have a run or an export written to a folder of yours.

@@ -17,4 +17,4 @@ so a part is first offered only if absent, and the record is read again before i
 On S3 this costs one small read before each part, record and deletion, and two whenever a machine finds new records.
 
 **What is left.** A request to S3 that has passed its check still arrives. A deletion can so take the copy's last state, which a repair computes again, and a part of a later epoch makes its log look cut short.
-No condition on the request can prevent that: S3 has none that is about another object, and the state has the same bytes in the copy. `a_deletion_that_is_on_its_way_spares_a_backup_that_is_put_back` is expected to fail.
+No condition on the request can prevent that: S3 has none that is about another object, and the state has the same bytes in the copy. A condition on the object's date could tell the two apart, but general buckets have none for a deletion, and it would not stop the part. `a_deletion_that_is_on_its_way_spares_a_backup_that_is_put_back` is expected to fail.

@@ -9,7 +9,10 @@ A frozen file system and a full bucket take no touches either. So before it watc
 
 **Test.** In the simulation, `presence::so_it_is_to_one_on_another_host_until_it_has_died` and `a_run_is_running_to_an_observer_whose_clock_is_ahead`. Also `absence::a_heartbeat_that_cannot_be_replaced_is_touched` and `silence_in_a_full_bucket_is_no_sign_of_death`.
 
-**Cost.** `status` takes 3 s for a run in a directory whose machines were killed on other hosts, or are suspended. `list` reads 64 stores at once, and not 16, so that this adds up less. In a full bucket, such a run can be removed only after something else.
+**Cost.** `status` takes 3 s for a run in a directory whose machines were killed on other hosts, or are suspended. So does `list`, once for all its runs. In a full bucket, such a run can be removed only after something else.
+
+**Found later.** `list` at first watched each run in its turn, and took 16 s for 320 runs that had been killed, or 19 s for 640 of which 12 had been. Now it looks at all runs once, and then again at those that were silent.
+`prune` and `diff` do not watch a run again, since `prune` spares one with a silent machine anyway. The test is `presence::silences_are_watched_together_and_a_sign_of_life_is_not_missed_meanwhile`.
 
 **What is left.** A machine that is cut off from the store leaves it exactly as a dead one does, so no look at the store can tell them apart, and a machine that runs alone listens to no other host. That is the question which `--force` leaves to the user.
-For the same reason `status`, which writes nothing, says `stopped` from another host while a file system is frozen or a bucket is full. A lock could show life through a frozen file system, where its clients share their locks, and was not built. The expected failure is in `tests/known_issues/test_live_runs.py`.
+For the same reason `status`, which writes nothing, says `stopped` from another host while a file system is frozen or a bucket is full. A lock could show life through a frozen file system, where its clients share their locks, and was not built. The expected failures are in `tests/known_issues/test_live_runs.py`.

@@ -1,6 +1,6 @@
 //! One run's line in `ranvier list`. Scripts rely on the names of these fields.
 
-use ranvier_epoch::{Epoch, Timing};
+use ranvier_epoch::{Epoch, Silence, Timing};
 use ranvier_model::Digest;
 use ranvier_run::{Error, StatusReport};
 use ranvier_store::{LogSummary, RunId, Store};
@@ -52,15 +52,21 @@ pub struct CatalogEntry {
 }
 
 impl CatalogEntry {
-    /// Reads the end of a store's log, its heartbeats and its provenance.
+    /// Reads the end of a store's log, its heartbeats and its provenance. It does not wait for a sign of life from machines
+    /// that seem silent.
     pub async fn at(location: &str) -> Result<Self, Error> {
+        Ok(Self::at_a_glance(location).await?.0)
+    }
+
+    pub(crate) async fn at_a_glance(location: &str) -> Result<(Self, Option<Silence>), Error> {
         let store = Store::open(location)?;
         let log = store.existing_summary().await?;
-        let StatusReport { results, state, provenance, .. } = StatusReport::of(&store).await?;
+        let (StatusReport { results, state, provenance, .. }, silence) =
+            StatusReport::at_a_glance(&store).await?;
         store.confirm(log.run()).await?;
         let (header, first) = (log.header(), provenance.launches.first());
         let git = first.and_then(|launch| launch.git.as_ref());
-        Ok(Self {
+        let entry = Self {
             run: log.run(),
             store: store.to_string(),
             state,
@@ -79,7 +85,19 @@ impl CatalogEntry {
             git_commit: git.map(|git| git.commit.clone()),
             git_modified: git.map(|git| git.modified),
             note: provenance.note,
-        })
+        };
+        Ok((entry, silence))
+    }
+
+    /// Corrects its state if one of the machines that seemed silent shows that it lives.
+    pub(crate) async fn confirmed(mut self, silence: Option<Silence>) -> Result<Self, Error> {
+        if let Some(silence) = silence {
+            let store = Store::open(&self.store)?;
+            if !StatusReport::is_confirmed_by(silence, &store).await? {
+                self.state = StatusReport::of(&store).await?.state;
+            }
+        }
+        Ok(self)
     }
 
     /// Whether a machine of the run is alive.

@@ -13,8 +13,7 @@ pub use self::comparison::{Comparison, SpikeComparison};
 pub use self::entry::CatalogEntry;
 pub use self::filter::Filter;
 
-/// A run whose machines were killed is watched for some seconds, which should not add up.
-const STORES_AT_ONCE: usize = 64;
+const STORES_AT_ONCE: usize = 16;
 
 /// The runs in and below one place.
 #[derive(Debug, Default)]
@@ -31,10 +30,18 @@ impl Catalog {
         let found = place.stores_below().await?;
         let mut catalog =
             Self { problems: found.errors.iter().map(ToString::to_string).collect(), ..Self::default() };
-        let read = async |location: String| {
-            CatalogEntry::at(&location).await.map_err(|error| format!("{location}: {error}"))
+        // All runs are seen once before any is seen again, so those whose machines are silent are watched together.
+        let glance = async |location: String| (CatalogEntry::at_a_glance(&location).await, location);
+        let glances: Vec<_> =
+            stream::iter(found.locations).map(glance).buffered(STORES_AT_ONCE).collect().await;
+        let confirm = |(glance, location): (Result<(CatalogEntry, _), _>, String)| async move {
+            let entry = async {
+                let (entry, silence) = glance?;
+                entry.confirmed(silence).await
+            };
+            entry.await.map_err(|error| format!("{location}: {error}"))
         };
-        let mut entries = stream::iter(found.locations).map(read).buffered(STORES_AT_ONCE);
+        let mut entries = stream::iter(glances).map(confirm).buffered(STORES_AT_ONCE);
         while let Some(entry) = entries.next().await {
             entry.map_or_else(|problem| catalog.problems.push(problem), |entry| catalog.entries.push(entry));
         }

@@ -51,6 +51,6 @@ pub use protocol::PARTS_IN_FLIGHT;
 pub use rate_limit::check_rate_limit;
 pub use settings::*;
 pub use standstill::{Standstill, Waiter};
-pub use status::{MachineState, State, Status, status, watched_status};
+pub use status::{MachineState, Silence, State, Status, status, watched_status};
 pub use timing::Timing;
 pub use windows::{Position, Proposal, Schedule, WINDOWS_AHEAD, WindowLength, WindowTracker};

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use ranvier_model::Step;
 use ranvier_store::{RunId, Store, StoreError};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep_until};
 
 use crate::heartbeat::{Heartbeat, name_of, read_heartbeats, read_heartbeats_set_aside, run_size};
 use crate::intervals::Intervals;
@@ -62,12 +62,19 @@ pub async fn live_machine_beyond(
     timeouts: Timeouts,
     look_up: impl Fn(&Process) -> ProcessState,
 ) -> Result<Option<Process>, StoreError> {
-    let read = async || {
-        let mut heartbeats = read_heartbeats(store, run).await?;
-        heartbeats.retain(|it| it.until > step && look_up(&it.process) != ProcessState::Ended);
-        Ok(heartbeats)
-    };
+    let read = async || heartbeats_beyond(store, run, step, &look_up).await;
     first_alive(store, run, read, timeouts, &look_up).await
+}
+
+pub(crate) async fn heartbeats_beyond(
+    store: &Store,
+    run: RunId,
+    step: Step,
+    look_up: impl Fn(&Process) -> ProcessState,
+) -> Result<Vec<Heartbeat>, StoreError> {
+    let mut heartbeats = read_heartbeats(store, run).await?;
+    heartbeats.retain(|it| it.until > step && look_up(&it.process) != ProcessState::Ended);
+    Ok(heartbeats)
 }
 
 async fn first_alive(
@@ -82,7 +89,8 @@ async fn first_alive(
         return Ok(Some(local.process.clone()));
     }
     let intervals = Intervals::new(timeouts, run_size(&heartbeats));
-    let sign = watch(store, run, heartbeats, read, intervals.heartbeat, intervals.timeouts.store).await?;
+    let watch = Watch::begin(store, run, heartbeats).await?;
+    let sign = watch.for_a_sign(store, read, intervals.heartbeat, intervals.timeouts.store).await?;
     Ok(sign.map(|(SignOfLife::Written(heartbeat) | SignOfLife::Touched(heartbeat))| heartbeat.process))
 }
 
@@ -93,34 +101,50 @@ pub(crate) enum SignOfLife {
     Touched(Heartbeat),
 }
 
-/// Waits for a sign of life for the time of this `patience`. It begins with the `heartbeats` that `read` has just given.
-pub(crate) async fn watch(
-    store: &Store,
+/// How the heartbeats of a run were at some moment.
+pub(crate) struct Watch {
     run: RunId,
-    mut heartbeats: Vec<Heartbeat>,
-    read: impl AsyncFn() -> Result<Vec<Heartbeat>, StoreError>,
-    interval: Duration,
-    patience: Duration,
-) -> Result<Option<SignOfLife>, StoreError> {
-    let at_first: HashSet<_> = heartbeats.iter().map(|it| (it.id(), it.number)).collect();
-    let touched_at_first = touches(store, run, &heartbeats).await?;
-    let (began, mut watched) = (Instant::now(), Duration::ZERO);
-    while !heartbeats.is_empty() && watched < patience {
-        sleep(interval / 2).await;
-        // A slow read may give what was true when it began.
-        watched = began.elapsed();
-        // Writing a heartbeat touches it too, so the touches are read first.
-        let touched = touches(store, run, &heartbeats).await?;
-        heartbeats = read().await?;
-        if let Some(new) = heartbeats.iter().find(|it| !at_first.contains(&(it.id(), it.number))) {
-            return Ok(Some(SignOfLife::Written(new.clone())));
-        }
-        let is_touched = |id| touched.get(&id).zip(touched_at_first.get(&id)).is_some_and(|(a, b)| a != b);
-        if let Some(old) = heartbeats.iter().find(|it| is_touched(it.id())) {
-            return Ok(Some(SignOfLife::Touched(old.clone())));
-        }
+    heartbeats: Vec<Heartbeat>,
+    touches: HashMap<u64, u64>,
+    began: Instant,
+}
+
+impl Watch {
+    /// From `heartbeats` that have just been read.
+    pub async fn begin(store: &Store, run: RunId, heartbeats: Vec<Heartbeat>) -> Result<Self, StoreError> {
+        Ok(Self { run, touches: touches(store, run, &heartbeats).await?, heartbeats, began: Instant::now() })
     }
-    Ok(None)
+
+    /// Waits for a sign of life, until the time of this `patience` has passed since the watch began.
+    pub async fn for_a_sign(
+        self,
+        store: &Store,
+        read: impl AsyncFn() -> Result<Vec<Heartbeat>, StoreError>,
+        interval: Duration,
+        patience: Duration,
+    ) -> Result<Option<SignOfLife>, StoreError> {
+        let Self { run, mut heartbeats, touches: touched_at_first, began } = self;
+        let at_first: HashSet<_> = heartbeats.iter().map(|it| (it.id(), it.number)).collect();
+        let (mut looked, mut watched) = (began, Duration::ZERO);
+        while !heartbeats.is_empty() && watched < patience {
+            sleep_until(looked + interval / 2).await;
+            // A slow read may give what was true when it began.
+            watched = began.elapsed();
+            // Writing a heartbeat touches it too, so the touches are read first.
+            let touched = touches(store, run, &heartbeats).await?;
+            heartbeats = read().await?;
+            looked = Instant::now();
+            if let Some(new) = heartbeats.iter().find(|it| !at_first.contains(&(it.id(), it.number))) {
+                return Ok(Some(SignOfLife::Written(new.clone())));
+            }
+            let is_touched =
+                |id| touched.get(&id).zip(touched_at_first.get(&id)).is_some_and(|(a, b)| a != b);
+            if let Some(old) = heartbeats.iter().find(|it| is_touched(it.id())) {
+                return Ok(Some(SignOfLife::Touched(old.clone())));
+            }
+        }
+        Ok(None)
+    }
 }
 
 async fn touches(

@@ -10,7 +10,7 @@ use ranvier_store::{LogSummary, RunId, Store, StoreError};
 use crate::epoch::names;
 use crate::heartbeat::{Heartbeat, name_of, read_heartbeats, run_size};
 use crate::intervals::Intervals;
-use crate::presence::{SignOfLife, watch};
+use crate::presence::{SignOfLife, Watch, heartbeats_beyond};
 use crate::{Epoch, EpochMetadata, Process, ProcessState};
 
 /// What `ranvier status` shows.
@@ -56,35 +56,70 @@ pub struct MachineState {
     pub step: Option<Step>,
 }
 
-/// Like [`status`], but if all machines seem silent in a directory, it watches them for three heartbeats. They may be alive
-/// and unable to write, or `clock` may be ahead.
+/// All machines of a run in a directory seem silent. They may be alive and unable to write, or our clock may be ahead.
+/// So they are watched for three heartbeats, which count from when this is made: many runs can be watched at once.
+pub struct Silence {
+    watch: Watch,
+    run: RunId,
+    committed: Step,
+    interval: Duration,
+}
+
+impl Silence {
+    /// `None` if nothing is in doubt about what [`status`] has `seen`.
+    pub async fn of(
+        store: &Store,
+        seen: &Status,
+        look_up: impl Fn(&Process) -> ProcessState,
+    ) -> Result<Option<Self>, StoreError> {
+        if store.unix_ms().is_some() || seen.state == State::Running {
+            return Ok(None);
+        }
+        let (run, committed) = (seen.log.run(), seen.log.committed());
+        let heartbeats = heartbeats_beyond(store, run, committed, &look_up).await?;
+        let timeouts = seen.epoch.as_ref().map(|epoch| epoch.metadata.timeouts()).unwrap_or_default();
+        let interval = Intervals::new(timeouts, run_size(&heartbeats)).heartbeat;
+        let is_heard =
+            seen.machines.iter().any(|it| it.silence.is_some_and(|silence| silence <= 3 * interval));
+        if is_heard && matches!(seen.state, State::Waiting(_))
+            || heartbeats.iter().any(|it| look_up(&it.process) == ProcessState::Running)
+        {
+            return Ok(None);
+        }
+        Ok(Some(Self { watch: Watch::begin(store, run, heartbeats).await?, run, committed, interval }))
+    }
+
+    /// Waits until it is broken, or has lasted long enough.
+    pub async fn lasts(
+        self,
+        store: &Store,
+        look_up: impl Fn(&Process) -> ProcessState,
+    ) -> Result<bool, StoreError> {
+        Ok(self.sign_of_life(store, look_up).await?.is_none())
+    }
+
+    async fn sign_of_life(
+        self,
+        store: &Store,
+        look_up: impl Fn(&Process) -> ProcessState,
+    ) -> Result<Option<SignOfLife>, StoreError> {
+        let Self { watch, run, committed, interval } = self;
+        let read = async || heartbeats_beyond(store, run, committed, &look_up).await;
+        watch.for_a_sign(store, read, interval, 3 * interval).await
+    }
+}
+
+/// Like [`status`], but it waits to see whether a [`Silence`] lasts.
 pub async fn watched_status(
     store: &Store,
     clock: impl Fn() -> u64,
     look_up: impl Fn(&Process) -> ProcessState,
 ) -> Result<Status, StoreError> {
     let mut seen = status(store, clock(), &look_up).await?;
-    if store.unix_ms().is_some() || seen.state == State::Running {
-        return Ok(seen);
-    }
-    let (run, committed) = (seen.log.run(), seen.log.committed());
-    let read = async || {
-        let mut heartbeats = read_heartbeats(store, run).await?;
-        heartbeats.retain(|it| it.until > committed && look_up(&it.process) != ProcessState::Ended);
-        Ok(heartbeats)
-    };
-    let heartbeats = read().await?;
-    let timeouts = seen.epoch.as_ref().map(|epoch| epoch.metadata.timeouts()).unwrap_or_default();
-    let interval = Intervals::new(timeouts, run_size(&heartbeats)).heartbeat;
-    let is_heard = seen.machines.iter().any(|it| it.silence.is_some_and(|silence| silence <= 3 * interval));
-    if is_heard && matches!(seen.state, State::Waiting(_))
-        || heartbeats.iter().any(|it| look_up(&it.process) == ProcessState::Running)
-    {
-        return Ok(seen);
-    }
-    match watch(store, run, heartbeats, read, interval, 3 * interval).await? {
+    let Some(silence) = Silence::of(store, &seen, &look_up).await? else { return Ok(seen) };
+    match silence.sign_of_life(store, &look_up).await? {
         Some(SignOfLife::Written(mut heartbeat)) => {
-            date_by_file(store, run, &mut heartbeat).await?;
+            date_by_file(store, seen.log.run(), &mut heartbeat).await?;
             status(store, heartbeat.unix_ms, &look_up).await
         }
         Some(SignOfLife::Touched(Heartbeat { process, .. })) => {

@@ -3,14 +3,28 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::layout::{PROBES, record_key};
+use crate::backend::CALLS_IN_FLIGHT;
+use crate::layout::{PROBES, STATE, record_key};
 use crate::{BackendError, LogSummary, Result, Store};
 
+/// The start of 2024, which is before any run. A clock that has lost its time begins again at some such date.
+const BEFORE_ANY_RUN_UNIX_MS: u64 = 1_704_067_200_000;
+
 impl Store {
-    /// The time since the last record of `log` was written.
+    /// The time since the last record of `log` was written, or a part of its last state if that seems later. On a file
+    /// system whose clients date their own files, one machine with a right clock is then enough.
     pub async fn time_since_last_record(&self, log: &LogSummary) -> Result<Duration> {
-        let written = self.time_of(&record_key(log.run(), log.records() - 1)).await?;
+        let recorded = self.time_of(&record_key(log.run(), log.records() - 1)).await?;
+        let parts: Vec<_> =
+            log.state().into_iter().flat_map(|state| state.files(STATE)).map(|(key, _)| key).collect();
+        let dates: Vec<_> = parts.iter().map(|key| self.backend.modified_unix_ms(key)).collect();
+        let dates: Vec<_> = stream::iter(dates).buffered(CALLS_IN_FLIGHT).try_collect().await?;
+        let written = dates.into_iter().flatten().fold(recorded, u64::max);
+        if written < BEFORE_ANY_RUN_UNIX_MS {
+            return Err(self.unfit("its files seem older than Ranvier, so a clock was wrong".into()));
+        }
         Ok(Duration::from_millis(self.now_unix_ms().await?.saturating_sub(written)))
     }
 

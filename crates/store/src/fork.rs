@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::layout::{STATE, owner_of, parse_part_name, part_name};
+use crate::layout::{STATE, owner_of, parse_part_name, part_key, part_name};
 use crate::part::{SectionFilter, SectionKind, malformed};
 use crate::{
     Author, EncodedPart, History, LogSummary, ParentRun, Part, Parts, Result, RunHeader, RunId, Store,
@@ -59,10 +59,16 @@ impl Store {
             return Ok(history);
         }
         let mut copy = StateCopy::new(header.id, parent, lineage);
-        while !copy.is_whole() {
-            self.copy_next_part(&mut copy).await?;
-        }
+        self.copy_remaining_parts(&mut copy).await?;
         self.create_fork(header, &copy, || ()).await
+    }
+
+    /// Makes the copy whole.
+    pub async fn copy_remaining_parts(&self, copy: &mut StateCopy) -> Result<()> {
+        while !copy.is_whole() {
+            self.copy_next_part(copy).await?;
+        }
+        Ok(())
     }
 
     /// One part at a time, since all of them need not fit in this machine's memory.
@@ -71,6 +77,13 @@ impl Store {
             copy.copied.push(part);
         }
         Ok(())
+    }
+
+    /// Deletes a copy that will not be finished. A whole one stays, since a header that names it may be on its way.
+    pub async fn abandon_copy(&self, copy: &StateCopy) -> Result<()> {
+        let (author, copied) = (Author::Fork(self.writer), copy.copied.iter().filter(|_| !copy.is_whole()));
+        let keys = copied.filter_map(|part| Some(part_key(STATE, author, part.name.as_ref()?)));
+        self.delete_all(keys.collect()).await.map(drop)
     }
 
     /// `None` if the state has no part with this `number`.

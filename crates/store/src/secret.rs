@@ -24,17 +24,16 @@ impl Store {
         Ok(self.backend.access(&run.name(SECRET)).await?)
     }
 
-    /// Replaces the secret whose file has the number `old`. All who replace the same one agree on its successor by
-    /// creating a file that is named after it, so it does not matter whose replacement comes last.
-    pub async fn renew_secret(&self, run: RunId, old: u64, fresh: [u8; 32]) -> Result<()> {
+    /// Replaces the secret whose file has this `fault` and the number `old`. All who replace the same one agree on its
+    /// successor by creating a file that is named after it, so it does not matter whose replacement comes last.
+    pub async fn renew_secret(&self, run: RunId, (fault, old): (Access, u64), fresh: [u8; 32]) -> Result<()> {
         let key = run.name(SECRET);
         let successor = format!("{key}{TEMP_MARK}{old:016x}");
         self.backend.create(&successor, fresh.to_vec().into()).await?;
-        // This file system keeps no rights, or no exact dates. Machines that start together would replace each other's secrets, for nothing.
-        if matches!(
-            self.backend.access(&successor).await?,
-            Some((Access::OpenToReaders | Access::Changed, _))
-        ) {
+        // A file system that keeps no rights, or no dates, makes none that is better. Machines that start together would
+        // replace each other's secrets, for nothing.
+        let access = self.backend.access(&successor).await?;
+        if access.is_some_and(|(it, _)| it == Access::OpenToReaders || [it, fault] == [Access::Changed; 2]) {
             return Ok(self.backend.delete(&successor).await?);
         }
         Ok(self.backend.put(&key, vec![self.durable_secret(&successor).await?]).await?)

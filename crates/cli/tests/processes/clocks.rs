@@ -1,6 +1,7 @@
 //! No deletion rests on the clocks of two machines agreeing.
 
 use std::fs::{self, File};
+use std::path::Path;
 use std::process::Command;
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
@@ -17,6 +18,13 @@ const ELSEWHERE: &str = "unshare --map-root-user --pid --fork --mount-proc";
 fn with_clock(offset: &str) -> String {
     let library = "/usr/$LIB/faketime/libfaketimeMT.so.1";
     format!("env LD_PRELOAD={library} FAKETIME={offset} FAKETIME_DONT_FAKE_MONOTONIC=1 NO_FAKE_STAT=1")
+}
+
+fn date_files(path: &Path, time: SystemTime) {
+    match path.read_dir() {
+        Ok(entries) => entries.for_each(|entry| date_files(&entry.unwrap().path(), time)),
+        Err(_) => File::open(path).unwrap().set_modified(time).unwrap(),
+    }
 }
 
 #[test]
@@ -42,9 +50,7 @@ fn a_run_is_pruned_only_if_its_store_also_finds_it_old() {
         "is faketime installed?"
     );
     let long_ago = SystemTime::now() - Duration::from_secs(100 * 24 * 3600);
-    for record in lab.path("runs/old/log").read_dir().unwrap() {
-        File::open(record.unwrap().path()).unwrap().set_modified(long_ago).unwrap();
-    }
+    date_files(&lab.path("runs/old"), long_ago);
     let prune = "prune runs --older-than 90d --delete";
     lab.stdout(prune);
     assert!(is_there("runs/new") && !is_there("runs/old"));
@@ -52,6 +58,18 @@ fn a_run_is_pruned_only_if_its_store_also_finds_it_old() {
     // Nor does it help if the clock of whoever prunes is ahead.
     assert!(lab.wrapped(&with_clock("+100d"), prune).status().unwrap().success());
     assert!(is_there("runs/new"));
+}
+
+/// Only the leader writes records, and all machines write state.
+#[test]
+fn where_clients_date_their_files_one_right_clock_or_an_absurd_date_spares_a_run() {
+    let lab = Lab::new();
+    for (store, days, folder) in [("runs/leader", 100, "log"), ("runs/reset", 9000, "")] {
+        lab.under(&with_clock(&format!("-{days}d"))).run(store, 10.0, "");
+        date_files(&lab.path(store).join(folder), SystemTime::now() - Duration::from_secs(days * 24 * 3600));
+        lab.stdout("prune runs --older-than 90d --delete");
+        assert_eq!(lab.committed_ms(store), 10.0);
+    }
 }
 
 #[test]

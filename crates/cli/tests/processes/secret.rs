@@ -66,6 +66,18 @@ fn a_secret_is_renewed_if_mere_readers_may_have_it_and_else_kept() {
     }
 }
 
+/// As on CephFS, the `mtime` that a launch gives a file is not also its `ctime`.
+#[test]
+fn an_open_secret_is_renewed_where_its_stamp_does_not_hold() {
+    let lab = Lab::new().under("strace -fqq -o /dev/null -e trace=utimensat -e inject=utimensat:retval=0");
+    lab.run("store", 1.0, "");
+    fs::set_permissions(lab.path("store"), Permissions::from_mode(0o755)).unwrap();
+    fs::set_permissions(lab.of_run("store", "secret"), Permissions::from_mode(0o644)).unwrap();
+    let old = secret_of(&lab, "store");
+    lab.run("store", 2.0, "");
+    assert_ne!(secret_of(&lab, "store"), old);
+}
+
 #[test]
 fn a_machine_that_slept_through_a_renewal_joins_again_and_holds_nobody_up() {
     let lab = Lab::new();
@@ -73,8 +85,8 @@ fn a_machine_that_slept_through_a_renewal_joins_again_and_holds_nobody_up() {
         "--machines 2 --min-machines 1 --address 127.0.0.1 --timeout 2 --placement interleaved --no-replan";
     let [sleeper, other] = [(); 2].map(|()| lab.start_run("store", options));
     lab.await_commit("store");
-    // One that has not yet come so far would have no secret to lose.
-    eventually("both machines", || lab.status("store")["machines"].get(1).is_some());
+    // One that is not yet a member may have a heartbeat, and still no secret to lose.
+    await_commit_with(&lab, &[&sleeper, &other], "");
     sleeper.pause();
     drop(other);
     // Under a umask of 0 all may write the store, and nobody is a mere reader.
@@ -110,7 +122,7 @@ fn ids_of_machines(lab: &Lab) -> String {
 
 /// Waits for an epoch of these `launches`, none of which has one of the `old_ids`, and then for a commit.
 fn await_commit_with(lab: &Lab, launches: &[&Job], old_ids: &str) {
-    eventually("an epoch with the new secret", || {
+    eventually("an epoch of these launches", || {
         let members =
             epoch_with_members(lab.path("store").to_str().unwrap()).map_or(Vec::new(), |it| it.members);
         let has = |launch: &&Job| {

@@ -5,7 +5,34 @@ use std::time::Duration;
 use ranvier_store::{CopyProgress, History, LogSummary, RunHeader, RunId, StateCopy, Store, StoreError};
 use tokio::time::{Instant, sleep};
 
+use crate::{Error, Parent};
+
 const BETWEEN_LOOKS: Duration = Duration::from_millis(250);
+
+/// A fork gives up once it has lost so many copies to a parent that went on, and has tried for so long.
+const MOST_LOST_COPIES: u32 = 8;
+const LONGEST_CHASE: Duration = Duration::from_secs(60);
+
+/// A live parent deletes each state when it has committed the next, which may always be before we have all of it.
+#[derive(Default)]
+pub(super) struct Chase {
+    lost_copies: u32,
+    since: Option<Instant>,
+}
+
+impl Chase {
+    /// Counts a copy that was lost so, and fails if another is not worth trying.
+    pub fn lose_to(&mut self, parent: &Parent) -> Result<(), Error> {
+        self.lost_copies += 1;
+        let lasted = self.since.get_or_insert_with(Instant::now).elapsed();
+        if self.lost_copies < MOST_LOST_COPIES || lasted < LONGEST_CHASE {
+            return Ok(());
+        }
+        let reason = "it is live, and replaces its state faster than that can be copied; stop it until this run has \
+                      begun, or give it a longer --window";
+        Err(Error::Parent { location: parent.location.clone(), reason: reason.into() })
+    }
+}
 
 /// What a launch keeps of its fork from one try to the next.
 pub(super) struct Forking {
@@ -26,6 +53,11 @@ impl Forking {
     /// patience ends, so a wait that began again each time would never be over.
     pub fn begin_again(&mut self, run: RunId, parent: &Store, lineage: &LogSummary) {
         (self.run, self.copy) = (run, StateCopy::new(run, parent, lineage));
+    }
+
+    /// Deletes what it has copied. If that fails, it goes with the other leftovers once a run begins.
+    pub async fn abandon(&self, store: &Store) {
+        _ = store.abandon_copy(&self.copy).await;
     }
 
     /// Whether it is of any use to this `run`, from the state that `lineage` has committed.

@@ -11,7 +11,7 @@ use tokio::sync::{Mutex, Notify};
 use tokio::time::{Instant, timeout};
 
 use super::calls::{may_pass, test_store, too_slow};
-use super::forking::Forking;
+use super::forking::{Chase, Forking};
 use crate::heartbeat::{Heartbeat, name_of, sign_off};
 use crate::intervals::Intervals;
 use crate::rate_limit::RateLimit;
@@ -152,6 +152,7 @@ impl<'a, S> Opening<'a, S> {
         // A try must have time for one part of a parent's state. The next goes on from there.
         let longest = time_limit * if self.experiment.parent.is_some() { 256 } else { 8 };
         let (mut pause, mut has_waited, mut read_so_far) = (Duration::from_millis(50), false, None);
+        let mut chase = Chase::default();
         loop {
             let attempt = async {
                 self.store.read_summary(&mut read_so_far).await?;
@@ -161,6 +162,10 @@ impl<'a, S> Opening<'a, S> {
                 }
             };
             let error = match timeout(time_limit, attempt).await {
+                Ok(Err(Error::Store(error @ StoreError::Superseded(_)))) if read_so_far.is_none() => {
+                    self.experiment.parent.iter().try_for_each(|parent| chase.lose_to(parent))?;
+                    error
+                }
                 Ok(Err(Error::Store(error))) if may_pass(&error) => error,
                 // A late deletion by an earlier removal can undo a creation. Nothing is lost while no epoch has begun.
                 Ok(Err(Error::Store(error @ StoreError::RunGone(_))))
@@ -252,7 +257,10 @@ impl<'a, S> Opening<'a, S> {
         if self.has_created.get() {
             self.take_another_identity();
         }
-        store.probe().await?;
+        // A live parent's state may not last for as long as that takes, so it is not done for each copy.
+        if self.forking.lock().await.is_none() {
+            store.probe().await?;
+        }
         let created = self.create_with_copies(parent.as_ref()).await;
         let mut log = match created {
             Ok(history) => LogSummary::from(history),
@@ -294,6 +302,7 @@ impl<'a, S> Opening<'a, S> {
         {
             // The parent has gone on, and the names of what was copied are not used again.
             self.take_another_identity();
+            forking.abandon(store).await;
             forking.begin_again(self.new_run(), parent, its_log);
         }
         let header = experiment.header(self.new_run());

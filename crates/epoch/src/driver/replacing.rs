@@ -1,8 +1,9 @@
 //! A fork that replaces another run. It takes all that it needs of its parent before that run is removed.
 
 use ranvier_model::Step;
-use ranvier_store::{RunHeader, RunId, StateCopy, Store};
+use ranvier_store::{RunHeader, RunId, StateCopy, Store, StoreError};
 
+use super::forking::Chase;
 use crate::{Error, Experiment, Parent};
 
 /// The copies of a parent's state and of the lists, which lie beside the run that is still in their store.
@@ -13,19 +14,29 @@ pub struct PreparedFork {
 }
 
 impl Experiment {
-    /// Copies all that a `run` to the step `until` needs into `store`.
+    /// Copies all that a run to the step `until` needs into `store`. That run takes its identity from a `random` number.
     pub async fn prepare_fork(
         &self,
         store: &Store,
         parent: &Parent,
-        run: RunId,
+        random: u64,
         until: Step,
     ) -> Result<PreparedFork, Error> {
-        let lineage = self.parent_log(parent, until).await?;
-        let (mut header, mut copy) = (self.header(run), StateCopy::new(run, &parent.store, &lineage));
-        while !copy.is_whole() {
-            store.copy_next_part(&mut copy).await?;
-        }
+        let (mut chase, mut number) = (Chase::default(), random);
+        let (run, lineage, copy) = loop {
+            let (run, lineage) = (RunId::new(number), self.parent_log(parent, until).await?);
+            let mut copy = StateCopy::new(run, &parent.store, &lineage);
+            match store.copy_remaining_parts(&mut copy).await {
+                Ok(()) => break (run, lineage, copy),
+                Err(error) => {
+                    _ = store.abandon_copy(&copy).await;
+                    let StoreError::Superseded(_) = error else { return Err(error.into()) };
+                    chase.lose_to(parent)?;
+                    number = number.wrapping_add(1 << 32);
+                }
+            }
+        };
+        let mut header = self.header(run);
         store.name_parent(&mut header, &copy).await?;
         let missed = self.missed_event(&parent.store, &lineage).await.unwrap_or_default();
         store.keep_lists(run, &self.network).await?;

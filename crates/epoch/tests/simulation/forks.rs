@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use ranvier_epoch::{Experiment, Parent, Settings};
+use ranvier_model::Step;
 use tokio::time::sleep;
 
 use crate::machines::{Fate, Machine};
@@ -24,6 +25,28 @@ async fn warm_up(world: &Rc<World>) -> (Experiment, usize) {
 fn fork_of(world: &World, parent: &Medium) -> Experiment {
     let parent = Some(Parent { store: parent.store(0), location: "warm-up".into(), pin: Default::default() });
     Experiment { parent, ..world.experiment.clone() }
+}
+
+/// The parent is computed first. Then its store is played back, with another state every 2 s up to the step `last`.
+async fn fork_of_a_live_run(world: &Rc<World>, settings: Settings, last: Step) -> Experiment {
+    let mut moments = Vec::new();
+    for until in (20..=last).step_by(20) {
+        (0..settings.machines).for_each(|_| _ = world.launch(&Settings { until, ..settings.clone() }));
+        world.settle().await;
+        moments.push(world.medium.disk().visible.clone());
+    }
+    world.auditor.is_dismissed.set(true);
+    world.medium.wipe();
+    let elsewhere = Medium::new(0);
+    let fork = fork_of(world, &elsewhere);
+    world.spawn(async move {
+        for moment in moments {
+            elsewhere.disk().visible = moment;
+            sleep(2 * SECOND).await;
+        }
+    });
+    sleep(SECOND / 10).await;
+    fork
 }
 
 fn launch(world: &Rc<World>, fork: &Experiment, machines: usize) -> Vec<Rc<Machine>> {
@@ -89,30 +112,34 @@ fn a_fork_of_a_live_run_begins_beside_a_copy_that_was_given_up() {
     // The copy is of a state that the parent has left behind, or of another parent that had come further.
     for (dead_step, limit) in [(10, 3 * SECOND), (5000, 25 * SECOND)] {
         scenario(CLUSTER, async |world| {
-            let mut moments = Vec::new();
-            for until in (20..=600).step_by(20) {
-                world.launch(&Settings { until, ..settings(1) });
-                world.settle().await;
-                moments.push(world.medium.disk().visible.clone());
-            }
-            world.auditor.is_dismissed.set(true);
-            world.medium.wipe();
+            let fork = fork_of_a_live_run(world, settings(1), 600).await;
             let dead_copy = format!("state/fork-1/00000000000000a1-{dead_step:010}-0.part");
             world.medium.disk().visible.insert(dead_copy, Default::default());
-
-            let elsewhere = Medium::new(0);
-            let fork = fork_of(world, &elsewhere);
-            world.spawn(async move {
-                for moment in moments {
-                    elsewhere.disk().visible = moment;
-                    sleep(2 * SECOND).await;
-                }
-            });
-            sleep(SECOND / 10).await;
             for host in ["fork0", "fork1"] {
                 Machine::launch(world, host.into(), 1, fork.clone(), settings(2));
             }
             assert!(world.within(limit, || world.medium.log_records() > 0).await, "{dead_step}");
+        });
+    }
+}
+
+#[test]
+fn a_fork_that_cannot_keep_up_with_its_parent_says_so_and_piles_up_no_copies() {
+    for overwrites in [false, true] {
+        scenario(CLUSTER, async |world| {
+            let fork = fork_of_a_live_run(world, Settings { part_bytes: 1, ..settings(3) }, 900).await;
+            world.medium.disk().weather.part_time = 3 * SECOND;
+            let said = if overwrites {
+                let (store, parent) = (world.medium.store(1), fork.parent.as_ref().unwrap());
+                fork.prepare_fork(&store, parent, 1, 1000).await.err().unwrap().to_string()
+            } else {
+                let settings = Settings { until: 1000, ..settings(1) };
+                let machine = Machine::launch(world, "fork".into(), 1, fork, settings);
+                assert!(world.within(80 * SECOND, || world.alive().is_empty()).await);
+                machine.result.take().unwrap().err().unwrap().to_string()
+            };
+            assert!(said.contains("faster than that can be copied"), "{said}");
+            assert!(copied(world) <= 1, "{}", copied(world));
         });
     }
 }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use ranvier_epoch::{
-    Ending, Error, Interrupt, Process, ProcessState, Settings, State, Timing, live_machine, machines_present,
-    status, watched_status,
+    Ending, Error, Interrupt, Process, ProcessState, Settings, Silence, State, Timing, live_machine,
+    machines_present, status, watched_status,
 };
 use tokio::time::sleep;
 
@@ -119,6 +119,27 @@ fn so_it_is_to_one_on_another_host_until_it_has_died() {
         sleep(SECOND).await;
         assert_eq!(watched_status(&store, clock, elsewhere).await.unwrap().state, State::Stopped);
         assert_eq!(live_machine(&store, world.run(), elsewhere).await.unwrap(), None);
+    });
+}
+
+#[test]
+fn silences_are_watched_together_and_a_sign_of_life_is_not_missed_meanwhile() {
+    scenario(CLUSTER, async |world| {
+        let (machine, store) = (running(world, &settings(1)).await.remove(0), world.medium.store(0));
+        let silence = async || {
+            let seen = status(&store, (world.now() + DAY).as_millis() as u64, elsewhere).await.unwrap();
+            Silence::of(&store, &seen, elsewhere).await.unwrap().unwrap()
+        };
+        let broken = silence().await;
+        sleep(5 * SECOND).await;
+        machine.end(Fate::Vanished);
+        sleep(SECOND).await;
+        let (first, second) = (silence().await, silence().await);
+        assert!(
+            !broken.lasts(&store, elsewhere).await.unwrap() && first.lasts(&store, elsewhere).await.unwrap()
+        );
+        let began = world.now();
+        assert!(second.lasts(&store, elsewhere).await.unwrap() && world.now() - began < SECOND);
     });
 }
 

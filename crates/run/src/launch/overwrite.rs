@@ -6,7 +6,7 @@ use std::io;
 use ranvier_epoch::{Experiment, LocalRanks, Parent, PreparedFork, RankEvent};
 use ranvier_exchange::pace_neighbours;
 use ranvier_model::Step;
-use ranvier_store::{RunId, Store, StoreError};
+use ranvier_store::{Store, StoreError};
 
 use super::CheckedLaunch;
 use crate::local_ranks::RankProcesses;
@@ -77,16 +77,8 @@ async fn prepare_fork(
     let Some(parent) = &experiment.parent else { return Ok(None) };
     let Some(old) = store.run_id().await? else { return Ok(None) };
     refuse_if_in_use(store, old, SilentMachines::MayReturn).await?;
-    loop {
-        let run = RunId::new(getrandom::u64().map_err(io::Error::from)?);
-        match experiment.prepare_fork(store, parent, run, until).await {
-            // The parent is live, and has just written another state.
-            Err(ranvier_epoch::Error::Store(StoreError::Superseded(_))) => {
-                _ = store.remove_leftovers(old, Some(&experiment.network)).await;
-            }
-            outcome => return Ok(Some(outcome?)),
-        }
-    }
+    let random = getrandom::u64().map_err(io::Error::from)?;
+    Ok(Some(experiment.prepare_fork(store, parent, random, until).await?))
 }
 
 impl CheckedLaunch {

@@ -22,7 +22,7 @@ pub async fn renew_if_unfit(store: &Store) -> Result<(), Error> {
     // Check again, and only after reading the heartbeats: a machine that was launched together with this one renews the
     // secret before it writes its first heartbeat.
     match (fault_of_secret(store, run).await, live) {
-        (Some((_, old)), None) => renew(store, run, old).await,
+        (Some(old), None) => renew(store, run, old).await,
         (Some((Access::ClosedToUs, _)), Some(process)) => Err(Error::Refused(format!(
             "another user's launch is live in {store}, on {process}; wait for its end"
         ))),
@@ -41,7 +41,7 @@ pub async fn renew_when_opened(store: &Store) -> Infallible {
             run = store.run_id().await.ok().flatten();
         }
         if let Some(run) = run
-            && let Some((Access::OpenToReaders, old)) = fault_of_secret(store, run).await
+            && let Some(old @ (Access::OpenToReaders, _)) = fault_of_secret(store, run).await
             && renewed != Some(old)
             && renew(store, run, old).await.is_ok()
         {
@@ -50,7 +50,7 @@ pub async fn renew_when_opened(store: &Store) -> Infallible {
     }
 }
 
-async fn renew(store: &Store, run: RunId, old: u64) -> Result<(), Error> {
+async fn renew(store: &Store, run: RunId, old: (Access, u64)) -> Result<(), Error> {
     let mut fresh = [0; 32];
     getrandom::fill(&mut fresh).map_err(std::io::Error::from)?;
     Ok(store.renew_secret(run, old, fresh).await?)

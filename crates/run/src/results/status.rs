@@ -1,6 +1,6 @@
 //! How a run stands, seen from outside. Scripts rely on these fields' names.
 
-use ranvier_epoch::{MachineState, State, Timeouts};
+use ranvier_epoch::{MachineState, Silence, State, Status, Timeouts};
 use ranvier_plan::Rank;
 use ranvier_store::{LogSummary, Provenance, Store, StoreError};
 use serde::Serialize;
@@ -63,7 +63,22 @@ pub struct MachineStatus {
 impl StatusReport {
     /// Reads the status of the run in `store`.
     pub async fn of(store: &Store) -> Result<Self, Error> {
-        let seen = ranvier_epoch::watched_status(store, host::unix_ms, host::state_of).await?;
+        Self::new(store, ranvier_epoch::watched_status(store, host::unix_ms, host::state_of).await?).await
+    }
+
+    /// The same without waiting. If it also gives a silence, the report holds only if that [lasts](Self::is_confirmed_by).
+    pub async fn at_a_glance(store: &Store) -> Result<(Self, Option<Silence>), Error> {
+        let seen = ranvier_epoch::status(store, host::unix_ms(), host::state_of).await?;
+        let silence = Silence::of(store, &seen, host::state_of).await?;
+        Ok((Self::new(store, seen).await?, silence))
+    }
+
+    /// Whether the silence that came with a report lasts.
+    pub async fn is_confirmed_by(silence: Silence, store: &Store) -> Result<bool, Error> {
+        Ok(silence.lasts(store, host::state_of).await?)
+    }
+
+    async fn new(store: &Store, seen: Status) -> Result<Self, Error> {
         let ms = |step| seen.log.header().time_grid().ms(step);
         let (state, waiting) = match seen.state {
             State::Running => ("running", None),

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::fixture::*;
-use crate::tap::Tap;
+use crate::tap::{Dials, Tap};
 
 /// A network with one list, which three projections use, and an empty store.
 struct Setup {
@@ -89,6 +89,15 @@ async fn a_list_that_changed_since_the_model_was_read_is_not_kept() {
         ));
         assert!(setup.copies().is_empty());
     }
+}
+
+#[tokio::test]
+async fn a_copy_that_is_deleted_as_it_is_checked_is_made_again() {
+    let [setup, _] = Setup::on_each_medium();
+    let (tap, store) = Tap::on(&setup.folder.path().join("run"));
+    *tap.dials() = Dials { undo_put: true, shows_paths: true, ..Dials::default() };
+    assert!(store.keep_lists(RUN, &setup.network).await.unwrap_err().is_transient());
+    assert_eq!((store.keep_lists(RUN, &setup.network).await, setup.copies().len()), (Ok(()), 1));
 }
 
 #[tokio::test]

@@ -1,8 +1,9 @@
 //! A real directory behind a tap that counts what passes, and can make it misbehave.
 
 use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::{fmt, ops::Range, path::Path};
+use std::{fmt, ops::Range};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -28,6 +29,10 @@ pub struct Dials {
     pub lose_answer: bool,
     /// The next put fails, as it does when another process has deleted its temporary file.
     pub lose_put: bool,
+    /// What the next put writes is deleted at once, as by another process.
+    pub undo_put: bool,
+    /// It tells where its files are. Otherwise it stands for S3.
+    pub shows_paths: bool,
     /// Creation overwrites, as on S3 services that ignore the condition.
     pub ignore_condition: bool,
     /// Every so many ranged reads fail.
@@ -56,7 +61,13 @@ impl Backend for Tap {
         if std::mem::take(&mut self.dials().lose_put) {
             return Err(BackendError::Transient("no such file".into()));
         }
-        self.directory.put(key, chunks).await
+        self.directory.put(key, chunks).await?;
+        let is_undone = std::mem::take(&mut self.dials().undo_put);
+        if is_undone { self.directory.delete(key).await } else { Ok(()) }
+    }
+
+    fn local_path(&self, key: &str) -> Option<PathBuf> {
+        self.directory.local_path(key).filter(|_| self.dials().shows_paths)
     }
 
     async fn create(&self, key: &str, bytes: Bytes) -> Result<Creation, BackendError> {
