@@ -11,7 +11,7 @@ A frozen file system and a full bucket take no touches either. So before it watc
 
 **Cost.** `status` takes 3 s for a run in a directory whose machines were killed on other hosts, or are suspended. So does `list`, once for all its runs. In a full bucket, such a run can be removed only after something else.
 
-**Found later.** `list` at first watched each run in its turn, and took 16 s for 320 runs that had been killed, or 19 s for 640 of which 12 had been. Now it looks at all runs once, and then again at those that were silent.
+**Found later.** `list` at first watched each run in its turn, and took 16 s for 320 runs that had been killed, or 19 s for 640 of which 12 had been. Now it looks at all runs once, and then again at those that were silent: 5 s for either.
 `prune` and `diff` do not watch a run again, since `prune` spares one with a silent machine anyway. The test is `presence::silences_are_watched_together_and_a_sign_of_life_is_not_missed_meanwhile`.
 
 **What is left.** A machine that is cut off from the store leaves it exactly as a dead one does, so no look at the store can tell them apart, and a machine that runs alone listens to no other host. That is the question which `--force` leaves to the user.
