@@ -18,6 +18,9 @@ An end that was proposed at the old speed could be far away too. If one is overd
 `ranks_that_few_spikes_join_keep_within_a_lead_of_each_other_and_all_finish` tries it on generated plans, direct and relayed, with frames in any order.
 With processes, `a_rank_that_is_far_quicker_than_its_listener_does_not_fill_that_one_s_memory`. The test of 16 windows now has windows of one step, since a lead may be shorter than its old ones.
 
+The schedules of that family have up to 500 steps, where the others have 120, and at first they were given no more time. Seeds 7000001906 and 7005000964 ran out of it. Their traces show no stall: with a delay
+of one step and exchange through a hub, each step waits three ticks for its input to be passed on. So each step beyond the 120th now gets a tick for each of the six hops that the longest route can have, and the allowance for faults is as it was.
+
 **Cost.** A frame of some ten bytes each way on each link of the tree, usually every 64 steps. Ranks that exchange no spikes now have links, and so can be parted by a partition.
 They take at most 512 steps in a round trip through the tree. One window may still last for 512 steps that have just become dear.
 halvard-small on 32 ranks sends 206 messages a step, where it sent 204. Its time and the microcircuit's were measured only on an overloaded machine, whose noise hid any difference. Their digests are the same.

@@ -1,7 +1,7 @@
 //! One seeded story: a cluster, some faults, and then the demand that the run finishes.
 
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -134,6 +134,13 @@ pub const REPLACEMENTS: u64 = 3_000_000_000;
 /// the run lasts for several leads. Those of even seeds have windows that follow the clock.
 pub const DRIFT: u64 = 7_000_000_000;
 
+/// How long all other schedules are.
+const USUAL_STEPS: Range<Step> = 60..120;
+
+/// The longest way of a spike, each hop of which takes up to a tick: two up to the hub of its group, one down to the
+/// rank that ships it, one to the other group, and two down from there.
+const MOST_HOPS: u32 = 6;
+
 pub fn play_on(machines: RangeInclusive<usize>, seed: u64, bug: Option<Bug>) -> Aftermath<Option<Coverage>> {
     play_with(machines, seed, bug, async |_| {})
 }
@@ -150,7 +157,7 @@ pub fn play_with(
     let (machines, timeout_ms) = (rng.usize(machines), rng.u64(500..1500));
     let drifts = seed >= DRIFT;
     let physics = Physics {
-        until: rng.u32(if drifts { 150..500 } else { 60..120 }),
+        until: rng.u32(if drifts { 150..500 } else { USUAL_STEPS }),
         tick: ms(rng.u64(20..60)),
         build: ms(rng.u64(1..timeout_ms / 2)),
         link_timeout: ms(rng.u64(timeout_ms / 4..2 * timeout_ms)),
@@ -348,9 +355,11 @@ impl Story {
         // A run without a commit may still be waiting a minute for its machines.
         let gathering = Duration::from_secs(if world.committed() == 0 { 60 } else { 0 });
         let is_over = || world.alive().is_empty() && auditor.read.get() == until;
-        // A step can take three ticks, so a longer run gets as much time again for each 120 steps.
-        let allowed = (Duration::from_secs(30) + 60 * self.settings.timeouts.store) * until.div_ceil(120);
-        let is_in_time = world.within(gathering + allowed, is_over).await;
+        // The fixed time is for the steps of a usual schedule. With the shortest delay, each further one has to wait
+        // for the spikes of the one before.
+        let further_steps = world.physics.tick * MOST_HOPS * until.saturating_sub(USUAL_STEPS.end);
+        let allowed = gathering + Duration::from_secs(30) + 60 * self.settings.timeouts.store + further_steps;
+        let is_in_time = world.within(allowed, is_over).await;
         auditor.require(is_in_time, Promise::Progress, || {
             format!(
                 "{} of {until} committed, {} read, {} alive",
