@@ -46,7 +46,8 @@ pub async fn run(
             (None, Some(StartedBy::Tcp(launcher)))
         } else {
             let purpose = format!("{:?}", (&args.model, args.trial, &args.from, &args.out, args.duration));
-            let (job, node) = MpiJob::join(launcher.and_then(|launcher| launcher.tasks), &purpose)?;
+            let tasks = launcher.and_then(|launcher| launcher.tasks);
+            let (job, node) = MpiJob::join(tasks, &purpose, args.cluster.timeout)?;
             (Some(job), node.map(StartedBy::Mpi))
         };
     let mut exit = Exit::Done;
@@ -66,7 +67,9 @@ pub async fn run(
             None => note(json!({ "event": "checked" })),
         }
     }
-    job.map(MpiJob::leave).transpose()?;
+    if let Some(job) = job {
+        aside(async || job.leave()).await?;
+    }
     Ok(exit)
 }
 

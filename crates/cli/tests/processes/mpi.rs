@@ -211,6 +211,30 @@ fn so_is_one_that_is_stuck_in_the_middle_of_a_message() {
 }
 
 #[test]
+fn so_is_one_that_is_stuck_in_its_refusal_of_a_launch() {
+    let lab = Lab::new();
+    let lab = mpirun(&lab, &format!("-n 2 {}", preloading(&lab, include_str!("faulty_mpi.c"))));
+    fs::write(lab.path("stick"), "").unwrap();
+    let words = refusal(&lab, "--ranks 3 --timeout 1");
+    assert!(words.contains("the main thread of a rank"), "{words}");
+}
+
+#[test]
+fn a_job_that_has_outlived_a_lost_message_ends_well() {
+    // The first spikes follow an epoch's first message at once, and show the gap.
+    const LOSES_ITS_FIRST: &str = "#include <mpi.h>
+        int MPI_Bsend(const void *bytes, int length, MPI_Datatype type, int to, int tag, MPI_Comm world) {
+            static int sent;
+            return to == 1 && !sent++ ? MPI_SUCCESS : PMPI_Bsend(bytes, length, type, to, tag, world);
+        }";
+    let lab = Lab::new();
+    let job_lab = mpirun(&lab, &format!("-n 2 {}", preloading(&lab, LOSES_ITS_FIRST)));
+    let summary = job_lab.run("store", 50.0, "--no-shared-memory --placement interleaved --no-replan");
+    assert!(lab.status("store")["epochs"].as_u64() > Some(1));
+    assert_eq!(results(&summary), results(&lab.run("reference", 50.0, "")));
+}
+
+#[test]
 fn a_fabric_that_loses_messages_ends_the_job() {
     let lab = Lab::new();
     let job_lab = on_nodes(&lab, &format!("a:2,b -n 3 {}", preloading(&lab, include_str!("faulty_mpi.c"))));

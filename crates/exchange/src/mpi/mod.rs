@@ -9,7 +9,6 @@ mod send_queue;
 
 use std::time::Instant;
 
-use mpi::collective::SystemOperation;
 use mpi::environment::Universe;
 use mpi::topology::SimpleCommunicator;
 use mpi::traits::{Communicator, CommunicatorCollectives, Equivalence, Source};
@@ -29,7 +28,6 @@ pub struct Endpoint {
     /// What has come from peers that are in a later epoch already.
     early: Vec<(WorldRank, Piece<'static>)>,
     message: Box<[u8]>,
-    pieces_received: i64,
     shares_memory: bool,
     waker: Waker,
     /// Last, because dropping it finalises MPI.
@@ -44,7 +42,6 @@ impl Endpoint {
             send_queue: SendQueue::new(&mut universe),
             early: Vec::new(),
             message: vec![0; PIECE_BYTES].into(),
-            pieces_received: 0,
             shares_memory: true,
             waker: Waker::of_this_thread(),
             _universe: universe,
@@ -67,29 +64,27 @@ impl Endpoint {
     }
 
     /// Waits until every process has called this and no frame is under way, and finalises MPI.
+    ///
+    /// Each goes to the barrier once marks have shown that nothing of its own is still to arrive. Counting the pieces
+    /// instead would wait for ever for one that was lost.
     pub fn close(mut self) {
-        let mut under_way = 1i64;
-        while under_way != 0 {
-            let mine = self.send_queue.pieces_sent() - self.pieces_received;
-            mpi::request::scope(|scope| {
-                let sum = SystemOperation::sum();
-                let mut sum = self.world.immediate_all_reduce_into(scope, &mine, &mut under_way, sum);
-                let (mut backoff, began) = (Backoff::new(false), Instant::now());
-                while let Err(unfinished) = sum.test() {
-                    sum = unfinished;
-                    self.poll(&mut |_, _| ());
-                    backoff.pause(began, Instant::now());
-                }
-            });
-        }
-        // A mark follows the frames that it stands for, so the last ones may still have to be received.
-        while !self.send_queue.is_settled() {
+        self.poll_until(|send_queue, world| {
+            send_queue.mark_all(world);
+            send_queue.is_settled()
+        });
+        let mut barrier = Some(self.world.immediate_barrier());
+        self.poll_until(|_, _| {
+            barrier = barrier.take().and_then(|open| open.test().err());
+            barrier.is_none()
+        });
+    }
+
+    /// Drops all that arrives meanwhile.
+    fn poll_until(&mut self, mut is_done: impl FnMut(&mut SendQueue, &SimpleCommunicator) -> bool) {
+        let (mut backoff, began) = (Backoff::new(false), Instant::now());
+        while !is_done(&mut self.send_queue, &self.world) {
             self.poll(&mut |_, _| ());
-        }
-        let mut barrier = self.world.immediate_barrier();
-        while let Err(unfinished) = barrier.test() {
-            barrier = unfinished;
-            self.poll(&mut |_, _| ());
+            backoff.pause(began, Instant::now());
         }
     }
 
@@ -101,7 +96,6 @@ impl Endpoint {
             matched.matched_receive_into(message);
             // Only a mark is empty.
             if !message.is_empty() {
-                self.pieces_received += 1;
                 each(status.source_rank(), Piece::decode(message));
             }
         }

@@ -54,7 +54,6 @@ pub struct SendQueue {
     /// Each with its peer, and what it stands for.
     marks: Vec<(Request<'static, [u8]>, WorldRank, BufferUse)>,
     scratch: Vec<u8>,
-    pieces_sent: i64,
 }
 
 #[derive(Default)]
@@ -119,7 +118,6 @@ impl SendQueue {
             unmarked_bytes: 0,
             marks: Vec::new(),
             scratch: Vec::new(),
-            pieces_sent: 0,
         }
     }
 
@@ -132,7 +130,6 @@ impl SendQueue {
     }
 
     fn hold(&mut self, world: &SimpleCommunicator, to: WorldRank, epoch: u64, end: PieceKind, frame: Bytes) {
-        self.pieces_sent += frame.len().div_ceil(BODY_BYTES).max(1) as i64;
         let held = &mut self.peers.entry(to).or_default().held;
         held.push_back((epoch, end, frame));
         if held.len() == 1 && !self.send_held(world, to) {
@@ -158,6 +155,13 @@ impl SendQueue {
         self.backlog = backlog;
         // Many peers that are each sent little must not sit on the shared credit.
         if self.unmarked_bytes >= SHARED_CREDIT_BYTES / 2 {
+            self.mark_all(world);
+        }
+    }
+
+    /// Asks when all that was sent so far has arrived.
+    pub fn mark_all(&mut self, world: &SimpleCommunicator) {
+        if self.unmarked_bytes > 0 {
             for to in self.peers.keys().copied().collect::<Vec<_>>() {
                 self.mark(world, to);
             }
@@ -166,11 +170,6 @@ impl SendQueue {
 
     pub fn is_on_this_node(&self, process: WorldRank) -> bool {
         self.peers.get(&process).is_some_and(|peer| peer.is_on_this_node)
-    }
-
-    /// Counts those that are held back too.
-    pub fn pieces_sent(&self) -> i64 {
-        self.pieces_sent
     }
 
     pub fn is_settled(&self) -> bool {

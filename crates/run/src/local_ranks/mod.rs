@@ -6,7 +6,6 @@ mod child;
 mod external;
 mod hangs;
 mod latency;
-mod main_thread;
 mod node;
 mod planning;
 mod probe;
@@ -26,8 +25,7 @@ use tokio::sync::mpsc::{Receiver, Sender, UnboundedReceiver, UnboundedSender, ch
 
 #[cfg(feature = "mpi")]
 pub use self::external::serve_as_external_rank;
-use self::hangs::HangDetector;
-use self::main_thread::MainThreadWatch;
+pub use self::hangs::HangDetector;
 pub use self::node::{ExternalRank, MpiNode};
 use self::planning::MachineSurvey;
 use self::tree::ProcessTree;
@@ -46,7 +44,6 @@ pub struct RankProcesses {
     probing: Fuse<BoxFuture<'static, RankEvent>>,
     /// Each gives an event if it is refused.
     knocks: FuturesUnordered<BoxFuture<'static, Option<RankEvent>>>,
-    _watch: Option<MainThreadWatch>,
     /// This field is dropped last, so that the thread is joined after `commands` has closed.
     _supervisor: Joined,
 }
@@ -74,7 +71,6 @@ impl RankProcesses {
         let (piece_queue, pieces) = channel(1);
         let (network, resources) = (setup.network.clone(), setup.resources.clone());
         let ip = externals.is_none().then_some(setup.ip);
-        let watch = externals.is_some().then(|| MainThreadWatch::start(setup.timeout)).transpose()?;
         // The kernel kills the children when the thread that started them ends, so they are started by a thread of
         // their own.
         let supervisor = thread::Builder::new().name("supervisor".to_owned()).spawn(move || {
@@ -102,7 +98,6 @@ impl RankProcesses {
             pieces,
             probing: Fuse::terminated(),
             knocks: FuturesUnordered::new(),
-            _watch: watch,
             _supervisor: Joined(Some(supervisor)),
         })
     }

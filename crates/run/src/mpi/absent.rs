@@ -1,5 +1,7 @@
 //! What a build without MPI says when it is asked for it.
 
+use std::time::Duration;
+
 use crate::Error;
 use crate::local_ranks::MpiNode;
 
@@ -8,7 +10,11 @@ pub enum MpiJob {}
 
 impl MpiJob {
     /// Says how to get a build that can.
-    pub fn join(_tasks: Option<u32>, _purpose: &str) -> Result<(Self, Option<MpiNode>), Error> {
+    pub fn join(
+        _tasks: Option<u32>,
+        _purpose: &str,
+        _timeout: Option<Duration>,
+    ) -> Result<(Self, Option<MpiNode>), Error> {
         Err(Error::Refused(
             "this build has no MPI; with `mpicc` on the PATH, `cargo install --path crates/cli --features mpi` \
              makes one that has. Or start one copy on each node, with --transport tcp"

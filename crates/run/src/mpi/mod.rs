@@ -5,16 +5,18 @@
 //! computes or hangs inside MPI is still watched from outside.
 
 mod bootstrap;
+mod main_thread;
 
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use ranvier_epoch::{Assignment, Listeners};
+use ranvier_epoch::{Assignment, Listeners, Timeouts};
 use ranvier_exchange::mpi::{Endpoint, Waker};
 use ranvier_plan::{Rank, Routes};
 
 use self::bootstrap::{AddressMap, NodeRole};
+use self::main_thread::watch_main_thread;
 use crate::Error;
 use crate::control::Setup;
 use crate::local_ranks::{MpiNode, serve_as_external_rank};
@@ -35,7 +37,13 @@ pub struct MpiJob {
 impl MpiJob {
     /// Meets the other processes, which must be `tasks` in all and have the same `purpose`, and begins to serve as
     /// a rank. The one that is given its [`Node`] must launch the machine.
-    pub fn join(tasks: Option<u32>, purpose: &str) -> Result<(Self, Option<MpiNode>), Error> {
+    ///
+    /// From then on the process ends if the calling thread stays away from its runtime for many a `timeout`.
+    pub fn join(
+        tasks: Option<u32>,
+        purpose: &str,
+        timeout: Option<Duration>,
+    ) -> Result<(Self, Option<MpiNode>), Error> {
         let (role_sender, role) = mpsc::channel();
         let (context_sender, context) = mpsc::channel();
         let (finalise, finalised) = mpsc::channel();
@@ -44,6 +52,7 @@ impl MpiJob {
             run_mpi_thread(tasks, &purpose, &role_sender, &context).and_then(|()| finalise.send(()).ok());
         })?;
         let (NodeRole { socket, node }, waker) = role.recv().map_err(|_| crashed())??;
+        watch_main_thread(timeout.unwrap_or(Timeouts::default().store))?;
         let start = move |setup: Setup| {
             let listeners = Listeners { ip: setup.ip, ports: vec![setup.slots.start as u16] };
             let (rank, context) = RankThreads::new(setup, listeners, Box::new(move || waker.wake()))?;
@@ -56,7 +65,8 @@ impl MpiJob {
         Ok((Self { control, finalised }, node))
     }
 
-    /// Waits until the machine lets this rank go, and then for the whole job to end cleanly.
+    /// Waits until the machine lets this rank go, and then for the whole job to end cleanly. This blocks, so
+    /// it is not for the thread that has joined.
     pub fn leave(self) -> Result<(), Error> {
         self.control.join().map_err(|_| crashed())??;
         self.finalised

@@ -31,7 +31,7 @@ pub use self::fabric::{Fabric, Links};
 use self::outbox::{EncodedPieces, Outbox};
 use self::rank_progress::{HeartbeatSampler, RankProgress};
 pub use self::recorder::Recorder;
-pub use self::watchdog::{WatchHandle, Watchdog};
+pub use self::watchdog::Watchdog;
 use crate::control::{Message, RankGroup, Setup, StalledThread, heartbeat_ticker};
 use crate::host;
 use crate::resources::piece_bytes;
