@@ -2,11 +2,13 @@
 
 **How it showed.** A launch from a clean repository was recorded as `modified` after `git update-index --split-index`, or in a checkout with `--sparse-index`.
 
-**Cause.** libgit2 cannot read such an index, and what cannot be compared counts as changed.
+**Cause.** libgit2 cannot read such an index, and what could not be compared counted as changed.
 
-**Fix.** `gix-index` reads it then, and libgit2 is given the same entries in memory, with the folders that a sparse index leaves out filled in from their trees
-(`launch/git_index.rs`). That library reads only index files, so nothing that the repository names is run.
+**Fix.** The record says what is known: it has the commit, and `modified` is null. `status` says that the files could not be compared.
 
-**Test.** `a_split_or_a_sparse_index_tells_whether_there_are_changes`, with both hashes. It also edits, adds and deletes a file.
+**Test.** `an_index_that_cannot_be_read_leaves_open_whether_there_are_changes` in `crates/cli/tests/processes/catalog.rs`.
 
-**Cost.** About 40 more crates in the build. Comparing the files with the last commit would need none, but would miss a file that is added and not yet committed.
+**Cost.** Such a launch does not record whether there were changes.
+
+**Tried in vain.** `gix-index` read such an index for libgit2, at the price of about 40 more crates. But a repository may be a colleague's. A split index that named itself as its
+shared part made that reader overflow its stack, which aborted the launch, and one that named a pipe cost the launch its record. The test has the first of these.

@@ -83,7 +83,7 @@ impl CatalogEntry {
             user: first.map_or(UNKNOWN_USER, |launch| &launch.user).to_owned(),
             command: first.map(|launch| launch.command.clone()),
             git_commit: git.map(|git| git.commit.clone()),
-            git_modified: git.map(|git| git.modified),
+            git_modified: git.and_then(|git| git.modified),
             note: provenance.note,
         };
         Ok((entry, silence))

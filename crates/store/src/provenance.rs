@@ -32,8 +32,8 @@ pub struct LaunchRecord {
 pub struct GitState {
     /// The hash of the commit.
     pub commit: String,
-    /// Whether any tracked file differed from that commit.
-    pub modified: bool,
+    /// Whether any tracked file differed from that commit. `None` if they could not be compared.
+    pub modified: Option<bool>,
 }
 
 /// The launches of a run, and its note. Both may be missing.

@@ -56,7 +56,11 @@ fn provenance_table(Provenance { launches, note }: &Provenance) -> Vec<(&'static
             ("command", first.command.clone()),
             ("in", first.directory.clone()),
         ]);
-        let changes = |modified| if modified { ", with changes that were not committed" } else { "" };
+        let changes = |modified| match modified {
+            Some(true) => ", with changes that were not committed",
+            Some(false) => "",
+            None => ", with which the files could not be compared",
+        };
         rows.extend(
             first.git.as_ref().map(|git| ("git", format!("{}{}", git.commit, changes(git.modified)))),
         );

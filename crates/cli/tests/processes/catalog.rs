@@ -119,35 +119,29 @@ fn a_sparse_checkout_and_untracked_files_in_a_submodule_are_no_changes() {
 }
 
 #[test]
-fn a_split_or_a_sparse_index_tells_whether_there_are_changes() {
-    let kinds = ["update-index --split-index", "sparse-checkout set --sparse-index kept"];
-    for (kind, hash) in kinds.into_iter().flat_map(|kind| [(kind, "sha1"), (kind, "sha256")]) {
-        let lab = Lab::with_model(MODEL);
-        for folder in ["kept", "other", "other/deeper"] {
-            fs::create_dir(lab.path(folder)).unwrap();
-            fs::write(lab.path(folder).join("file"), "first").unwrap();
-        }
-        let init = format!("init --object-format={hash}");
-        [&init, "add model kept other", "commit -m first", kind]
-            .iter()
-            .for_each(|line| drop(git(&lab, line)));
-        let is_modified = || {
-            lab.run("store", 1.0, "--overwrite");
-            lab.status("store")["launches"][0]["git"]["modified"].as_bool().unwrap()
-        };
-        assert!(!is_modified(), "{kind} with {hash}");
-        fs::write(lab.path("kept/file"), "other").unwrap();
-        assert!(is_modified());
-        git(&lab, "commit -a -m second");
-        fs::write(lab.path("kept/new"), "").unwrap();
-        assert!(!is_modified());
-        git(&lab, "add kept/new");
-        assert!(is_modified());
-        git(&lab, "commit -m third");
-        assert!(!is_modified());
-        fs::remove_file(lab.path("kept/new")).unwrap();
-        assert!(is_modified());
+fn an_index_that_cannot_be_read_leaves_open_whether_there_are_changes() {
+    let lab = Lab::with_model(MODEL);
+    fs::create_dir(lab.path("left-out")).unwrap();
+    fs::write(lab.path("left-out/file"), "").unwrap();
+    ["init", "add model left-out", "commit -m first"].iter().for_each(|line| drop(git(&lab, line)));
+    let expected = json!({"commit": git(&lab, "rev-parse HEAD"), "modified": null});
+    let recorded = || {
+        lab.run("store", 1.0, "--overwrite");
+        lab.status("store")["launches"][0]["git"].clone()
+    };
+    git(&lab, "update-index --split-index");
+    assert_eq!(recorded(), expected);
+    assert!(lab.stdout("status store").contains("could not be compared"));
+    git(&lab, "update-index --no-split-index");
+    git(&lab, "sparse-checkout set --sparse-index nothing");
+    assert_eq!(recorded(), expected);
+
+    // A split index without entries, whose shared part is itself.
+    let endless = [&b"DIRC\0\0\0\x02\0\0\0\0link\0\0\0\x14"[..], &[0; 40]].concat();
+    for name in ["index", &format!("sharedindex.{}", "0".repeat(40))] {
+        fs::write(lab.path(".git").join(name), &endless).unwrap();
     }
+    assert_eq!(recorded(), expected);
 }
 
 #[test]

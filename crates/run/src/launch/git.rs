@@ -11,23 +11,16 @@ use git2::{
 };
 use ranvier_store::GitState;
 
-use super::git_index::whole_index;
-
 /// The state of the repository that holds `folder`. `None` if there is none, or before its first commit.
 pub fn git_state(folder: &Path) -> Option<GitState> {
     let no_ceilings: [&Path; 0] = [];
     let repository = Repository::open_ext(folder, RepositoryOpenFlags::FROM_ENV, no_ceilings).ok()?;
     let commit = repository.head().ok()?.target()?.to_string();
-    if repository.index().is_err()
-        && let Some(mut index) = whole_index(&repository)
-    {
-        repository.set_index(&mut index).ok()?;
-    }
-    let changes = repository.statuses(Some(StatusOptions::new().include_untracked(false)));
-    // Files that could not be compared are not known to be those of the commit.
-    let is_clean =
-        changes.is_ok_and(|changes| changes.iter().all(|it| is_no_change(&repository, &it) == Some(true)));
-    Some(GitState { commit, modified: !is_clean })
+    // libgit2 cannot read a split or a sparse index.
+    let changes = repository.statuses(Some(StatusOptions::new().include_untracked(false))).ok();
+    let modified =
+        changes.map(|changes| changes.iter().any(|it| is_no_change(&repository, &it) != Some(true)));
+    Some(GitState { commit, modified })
 }
 
 /// Unlike git, libgit2 reports the files that a sparse checkout leaves out, and a submodule that has untracked files.

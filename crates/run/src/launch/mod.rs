@@ -3,7 +3,6 @@
 mod checked;
 mod cluster;
 mod git;
-mod git_index;
 mod hint_socket;
 mod launcher;
 mod mpi_node;
