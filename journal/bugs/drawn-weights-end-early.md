@@ -18,3 +18,6 @@ the same law as before.
 
 **Cost.** Such models have other bits under numerics 6, and `synapses` refuses a run of version 5 that has them. No example is among them. The tail still ends,
 now at 4.9 deviations, so higher moments are too low. More bits would change every network and make each stored synapse larger.
+
+**Found later.** Python judged a run of version 5 by its first model alone. If a change had brought such weights, `run.model.synapses()` gave the new ones as that run's. Each model is now judged by itself
+(`test_wide_weights_that_an_older_run_got_by_a_change_are_not_made_up`).

@@ -25,5 +25,8 @@ the end of a step on one grid and not on another. So `_units.on_grid` is given t
 the difference. That holds for models, `set`, durations, spans and PyNN (`test_late_times_in_single_precision_fall_on_their_steps`). A time that really lies less than
 one part in 8 million after a step's end is now put at that end.
 
+A model that was given as a file still lacked its `dt` there, for a duration and for the values of a sweep. The check of the file now gives it
+(`test_a_model_file_gives_its_grid_to_times_in_single_precision`).
+
 **No fix is possible** for what `tolist()` or `astype` has widened, and it is no bug. 10.100000381 is then a number in double precision, which is rounded up as the
 docs say and as NEST does. SONATA's files hand over that very number, and must get NEST's step.

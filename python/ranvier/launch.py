@@ -169,8 +169,6 @@ def _launch(
         out, duration = None, out
     if duration is None:
         raise UsageError("there is no duration; give the end time in ms, as in duration=1000")
-    if isinstance(model, Model):
-        duration = on_grid(duration, model.dt)
     launcher, parent_run = options.pop("launcher", None) or [], options.pop("start_from", None)
     if isinstance(launcher, str):
         raise UsageError(f"launcher is one string; give its words, as in {launcher.split()}")
@@ -184,6 +182,7 @@ def _launch(
     store = _command.location(out)
     temporary = TemporaryStore.holding(store)
     parent = parent_run.store if isinstance(parent_run, Run) else parent_run and _command.location(parent_run)
+    duration = on_grid(duration, _checked_dt(model, [store, parent] if parent else [store]))
     resumed = None if options.get("overwrite") else store
     from_time = time_meant(parent_run, resumed, in_stages=in_stages)
     if isinstance(parent_run, Run):
@@ -203,9 +202,7 @@ def _launch(
     # Other machines must see the model file, and may not share this one's temporary folder.
     shared = Path.cwd() if "://" in store else Path(store)
     with contextlib.ExitStack() as inputs:
-        path = _model_file(
-            model, inputs, shared if launcher else None, [store, parent] if parent else [store]
-        )
+        path = _model_file(model, inputs, shared if launcher else None)
         # Temporary stores must last until the command has read them.
         read = model, TemporaryStore.holding(path), parent and TemporaryStore.holding(parent)
         inputs.callback(lambda: read)
@@ -263,6 +260,7 @@ def plan(
             is for processors like this one, which is timed for it, so it varies a little between calls.
     """
     _check_names(layout, Layout.__annotations__)
+    duration = on_grid(duration, _checked_dt(model))
     with contextlib.ExitStack() as inputs:
         flags = _command.flags({"duration": duration, "window": window, "round_trip": round_trip, **layout})
         return parse(_command.call(["plan", _model_file(model, inputs), *flags, "--json"], RunError))
@@ -277,16 +275,17 @@ def _check_names(options: Mapping[str, object], valid: Mapping[str, object]) -> 
         raise UsageError(_native.suggest("option", name, list(valid)))
 
 
-def _model_file(
-    model: Model | Place, inputs: contextlib.ExitStack, shared: Path | None = None, stores: Sequence[str] = ()
-) -> str:
-    """Return the path of a valid model file that lasts as long as `inputs`.
+def _checked_dt(model: Model | Place, stores: Sequence[str] = ()) -> float:
+    """Return `dt`, or raise what is wrong with a model file. It may name lists that only `stores` have."""
+    return model.dt if isinstance(model, Model) else _native.check_launch(model, list(stores))
+
+
+def _model_file(model: Model | Place, inputs: contextlib.ExitStack, shared: Path | None = None) -> str:
+    """Return the path of a model file that lasts as long as `inputs`.
 
     A `Model` is written below the folder `shared`, or else to the system's temporary folder.
-    A file may name lists that only one of `stores` still has.
     """
     if not isinstance(model, Model):
-        _native.check_launch(model, list(stores))
         return _command.location(model)
     try:
         if shared:

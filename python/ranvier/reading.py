@@ -22,7 +22,7 @@ from ranvier._lists import point_to_store
 from ranvier._saving import save_copy
 from ranvier._table import Table
 from ranvier._temporary import TemporaryStore
-from ranvier._tree import Tree, parse
+from ranvier._tree import parse
 from ranvier._units import plain
 from ranvier.activity import Rates, Samples, Spikes, Voltages
 from ranvier.errors import DamagedStoreError, NoRunError, StoreError, StoreUnavailableError, UsageError
@@ -101,19 +101,19 @@ class Run:
         Variables that were set between two stages are no part of it, so a new run does not set them again.
         """
         self._log.refresh()
-        return self._model(parse(self._log.model(self._step_limit)))
+        return self._model(self._log.model(self._step_limit))
 
     def models(self) -> dict[float, Model]:
         """Return the first model and each changed one, by the time from which it held."""
         self._log.refresh()
         texts = [(step, text) for step, text in self._log.models() if step < self._step_limit]
-        return {self._clock.ms(step): self._model(parse(text)) for step, text in texts}
+        return {self._clock.ms(step): self._model(text) for step, text in texts}
 
-    def _model(self, tree: Tree) -> Model:
+    def _model(self, text: str) -> Model:
         # It is not checked again, since this release may refuse to run what an older one ran.
-        model = Model()._adopt(point_to_store(tree, self.store))
+        model = Model()._adopt(point_to_store(parse(text), self.store))
         model._lists_store = self._temporary if model._lists else None
-        model._other_wiring, model._tree_of_run = self._log.origin()["other_numerics"], model._tree
+        model._other_wiring, model._tree_of_run = self._log.other_wiring(text), model._tree
         return model
 
     @cached_property

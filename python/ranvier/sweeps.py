@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import itertools
 import os
 import signal
@@ -11,13 +12,14 @@ from subprocess import DEVNULL, PIPE, Popen
 from tempfile import TemporaryDirectory, TemporaryFile
 from typing import Any
 
-from ranvier import _command, _progress
+from ranvier import _command, _native, _progress
 from ranvier._lists import Lists
 from ranvier._parents import check_parent, start_of, time_meant
 from ranvier._table import Table
 from ranvier._tree import Tree, parse, to_json
+from ranvier._units import on_grid
 from ranvier.catalog import list_runs
-from ranvier.errors import StoppedError, StoreError, UsageError
+from ranvier.errors import RanvierError, StoppedError, StoreError, UsageError
 from ranvier.model import Model
 from ranvier.reading import Run
 from ranvier.rules import FromArrays
@@ -115,7 +117,6 @@ def sweep(
         spelt = (model if isinstance(model, Model) else Model())._spelt
         all_points = list(map(spelt, all_points))
         paths = {path: [spelt({path: it})[path] for it in values] for path, values in paths.items()}
-    dt = model.dt if isinstance(model, Model) else None
     sbatch = [] if isinstance(slurm, bool) else [f"--sbatch={option}" for option in slurm]
     with TemporaryDirectory(prefix="ranvier-sweep-") as folder:
         # Queued tasks outlive this call, and read the connection lists on other machines.
@@ -127,6 +128,8 @@ def sweep(
             else Path(out, ".sweep")
         )
         shared = _write_models(model, all_points, Path(folder), Path(lists), start_from)
+        if dt := model.dt if isinstance(model, Model) else _dt_of(shared):
+            options["duration"] = on_grid(duration, dt)
         (file := Path(folder, "points.json")).write_text(to_json(all_points, dt), encoding="utf-8")
         design = [f"--points={file}", *(f"--vary={path}={to_json(it, dt)}" for path, it in paths.items())]
         table = _carry_out(["sweep", shared, *design, *_command.flags(options), *sbatch], progress)
@@ -199,6 +202,13 @@ def _write_models(
         point["model"] = str(folder / f"{number}.json")
         save(made, Path(point["model"]))
     return str(points[0]["model"])
+
+
+def _dt_of(model_file: str) -> float | None:
+    """What is wrong with a model is left to the command, since the points may yet put it right."""
+    with contextlib.suppress(RanvierError):
+        return _native.check_launch(model_file, [])
+    return None
 
 
 def _overriding(model: Model) -> Callable[..., Model]:

@@ -225,6 +225,22 @@ def test_late_times_in_single_precision_fall_on_their_steps(dt: float, start: fl
         assert set(run.spikes(start=time - np.float32(2 * dt), stop=time).steps) == {step}
 
 
+def test_a_model_file_gives_its_grid_to_times_in_single_precision() -> None:
+    steps = np.arange(41_001, 41_200, 3)
+    times = steps.astype(np.float32) * np.float32(0.025)
+    model = rv.Model(dt=0.025)
+    model.add_spike_source("source", [[1.0]])
+    model.save("model.json")
+    # Of these, the last is the furthest beyond the end of its step.
+    count = 1 + int(np.argmax(times - steps * 0.025))
+    steps, times = steps[:count], times[:count]
+    vary = {"populations.source.params.times": [[times]]}
+    [row] = rv.sweep("model.json", "sweep", times[-1], vary=vary, progress=False)
+    assert np.array_equal(rv.open(row["store"]).spikes().steps, steps)
+    for run in rv.open(row["store"]), rv.run("model.json", times[-1], threads=1, progress=False):
+        assert round(run.committed / 0.025) == steps[-1]
+
+
 def test_parameters_and_schedules_in_single_precision_mean_their_digits() -> None:
     def spelt(number: Any) -> object:
         model = rv.Model()

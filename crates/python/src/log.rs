@@ -100,6 +100,11 @@ impl Log {
         }
     }
 
+    /// Why this release cannot tell which synapses the run had with one of its models, if it cannot.
+    fn other_wiring(&self, py: Python, model: &str) -> Option<String> {
+        ranvier_run::other_wiring(self.summary(py).header(), &serde_json::from_str(model).ok()?)
+    }
+
     /// The digest of all spikes through a committed step.
     fn digest(&self, py: Python, through: Step) -> Result<String> {
         let log = self.summary(py);

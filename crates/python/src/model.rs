@@ -22,11 +22,11 @@ pub fn load(py: Python, path: PathBuf) -> Result<String> {
     py.detach(|| checked(Model::load(&path)?))
 }
 
-/// Checks a file as `ranvier run` will, which takes a list that is gone from one of `stores`.
+/// Checks a file as `ranvier run` will, which takes a list that is gone from one of `stores`. Gives its `dt`.
 #[pyfunction]
-pub fn check_launch(py: Python, path: PathBuf, stores: Vec<String>) -> Result<()> {
+pub fn check_launch(py: Python, path: PathBuf, stores: Vec<String>) -> Result<f64> {
     let stores: Vec<_> = stores.iter().map(String::as_str).collect();
-    wait(py, async || Ok(ModelSource::open(&path, &stores).await?.model.check().map(drop)?))
+    wait(py, async || Ok(ModelSource::open(&path, &stores).await?.model.check()?.dt_ms))
 }
 
 /// A `quantity` such as `0.2*nF` in the unit in which such values are held, and that unit.
