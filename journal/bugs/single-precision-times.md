@@ -26,7 +26,8 @@ the difference. That holds for models, `set`, durations, spans and PyNN (`test_l
 one part in 8 million after a step's end is now put at that end.
 
 A model that was given as a file still lacked its `dt` there, for a duration and for the values of a sweep. The check of the file now gives it
-(`test_a_model_file_gives_its_grid_to_times_in_single_precision`).
+(`test_a_model_file_gives_its_grid_to_times_in_single_precision`). And single precision times Brian's `ms` still came late, even at 10.1 ms: Brian makes seconds in double
+precision of it, which fit single precision no longer. `_single_ms_of_brian` finds the numbers of which they are exactly that product.
 
 **No fix is possible** for what `tolist()` or `astype` has widened, and it is no bug. 10.100000381 is then a number in double precision, which is rounded up as the
 docs say and as NEST does. SONATA's files hand over that very number, and must get NEST's step.

@@ -72,7 +72,10 @@ def held(value: Any) -> tuple[NDArray[np.float64], str]:
         powers = {it.symbol: power for it, power in in_si.dimensionality.items()}
         return _in_held_unit(in_si.magnitude, _product(powers))
     if hasattr(value, "dim"):
-        return _in_held_unit(as_written(np.asarray(value)), _si_unit_of_brian(value.dim))
+        numbers, unit = _in_held_unit(as_written(np.asarray(value)), _si_unit_of_brian(value.dim))
+        if unit == "ms" and (ms := _single_ms_of_brian(value)) is not None:
+            return np.asarray(_before_widening(ms)), unit
+        return numbers, unit
     raise ModelError(f'{value} has a unit of an unknown library; give it as a string, as in "10*ms"')
 
 
@@ -144,13 +147,18 @@ def on_grid(value: Any, dt: float) -> Any:
         written_out = as_written(value)
         is_single = getattr(getattr(value, "dtype", None), "itemsize", 0) == 4 and written_out is not value
         return _snapped(np.asarray(value, np.float64), written_out, dt)[()] if is_single else written_out
-    if is_timed_array(value) or _is_time_delta(value) or not _fits_single(bits := np.asarray(value)):
+    if is_timed_array(value) or _is_time_delta(value):
+        return value
+    is_of_brian = not hasattr(value, "simplified")
+    ms = _single_ms_of_brian(value) if is_of_brian else None
+    if ms is None and not _fits_single(np.asarray(value)):
         return value
     numbers, unit = held(value)
     if unit != "ms":
         return value
-    in_ms = float(held(value.units)[0]) if hasattr(value, "simplified") else 1000
-    return written(_snapped(bits.astype(np.float64) * in_ms, numbers, dt), unit)
+    if ms is None:
+        ms = np.asarray(value, np.float64) * (1000 if is_of_brian else float(held(value.units)[0]))
+    return written(_snapped(ms, numbers, dt), unit)
 
 
 def _snapped(ms: NDArray[np.float64], otherwise: NDArray[np.float64], dt: float) -> NDArray[np.float64]:
@@ -178,6 +186,14 @@ def _before_widening(numbers: NDArray[Any]) -> Any:
     with np.errstate(invalid="ignore"):
         was_single = _fits_single(numbers) and np.any(np.asarray(numbers) % _FINEST_BINARY_STEP)
     return as_written(np.asarray(numbers, np.float32) if was_single else numbers)
+
+
+def _single_ms_of_brian(time: Any) -> NDArray[np.float64] | None:
+    """Return the ms in single precision of which Brian's `ms` has made these seconds, if there are such."""
+    seconds = np.asarray(time, np.float64)
+    with np.errstate(over="ignore"):
+        ms = np.asarray(1000 * seconds, np.float32).astype(np.float64)
+    return ms if np.array_equal(ms * 0.001, seconds) else None
 
 
 def _fits_single(numbers: NDArray[Any]) -> bool:

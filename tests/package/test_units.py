@@ -195,6 +195,16 @@ def test_times_on_a_binary_grid_stay_as_they_are(times: Any) -> None:
     assert rv.run(model, 40001, progress=False).spikes().times.tolist() == np.asarray(times).tolist()
 
 
+class TimeOfBrian(np.ndarray):
+    """What Brian 2 makes of `numbers * ms`: seconds in double precision. The tests run without Brian."""
+
+    dim = SimpleNamespace(get_dimension=lambda name: int(name == "s"))
+
+    @classmethod
+    def in_ms(cls, numbers: Any) -> Any:
+        return (np.asarray(numbers, np.float64) * 0.001).view(cls)
+
+
 @pytest.mark.parametrize(
     ("dt", "start"),
     [(0.1, 40_000), (0.1, 200_000), (0.025, 1000), (0.01, 9000), (1 / 32, 40_000), (1 / 64, 17_000)],
@@ -212,6 +222,7 @@ def test_late_times_in_single_precision_fall_on_their_steps(dt: float, start: fl
         1000 * in_seconds,
         single * pq.ms,
         in_seconds * pq.s,
+        TimeOfBrian.in_ms(single),
     ]
     model = rv.Model(dt=dt)
     model.add_spike_source("made", trains)
