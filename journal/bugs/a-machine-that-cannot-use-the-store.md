@@ -10,8 +10,12 @@ watches it then makes trials as well. If all of those pass in half of their time
 use the store and no fewer than cannot. A leader is deposed. The machine goes on with its trials, and joins again once it passes. A leader whose append has failed now reads the log before it tries again,
 and so learns that it was deposed.
 
+At first the trial touched only its own file, so a machine with stale handles for everything in `state/` passed it, and halted the run as before. Now the trial of a machine
+that fails to load also reads the first byte of those parts, and its heartbeat names them, so that the others' trials read the same. A part that nobody can read fails the trials of all.
+
 **Test.** `lopsided.rs` in the simulation: machines that cannot write, cannot read, cannot load, or whose large calls hang, in fixed scenarios and in
 `schedules_with_a_machine_that_cannot_use_the_store_keep_the_promises_and_finish`. `a_store_that_takes_only_heartbeats_from_all_evicts_and_deposes_nobody` is the other side.
+For the parts there are `so_is_one_that_can_read_all_but_the_state_whether_it_leads_or_not` and `state_that_no_machine_can_read_evicts_and_deposes_nobody`.
 
-**Cost.** A field in the heartbeat, and while there is trouble three calls a second from each machine that has it or watches it. A launch for one machine makes no trials. The run stands still for
-two timeouts, and for three more if a transfer hangs. A fault that spares the trial and the log, such as one unreadable file of state on one machine, is still waited for.
+**Cost.** Two fields in the heartbeat, and while there is trouble three calls a second from each machine that has it or watches it, and up to 64 more while a load fails. A launch for one machine makes no trials. The run stands still for
+two timeouts, and for three more if a transfer hangs. A fault that most machines have is taken for the store's, and waited for. So is one that spares the first byte of a part.

@@ -12,3 +12,4 @@ that is still the latest epoch and the model is unchanged, since a latecomer wou
 `a_nan_ends_every_machine_of_a_run_that_needs_them_all`.
 
 **Cost.** A field in an epoch's `plan`. If the store is away, the machine tries for up to 32 timeouts before it gives its message, and after that the others wait as they do for any lost machine.
+At first it did so even after SIGTERM, far beyond the 25 s of a stop. Now that limit holds here too: `a_stopped_machine_leaves_in_time_if_it_meets_a_dead_end_that_it_cannot_tell_of`.

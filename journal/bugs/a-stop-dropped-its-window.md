@@ -10,7 +10,8 @@ Nobody asked the ranks, and nobody held them, so they went on into a window that
 When that is committed, it dismisses the machines that want to leave, and the others begin a new epoch. A machine that stands by is dismissed at once, unless too few would be left.
 A fixed window gets 5 s to reach its end, and is then cut short, so a long `--window` no longer outlasts the 25 s. A machine whose ranks are still building says so, and the epoch then has no window to wait for.
 
-**Test.** `stops_at_any_moment_commit_every_step_that_was_taken_and_end_in_time` plays 1,000 schedules, and holds each stop to the furthest step of that machine's ranks. Others are
+**Test.** `stops_at_any_moment_commit_every_step_that_was_taken_and_end_in_time` plays 1,000 schedules, and holds each stop to the furthest step of that machine's ranks.
+`so_do_stops_beside_slow_plans_unfit_machines_and_dead_ends` plays 500 more. Others are
 `a_stop_also_commits_the_windows_that_the_ranks_have_not_told_of`, `a_stop_during_a_build_leaves_at_once_whoever_builds`, `a_stop_cuts_a_window_short_whose_fixed_end_is_far` and `a_stop_costs_the_machines_that_stay_no_step`.
 The one on windows not told of replaces a test that faked a rank's report of step 61. Now the ranks really take that step while their command is held up.
 

@@ -66,6 +66,9 @@ pub(crate) struct Heartbeat {
     /// It fails a trial of the store, or its calls on the log do. See [`StoreAccess`](crate::detector::StoreAccess).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub cannot_use_store: bool,
+    /// The parts that its trials read until one has passed, by their places in the committed state.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub parts_on_trial: Vec<usize>,
     /// Whom or what it waits for.
     pub waiting: Option<String>,
 }
@@ -134,6 +137,7 @@ impl Heartbeat {
             saved: Vec::new(),
             store_trouble: None,
             cannot_use_store: false,
+            parts_on_trial: Vec::new(),
             waiting: None,
         }
     }

@@ -88,6 +88,17 @@ impl StateReader {
         self.unread.iter().map(|(_, part)| part.bytes).sum()
     }
 
+    /// The places of those that the next call may read, among all parts of the state.
+    pub fn next_places(&self) -> Vec<usize> {
+        let is_next = |key: &String| self.unread.iter().take(CALLS_IN_FLIGHT).any(|(next, _)| next == key);
+        self.parts
+            .files(STATE)
+            .enumerate()
+            .filter(|(_, (key, _))| is_next(key))
+            .map(|(place, _)| place)
+            .collect()
+    }
+
     /// What the next parts hold: at least one, and then as many as stay within `most_bytes`. Those that are
     /// `in_memory` are not fetched. The last call fails unless each neuron has then been given once.
     pub async fn next(

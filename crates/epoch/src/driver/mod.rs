@@ -154,7 +154,7 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
             requests.transfer(protocol);
             protocol.membership.publish_progress(&mut protocol.known);
             requests.append_or_read_log(protocol, &mut hints.announced_records, host.unix_ms())?;
-            requests.try_store(&mut protocol.known);
+            requests.try_store(protocol);
             if protocol.update(requests.calls.trouble(intervals)) {
                 return Ok(Ending::Stopped);
             }

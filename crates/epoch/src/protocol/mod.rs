@@ -42,7 +42,7 @@ pub(crate) struct Protocol<'a> {
     pub maintenance: Maintenance,
     rate_limit: Option<RateLimit>,
     /// When to leave at the latest, once it has been asked to stop.
-    stop_deadline: Option<Instant>,
+    pub stop_deadline: Option<Instant>,
 }
 
 impl<'a> Protocol<'a> {

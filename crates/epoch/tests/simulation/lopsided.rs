@@ -11,16 +11,17 @@ use tokio::time::sleep;
 
 use crate::auditor::Promise;
 use crate::machines::{Fate, Machine};
-use crate::medium::Handicap;
+use crate::medium::{Handicap, Weather};
 use crate::neurons::changed;
 use crate::recovery::{CLUSTER, SECOND, recovery, running, settings, sizes};
 use crate::schedule::{BY_CLOCK, Fault, Story, play_with};
 use crate::seeded::{number, seeds};
 use crate::world::{World, scenario};
 
-const HANDICAPS: [Handicap; 3] = [Handicap::CannotWrite, Handicap::CannotRead, Handicap::LargestCall(1000)];
+pub const HANDICAPS: [Handicap; 3] =
+    [Handicap::CannotWrite, Handicap::CannotRead, Handicap::LargestCall(1000)];
 
-fn launch_small(world: &Rc<World>, most_neurons: usize, settings: &Settings) -> Rc<Machine> {
+pub fn launch_small(world: &Rc<World>, most_neurons: usize, settings: &Settings) -> Rc<Machine> {
     let usual = world.most_neurons_a_machine.replace(most_neurons);
     let machine = world.launch(settings);
     world.most_neurons_a_machine.set(usual);
@@ -28,7 +29,7 @@ fn launch_small(world: &Rc<World>, most_neurons: usize, settings: &Settings) -> 
     machine
 }
 
-fn handicap(world: &World, machine: &Machine, handicap: Handicap) {
+pub fn handicap(world: &World, machine: &Machine, handicap: Handicap) {
     world.trace(format!("HANDICAP {handicap:?} on {}", machine.process));
     machine.is_unfit.set(true);
     world.medium.disk().weather.handicaps.insert(machine.process.id, handicap);
@@ -98,6 +99,67 @@ fn a_machine_that_cannot_load_its_state_is_left_out() {
         assert!(recovery(world).await < 60 * SECOND);
         assert_eq!(sizes(world).await, [3, 3, 2]);
     });
+}
+
+#[test]
+fn so_is_one_that_can_read_all_but_the_state_whether_it_leads_or_not() {
+    for victim in [0, 1] {
+        scenario(CLUSTER, async |world| {
+            let machines = running(world, &settings(3)).await;
+            handicap(world, &machines[victim], Handicap::CannotReadState);
+            machines[2].end(Fate::Killed);
+            assert!(recovery(world).await < 40 * SECOND);
+            world.pass(CLUSTER.until - 1).await;
+            assert_eq!(sizes(world).await, [3, 2, 1]);
+        });
+    }
+}
+
+#[test]
+fn state_that_no_machine_can_read_evicts_and_deposes_nobody() {
+    for placement in [Placement::Auto, Placement::Interleaved] {
+        scenario(CLUSTER, async |world| {
+            let settings = Settings { plan: Options { placement, ..Options::default() }, ..settings(8) };
+            let machines = running(world, &settings).await;
+            let epochs = world.history().await.epochs().len();
+            machines.iter().for_each(|machine| handicap(world, machine, Handicap::CannotReadState));
+            let worker = world.epochs().await[0].workers().next().unwrap().process.pid;
+            world.machine(worker as usize).lose_a_rank(SECOND);
+            sleep(200 * SECOND).await;
+            assert_eq!(world.history().await.epochs().len(), epochs + 1);
+            world.medium.disk().weather.handicaps.clear();
+            world.settle().await;
+        });
+    }
+}
+
+/// A known issue. The fault is taken for the store's.
+#[test]
+#[should_panic(expected = "no new epoch")]
+fn one_machine_goes_on_alone_if_two_others_cannot_use_the_store() {
+    scenario(CLUSTER, async |world| {
+        let machines = running(world, &settings(3)).await;
+        machines[1..].iter().for_each(|machine| handicap(world, machine, Handicap::CannotWrite));
+        recovery(world).await;
+    });
+}
+
+/// At these latencies some trials just pass, and others just fail.
+#[test]
+fn a_store_that_is_slow_or_flaky_for_all_evicts_and_deposes_nobody() {
+    let slow = [1000, 2000, 3000, 4000].map(|latency_ms| Weather { latency_ms, ..Weather::default() });
+    let flaky = [0.05, 0.4].map(|flakiness| Weather { latency_ms: 20, flakiness, ..Weather::default() });
+    for (weather, machines) in slow.iter().chain(&flaky).flat_map(|it| [(it, 2), (it, 4)]) {
+        scenario(CLUSTER, async |world| {
+            running(world, &settings(machines)).await;
+            let epochs = world.history().await.epochs().len();
+            let usual = std::mem::replace(&mut world.medium.disk().weather, weather.clone());
+            sleep(300 * SECOND).await;
+            world.medium.disk().weather = usual;
+            world.settle().await;
+            assert_eq!(world.history().await.epochs().len(), epochs);
+        });
+    }
 }
 
 #[test]
@@ -194,6 +256,19 @@ fn a_dead_end_ends_every_machine_but_neither_a_shorter_launch_nor_another_model(
     });
 }
 
+#[test]
+fn a_stopped_machine_leaves_in_time_if_it_meets_a_dead_end_that_it_cannot_tell_of() {
+    scenario(CLUSTER, async |world| {
+        let settings = settings(2);
+        let machines = running(world, &settings).await;
+        world.medium.disk().weather.is_away = true;
+        machines.iter().for_each(|machine| machine.interrupt(Interrupt::Stop));
+        world.dead_end.set(Some(world.auditor.furthest.get() + 1));
+        assert!(world.within(settings.grace + 5 * SECOND, || world.alive().is_empty()).await);
+        assert!(machines.iter().any(|machine| has_met_dead_end(machine)));
+    });
+}
+
 /// Beside the usual faults, each schedule has what its `prelude` adds. Every other one has windows by the clock.
 fn play_all(first: u64, prelude: impl AsyncFn(&mut Story) + Sync) {
     let play = |seed| play_with(2..=5, seed, None, &prelude);
@@ -244,22 +319,31 @@ fn schedules_with_a_machine_that_cannot_use_the_store_keep_the_promises_and_fini
         let largest = Handicap::LargestCall(story.rng.usize(500..9000));
         let fault = [Handicap::CannotWrite, Handicap::CannotRead, Handicap::CannotLoad, largest]
             [story.rng.usize(..4)];
-        let (choice, until) = (story.rng.usize(..1000), story.settings.until);
-        meanwhile(story, move |world| {
-            let alive = Vec::from_iter(world.alive().into_iter().filter(|it| it.settings.machines > 1));
-            if !alive.is_empty() {
-                handicap(world, &alive[choice % alive.len()], fault);
-            }
-        });
-        // It lasts until the run is over, and only then can that machine learn of it.
-        let world = story.world.clone();
-        story.world.spawn(async move {
-            world.within(Duration::from_secs(3600), || world.committed() == until).await;
-            loop {
-                world.medium.disk().weather.handicaps.clear();
-                sleep(SECOND).await;
-            }
-        });
+        handicap_one_meanwhile(story, fault);
+    });
+}
+
+#[test]
+fn so_do_those_with_one_that_cannot_read_the_state() {
+    play_all(250_000_000, async |story| handicap_one_meanwhile(story, Handicap::CannotReadState));
+}
+
+fn handicap_one_meanwhile(story: &mut Story, fault: Handicap) {
+    let (choice, until) = (story.rng.usize(..1000), story.settings.until);
+    meanwhile(story, move |world| {
+        let alive = Vec::from_iter(world.alive().into_iter().filter(|it| it.settings.machines > 1));
+        if !alive.is_empty() {
+            handicap(world, &alive[choice % alive.len()], fault);
+        }
+    });
+    // It lasts until the run is over, and only then can that machine learn of it.
+    let world = story.world.clone();
+    story.world.spawn(async move {
+        world.within(Duration::from_secs(3600), || world.committed() == until).await;
+        loop {
+            world.medium.disk().weather.handicaps.clear();
+            sleep(SECOND).await;
+        }
     });
 }
 

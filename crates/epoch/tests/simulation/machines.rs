@@ -15,8 +15,8 @@ use futures::future::{BoxFuture, LocalBoxFuture};
 use futures::stream::FuturesUnordered;
 use futures::task::AtomicWaker;
 use ranvier_epoch::{
-    Command, Error, Event, Experiment, Host, Interrupt, LocalRanks, Outcome, Probe, Process, RankEvent,
-    RankPiece, Settings, Survey,
+    Command, Error, Event, Experiment, HandoverMemory, Host, Interrupt, LocalRanks, Outcome, Probe, Process,
+    RankEvent, RankPiece, Settings, Survey,
 };
 use ranvier_model::{Network, Step};
 use ranvier_plan::{Memory, Plan};
@@ -402,5 +402,15 @@ impl Memory for NeuronMemory {
         let is_crowded = plan.ranks() > self.network.neuron_count();
         let usable = if is_crowded { machines } else { working };
         if usable >= needed { Ok(()) } else { Err(format!("the model needs {needed} GiB")) }
+    }
+}
+
+/// Memory that never suffices for a handover.
+#[derive(Debug)]
+pub struct NoRoom;
+
+impl HandoverMemory for NoRoom {
+    fn has_room(&self, _: &Plan, _: &Plan, _: &[Option<usize>]) -> bool {
+        false
     }
 }

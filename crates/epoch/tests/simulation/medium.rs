@@ -72,6 +72,8 @@ pub enum Handicap {
     CannotRead,
     /// Its reads of state and of trials hang, as if only those were too large for its path.
     CannotLoad,
+    /// Its reads of state fail, and no others.
+    CannotReadState,
     /// A call that moves more bytes than this hangs, as on a path with a wrong MTU.
     LargestCall(usize),
 }
@@ -383,11 +385,16 @@ impl Backend for Client {
         self.medium.disk().checkpoint_reads += u64::from(is_machine && key.starts_with(LOG_CHECKPOINTS));
         self.medium.disk().state_reads += u64::from(is_machine && key.starts_with("state/"));
         let Some(bytes) = self.read(|disk| disk.visible.get(key).cloned()).await? else { return Ok(None) };
-        let cannot_load = self.medium.disk().weather.handicaps.get(&self.id) == Some(&Handicap::CannotLoad);
-        if cannot_load && (key.starts_with("state/") || key.starts_with("probes/")) {
-            std::future::pending::<()>().await;
-        }
-        self.overcome_handicap(bytes.len(), Some(Handicap::CannotRead)).await.map(|()| Some(bytes))
+        let handicap = self.medium.disk().weather.handicaps.get(&self.id).copied();
+        let is_state = key.starts_with("state/");
+        let fatal = match handicap {
+            Some(Handicap::CannotLoad) if is_state || key.starts_with("probes/") => {
+                std::future::pending().await
+            }
+            Some(Handicap::CannotReadState) if is_state => handicap,
+            _ => Some(Handicap::CannotRead),
+        };
+        self.overcome_handicap(bytes.len(), fatal).await.map(|()| Some(bytes))
     }
 
     async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Bytes>, BackendError> {

@@ -3,18 +3,22 @@
 //! `STOP_SEED=6000000123 cargo test -p ranvier-epoch --test simulation stops -- --nocapture` replays a schedule.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use ranvier_epoch::{Ending, Epoch, Interrupt, Settings, Timeouts, WindowLength};
+use ranvier_epoch::{Ending, Epoch, Interrupt, Process, Settings, Timeouts, WindowLength};
 use ranvier_model::Step;
 use ranvier_plan::{Options, Placement};
 use rayon::prelude::*;
+use strum::VariantArray;
 use tokio::time::sleep;
 
 use crate::auditor::Promise;
-use crate::machines::{Fate, Machine};
+use crate::lopsided::{HANDICAPS, handicap, launch_small};
+use crate::machines::{Fate, Machine, NoRoom};
 use crate::medium::Weather;
 use crate::recovery::{CLUSTER, SECOND, recovery, running, settings, sizes};
 use crate::seeded::seeds;
@@ -24,7 +28,22 @@ use crate::world::{Aftermath, Physics, World, scenario, simulate};
 /// or the store is lost as well, and the stops need only end in time.
 const STOPS: u64 = 6_000_000_000;
 
-/// What those schedules must reach.
+/// From this seed on each such schedule has a [`Twist`].
+const TWISTED_STOPS: u64 = 6_500_000_000;
+
+/// What else the stops meet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, VariantArray)]
+enum Twist {
+    SlowPlanning,
+    NoRoomForHandover,
+    SmallMachine,
+    /// A machine that can use the store for little more than its heartbeats.
+    ShutOutMachine,
+    /// A few steps ahead as the stops begin.
+    DeadEnd,
+}
+
+/// What the schedules without a twist must reach.
 const OCCASIONS: [&str; 8] = [
     "the leader was a spare",
     "the leader stood by",
@@ -71,10 +90,15 @@ fn was_under_way(world: &World, epoch: &Epoch, stops: &[Stop]) -> bool {
 }
 
 /// Holds each of the `stops` to its promise, and says which [`OCCASIONS`] they met.
-async fn audit(world: &World, stops: &[Stop]) -> Vec<&'static str> {
+/// No window can be committed that needs the machine that is `shut_out` from the store.
+async fn audit(world: &World, stops: &[Stop], shut_out: Option<&Process>) -> Vec<&'static str> {
     let (epochs, mut occasions) = (world.epochs().await, Vec::new());
     for stop in stops {
         let Some(epoch) = epochs.iter().find(|epoch| epoch.number == stop.epoch) else { continue };
+        let mut needed = epoch.workers().map(|it| &it.process).chain([&epoch.metadata.leader]);
+        if shut_out.is_some_and(|it| needed.any(|process| process == it)) {
+            continue;
+        }
         let is_under_way = was_under_way(world, epoch, stops);
         let (owed, kept) =
             (if is_under_way { stop.step } else { epoch.start }, stop.machine.outcome().log.committed());
@@ -124,9 +148,16 @@ fn play(seed: u64) -> Aftermath<Option<Vec<&'static str>>> {
         store_latency_ms: rng.u64(1..60),
         ..CLUSTER
     };
-    let (settings, has_loss) = (draw_settings(&mut rng, physics.until), seed.is_multiple_of(4));
+    let (mut settings, has_loss) = (draw_settings(&mut rng, physics.until), seed.is_multiple_of(4));
+    let twist = (seed >= TWISTED_STOPS).then(|| Twist::VARIANTS[rng.usize(..Twist::VARIANTS.len())]);
+    if twist == Some(Twist::NoRoomForHandover) {
+        settings.handover_memory = Some(Arc::new(NoRoom));
+    }
     simulate(seed, physics, None, async |world| {
-        world.trace(format!("{physics:?}\n{settings:?}"));
+        world.trace(format!("{physics:?}\n{settings:?}\n{twist:?}"));
+        if twist == Some(Twist::SlowPlanning) {
+            world.planning_time.set(ms(rng.u64(..8000)));
+        }
         world.medium.disk().weather.part_time = ms(rng.u64(..1000)).mul_f64(rng.f64());
         if rng.u8(..4) == 0 {
             let mut faults = world.hint_faults.get();
@@ -147,10 +178,27 @@ fn play(seed: u64) -> Aftermath<Option<Vec<&'static str>>> {
         if is_spare_needed {
             sleep(settings.timeouts.store).await;
         }
-        sleep(ms(rng.u64(..8000))).await;
+        let mut shut_out = None;
+        match twist {
+            Some(Twist::SmallMachine) => _ = launch_small(world, rng.usize(..3), &settings),
+            Some(Twist::ShutOutMachine) if settings.machines > 1 => {
+                let machine = launch(&mut rng, false);
+                world.within(5 * SECOND, || !machine.events.borrow().is_empty()).await;
+                handicap(world, &machine, HANDICAPS[rng.usize(..HANDICAPS.len())]);
+                shut_out = Some(machine.process.clone());
+                let committed = world.committed();
+                world.within(60 * SECOND, || world.committed() > committed + 50).await;
+            }
+            _ => {}
+        }
+        sleep(world.planning_time.get() + ms(rng.u64(..8000))).await;
         if rng.bool() {
             launch(&mut rng, false);
-            world.within(5 * SECOND, || world.medium.disk().handover_attempts > 0).await;
+            let wait = if twist.is_some() { ms(rng.u64(..5000)) } else { 5 * SECOND };
+            world.within(wait, || world.medium.disk().handover_attempts > 0).await;
+        }
+        if twist == Some(Twist::DeadEnd) {
+            world.dead_end.set(Some(world.auditor.furthest.get() + rng.u32(1..20)));
         }
 
         let (mut machines, mut stops) = (world.alive(), Vec::new());
@@ -177,15 +225,17 @@ fn play(seed: u64) -> Aftermath<Option<Vec<&'static str>>> {
         world.medium.disk().weather = Weather { latency_ms: physics.store_latency_ms, ..Weather::default() };
         (0..settings.machines).for_each(|_| _ = launch(&mut rng, false));
         world.settle().await;
-        assert_eq!(world.committed(), physics.until);
+        let is_doomed = world.dead_end.get().is_some_and(|step| step <= physics.until);
+        assert_eq!(world.committed() < physics.until, is_doomed);
 
         let longest = stops.iter().map(Stop::took).max().unwrap_or_default();
         // Signing off gets a few seconds of its own.
-        let allowed = if has_loss { settings.grace + 5 * SECOND } else { settings.grace - SECOND };
+        let may_wait = has_loss || shut_out.is_some();
+        let allowed = if may_wait { settings.grace + 5 * SECOND } else { settings.grace - SECOND };
         world.auditor.require(longest < allowed, Promise::CleanStop, || format!("a stop took {longest:?}"));
-        match has_loss {
+        match has_loss || is_doomed {
             true => Vec::from_iter((longest >= settings.grace).then_some(OCCASIONS[7])),
-            false => audit(world, &stops).await,
+            false => audit(world, &stops, shut_out.as_ref()).await,
         }
     })
 }
@@ -197,14 +247,24 @@ fn stops_at_any_moment_commit_every_step_that_was_taken_and_end_in_time() {
         println!("{}", aftermath.trace);
         return assert_eq!(aftermath.breaches, []);
     }
+    assert_eq!(play_all(seeds(STOPS, 1000)), BTreeSet::from(OCCASIONS));
+}
+
+#[test]
+fn so_do_stops_beside_slow_plans_unfit_machines_and_dead_ends() {
+    play_all(seeds(TWISTED_STOPS, 500));
+}
+
+/// Gives the [`OCCASIONS`] that the schedules met.
+fn play_all(seeds: Range<u64>) -> BTreeSet<&'static str> {
     let summarise = |seed| {
         let Aftermath { value, breaches, .. } = play(seed);
         (value.unwrap_or_default(), breaches.first().map(|breach| format!("STOP_SEED={seed}: {breach:?}")))
     };
-    let (occasions, failures): (Vec<_>, Vec<_>) = seeds(STOPS, 1000).into_par_iter().map(summarise).unzip();
+    let (occasions, failures): (Vec<_>, Vec<_>) = seeds.into_par_iter().map(summarise).unzip();
     let failures = Vec::from_iter(failures.into_iter().flatten());
     assert!(failures.is_empty(), "{} failed: {:#?}", failures.len(), &failures[..failures.len().min(20)]);
-    assert_eq!(BTreeSet::from_iter(occasions.concat()), BTreeSet::from(OCCASIONS));
+    BTreeSet::from_iter(occasions.concat())
 }
 
 #[test]

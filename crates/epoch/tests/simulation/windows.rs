@@ -7,7 +7,7 @@ use ranvier_epoch::{Ending, Interrupt, Settings, Timing, WindowLength};
 use ranvier_model::Step;
 use tokio::time::sleep;
 
-use crate::machines::Fate;
+use crate::machines::{Fate, NoRoom};
 use crate::medium::Weather;
 use crate::recovery::{CLUSTER, SECOND, recovery, running, settings, sizes};
 use crate::world::{Bug, Physics, World, scenario, simulate};
@@ -213,18 +213,9 @@ fn nor_does_a_machine_that_takes_its_place_back_from_a_spare() {
 
 #[test]
 fn a_change_without_room_for_a_handover_goes_through_the_store_and_computes_no_step_twice() {
-    #[derive(Debug)]
-    struct Full;
-
-    impl ranvier_epoch::HandoverMemory for Full {
-        fn has_room(&self, _: &ranvier_plan::Plan, _: &ranvier_plan::Plan, _: &[Option<usize>]) -> bool {
-            false
-        }
-    }
-
     for window in [by_clock(2).window, WindowLength::fixed(100)] {
         scenario(QUICK, async |world| {
-            let handover_memory = Some(std::sync::Arc::new(Full) as _);
+            let handover_memory = Some(std::sync::Arc::new(NoRoom) as _);
             let settings = Settings { window, replan: true, handover_memory, ..by_clock(2) };
             let machines = running(world, &settings).await;
             world.launch(&settings);
