@@ -11,7 +11,7 @@ use super::quarantine::Quarantine;
 use super::view::LeaderView;
 use crate::detector::Liveness;
 use crate::epoch::{Epoch, Member, names};
-use crate::heartbeat::Heartbeat;
+use crate::heartbeat::{Heartbeat, MachineRole};
 
 /// With the reason, for people.
 #[derive(Debug, PartialEq)]
@@ -56,13 +56,15 @@ impl FailureDiagnosis {
 
         // A loss explains any broken links, so it comes first.
         let broken = ends(&links(view, epoch, |heartbeat| heartbeat.unreachable.clone()));
-        let (unable_to_save, mut losses) = (self.unable_to_save(view), Vec::new());
+        let (unable_to_save, mut losses) = (self.unable_to_save(view, quarantine), Vec::new());
         for member in &members {
             let id = member.process.id;
-            let cannot_save = unable_to_save.contains(&id).then_some("cannot save its windows");
-            if let Some(what) = loss(view, member, broken.contains(&id)).or(cannot_save) {
+            if let Some(what) = loss(view, member, broken.contains(&id)) {
                 quarantine.note_failure(id, view.since_launch(), view.committed);
                 losses.push(format!("{} {what}", member.process));
+            } else if unable_to_save.contains(&id) {
+                quarantine.note_unsaved(id, view.since_launch(), view.committed);
+                losses.push(format!("{} cannot save its windows", member.process));
             }
         }
         match losses.as_slice() {
@@ -114,7 +116,7 @@ impl FailureDiagnosis {
 
     /// The few whose parts have not reached the store long after everyone else's, as over a very poor link, if the
     /// run can do without them. The balancer cannot help there, since it learns only from commits.
-    fn unable_to_save(&mut self, view: &LeaderView) -> Vec<u64> {
+    fn unable_to_save(&mut self, view: &LeaderView, quarantine: &Quarantine) -> Vec<u64> {
         let Some(epoch) = view.saving_epoch else { return Vec::new() };
         let (start, now) = (view.committed, view.detector.store_time());
         let has_saved = |id| view.heartbeat(id).is_some_and(|it| it.saved(epoch.number, start).is_some());
@@ -122,16 +124,31 @@ impl FailureDiagnosis {
             epoch.workers().map(|member| member.process.id).partition(|&id| has_saved(id));
         self.next_window.take_if(|window| window.start != start);
         let window = self.next_window.get_or_insert(NextWindow { start, began: now, mostly_saved: None });
-        if saved.len() < late.len() || epoch.members.len() - late.len() < view.settings.min_machines {
+        if saved.len() < late.len() {
             return Vec::new();
         }
         let since = *window.mostly_saved.get_or_insert(now);
         // The late ones get as long as a machine whose hints arrive and whose heartbeats do not. On a slow store they
         // get as long as the others took, since going on without them means computing and saving the window again.
         let is_overdue = now - since >= (2 * view.intervals.timeouts.store).max(since - window.began);
-        late.retain(|&id| is_overdue && view.heartbeat(id).is_some_and(|it| it.store_trouble.is_some()));
+        if !is_overdue || !may_do_without(view, &late, quarantine) {
+            return Vec::new();
+        }
+        late.retain(|&id| view.heartbeat(id).is_some_and(|it| it.store_trouble.is_some()));
         late
     }
+}
+
+/// Whether enough others are at hand, spares included, that have not been `late` with this window themselves.
+fn may_do_without(view: &LeaderView, late: &[u64], quarantine: &Quarantine) -> bool {
+    let was_late = |id| quarantine.has_left_unsaved(id, view.committed);
+    let is_willing =
+        |it: &&Heartbeat| it.role != MachineRole::Standalone && !it.leaving && it.until > view.committed;
+    let at_hand = view.present().filter(is_willing).map(Heartbeat::id);
+    let others = Vec::from_iter(at_hand.filter(|&id| !late.contains(&id) && !was_late(id)));
+    // One that was left out and then taken again is needed for its memory, until another machine comes.
+    let is_needed = late.iter().all(|&id| was_late(id)) && others.iter().all(|&id| view.is_member(id));
+    others.len() >= view.settings.min_machines && !is_needed
 }
 
 fn loss(view: &LeaderView, member: &Member, has_broken_connection: bool) -> Option<&'static str> {

@@ -29,6 +29,8 @@ struct FailureRecord {
     since: Option<(Duration, Step)>,
     /// When it first took part in a commit after its last failure.
     back_since: Option<Duration>,
+    /// The start of the last window that it could not save.
+    unsaved: Option<Step>,
 }
 
 /// Whether a machine may take part.
@@ -49,6 +51,17 @@ impl Quarantine {
         if record.failures > 1 {
             record.since = Some((now, committed));
         }
+    }
+
+    /// `id` could not save the window after the `committed` step. That has taken too long to find for a second chance.
+    pub fn note_unsaved(&mut self, id: u64, now: Duration, committed: Step) {
+        let record = self.count_failure(id);
+        (record.since, record.unsaved) = (Some((now, committed)), Some(committed));
+    }
+
+    /// Whether an epoch was ended because `id` could not save the window after the `committed` step.
+    pub fn has_left_unsaved(&self, id: u64, committed: Step) -> bool {
+        self.records.get(&id).is_some_and(|record| record.unsaved == Some(committed))
     }
 
     /// Quarantines at least one end of each of the `cuts` between `members`, and returns whom.

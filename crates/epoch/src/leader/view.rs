@@ -39,15 +39,18 @@ impl<'a> LeaderView<'a> {
         self.detector.liveness(id)
     }
 
+    /// The machines that have not been given up, whether they are members or not.
+    pub(super) fn present(&self) -> impl Iterator<Item = &'a Heartbeat> {
+        self.detector.heartbeats().filter(|it| self.liveness(it.id()) < Liveness::Silent).chain([self.me])
+    }
+
     /// Whether to go on without a machine because it cannot use the store. That takes enough others that can, and no
     /// fewer than cannot.
     pub(super) fn is_shut_out(&self, id: u64) -> bool {
         if !self.access.is_at_fault(id) {
             return false;
         }
-        let alive = self.detector.heartbeats().filter(|it| self.liveness(it.id()) < Liveness::Silent);
-        let (unable, able): (Vec<&Heartbeat>, Vec<_>) =
-            alive.chain([self.me]).partition(|it| it.cannot_use_store);
+        let (unable, able): (Vec<_>, Vec<_>) = self.present().partition(|it| it.cannot_use_store);
         able.len() >= unable.len().max(self.settings.min_machines)
     }
 

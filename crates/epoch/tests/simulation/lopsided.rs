@@ -16,7 +16,7 @@ use crate::neurons::changed;
 use crate::recovery::{CLUSTER, SECOND, recovery, running, settings, sizes};
 use crate::schedule::{BY_CLOCK, Fault, Story, play_with};
 use crate::seeded::{number, seeds};
-use crate::world::{World, scenario};
+use crate::world::{Physics, World, scenario, simulate};
 
 pub const HANDICAPS: [Handicap; 3] =
     [Handicap::CannotWrite, Handicap::CannotRead, Handicap::LargestCall(1000)];
@@ -133,15 +133,36 @@ fn state_that_no_machine_can_read_evicts_and_deposes_nobody() {
     }
 }
 
+/// Holds the run to a recovery, once the `fault` has struck the workers of the first epoch that do not lead it.
+fn assert_leader_takes_over(settings: Settings, fault: Handicap) {
+    let aftermath = simulate(1, CLUSTER, None, async |world| {
+        let leader = running(world, &settings).await.remove(0);
+        for worker in world.epochs().await[0].workers().filter(|it| it.process != leader.process) {
+            handicap(world, &world.machine(worker.process.pid as usize), fault);
+        }
+        sleep(10 * SECOND).await;
+        let committed = world.committed();
+        world.within(600 * SECOND, || world.committed() > committed).await
+    });
+    assert_eq!(aftermath.breaches, []);
+    assert!(aftermath.value == Some(true), "it waits");
+}
+
 /// A known issue. The fault is taken for the store's.
 #[test]
-#[should_panic(expected = "no new epoch")]
-fn one_machine_goes_on_alone_if_two_others_cannot_use_the_store() {
-    scenario(CLUSTER, async |world| {
-        let machines = running(world, &settings(3)).await;
-        machines[1..].iter().for_each(|machine| handicap(world, machine, Handicap::CannotWrite));
-        recovery(world).await;
-    });
+#[should_panic(expected = "it waits")]
+fn one_machine_goes_on_if_two_others_cannot_use_the_store() {
+    assert_leader_takes_over(settings(3), Handicap::CannotWrite);
+}
+
+/// A known issue. It passes its trials, and no other machine has parts that would show the store to take them.
+#[test]
+#[should_panic(expected = "it waits")]
+fn a_machine_that_computes_alone_is_replaced_if_it_can_write_all_but_its_parts() {
+    assert_leader_takes_over(
+        Settings { plan: Options::default(), ..settings(8) },
+        Handicap::CannotWriteParts,
+    );
 }
 
 /// At these latencies some trials just pass, and others just fail.
@@ -191,6 +212,38 @@ fn a_machine_that_cannot_use_the_store_is_waited_for_if_it_is_needed_and_else_re
         world.launch(&Settings { spare: true, ..settings });
         assert!(recovery(world).await < 15 * SECOND);
     });
+}
+
+#[test]
+fn a_machine_that_can_write_all_but_its_parts_is_left_out_at_the_first_time_or_replaced_by_a_spare() {
+    for (victim, min_machines) in [(0, 1), (1, 1), (0, 3), (1, 3)] {
+        scenario(CLUSTER, async |world| {
+            let settings = Settings { min_machines, ..settings(3) };
+            let victim = running(world, &settings).await[victim].process.clone();
+            world.launch(&Settings { spare: true, ..settings });
+            world.medium.disk().weather.handicaps.insert(victim.id, Handicap::CannotWriteParts);
+            assert!(recovery(world).await < 25 * SECOND);
+            assert!(world.epochs().await[1].members.iter().all(|it| it.process != victim));
+        });
+    }
+}
+
+#[test]
+fn it_is_waited_for_if_its_memory_is_needed_or_the_spare_is_no_better() {
+    for (machines_for_memory, min_machines) in [(3, 1), (1, 3)] {
+        scenario(Physics { machines_for_memory, ..CLUSTER }, async |world| {
+            let settings = Settings { min_machines, ..settings(3) };
+            let mut victims = vec![running(world, &settings).await[1].clone()];
+            victims.extend(
+                (min_machines == 3).then(|| world.launch(&Settings { spare: true, ..settings.clone() })),
+            );
+            victims.iter().for_each(|victim| handicap(world, victim, Handicap::CannotWriteParts));
+            sleep(200 * SECOND).await;
+            assert_eq!(sizes(world).await, [3, 3]);
+            world.launch(&settings);
+            assert!(recovery(world).await < 15 * SECOND);
+        });
+    }
 }
 
 #[test]

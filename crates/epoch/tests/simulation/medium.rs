@@ -74,6 +74,8 @@ pub enum Handicap {
     CannotLoad,
     /// Its reads of state fail, and no others.
     CannotReadState,
+    /// Its writes of state and of results fail, and no others.
+    CannotWriteParts,
     /// A call that moves more bytes than this hangs, as on a path with a wrong MTU.
     LargestCall(usize),
 }
@@ -345,6 +347,9 @@ impl Backend for Client {
     async fn put(&self, key: &str, chunks: Vec<Bytes>) -> Result<(), BackendError> {
         if self.medium.disk().weather.stuck_uploads.contains(&self.id) {
             std::future::pending::<()>().await;
+        }
+        if !key.starts_with("probes/") {
+            self.overcome_handicap(0, Some(Handicap::CannotWriteParts)).await?;
         }
         let part_time = self.medium.disk().weather.part_time;
         if !part_time.is_zero() {
