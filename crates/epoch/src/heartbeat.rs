@@ -217,7 +217,7 @@ pub(crate) async fn read_heartbeats_set_aside(
 }
 
 /// Takes down this machine's heartbeat, and any that was set aside while it was away.
-pub(crate) async fn sign_off(store: &Store, run: RunId, id: u64) -> Result<(), StoreError> {
+pub async fn sign_off(store: &Store, run: RunId, id: u64) -> Result<(), StoreError> {
     try_join(store.remove_heartbeat(run, &name_of(id)), store.remove_heartbeat(run, &name_aside(id)))
         .await
         .map(drop)

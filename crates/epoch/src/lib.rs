@@ -41,12 +41,13 @@ mod windows;
 
 pub use driver::{PreparedFork, take_part};
 pub use epoch::{Epoch, EpochMetadata, Member};
+pub use heartbeat::sign_off;
 pub use hint::*;
 pub use host::{Host, NetworkStack, Process, ProcessState};
 pub use intervals::Timeouts;
 pub use local_ranks::*;
 pub use outcome::*;
-pub use presence::{Presence, live_machine, live_machine_beyond, machines_present};
+pub use presence::{Presence, has_garbled_heartbeat, live_machine, live_machine_beyond, machines_present};
 pub use protocol::PARTS_IN_FLIGHT;
 pub use rate_limit::check_rate_limit;
 pub use settings::*;

@@ -202,3 +202,10 @@ pub enum Error {
     #[error(transparent)]
     Store(#[from] StoreError),
 }
+
+impl Error {
+    /// Whether the launch may take part again as a new machine. It must [sign off](crate::sign_off) the old one in the end.
+    pub fn asks_to_join_again(&self) -> bool {
+        matches!(self, Self::SharedAddress { .. } | Self::SecretRenewed)
+    }
+}

@@ -6,9 +6,11 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use ranvier_model::Step;
 use ranvier_store::{RunId, Store, StoreError};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::heartbeat::{Heartbeat, name_of, read_heartbeats, read_heartbeats_set_aside, run_size};
+use crate::heartbeat::{
+    Heartbeat, list_machines, name_of, read_heartbeats, read_heartbeats_set_aside, run_size,
+};
 use crate::intervals::Intervals;
 use crate::{Process, ProcessState, Timeouts};
 
@@ -40,6 +42,23 @@ pub async fn machines_present(
         Presence { process, silence, is_overdue }
     };
     Ok(heartbeats.into_iter().map(presence).collect())
+}
+
+/// Whether a heartbeat cannot be read, though its machine has been given a timeout to write the next.
+pub async fn has_garbled_heartbeat(store: &Store, run: RunId) -> Result<bool, StoreError> {
+    let began = Instant::now();
+    loop {
+        let machines = list_machines(store, run).await?;
+        let heartbeats = read_heartbeats(store, run).await?;
+        if machines.iter().all(|&id| heartbeats.iter().any(|it| it.id() == id)) {
+            return Ok(false);
+        }
+        let intervals = Intervals::new(Timeouts::default(), machines.len());
+        if began.elapsed() >= intervals.timeouts.store {
+            return Ok(true);
+        }
+        sleep(intervals.heartbeat / 2).await;
+    }
 }
 
 /// A machine that is alive, if there is one. No two clocks are compared: a machine lives if its heartbeat changes or is

@@ -146,6 +146,21 @@ fn a_live_or_paused_run_is_not_removed_but_a_killed_one_is() {
 }
 
 #[test]
+fn a_run_whose_heartbeat_is_garbled_is_not_taken_for_stopped() {
+    let lab = Lab::new();
+    let mut job = lab.start_run("store", "");
+    lab.await_commit("store");
+    job.pause();
+    for heartbeat in fs::read_dir(lab.path("store/notices")).unwrap() {
+        fs::write(heartbeat.unwrap().path(), "{").unwrap();
+    }
+    assert!(lab.refusal("remove store").contains("cannot be read"));
+    job.signal_group(Signal::SIGKILL);
+    job.exit_code();
+    lab.stdout("remove store --force");
+}
+
+#[test]
 fn a_launch_whose_store_was_moved_away_ends_and_leaves_the_next_run_alone() {
     let lab = Lab::new();
     let mut job = lab.start_run("store", "--window 10");

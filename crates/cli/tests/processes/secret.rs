@@ -114,6 +114,26 @@ fn a_live_run_renews_a_secret_that_is_opened_to_readers() {
     lab.finish_and_compare("store", "");
 }
 
+#[test]
+fn a_run_is_not_removed_while_it_joins_again_with_a_new_secret() {
+    let lab = Lab::new();
+    let mut job = lab.start_run("store", "");
+    lab.await_commit("store");
+    let machine =
+        || epoch_with_members(lab.path("store").to_str().unwrap()).map(|epoch| epoch.members[0].process.id);
+    let first = machine();
+    fs::set_permissions(lab.path("store"), Permissions::from_mode(0o755)).unwrap();
+    fs::set_permissions(lab.of_run("store", "secret"), Permissions::from_mode(0o644)).unwrap();
+    eventually("an epoch of the new machine", || {
+        lab.refusal("remove store");
+        machine().is_some_and(|id| Some(id) != first)
+    });
+    let old_name = format!("{:016x}", first.unwrap());
+    job.signal(Signal::SIGTERM);
+    assert_eq!(job.exit_code(), Some(75));
+    assert!(!ids_of_machines(&lab).contains(&old_name));
+}
+
 /// A launch takes a new one whenever it joins.
 fn ids_of_machines(lab: &Lab) -> String {
     let heartbeats = lab.path("store/notices").read_dir().unwrap();

@@ -93,7 +93,7 @@ pub async fn take_part(
         () = driver.tell_of_dead_end() => {}
     }
     let cost = driver.protocol.known.log.meter.cost;
-    driver.leave(matches!(ending, Ok(Ending::Aborted))).await;
+    driver.leave(&ending).await;
     // A rank that misses its list, say, does not know why.
     if ending.is_err()
         && let Ok(Err(gone @ StoreError::RunGone(_))) =
@@ -237,10 +237,14 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
     }
 
     /// Withdraws the heartbeat, so that nobody waits for a timeout. Nothing depends on this getting done.
-    async fn leave(self, in_haste: bool) {
+    /// A launch that is about to join again only sets it aside, or its run could be removed meanwhile.
+    async fn leave(self, ending: &Result<Ending, Error>) {
+        let in_haste = matches!(ending, Ok(Ending::Aborted));
+        let joins_again = ending.as_ref().is_err_and(Error::asks_to_join_again);
         let Self { protocol: Protocol { mut known, maintenance, .. }, requests, mut hints, .. } = self;
         let farewell = async {
-            let store = requests.withdraw_heartbeat(known.id()).await;
+            let store =
+                requests.withdraw_heartbeat(known.id(), joins_again.then(|| known.heartbeat.clone())).await;
             // Whoever watches this machine looks for a newer heartbeat, and finds that there is none.
             known.news.written = u64::MAX;
             hints.send(&known);

@@ -249,10 +249,13 @@ impl<'a> Requests<'a> {
     }
 
     /// Ends all calls, and gives the store back.
-    pub async fn withdraw_heartbeat(self, id: u64) -> &'a Store {
+    pub async fn withdraw_heartbeat(self, id: u64, kept_aside: Option<Heartbeat>) -> &'a Store {
         // A heartbeat still on its way would undo the withdrawal.
         self.calls.finish(CallKind::WriteHeartbeat).await;
-        _ = sign_off(self.store, self.run, id).await;
+        _ = match kept_aside {
+            Some(_) => set_aside(self.store, self.run, id, kept_aside).await,
+            None => sign_off(self.store, self.run, id).await,
+        };
         self.store
     }
 }

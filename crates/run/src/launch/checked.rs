@@ -4,13 +4,17 @@ use std::cell::Cell;
 use std::io;
 use std::net::IpAddr;
 use std::pin::pin;
+use std::time::Duration;
 
-use futures::{Stream, StreamExt, stream};
+use futures::{Stream, StreamExt, TryFutureExt, stream};
 use ranvier_engine::NUMERICS_VERSION;
-use ranvier_epoch::{Ending, Event, Experiment, Host, Interrupt, Outcome, Settings, Timeouts, take_part};
+use ranvier_epoch::{
+    Ending, Event, Experiment, Host, Interrupt, Outcome, Settings, Timeouts, sign_off, take_part,
+};
 use ranvier_plan::Carrier;
 use ranvier_store::Store;
 use tokio::sync::watch;
+use tokio::time::timeout;
 
 use super::hint_socket::UdpHintSocket;
 use super::mpi_node::missing_nodes_error;
@@ -44,7 +48,23 @@ impl CheckedLaunch {
     pub async fn run(
         self,
         interrupts: impl Stream<Item = Interrupt>,
+        on_event: impl FnMut(Event),
+    ) -> Result<Outcome, Error> {
+        let (store, mut former_ids) = (self.store.clone(), Vec::new());
+        let outcome = self.join_until_the_end(interrupts, on_event, &mut former_ids).await;
+        for id in former_ids {
+            let signing_off = async { sign_off(&store, store.run_id().await.ok()??, id).await.ok() };
+            _ = timeout(Duration::from_secs(3), signing_off).await;
+        }
+        outcome
+    }
+
+    /// Each time it is a new machine. The heartbeats of the former ones are still there, set aside.
+    async fn join_until_the_end(
+        self,
+        interrupts: impl Stream<Item = Interrupt>,
         mut on_event: impl FnMut(Event),
+        former_ids: &mut Vec<u64>,
     ) -> Result<Outcome, Error> {
         let mut setup = self.setup();
         let Self { request, node, store, experiment, settings, addresses, relies_on_store, warnings, .. } =
@@ -80,6 +100,9 @@ impl CheckedLaunch {
                 stream::iter(interrupted.get()).chain(&mut interrupts),
                 &mut on_event,
             );
+            let taking_part = taking_part.inspect_err(|error| {
+                former_ids.extend(error.asks_to_join_again().then_some(host.process.id));
+            });
             let shared = tokio::select! {
                 outcome = taking_part => match outcome {
                     Err(shared @ ranvier_epoch::Error::SharedAddress { .. }) => shared,

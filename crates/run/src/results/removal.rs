@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use ranvier_epoch::{Presence, live_machine, machines_present};
+use ranvier_epoch::{Presence, has_garbled_heartbeat, live_machine, machines_present};
 use ranvier_model::{ListId, Network};
 use ranvier_store::{RunId, Store, StoreError};
 
@@ -72,7 +72,12 @@ async fn remove_run_except(
 pub(crate) async fn refuse_if_in_use(store: &Store, run: RunId, silent: SilentMachines) -> Result<(), Error> {
     let is_live =
         |process| format!("the run in {store} is live on {process}; stop it first, or use another store");
+    let is_garbled = has_garbled_heartbeat(store, run).await?;
     let problem = match silent {
+        SilentMachines::MayReturn if is_garbled => Some(format!(
+            "a heartbeat of the run in {store} cannot be read, and its machine may only be paused; if all its \
+             processes have ended, give the command `ranvier remove {store} --force`"
+        )),
         SilentMachines::HaveEnded => {
             if !machines_present(store, run, host::unix_ms(), host::state_of).await?.is_empty() {
                 store.check_signs_of_life_pass().await.map_err(|error| {

@@ -1,0 +1,14 @@
+# A run whose heartbeat was garbled could be removed
+
+**How it showed.** With the heartbeat of a live run cut short, `remove` without `--force` deleted that run.
+
+**Cause.** A heartbeat that cannot be read counts as missing. That is right for the protocol, which waits for the next one, but to a removal a missing heartbeat means that its machine has signed off.
+
+**Fix.** A removal gives such a machine a timeout to write its next heartbeat. If none comes, the machine counts as silent, which takes `--force`.
+
+**Test.** `overwriting::a_run_whose_heartbeat_is_garbled_is_not_taken_for_stopped`.
+
+**Cost.** A removal reads the heartbeats once more, and waits 8 s if one stays garbled.
+
+**What is left.** A heartbeat that is lost altogether still looks like one that was withdrawn, until the next is written. No fix has been tried: a machine could leave a word that it has signed off.
+`test_a_run_whose_heartbeat_was_lost_is_not_removed` is expected to fail.
