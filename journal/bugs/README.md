@@ -23,31 +23,42 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 
 - [One failed read deleted the only copy of a list](a-failed-read-deleted-a-list.md)
 - [A finished sweep dropped its note](a-finished-sweep-dropped-its-note.md)
+- [A run whose heartbeat was garbled could be removed](a-garbled-heartbeat-counted-as-none.md)
 - [A host that had slept wrote old dates](a-host-that-had-slept-wrote-old-dates.md)
+- [A removal that woke late took the copies of a later run](a-late-removal-took-a-runs-copies.md)
 - [A live run was removed because its clock was behind](a-live-run-was-removed-by-a-wrong-clock.md)
 - [A paused launch damaged a backup that was put in the place of its store](a-paused-launch-damaged-a-backup.md)
 - [A run that overwrote the store of its own model could lose that model](a-run-lost-its-own-model.md)
+- [A run on another host that could not write seemed dead](a-run-that-could-not-write-seemed-dead.md)
+- [A live run could be removed while it joined again](a-run-was-removed-between-two-machines.md)
 - [A silent machine lost its protection after 32 s](a-silent-machine-lost-its-protection.md)
 - [An interrupted export replaced the older file, or left its draft](an-interrupted-export-replaced-the-older-file.md)
 - [An older release removed only the first record of a run in format 3](an-older-release-removed-half-a-run.md)
 - [Extending a temporary run deleted it](extending-a-temporary-run.md)
 - [A process of one run could ruin the next run in the same place](one-run-ruined-the-next.md)
 - [`--overwrite` deleted the old run, and then refused the new one](overwrite-deleted-and-then-refused.md)
+- [`--overwrite` left neither run if the ranks could not start, or the parent vanished](overwrite-left-neither-run.md)
 - [`prune` took a new run for old](prune-took-a-new-run-for-old.md)
 - [PyNN's data were cleared before they had been read or written](pynn-cleared-too-early.md)
 - [What PyNN recorded to one file replaced what was recorded to it before](pynn-files-replaced-each-other.md)
 - [Reading PyNN's data after a reset deleted or mixed up earlier segments](pynn-reading-deleted-earlier-segments.md)
 - [A folder that could not be synced counted as durable](read-only-counted-as-synced.md)
 - [`Run.save` copied a directory, and not a run](save-copied-a-directory-and-not-a-run.md)
+- [`verify` did not check the copy of the run header](the-copy-of-the-header-was-not-verified.md)
 - [The name of an export was not synced](the-name-of-an-export-was-not-synced.md)
 - [`verify` passed a log that had lost its end](verify-passed-a-log-without-its-end.md)
 
 ## One run's results for another's, and false reports
 
 - [A closed pipe hid a failure](a-closed-pipe-hid-a-failure.md)
+- [A sweep reported a finished run as cancelled](a-finished-task-was-reported-as-cancelled.md)
 - [A follower ended with the shortest launch](a-follower-ended-with-the-shortest-launch.md)
 - [From the third stage on, a new spike in the past vanished without a word](a-late-spike-in-a-third-stage.md)
 - [A run had the list that was in the file by then, and not the one that was connected](a-list-file-that-was-rewritten.md)
+- [A notebook got the fork of its old warm-up](a-notebook-got-its-old-fork.md)
+- [A split or a sparse git index counted as uncommitted changes](a-split-git-index.md)
+- [The summary of a stage had the totals of the whole store](a-stage-had-the-totals-of-its-store.md)
+- [A store that was overwritten between Python's check and the command was taken for the old run](a-store-replaced-between-check-and-command.md)
 - [One sweep mixed warm-ups, models and git commits](a-sweep-read-its-inputs-again.md)
 - [An early stop reported an empty run](an-early-stop-reported-an-empty-run.md)
 - [A run resumed with another record of a union](another-record-of-a-union.md)
@@ -57,6 +68,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [`diff` left out the differences that followed another](diff-left-out-later-differences.md)
 - [PyNN's `overwrite` left segments of the old network in the store](pynn-overwrite-left-old-segments.md)
 - [A `Run`, a `Job` or a `Simulation` stood for whatever was in its store](python-objects-and-their-runs.md)
+- [The last window of shorter results counted spikes after their end](windows-beyond-the-end.md)
 
 ## Wrong numbers
 
@@ -110,6 +122,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [PyNN's own classes dropped units and the digits of single precision](pynn-own-classes-dropped-units.md)
 - [A recorded NoisyCurrentSource that was started again gave the same noise](pynn-recorded-noise-repeated.md)
 - [PyNN's repetitions got the same weights from a generator that had moved on](pynn-rules-ignored-the-state-of-a-generator.md)
+- [A function could not give the spike times of a PyNN population of one cell](pynn-spike-times-of-one-cell-by-a-function.md)
 - [Segment 1 of PyNN's trial 0 had the spikes of segment 0 of trial 1](pynn-trials-shared-segments.md)
 - [A SONATA configuration meant something else than in PointNet](sonata-configuration-unlike-pointnet.md)
 - [An empty field in a SONATA table of types shifted the columns](sonata-empty-fields.md)
@@ -120,11 +133,14 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 
 ## Security
 
+- [A file of holes filled the memory of `list` and `status`](a-file-of-holes-filled-the-memory.md)
 - [Idle connections got a building machine evicted](a-full-backlog.md)
+- [A colleague's link on the way to a store was followed](a-link-on-the-way-to-a-store.md)
 - [A list that was swapped after its check published a private file](a-list-swapped-after-its-check.md)
 - [A password in the endpoint's URL reached messages and heartbeats](a-password-in-the-endpoint.md)
 - [A report replaced a private file with a readable one](a-report-replaced-a-private-file.md)
 - [A launch went on with a secret that mere readers had](a-secret-that-readers-have.md)
+- [A secret that had once been read stayed in use](a-secret-that-was-once-read.md)
 - [A store's model could name a private connection list](a-store-named-a-private-list.md)
 - [Whoever could write to a sweep's folder chose its script, and could empty other files](a-sweep-trusted-its-folder.md)
 - [An absurd count of ranks in a log aborted `report`](absurd-count-of-ranks.md)
@@ -141,14 +157,26 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [One connection that lost its packets halted the run](a-connection-that-loses-its-packets.md)
 - [A directory that was away ended a run, and one that was deleted hung a launch](a-directory-that-was-away-ended-a-run.md)
 - [A fork might never begin](a-fork-might-never-begin.md)
+- [A leader that planned was taken for dead](a-leader-that-plans-is-taken-for-dead.md)
 - [A limit on threads gave a panic](a-limit-on-threads-gave-a-panic.md)
 - [A sweep over a value for each neuron panicked before it wrote its table](a-long-cell-made-a-sweep-panic.md)
+- [A machine that could not use the store halted the run](a-machine-that-cannot-use-the-store.md)
+- [A machine that could not save its windows was kept, though a spare waited](a-machine-that-could-not-save-was-kept.md)
+- [A NaN ended only the machine that met it](a-nan-ends-one-machine-only.md)
 - [A fixed degree with a very narrow profile was not drawn in ten minutes](a-narrow-profile-takes-for-ever.md)
+- [A rank ran so far ahead that no window ended](a-rank-ran-so-far-ahead-that-no-window-ended.md)
 - [A rare long delay reserved gigabytes of addresses](a-rare-long-delay-reserves-gigabytes.md)
 - [A receptor made a NaN in a neuron that got no spike](a-receptor-acts-without-a-spike.md)
 - [A refused heartbeat ended in a panic](a-refused-heartbeat-ended-in-a-panic.md)
+- [A machine with little memory halted the run](a-small-machine-halts-the-run.md)
+- [A stimulus after a quiet time stopped the commits](a-stimulus-after-a-quiet-time-stopped-the-commits.md)
+- [An MPI job waited for ever for a thread that spun](an-mpi-job-outwaited-a-spinning-thread.md)
 - [An MPI job waited for ever for its main thread](an-mpi-job-outwaited-its-main-thread.md)
+- [An MPI job waited for ever for messages that were lost](an-mpi-job-outwaited-lost-messages.md)
+- [An outage of the store ended a repair, and lost its work](an-outage-ended-a-repair.md)
+- [False hints kept a run of 235 machines from committing](false-hints-among-many-machines.md)
 - [One passing error of S3 ended a command](one-passing-error-ended-a-command.md)
+- [Planning exactly 2³² − 1 neurons gave a panic](planning-the-largest-model.md)
 - [A PyNN run with callbacks never ended](pynn-callbacks-never-ended.md)
 - [10,000 PyNN sources with their own starts ran out of memory](pynn-sources-with-their-own-starts.md)
 - [SONATA nodes that each named their own file of parameters crashed the loader](sonata-a-file-of-parameters-for-each-node.md)
@@ -157,23 +185,43 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 ## Other broken promises
 
 - [A current was refused because it had no effect on the first neuron](a-current-is-judged-by-the-first-neuron.md)
+- [A handover that failed dropped a finished window](a-failed-handover-dropped-a-finished-window.md)
 - [A weight that was a formula could not become a number](a-formula-cannot-become-a-number.md)
+- [A handover took far more memory than a machine was given](a-handover-doubled-the-memory.md)
+- [A killed machine without links took the whole timeout](a-killed-machine-without-links.md)
 - [A part could not be set where the rest had a default](a-part-beside-a-default.md)
 - [A pattern set keys of learning in projections that do not learn](a-pattern-sets-static-projections.md)
+- [A relaunched leader waited for machines that were long lost](a-relaunched-leader-waited-for-the-lost.md)
+- [A spare's neurons went back through the store](a-relieved-spare-went-through-the-store.md)
 - [A model that was only spelt otherwise counted as another](a-respelt-model-counted-as-another.md)
 - [A run that waited for a full store seemed stopped](a-run-that-waited-for-its-store-seemed-stopped.md)
+- [A stop dropped the window in progress](a-stop-dropped-its-window.md)
+- [A store that turned slow during a save was written at a crawl](a-store-that-turned-slow-crawled.md)
+- [Building plastic synapses took a table of all sources](a-table-of-all-sources.md)
 - [A job in a temporary store outlived Python by 25 s](a-temporary-job-outlived-python.md)
 - [A run with a torn first record could not be removed](a-torn-header-kept-a-run-from-removal.md)
+- [Commits stayed rare after an outage of the store](an-outage-made-commits-rare.md)
 - [Assignments and drawn weights of drives took memory that no plan counted](assignments-and-drives-take-uncounted-memory.md)
 - [Choosing one neuron took memory for all](choosing-one-neuron.md)
+- [Each rank of a sheet kept the territory of every other](every-territory-of-a-sheet.md)
+- [A part of plastic state held 170 MB in place of 16](huge-parts-of-plastic-state.md)
 - [A sweep could not vary a list of synapses](lists-could-not-be-swept.md)
+- [Storing the synapses of very few sources took three times the plan](long-rows-of-few-sources.md)
 - [A sweep refused points that changed one parameter of different populations](points-with-the-same-name.md)
+- [PyNN refused to begin recording one-to-one Poisson sources after a run](pynn-background-could-not-be-recorded-later.md)
 - [A PyNN script that read learnt weights between runs could not resume](pynn-learnt-weights-did-not-resume.md)
 - [A slice of a PyNN projection was broken, and `sim.Sequence` was missing](pynn-missing-parts-of-the-interface.md)
+- [A report read more than its bounds](reports-read-beyond-their-bounds.md)
+- [A run that fitted in its memory did not fit when it resumed](resuming-took-more-memory.md)
 - [The runs of a sweep that was killed went on](runs-outlived-their-sweep.md)
+- [`statistics` took memory for each window](statistics-kept-every-commit.md)
+- [The memory of plastic synapses grew with the duration](stdp-grew-with-the-duration.md)
+- [`plan` miscounted the synapses between two sheets that meet at a corner](synapses-between-two-corners.md)
 - [Python did not show the warnings of a launch](warnings-of-a-launch-in-python.md)
 
 ## Tests that failed now and then
 
+- [A test of the secret's renewal waited in vain](a-test-of-the-secret-waited-for-ever.md)
+- [A test of Ctrl-C sent its signal several times](a-test-sent-its-signal-twice.md)
 - [A test stopped the wrong rank when process ids wrapped round](a-test-stopped-the-wrong-rank.md)
 - [The pretended nodes of an MPI test raced for one folder](pretended-nodes-raced-for-a-folder.md)
