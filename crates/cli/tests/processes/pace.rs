@@ -33,6 +33,18 @@ fn a_rank_that_is_far_quicker_than_its_listener_does_not_fill_that_one_s_memory(
 }
 
 #[test]
+fn the_plan_counts_the_spikes_that_wait_in_a_slower_rank() {
+    let lab = stimulus(0.0, 200_000, 4_000_000);
+    let options = "--ranks 2 --threads 1 --placement area --window 1000 --memory 8GiB";
+    let planned_mib = lab.json(&format!("plan model {options}"))["memory_per_rank_mib"].as_f64().unwrap();
+    let summary = lab.run("store", 80.0, &format!("{options} --no-replan --timeout 1000"));
+    assert!(
+        summary["peak_rss_mib"].as_f64().unwrap() < planned_mib,
+        "{planned_mib} MiB were planned: {summary}"
+    );
+}
+
+#[test]
 fn a_rank_comes_back_from_its_engine_every_64_steps_however_cheap_those_before_were() {
     let lab = stimulus(20_000.0, 1000, 100_000);
     lab.run("store", 20_100.0, "--threads 1 --window 100000 --trace trace");

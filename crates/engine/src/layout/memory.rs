@@ -37,6 +37,8 @@ pub struct Footprint {
     pub always_stored_share: f64,
     /// How many synapses these are shares of.
     pub synapses: f64,
+    /// How many spikes of other engines it is given for a step. The bytes leave out those that come before they are due.
+    pub received_spikes: f64,
 }
 
 /// Predicts an engine's memory without building it.
@@ -55,7 +57,15 @@ pub fn footprint(network: &Network, owned: &[Range<NeuronId>], config: &Config) 
     let (auto_bytes, auto_stored_share) = measure(&layout);
     layout.store_all();
     let stored_bytes = layout.bytes(network) as u64;
-    Footprint { drawn_bytes, stored_bytes, auto_bytes, auto_stored_share, always_stored_share, synapses }
+    Footprint {
+        drawn_bytes,
+        stored_bytes,
+        auto_bytes,
+        auto_stored_share,
+        always_stored_share,
+        synapses,
+        received_spikes: layout.received_spikes(network),
+    }
 }
 
 impl EngineLayout {
@@ -106,6 +116,17 @@ impl EngineLayout {
             + inputs.chain(archives).chain(positions).chain(histories).sum::<f64>()
             + self.threads() as f64 * THREAD_BYTES
             + building.iter().rev().take(self.config.threads).sum::<f64>()
+    }
+
+    /// The spikes of a step that it hears from neurons that are not its own.
+    fn received_spikes(&self, network: &Network) -> f64 {
+        let mut own = vec![0; network.populations.len()];
+        self.blocks.iter().for_each(|block| own[block.population] += block.neurons.len());
+        let shared = self.sources().into_keys().filter(|&it| own[it] < network.populations[it].neurons.len());
+        shared.fold(0.0, |sum, population| {
+            let others = (network.populations[population].neurons.len() - own[population]) as f64;
+            sum + self.spikes_each[population] * self.heard(network, population).min(others)
+        })
     }
 
     /// How many neurons of a `population` can send spikes to the engine.

@@ -1,11 +1,26 @@
 //! The memory for the spikes of ranks that are ahead, which wait in the slower ones.
 
+use ranvier_exchange::{LONGEST_LEAD, SHORTEST_LEAD};
+use ranvier_model::Spike;
 use ranvier_plan::Machine;
 
 /// Those of all other ranks together may take this share of a rank's memory.
 const LEAD_SHARE: f64 = 0.05;
 
+/// A spike that waits passes through the buffers of the exchange, the rank's loop and the engine, and each keeps its room.
+const COPIES: f64 = 3.0;
+
 /// How much a rank of this machine may send within its lead, as one of so many `ranks`.
 pub fn lead_bytes(machine: &Machine, ranks: usize) -> usize {
-    (machine.memory_bytes as f64 * LEAD_SHARE / f64::from(machine.ranks)) as usize / ranks.max(1)
+    (share_bytes(machine) / COPIES) as usize / ranks.max(1)
+}
+
+/// The most that waits in a rank of this machine, if it receives so many `spikes` for a step.
+pub fn waiting_bytes(machine: &Machine, spikes: f64) -> u64 {
+    let bytes_in = |steps| COPIES * spikes * size_of::<Spike>() as f64 * f64::from(steps);
+    share_bytes(machine).min(bytes_in(LONGEST_LEAD)).max(bytes_in(SHORTEST_LEAD)) as u64
+}
+
+fn share_bytes(machine: &Machine) -> f64 {
+    machine.memory_bytes as f64 * LEAD_SHARE / f64::from(machine.ranks)
 }

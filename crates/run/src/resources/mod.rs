@@ -17,6 +17,7 @@ use self::buffers::{OutputMemory, PIECES_IN_OUTBOX};
 pub use self::buffers::{kept_state_bytes, part_bytes, piece_bytes, sample_bytes_a_step};
 pub use self::handover::HandoverEstimate;
 pub use self::lead::lead_bytes;
+use self::lead::waiting_bytes;
 pub use self::memory::RankMemory;
 pub use self::steps::end_step;
 use crate::{Error, host};
@@ -169,16 +170,17 @@ impl Resources {
             SynapseMode::Stored => (engine.stored_bytes, engine.stored_bytes, 1.0),
             SynapseMode::Drawn => (engine.drawn_bytes, engine.drawn_bytes, engine.always_stored_share),
         };
-        let least_bytes =
-            least.saturating_add(PROCESS_BYTES + self.network_bytes).saturating_add(output.least_bytes());
         let machine = &plan.machines()[plan.machine_of(rank)];
+        let beside_engine =
+            waiting_bytes(machine, engine.received_spikes).saturating_add(PROCESS_BYTES + self.network_bytes);
+        let least_bytes = least.saturating_add(beside_engine).saturating_add(output.least_bytes());
         let spare_bytes = (machine.memory_bytes / u64::from(machine.ranks)).saturating_sub(least_bytes);
         let snapshot_bytes = output.snapshot_bytes.min(spare_bytes / 2);
         Need {
             least_bytes,
             expected_bytes: expected
-                .saturating_add(PROCESS_BYTES + self.network_bytes + PROGRAM_BYTES)
-                .saturating_add(output.rank_bytes + snapshot_bytes),
+                .saturating_add(beside_engine)
+                .saturating_add(PROGRAM_BYTES + output.rank_bytes + snapshot_bytes),
             machine_bytes: output.machine_bytes,
             snapshot_bytes,
             state_bytes: output.snapshot_bytes,
