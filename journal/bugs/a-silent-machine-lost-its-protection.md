@@ -7,7 +7,7 @@
 **Fix.** The leader moves it to a name that ends in `.silent`. The run does not poll those, but `machines_present` reads them. A machine that returns deletes its own when it signs off.
 The heartbeat of a process that has ended on the leader's own host is deleted as before.
 
-**Test.** `presence::a_machine_that_is_silent_for_long_stays_present_until_it_signs_off`. The older `only_what_the_log_names_is_left_after_a_recovery` pinned the bug, by expecting nothing in `notices`.
-It now expects exactly the lost machine's trace there, and has a longer name.
+**Test.** `presence::a_machine_that_is_silent_for_long_stays_present_until_it_signs_off`. An older test pinned the bug, by expecting nothing in `notices`.
+It now expects exactly the lost machine's trace there: `recovery::only_what_the_log_names_and_a_trace_of_the_lost_machine_is_left_after_a_recovery`.
 
 **Cost.** A run that has lost a machine on another host needs `ranvier remove --force` before it can be replaced, also after it has finished, and `prune` keeps it. A paused machine there cannot be told from a dead one, and its refusal is promised, so that stays although it can no longer harm the next run. Each machine makes one more deletion when it leaves.

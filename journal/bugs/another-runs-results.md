@@ -13,7 +13,7 @@ end. A parent must be named, and a sweep, or a script that ran it, also says at 
 before it overwrites, and the table asks again and takes its totals from the commit at the sweep's end. A store that is named as its own model is
 taken with any past. A `ranvier run` whose parent has gone further or is deleted still resumes with a warning.
 
-**Test.** `a_first_stage_is_refused_if_the_store_had_another_model_during_it` and `a_branch_is_refused_once_the_script_takes_it_from_a_later_stage` in
+**Test.** `test_a_first_stage_is_refused_if_the_store_had_another_model_during_it` and `test_a_branch_is_refused_once_the_script_takes_it_from_a_later_stage` in
 `test_changes.py`. In `crates/cli/tests/processes`: `a_fork_is_not_taken_for_a_run_from_time_0`,
 `the_same_commands_resume_a_changed_run_and_others_are_refused`, `a_run_with_another_past_is_refused_or_overwritten_and_never_reported` and
 `a_row_ends_with_the_sweep_however_far_its_run_has_gone`.

@@ -14,7 +14,7 @@ repeat after a requeue. Python first runs the command through its launcher with 
 of their own, so a signal ends the command at once, with 130 or 75.
 
 **Test.** `a_launch_that_is_refused_keeps_the_old_run` and `a_signal_while_the_model_is_read_ends_the_launch_and_leaves_the_old_run` in
-`overwriting.rs`, `a_sweep_removes_no_run_that_it_cannot_replace` in `sweeps.rs`, and `a_launcher_that_is_refused_has_not_removed_the_old_run` in
+`overwriting.rs`, `a_sweep_removes_no_run_that_it_cannot_replace` in `sweeps.rs`, and `test_a_launcher_that_is_refused_has_not_removed_the_old_run` in
 `test_rerunning.py`.
 
 **Cost.** With `--overwrite`, the parent's state is read twice. Python uses its launcher twice if there is a run to replace, so `srun` may queue
