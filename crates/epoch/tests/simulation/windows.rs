@@ -172,16 +172,21 @@ fn machines_that_admit_to_different_ends_commit_nothing_of_that_and_only_lose_an
     assert_eq!(aftermath.value.unwrap()[1..], [(0, "machines disagreed on a window's end".to_owned())]);
 }
 
+/// A whole run, with two reasons to move neurons: a machine joins, and then another becomes slow.
+async fn join_and_slow_down(world: &Rc<World>, settings: &Settings) {
+    let machines = running(world, settings).await;
+    world.launch(settings);
+    world.pass(2000).await;
+    machines[1].neuron_step_s.set(0.004);
+    world.settle().await;
+}
+
 #[test]
 fn a_join_and_a_new_plan_compute_no_step_twice_and_read_no_state() {
     for window in [by_clock(2).window, WindowLength::fixed(100)] {
         scenario(QUICK, async |world| {
             let settings = Settings { window, replan: true, ..by_clock(2) };
-            let machines = running(world, &settings).await;
-            world.launch(&settings);
-            world.pass(2000).await;
-            machines[1].neuron_step_s.set(0.004);
-            world.settle().await;
+            join_and_slow_down(world, &settings).await;
 
             let epochs = world.epochs().await;
             assert!(epochs.len() >= 3 && epochs[1..].iter().all(|epoch| epoch.handover.is_some()));
@@ -217,11 +222,7 @@ fn a_change_without_room_for_a_handover_goes_through_the_store_and_computes_no_s
         scenario(QUICK, async |world| {
             let handover_memory = Some(std::sync::Arc::new(NoRoom) as _);
             let settings = Settings { window, replan: true, handover_memory, ..by_clock(2) };
-            let machines = running(world, &settings).await;
-            world.launch(&settings);
-            world.pass(2000).await;
-            machines[1].neuron_step_s.set(0.004);
-            world.settle().await;
+            join_and_slow_down(world, &settings).await;
 
             let epochs = world.epochs().await;
             assert!(epochs.len() >= 2 && epochs.iter().all(|epoch| epoch.handover.is_none()));
