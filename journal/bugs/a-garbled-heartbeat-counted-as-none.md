@@ -5,6 +5,7 @@
 **Cause.** A heartbeat that cannot be read counts as missing. That is right for the protocol, which waits for the next one, but to a removal a missing heartbeat means that its machine has signed off.
 
 **Fix.** A removal gives such a machine a timeout to write its next heartbeat. If none comes, the machine counts as silent, which takes `--force`.
+The first version of this overlooked the heartbeats that had been set aside.
 
 **Test.** `overwriting::a_run_whose_heartbeat_is_garbled_is_not_taken_for_stopped`.
 

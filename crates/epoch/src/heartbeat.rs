@@ -216,6 +216,13 @@ pub(crate) async fn read_heartbeats_set_aside(
     read_all(store, run, names).await
 }
 
+/// Whether all heartbeats can be read, with those that were set aside.
+pub(crate) async fn are_all_readable(store: &Store, run: RunId) -> Result<bool, StoreError> {
+    let mut names = store.heartbeat_names(run).await?;
+    names.retain(|name| u64::from_str_radix(name.trim_end_matches(SILENT_MARK), 16).is_ok());
+    Ok(names.len() == read_all(store, run, names).await?.len())
+}
+
 /// Takes down this machine's heartbeat, and any that was set aside while it was away.
 pub async fn sign_off(store: &Store, run: RunId, id: u64) -> Result<(), StoreError> {
     try_join(store.remove_heartbeat(run, &name_of(id)), store.remove_heartbeat(run, &name_aside(id)))

@@ -9,7 +9,7 @@ use ranvier_store::{RunId, Store, StoreError};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::heartbeat::{
-    Heartbeat, list_machines, name_of, read_heartbeats, read_heartbeats_set_aside, run_size,
+    Heartbeat, are_all_readable, name_of, read_heartbeats, read_heartbeats_set_aside, run_size,
 };
 use crate::intervals::Intervals;
 use crate::{Process, ProcessState, Timeouts};
@@ -46,19 +46,14 @@ pub async fn machines_present(
 
 /// Whether a heartbeat cannot be read, though its machine has been given a timeout to write the next.
 pub async fn has_garbled_heartbeat(store: &Store, run: RunId) -> Result<bool, StoreError> {
-    let began = Instant::now();
-    loop {
-        let machines = list_machines(store, run).await?;
-        let heartbeats = read_heartbeats(store, run).await?;
-        if machines.iter().all(|&id| heartbeats.iter().any(|it| it.id() == id)) {
-            return Ok(false);
-        }
-        let intervals = Intervals::new(Timeouts::default(), machines.len());
+    let (began, intervals) = (Instant::now(), Intervals::new(Timeouts::default(), 1));
+    while !are_all_readable(store, run).await? {
         if began.elapsed() >= intervals.timeouts.store {
             return Ok(true);
         }
         sleep(intervals.heartbeat / 2).await;
     }
+    Ok(false)
 }
 
 /// A machine that is alive, if there is one. No two clocks are compared: a machine lives if its heartbeat changes or is

@@ -147,17 +147,22 @@ fn a_live_or_paused_run_is_not_removed_but_a_killed_one_is() {
 
 #[test]
 fn a_run_whose_heartbeat_is_garbled_is_not_taken_for_stopped() {
-    let lab = Lab::new();
-    let mut job = lab.start_run("store", "");
-    lab.await_commit("store");
-    job.pause();
-    for heartbeat in fs::read_dir(lab.path("store/notices")).unwrap() {
-        fs::write(heartbeat.unwrap().path(), "{").unwrap();
+    // The second is the name of one that has been set aside.
+    for ending in ["", ".silent"] {
+        let lab = Lab::new();
+        let mut job = lab.start_run("store", "");
+        lab.await_commit("store");
+        job.pause();
+        let heartbeats: Vec<_> = fs::read_dir(lab.path("store/notices")).unwrap().collect();
+        for path in heartbeats.into_iter().map(|entry| entry.unwrap().path()) {
+            fs::remove_file(&path).unwrap();
+            fs::write(format!("{}{ending}", path.display()), "{").unwrap();
+        }
+        assert!(lab.refusal("remove store").contains("cannot be read"));
+        job.signal_group(Signal::SIGKILL);
+        job.exit_code();
+        lab.stdout("remove store --force");
     }
-    assert!(lab.refusal("remove store").contains("cannot be read"));
-    job.signal_group(Signal::SIGKILL);
-    job.exit_code();
-    lab.stdout("remove store --force");
 }
 
 #[test]
