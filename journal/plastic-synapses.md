@@ -36,8 +36,7 @@ Where rows have one synapse the shared column is as bad as the first option, and
 The research note proposed sweeps that apply the pending potentiation, after which old spikes can go. Then the weight that is read is no longer NEST's,
 which lacks what is pending, and a comparison to 10⁻⁹ would need a second weight. Instead a trace is exactly 0 after 40 time constants. A silent source then
 holds back only the spikes within that time of its last one, and the rest can be dropped whenever it is convenient without changing a bit.
-That is no bound if sources fall silent one after the other. So [a sweep does apply it](bugs/stdp-grew-with-the-duration.md), but only for the oldest spikes of a target that
-holds back very many.
+That is much if sources fall silent one after the other. So a target [keeps only what its own synapses await](bugs/stdp-grew-with-the-duration.md), and the plan counts that.
 
 ## Speed
 

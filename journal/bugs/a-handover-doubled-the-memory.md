@@ -5,7 +5,7 @@
 **Cause.** All state that leaves a rank is copied at once, encoded into a second copy and queued in a third, and all that arrives is gathered before any is loaded. Nothing
 counted that. And a rank that went back to a commit built its plastic synapses anew while it still had the old ones.
 
-**Fix.** The leader asks whether every machine has room for those copies, with all the spikes that plastic synapses may hold back. If not, the change goes through the store: the ranks stop at a window's end, that is committed, and
+**Fix.** The leader asks whether every machine has room for those copies, with the spikes that plastic synapses are expected to hold back. If not, the change goes through the store: the ranks stop at a window's end, that is committed, and
 the new epoch loads it a few parts at a time. No step is computed twice. A rank drops its old plastic synapses before it builds the new, and it splits a block only if there is
 room for that block's state.
 

@@ -44,6 +44,8 @@ pub struct Config {
     pub memory_bytes: u64,
     /// The rate expected of each population, until it has been measured. May be empty.
     pub rates_hz: Vec<f64>,
+    /// What [`awaited_ms_each`](crate::awaited_ms_each) gives for the run. It only sets memory aside, and may be empty.
+    pub awaited_ms: Vec<f64>,
     /// How long the engine will run, which decides whether storing repays its time.
     pub steps_left: Step,
     /// The widest vector instructions to use.
@@ -61,6 +63,7 @@ impl Default for Config {
             synapses: SynapseMode::Auto,
             memory_bytes: u64::MAX,
             rates_hz: Vec::new(),
+            awaited_ms: Vec::new(),
             steps_left: Step::MAX,
             instructions: Instructions::Best,
             far_sources: Vec::new(),

@@ -32,7 +32,10 @@ pub use fault::{FaultKind, NeuronFault};
 pub use layout::{CostModel, Footprint, LinearCost, PopulationCost, footprint};
 pub use limits::check;
 pub use neurons::state_bytes;
-pub use ordered::{most_archived_bytes_each, saved_bytes_each, saved_synapses, weights_column};
+pub use ordered::{
+    ARCHIVED_SPIKE_BYTES, awaited_ms_each, saved_bytes_each, saved_synapses, usual_archive_bytes_each,
+    weights_column,
+};
 pub use ranvier_simd::Instructions;
 pub use ranvier_wiring::{Method, has_long_tail, synapse_digest, synapses, synapses_by};
 

@@ -55,7 +55,7 @@ pub use error::{ErrorKind, ErrorPlace, ModelError, PathKey};
 pub use json_schema::json_schema;
 pub use list::{ListColumns, ListSummary};
 pub use list_id::{ConnectionList, ListId};
-pub use mean_field::{rates_after_hz, stationary_rates_hz, stimulus_changes};
+pub use mean_field::{last_spike_ages, rates_after_hz, stationary_rates_hz, stimulus_changes};
 pub use model::Model;
 pub use network::*;
 pub use neuron_value::NeuronValue;

@@ -345,6 +345,25 @@ fn a_run_that_fits_in_its_memory_also_resumes_in_it() {
 }
 
 #[test]
+fn the_plan_counts_the_spikes_that_are_held_back_for_rare_sources() {
+    let lab = plastic(1000, 10, 5000, 100);
+    let planned = |duration_ms: u32, rate: &str| {
+        let changes =
+            format!("--set populations.in.params.rate={rate} --set populations.cells.params.I_e=450");
+        let plan =
+            lab.json(&format!("plan model --threads 1 --memory 8GiB --duration {duration_ms} {changes}"));
+        number(&plan, "memory_per_rank_mib")
+    };
+    let uneven = r#"{"lognormal":{"mean":0,"std":2,"max":100}}"#;
+    let (even_mib, brief_mib, long_mib) =
+        (planned(100_000, "10"), planned(500, uneven), planned(100_000, uneven));
+    assert!(
+        brief_mib < even_mib + 10.0 && long_mib > even_mib + 100.0,
+        "{even_mib}, {brief_mib}, {long_mib} MiB"
+    );
+}
+
+#[test]
 fn the_parts_of_plastic_state_are_small_however_many_the_sources_are() {
     let lab = plastic(250_000, 200, 2048, 2500);
     lab.run("store", 20.0, "");

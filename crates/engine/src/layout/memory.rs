@@ -92,12 +92,11 @@ impl EngineLayout {
             let stored = if is_stored { stored_bytes(network, spec, targets.len()) } else { 0.0 };
             INPUT_BYTES + drawn + stored + self.buffer_bytes(spec, targets.len(), is_stored)
         });
-        let archive_bytes = &ordered::archive_bytes(network);
-        let archives = self.blocks.iter().flat_map(|block| {
-            self.inputs_onto(block).map(move |(spec, targets, _)| {
-                let projection = &network.projections[spec.projection];
-                archive_bytes(projection, self.spikes_each[block.population]) * targets.len() as f64
-            })
+        let archives = self.blocks.iter().map(|block| {
+            let onto_it = self.inputs_onto(block).map(|(spec, ..)| &network.projections[spec.projection]);
+            let awaited_ms = self.config.awaited_ms.get(block.population).copied().unwrap_or(0.0);
+            let spikes_a_step = self.spikes_each[block.population] * block.neurons.len() as f64;
+            spikes_a_step * ordered::archive_bytes(network, onto_it, awaited_ms)
         });
         let specs = self.targets.values().flat_map(|target| &target.inputs);
         let positions = specs

@@ -14,12 +14,13 @@ use std::ops::Range;
 
 use ranvier_model::{
     ModelError, Network, NeuronId, NeuronStates, Projection, Sample, Spike, StateColumn, Step, SynapseModel,
+    last_spike_ages,
 };
 
 use ranvier_wiring::{Listing, MOST_NEURONS, SynapseTable};
 
-use self::stdp::StdpInput;
-pub use self::stdp::{saved_synapses, weights_column};
+pub use self::stdp::{SPIKE_BYTES as ARCHIVED_SPIKE_BYTES, saved_synapses, weights_column};
+use self::stdp::{SWEEP_INTERVAL_MS, StdpInput, awaited_ms};
 use self::tsodyks::TsodyksInput;
 use crate::delivery::SpikeHistory;
 use crate::sums::Sums;
@@ -78,10 +79,29 @@ pub fn bytes(projection: &Projection, synapses: f64, sources: f64, targets: f64,
         + targets * of_target
 }
 
-/// What each target of a projection takes beyond that, by how many spikes it fires in a step.
-pub fn archive_bytes(network: &Network) -> impl Fn(&Projection, f64) -> f64 + use<> {
-    let bytes = StdpInput::further_bytes(network);
-    move |projection, spikes_a_step| projection.stdp().map_or(0.0, |_| bytes(spikes_a_step))
+/// What a neuron takes beyond that for each spike that it fires in a step, if the projections `onto_it` await those of
+/// `awaited_ms`.
+pub fn archive_bytes<'a>(
+    network: &Network,
+    onto_it: impl Iterator<Item = &'a Projection>,
+    awaited_ms: f64,
+) -> f64 {
+    let unswept_ms = SWEEP_INTERVAL_MS * onto_it.filter_map(Projection::stdp).count() as f64;
+    (awaited_ms + unswept_ms) / network.dt_ms * StdpInput::FURTHER_SPIKE_BYTES
+}
+
+/// For each population, how much of a neuron's past its plastic synapses are expected to await at the step `end`, summed
+/// over the projections. Only sources count, since nothing tells how rarely the slowest of other neurons will fire.
+pub fn awaited_ms_each(network: &Network, end: Step) -> Vec<f64> {
+    let (mut awaited, mut ages) = (vec![0.0; network.populations.len()], BTreeMap::new());
+    for projection in &network.projections {
+        let (Some(stdp), source) = (projection.stdp(), projection.source) else { continue };
+        let ages = ages.entry(source).or_insert_with(|| last_spike_ages(network, source, end));
+        let sources =
+            rows(indegree(network, projection), network.ends(projection).sources.view.size().into());
+        awaited[projection.target] += awaited_ms(stdp, sources.max(0.0), ages);
+    }
+    awaited
 }
 
 /// About how much the ordered inputs add to a checkpoint, for each neuron of each population.
@@ -103,15 +123,18 @@ pub fn saved_bytes_each(network: &Network) -> Vec<f64> {
     bytes
 }
 
-/// The most that the archived spikes of a neuron of each population add to that, just after a sweep.
-pub fn most_archived_bytes_each(network: &Network) -> Vec<f64> {
-    let (mut bytes, of_target) =
-        (vec![0.0; network.populations.len()], StdpInput::most_archived_bytes(network));
+/// What the archived spikes of a neuron of each population may add to that, if none of its sources fires rarely.
+pub fn usual_archive_bytes_each(network: &Network) -> Vec<f64> {
+    let mut bytes = vec![0.0; network.populations.len()];
     for projection in network.projections.iter().filter(|projection| projection.stdp().is_some()) {
-        let neurons = network.populations[projection.target].neurons.len() as f64;
-        bytes[projection.target] += of_target(network.expected_synapses(projection) / neurons);
+        bytes[projection.target] += StdpInput::usual_archive_bytes(indegree(network, projection));
     }
     bytes
+}
+
+/// The mean over all neurons of the target population.
+fn indegree(network: &Network, projection: &Projection) -> f64 {
+    network.expected_synapses(projection) / network.populations[projection.target].neurons.len() as f64
 }
 
 /// How many of the `sources` are expected to have any of the `synapses`.

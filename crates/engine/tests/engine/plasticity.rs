@@ -5,7 +5,7 @@ use std::sync::Arc;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
-use ranvier_engine::{Config, CpuEngine, Engine, FaultKind};
+use ranvier_engine::{Config, CpuEngine, Engine, FaultKind, awaited_ms_each};
 use ranvier_model::{Network, NeuronStates, arbitrary};
 use serde_json::{Value as Json, json};
 
@@ -63,61 +63,87 @@ fn silent_sources_do_not_make_the_state_grow() {
     assert!(bytes(400_000) < 3 * bytes(20_000));
 }
 
-/// A `model` with so many more plastic targets that each holds back only about a hundred spikes.
-fn among_many_targets(mut model: Json) -> Arc<Network> {
-    let many = json!({"name": "many", "size": 1000, "model": "iaf_psc_delta"});
-    model["populations"].as_array_mut().unwrap().push(many);
-    let silent = json!({"source": "many", "target": "many", "rule": {"fixed_total_number": 1}, "weight": 1,
-        "delay": 1, "synapse_model": "stdp_synapse"});
-    model["projections"].as_array_mut().unwrap().extend(vec![silent; 8]);
-    network(model)
-}
-
 /// One source after the other fires for the last time, each while the trace of the one before is still there.
-fn falling_silent() -> Arc<Network> {
+fn falling_silent(rule: Json) -> Arc<Network> {
     let times = Vec::from_iter((0..40).map(|source| [10 + 500 * source]));
-    among_many_targets(json!({"dt": 1,
+    network(json!({"dt": 1,
         "populations": [
             {"name": "in", "size": 40, "model": "spike_source", "params": {"times": times}},
-            {"name": "out", "size": 20, "model": "iaf_psc_exp", "params": {"I_e": {"uniform": {"min": 400, "max": 900}}}}],
-        "projections": [{"source": "in", "target": "out", "rule": {"fixed_indegree": 30}, "weight": 5,
+            {"name": "out", "size": 40, "model": "iaf_psc_exp", "params": {"I_e": {"uniform": {"min": 400, "max": 900}}}}],
+        "projections": [{"source": "in", "target": "out", "rule": rule, "weight": 5,
             "delay": {"uniform": {"min": 1, "max": 8}}, "synapse_model": "stdp_triplet_synapse"}]}))
 }
 
+/// How many spikes each neuron of the second population has saved for the first projection, on average.
+fn archived_each(run: &Record) -> f64 {
+    let states = &run.states[1];
+    (states.column("projections.0.spike_steps").unwrap().values.len() / 4) as f64
+        / states.neurons.len() as f64
+}
+
 #[test]
-fn sources_that_fall_silent_one_by_one_do_not_make_the_state_grow() {
-    let network = falling_silent();
-    let [early, late] = [3000, 20_000].map(|steps| run_alone(&network, 1, steps).states[1].bytes());
-    assert!(late < 2 * early, "{late} after {early}");
+fn a_target_keeps_no_spikes_for_the_silent_sources_of_others() {
+    // It fires less than 150 times in the life of one trace.
+    let archived = archived_each(&run_alone(&falling_silent(json!("one_to_one")), 1, 20_000));
+    assert!(archived < 150.0, "{archived} spikes");
 }
 
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(12))]
     #[test]
-    fn weights_that_learn_early_are_the_same_for_any_split_and_any_restart(
+    fn the_spikes_that_are_held_back_are_the_same_for_any_split_and_any_restart(
         seed: u64,
         legs in vec((any::<Index>(), split()), 1..4),
     ) {
-        let network = falling_silent();
+        let network = falling_silent(json!({"fixed_indegree": 15}));
         run_in_legs(&network, seed, &legs, 4000).assert_same(&run_alone(&network, seed, 4000), "shared");
     }
 }
 
 #[test]
-fn a_source_that_was_silent_for_long_finds_the_weight_that_the_rule_gives() {
+fn the_spikes_that_are_held_back_for_rare_sources_are_foretold() {
+    for (indegree, steps) in [(10, 40_000), (200, 5000), (200, 40_000)] {
+        let rate = json!({"lognormal": {"mean": 0, "std": 2, "max": 100}});
+        let network = network(json!({"dt": 1,
+            "populations": [
+                {"name": "in", "size": 1000, "model": "poisson_source", "params": {"rate": rate}},
+                {"name": "out", "size": 20, "model": "iaf_psc_exp", "params": {"I_e": 450}}],
+            "projections": [{"source": "in", "target": "out", "rule": {"fixed_indegree": indegree},
+                "weight": 1e-4, "delay": 1, "synapse_model": "stdp_synapse", "params": {"Wmax": 1e-3}}]}));
+        let run = run_alone(&network, 1, steps);
+        let fired_each = run.spikes.iter().filter(|spike| spike.neuron >= 1000).count() as f64 / 20.0;
+        let foretold = fired_each * awaited_ms_each(&network, steps)[1] / f64::from(steps);
+        let ratio = archived_each(&run) / foretold;
+        assert!((0.7..1.3).contains(&ratio), "{ratio} times {foretold} for {indegree} after {steps}");
+    }
+}
+
+/// However many spikes its target holds back meanwhile, and however many other targets there are.
+#[test]
+fn a_weight_waits_for_its_silent_source_and_then_is_what_the_rule_gives() {
     let (first, second, delay, tau_plus) = (10.0, 6000.0, 3.0, 2000.0);
-    let network = among_many_targets(json!({"dt": 1,
+    let network = network(json!({"dt": 1,
         "populations": [
             {"name": "in", "size": 1, "model": "spike_source", "params": {"times": [[first, second]]}},
-            {"name": "out", "size": 1, "model": "iaf_psc_exp", "params": {"I_e": 600}}],
-        "projections": [{"source": "in", "target": "out", "rule": "one_to_one", "weight": 5, "delay": delay,
-            "synapse_model": "stdp_synapse", "params": {"tau_plus": tau_plus, "alpha": 0}}]}));
+            {"name": "out", "size": 1, "model": "iaf_psc_exp", "params": {"I_e": 600}},
+            {"name": "many", "size": 8000, "model": "iaf_psc_delta"}],
+        "projections": [
+            {"source": "in", "target": "out", "rule": "one_to_one", "weight": 5, "delay": delay,
+                "synapse_model": "stdp_synapse", "params": {"tau_plus": tau_plus, "alpha": 0}},
+            {"source": "many", "target": "many", "rule": "one_to_one", "weight": 1, "delay": 1,
+                "synapse_model": "stdp_synapse"}]}));
+    let weight = |run: &Record| {
+        f64::from_le_bytes(
+            run.states[1].column("projections.0.weights").unwrap().values[..].try_into().unwrap(),
+        )
+    };
+    assert_eq!(weight(&run_alone(&network, 1, 5990)), 5.0);
+
     let run = run_alone(&network, 1, 6010);
     let arrivals = run.spikes.iter().filter(|it| it.neuron == 1).map(|it| f64::from(it.step) + delay);
     let paired = Vec::from_iter(arrivals.filter(|&at| first < at && at <= second));
     let expected = paired.iter().fold(0.05, |u, at| u + 0.01 * (1.0 - u) * ((first - at) / tau_plus).exp());
-    let saved = &run.states[1].column("projections.0.weights").unwrap().values;
-    let weight = f64::from_le_bytes(saved[..].try_into().unwrap());
+    let weight = weight(&run);
     assert!(paired.len() > 300 && (weight - 100.0 * expected).abs() < 1e-9, "{weight} for {expected}");
 }
 

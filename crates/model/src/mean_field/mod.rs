@@ -1,12 +1,14 @@
 //! Stationary rates in the diffusion approximation (Brunel 2000), with the shift of threshold and reset that
 //! filtered noise causes (Fourcaud and Brunel 2002). Good enough for planning, and used for nothing else.
 
+mod silence;
 mod spread;
 
 use std::collections::BTreeSet;
 use std::f64::consts::{E, PI};
 use std::ops::Range;
 
+pub use self::silence::last_spike_ages;
 use crate::{Dynamics, Iaf, Network, NeuronValue, NoiseProcess, PscShape, Span, Step, Value, View, Waveform};
 
 /// The spikes of sources are averaged over this much of the run's beginning.

@@ -97,7 +97,8 @@ impl RunEstimate {
     ) -> Result<Self, Error> {
         let steps = end_step(&network, duration_ms)?;
         let window = WindowLength::new(&network, window_ms);
-        let resources = Resources::new(&network, layout, window.steps.unwrap_or(Step::MAX).min(steps))?;
+        let resources =
+            Resources::new(&network, layout, window.steps.unwrap_or(Step::MAX).min(steps), steps)?;
         let plan = resources.first_plan(&network, layout, round_trip_ms);
         Ok(Self { network, resources, plan, steps, window })
     }

@@ -94,7 +94,7 @@ impl Launch {
             settings.timeouts = Timeouts::all(settings.timeouts.store);
         }
         let longest_window = settings.window.steps.unwrap_or(Step::MAX).min(settings.until);
-        let resources = Resources::new(&network, &self.layout, longest_window)?;
+        let resources = Resources::new(&network, &self.layout, longest_window, settings.until)?;
         settings.part_bytes = part_bytes(&resources.machine);
         settings.handover_memory =
             Some(Arc::new(HandoverEstimate { network: network.clone(), resources: resources.clone() }));

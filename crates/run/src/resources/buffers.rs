@@ -8,6 +8,7 @@
 
 use std::ops::Range;
 
+use ranvier_engine::ARCHIVED_SPIKE_BYTES;
 use ranvier_epoch::PARTS_IN_FLIGHT;
 use ranvier_model::{Network, NeuronId, Sample, Spike, Step};
 use ranvier_plan::Machine;
@@ -50,21 +51,22 @@ pub fn kept_state_bytes(machine: &Machine) -> u64 {
 pub struct StateSizes(Vec<f64>);
 
 impl StateSizes {
-    pub fn of(network: &Network) -> Self {
+    /// At these `rates_hz`, and with the spikes of `awaited_ms`. Both have an entry for each population.
+    pub fn of(network: &Network, rates_hz: &[f64], awaited_ms: &[f64]) -> Self {
         let own = network.populations.iter().map(|population| ranvier_engine::state_bytes(population) as f64);
-        Self(
-            own.zip(ranvier_engine::saved_bytes_each(network))
-                .map(|(own, synapses)| own + synapses)
-                .collect(),
-        )
+        let awaited =
+            rates_hz.iter().zip(awaited_ms).map(|(hz, ms)| hz * ms / 1e3 * ARCHIVED_SPIKE_BYTES as f64);
+        Self(own.collect()).plus(ranvier_engine::saved_bytes_each(network)).plus(awaited)
     }
 
-    /// With as many spikes as plastic synapses may hold back.
-    pub fn at_most(network: &Network) -> Self {
-        let archived = ranvier_engine::most_archived_bytes_each(network);
-        Self(
-            Self::of(network).0.into_iter().zip(archived).map(|(usual, archived)| usual + archived).collect(),
-        )
+    /// With room for the spikes that any plastic synapses may hold back.
+    pub fn with_usual_archives(self, network: &Network) -> Self {
+        self.plus(ranvier_engine::usual_archive_bytes_each(network))
+    }
+
+    fn plus(mut self, bytes: impl IntoIterator<Item = f64>) -> Self {
+        self.0.iter_mut().zip(bytes).for_each(|(sum, bytes)| *sum += bytes);
+        self
     }
 
     pub fn bytes(&self, network: &Network, neurons: &[Range<NeuronId>]) -> f64 {
@@ -90,10 +92,11 @@ impl OutputMemory {
         network: &Network,
         machine: &Machine,
         rates_hz: &[f64],
+        sizes: &StateSizes,
         owned: &[Range<NeuronId>],
         window_steps: Step,
     ) -> Self {
-        let (state_bytes, mut spike_bytes_a_step) = (StateSizes::of(network).bytes(network, owned), 0.0);
+        let (state_bytes, mut spike_bytes_a_step) = (sizes.bytes(network, owned), 0.0);
         for (population, neurons) in owned.iter().flat_map(|range| network.pieces(range.clone())) {
             let count = neurons.len() as f64;
             spike_bytes_a_step +=

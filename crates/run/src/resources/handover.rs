@@ -7,7 +7,6 @@ use ranvier_model::{Network, Step};
 use ranvier_plan::{Plan, Transfer};
 
 use super::Resources;
-use super::buffers::StateSizes;
 
 /// State that moves is held as it was saved, as a message, and in the link's buffer.
 const COPIES_ON_THE_WAY: f64 = 3.0;
@@ -24,7 +23,8 @@ pub struct HandoverEstimate {
 impl HandoverEstimate {
     /// What each machine of the `new` plan holds beside its ranks' own memory. `places` has the place of every old one.
     fn further_bytes(&self, [old, new]: [&Plan; 2], places: &[Option<usize>]) -> Vec<f64> {
-        let (network, sizes) = (&*self.network, StateSizes::at_most(&self.network));
+        let (network, sizes) = (&*self.network, self.resources.state_sizes(&self.network, new));
+        let sizes = sizes.with_usual_archives(network);
         let mut bytes = vec![0.0; new.machines().len()];
         for Transfer { from, to, neurons } in new.transfers(network, old, places) {
             for rank in from.into_iter().chain([to]) {
@@ -97,7 +97,7 @@ mod tests {
             delay = 1
             synapse_model = 'stdp_synapse'";
         let network = Arc::new(Model::from_toml(model).unwrap().check().unwrap());
-        let resources = Resources::new(&network, &LayoutRequest::default(), 100).unwrap();
+        let resources = Resources::new(&network, &LayoutRequest::default(), 100, 100).unwrap();
         let estimate = HandoverEstimate { network: network.clone(), resources };
         let has_room = |memory_mib: u64| {
             let options = Options { placement: Placement::Interleaved, ..Options::default() };

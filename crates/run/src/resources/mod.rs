@@ -8,12 +8,12 @@ mod steps;
 
 use std::time::Duration;
 
-use ranvier_engine::{Config, SynapseMode, footprint};
+use ranvier_engine::{Config, SynapseMode, awaited_ms_each, footprint};
 use ranvier_model::{Network, Step};
 use ranvier_plan::{Costs, Machine, Memory, Options, Plan, Rank};
 use serde::{Deserialize, Serialize};
 
-use self::buffers::{OutputMemory, PIECES_IN_OUTBOX};
+use self::buffers::{OutputMemory, PIECES_IN_OUTBOX, StateSizes};
 pub use self::buffers::{kept_state_bytes, part_bytes, piece_bytes, sample_bytes_a_step};
 pub use self::handover::HandoverEstimate;
 pub use self::lead::lead_bytes;
@@ -76,6 +76,8 @@ pub struct Resources {
     window_steps: Step,
     /// What each rank's copies of the network take. That is little, unless it has values by neuron or given spikes.
     network_bytes: u64,
+    /// For each population, how much of its past the plastic synapses onto it will await by the end of the run.
+    awaited_ms: Vec<f64>,
 }
 
 /// The memory and the synapses that one rank will have.
@@ -100,7 +102,13 @@ pub struct Need {
 }
 
 impl Resources {
-    pub fn new(network: &Network, layout: &LayoutRequest, window_steps: Step) -> Result<Self, Error> {
+    /// For a run up to the step `end`.
+    pub fn new(
+        network: &Network,
+        layout: &LayoutRequest,
+        window_steps: Step,
+        end: Step,
+    ) -> Result<Self, Error> {
         let LayoutRequest { ranks, machines, synapses, .. } = *layout;
         if !(1..=MOST_RANKS).contains(&ranks.saturating_mul(machines)) {
             return Err(Error::Refused(format!("--ranks times --machines must be from 1 to {MOST_RANKS}")));
@@ -114,7 +122,8 @@ impl Resources {
         let network_bytes =
             NETWORK_COPIES * postcard::experimental::serialized_size(network).unwrap_or(0) as u64;
         let own_cores = ranks.saturating_mul(threads) <= cores;
-        Ok(Self { machine, synapses, own_cores, window_steps, network_bytes })
+        let awaited_ms = awaited_ms_each(network, end);
+        Ok(Self { machine, synapses, own_cores, window_steps, network_bytes, awaited_ms })
     }
 
     /// The plan that a run begins with on as many machines like this one as `layout` expects.
@@ -143,10 +152,14 @@ impl Resources {
             + PIECES_IN_OUTBOX * piece_bytes(&self.machine)
     }
 
+    fn state_sizes(&self, network: &Network, plan: &Plan) -> StateSizes {
+        StateSizes::of(network, plan.rates_hz(), &self.awaited_ms)
+    }
+
     fn output_memory(&self, network: &Network, plan: &Plan, rank: Rank) -> OutputMemory {
         let machine = &plan.machines()[plan.machine_of(rank)];
-        let owned = plan.owned(network, rank);
-        let output = OutputMemory::of(network, machine, plan.rates_hz(), &owned, self.window_steps);
+        let (owned, sizes) = (plan.owned(network, rank), self.state_sizes(network, plan));
+        let output = OutputMemory::of(network, machine, plan.rates_hz(), &sizes, &owned, self.window_steps);
         let working = plan.working_machines().into_iter().filter(|&works| works);
         if working.count() > 1 { output.with_kept_state(machine) } else { output }
     }
@@ -210,6 +223,7 @@ impl Resources {
                 .saturating_sub(PROCESS_BYTES)
                 .saturating_sub(output.least_bytes().saturating_add(output.snapshot_bytes)),
             rates_hz: plan.rates_hz().to_vec(),
+            awaited_ms: self.awaited_ms.clone(),
             steps_left,
             ..Config::default()
         }

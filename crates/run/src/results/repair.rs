@@ -59,7 +59,7 @@ pub async fn repair(
         let (network, _downloads) = ModelSource::of_run(store, header, change)?.network().await?;
         let network = Arc::new(Network { past: store.source_stages(history, start).await?, ..network });
         let layout = LayoutRequest::default();
-        let resources = Resources::new(&network, &layout, Step::MAX)?;
+        let resources = Resources::new(&network, &layout, Step::MAX, end)?;
         let plan = resources.first_plan(&network, &layout, None);
         resources.check_fit(&network, &plan).map_err(Error::Refused)?;
 

@@ -4,7 +4,7 @@ use ranvier_model::Step;
 
 /// After so many time constants less than 10⁻¹⁷ of a trace is left, and it counts as gone. That is what lets a neuron
 /// forget its old spikes.
-const LIFETIME_TAUS: f64 = 40.0;
+pub const LIFETIME_TAUS: f64 = 40.0;
 const FINE_STEPS: usize = 128;
 
 /// An exponential decay, tabulated by steps. It is the product of two small tables, which stay in the cache where one

@@ -1,6 +1,6 @@
 //! Spike-timing-dependent plasticity, as NEST defines it.
 //!
-//! A synapse catches up with its target's spikes when its source fires, or earlier if those are very many. The whole delay `d` counts as dendritic, so the synapse sees a spike
+//! A synapse changes only when its source fires. The whole delay `d` counts as dendritic, so the synapse sees a spike
 //! of its target `d` steps late. For a presynaptic spike at `t` that follows one at `l`:
 //!
 //! ```text
@@ -22,19 +22,18 @@ mod saving;
 use std::ops::Range;
 
 use fearless_simd::{Level, Simd};
-use ranvier_model::{
-    ModelError, Network, NeuronId, NeuronStates, Sample, Spike, StateColumn, Stdp, Step, Value,
-};
+use ranvier_model::{ModelError, NeuronId, NeuronStates, Sample, Spike, StateColumn, Stdp, Step, Value};
 use ranvier_plasticity::Kernels;
 use ranvier_simd::dispatch;
 use ranvier_wiring::{Listing, SynapseTable};
 
 use self::archive::Archive;
 use self::decay::{Decay, TraceDecay, TracedSpike};
-use self::forgetting::{MOST_AWAITED, SWEEP_INTERVAL_MS, SYNAPSES_A_SPIKE, shared_spikes_each};
+pub use self::forgetting::{SWEEP_INTERVAL_MS, awaited_ms};
+use self::forgetting::{SYNAPSES_A_SPIKE, USUALLY_AWAITED};
 use self::recording::WeightProbe;
 use self::row::RowScratch;
-pub use self::saving::{saved_synapses, weights_column};
+pub use self::saving::{SPIKE_BYTES, saved_synapses, weights_column};
 use super::columns::ColumnNames;
 use super::pending::PendingEvents;
 use super::{OrderedInput, RecentSpikes};
@@ -67,8 +66,6 @@ pub struct StdpInput {
     archives: Vec<Archive>,
     /// The archives are swept at the multiples of this.
     sweep_steps: Step,
-    /// A sweep leaves a target so many awaited spikes, and some more for its synapses.
-    most_awaited: usize,
     pending: PendingEvents,
     probes: Vec<WeightProbe>,
     fault: Option<(Step, NeuronId, FaultKind)>,
@@ -78,18 +75,15 @@ pub struct StdpInput {
 }
 
 impl StdpInput {
-    /// The memory for the state of a synapse, of a row, and of a target, with the spikes that a sweep may leave.
+    /// The memory for the state of a synapse, of a row, and of a target, with the spikes that a sweep usually leaves.
     pub const BYTES: [f64; 3] = [
         size_of::<f64>() as f64 + size_of::<TracedSpike>() as f64 / SYNAPSES_A_SPIKE as f64,
         size_of::<TracedSpike>() as f64,
-        (size_of::<Archive>() + (MOST_AWAITED + Archive::GROWTH) * size_of::<TracedSpike>()) as f64,
+        (size_of::<Archive>() + (USUALLY_AWAITED + Archive::GROWTH) * size_of::<TracedSpike>()) as f64,
     ];
 
-    /// The memory for the spikes that a target adds to those, by how many it fires in a step.
-    pub fn further_bytes(network: &Network) -> impl Fn(f64) -> f64 + use<> {
-        let (shared, sweep_steps) = (shared_spikes_each(network) as f64, SWEEP_INTERVAL_MS / network.dt_ms);
-        move |spikes_a_step| (shared + spikes_a_step * sweep_steps) * size_of::<TracedSpike>() as f64
-    }
+    /// The memory for each further spike, with the room that an archive grows by.
+    pub const FURTHER_SPIKE_BYTES: f64 = size_of::<TracedSpike>() as f64 * 1.125;
 
     pub fn new(listing: &Listing, stdp: &Stdp) -> Result<Self, ModelError> {
         let (network, (table, weights)) = (listing.network, initial_synapses(listing, stdp)?);
@@ -121,7 +115,6 @@ impl StdpInput {
             ],
             archives: vec![Archive::new([]); table.neurons.len()],
             sweep_steps: network.round_to_steps(SWEEP_INTERVAL_MS).max(1),
-            most_awaited: MOST_AWAITED + shared_spikes_each(network),
             pending: PendingEvents::new(longest_delay - table.least_delay),
             probes: records
                 .map(|(_, record, variable)| WeightProbe::new(network, projection, record, variable, &table))

@@ -5,12 +5,12 @@
 
 use std::ops::Range;
 
-use ranvier_model::{ElementType, Network, NeuronId, NeuronStates, StateColumn, Synapse};
+use ranvier_model::{ElementType, NeuronId, NeuronStates, StateColumn, Synapse};
 use ranvier_wiring::{Listing, SynapseTable};
 
 use super::archive::Archive;
 use super::decay::TracedSpike;
-use super::forgetting::{MOST_AWAITED, SYNAPSES_A_SPIKE, shared_spikes_each};
+use super::forgetting::{SYNAPSES_A_SPIKE, USUALLY_AWAITED};
 use super::{StdpInput, initial_synapses};
 use crate::ordered::columns::{ColumnNames, list_column, read_lists, read_values};
 use crate::ordered::pending::PendingEvents;
@@ -21,7 +21,8 @@ const SOURCES: &str = "sources";
 /// The columns for the fields of a [`TracedSpike`], of sources and of targets.
 const LAST_SPIKES: [&str; 3] = ["source_steps", "source_traces", "source_slow_traces"];
 const ARCHIVES: [&str; 3] = ["spike_steps", "spike_traces", "spike_slow_traces"];
-const SPIKE_BYTES: usize = 20;
+/// What a checkpoint takes for a spike with its traces.
+pub const SPIKE_BYTES: usize = 20;
 /// The offsets of a target's six lists.
 const TARGET_BYTES: usize = 48;
 
@@ -33,10 +34,9 @@ impl StdpInput {
             + targets * TARGET_BYTES as f64
     }
 
-    /// The most that the spikes take which a sweep leaves to a target, by how many synapses that has.
-    pub fn most_archived_bytes(network: &Network) -> impl Fn(f64) -> f64 + use<> {
-        let spikes = (MOST_AWAITED + shared_spikes_each(network)) as f64;
-        move |synapses| (spikes + synapses / SYNAPSES_A_SPIKE as f64) * SPIKE_BYTES as f64
+    /// The room for the spikes that a sweep usually leaves to a target with so many `synapses`.
+    pub fn usual_archive_bytes(synapses: f64) -> f64 {
+        (USUALLY_AWAITED as f64 + synapses / SYNAPSES_A_SPIKE as f64) * SPIKE_BYTES as f64
     }
 
     pub(super) fn column_bytes(&self, places: Range<usize>) -> usize {
