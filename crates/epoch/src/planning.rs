@@ -9,7 +9,7 @@ use futures::future::LocalBoxFuture;
 use ranvier_model::{Network, Step};
 use ranvier_plan::{Balancer, Machine, Measured, Plan, ProposedPlan};
 
-use crate::{Listeners, LocalRanks, Settings, Survey};
+use crate::{HandoverMemory, Listeners, LocalRanks, Settings, Survey};
 
 /// Each gets one [`Answer`], of the same name.
 pub(crate) enum Question {
@@ -17,12 +17,15 @@ pub(crate) enum Question {
     Plan { members: Vec<(Machine, Option<usize>)>, listeners: Vec<Listeners>, last: Option<Plan> },
     /// Whether another plan would pay, after this `window` of a run that ends at `until`.
     Proposal { plan: Plan, window: Measured, until: Step },
+    /// Whether the machines have room for a handover. `places` has the place of each `old` machine in the `new` plan.
+    Room { old: Plan, new: Plan, places: Vec<Option<usize>> },
 }
 
 pub(crate) enum Answer {
     /// Or why those machines cannot hold the model.
     Plan(Result<Plan, String>),
     Proposal(Option<ProposedPlan>),
+    Room(bool),
 }
 
 /// The driver's end of it.
@@ -49,10 +52,11 @@ impl<'a> Planning<'a> {
         let start = || {
             let ((questions, mut asked), (answered, answers)) = (unbounded(), unbounded());
             let (network, survey) = (network.clone(), ranks.survey());
+            let memory = self.settings.handover_memory.clone();
             let work = ranks.aside(Box::pin(async move {
                 let mut balancer = Balancer::new(&network, options, carrier);
                 while let Some(question) = asked.next().await {
-                    _ = answered.unbounded_send(answer(&mut balancer, &*survey, question));
+                    _ = answered.unbounded_send(answer(&mut balancer, &*survey, memory.as_deref(), question));
                 }
             }));
             Running { questions, answers, work }
@@ -74,7 +78,12 @@ impl<'a> Planning<'a> {
     }
 }
 
-fn answer(balancer: &mut Balancer, survey: &dyn Survey, question: Question) -> Answer {
+fn answer(
+    balancer: &mut Balancer,
+    survey: &dyn Survey,
+    memory: Option<&dyn HandoverMemory>,
+    question: Question,
+) -> Answer {
     match question {
         Question::Plan { members, listeners, last } => {
             let latency_s = survey.latency(&listeners).map(|latency| latency.as_secs_f64());
@@ -88,6 +97,9 @@ fn answer(balancer: &mut Balancer, survey: &dyn Survey, question: Question) -> A
         }
         Question::Proposal { plan, window, until } => {
             Answer::Proposal(balancer.observe(&plan, &window, until, survey))
+        }
+        Question::Room { old, new, places } => {
+            Answer::Room(memory.is_none_or(|memory| memory.has_room(&old, &new, &places)))
         }
     }
 }

@@ -7,6 +7,7 @@ use super::view::LeaderView;
 use crate::detector::Liveness;
 use crate::epoch::Epoch;
 use crate::heartbeat::Heartbeat;
+use crate::planning::Question;
 use crate::windows::WindowScheduler;
 
 /// An epoch that is to follow the running one.
@@ -21,7 +22,7 @@ pub(super) struct PlannedChange {
     /// so the ranks must never pass the step that it names.
     is_offered: bool,
     /// Whether the machines have the memory for a handover, once that has been worked out.
-    has_room: Option<bool>,
+    pub has_room: Option<bool>,
 }
 
 pub(super) enum ChangeProgress<'a> {
@@ -57,14 +58,11 @@ impl PlannedChange {
         self.is_offered
     }
 
-    fn has_room(&mut self, view: &LeaderView, running: &Epoch) -> bool {
-        *self.has_room.get_or_insert_with(|| {
-            let place = |id| self.members.iter().position(|&member| member == id);
-            let known = view.settings.handover_memory.as_ref().zip(running.metadata.plan.as_ref());
-            known.is_none_or(|(memory, old)| {
-                memory.has_room(old, &self.plan, &Vec::from_iter(running.ids().map(place)))
-            })
-        })
+    /// What planning has yet to answer before the ranks of the `running` epoch are held.
+    pub fn question(&self, running: &Epoch) -> Option<Question> {
+        let old = running.metadata.plan.as_ref().filter(|_| self.has_room.is_none())?;
+        let places = running.ids().map(|id| self.members.iter().position(|&member| member == id)).collect();
+        Some(Question::Room { old: old.clone(), new: self.plan.clone(), places })
     }
 
     /// Holds the ranks of the `running` epoch, and says when the new one can begin.
@@ -74,8 +72,11 @@ impl PlannedChange {
         running: &Epoch,
         scheduler: &mut WindowScheduler,
     ) -> ChangeProgress<'a> {
+        if view.settings.handover_memory.is_none() || running.metadata.plan.is_none() {
+            self.has_room = Some(true);
+        }
         // Without room for their state on its way between the ranks, the neurons go through the store.
-        let is_handover = self.has_room(view, running);
+        let Some(is_handover) = self.has_room else { return ChangeProgress::Wait };
         scheduler.hold(self.earliest, is_handover);
         let Some(end) = scheduler.held_at() else { return ChangeProgress::Wait };
 

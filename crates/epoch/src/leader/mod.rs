@@ -26,6 +26,7 @@ pub(crate) use self::view::LeaderView;
 use crate::detector::Liveness;
 use crate::epoch::{Epoch, Member, names};
 use crate::heartbeat::{Heartbeat, MachineRole, Saved};
+use crate::planning::Question;
 use crate::windows::{Situation, WindowScheduler};
 use crate::{Schedule, Settings};
 
@@ -101,6 +102,17 @@ impl Leader {
     pub fn look_for_better_epoch(&mut self, proposal: Option<ProposedPlan>) {
         let proposal = proposal.or(self.opportunity.take().flatten());
         self.opportunity = self.change.is_none().then_some(proposal);
+    }
+
+    /// What a planned change of the running epoch waits to be told.
+    pub fn question(&self, view: &LeaderView) -> Option<Question> {
+        let is_asked = self.vacancy.is_none() && view.settings.handover_memory.is_some();
+        self.change.as_ref().filter(|_| is_asked)?.question(view.epoch?)
+    }
+
+    /// The answer to that. No other change is planned meanwhile.
+    pub fn note_room(&mut self, has_room: bool) {
+        self.change.iter_mut().for_each(|change| _ = change.has_room.get_or_insert(has_room));
     }
 
     /// What the ranks should be told of windows now.

@@ -78,9 +78,12 @@ impl<'a> Leadership<'a> {
     }
 
     pub fn handle_answer(&mut self, known: &Knowledge, answer: Answer) {
-        let proposal = self.planner.handle_answer(answer, known.log.epoch.as_ref());
-        if let Some(leader) = self.leader.as_mut().filter(|_| proposal.is_some()) {
-            leader.look_for_better_epoch(proposal);
+        match (&mut self.leader, self.planner.handle_answer(answer, known.log.epoch.as_ref())) {
+            (Some(leader), Some(Answer::Proposal(Some(proposal)))) => {
+                leader.look_for_better_epoch(Some(proposal))
+            }
+            (Some(leader), Some(Answer::Room(has_room))) => leader.note_room(has_room),
+            _ => {}
         }
     }
 
@@ -134,6 +137,7 @@ impl<'a> Leadership<'a> {
             check_for_lost_messages(&view)?;
         }
         let decision = leader.decide(&view, &mut |members| self.planner.plan_for(members, view.epoch));
+        self.planner.ask(view.epoch, || leader.question(&view));
         let has_failed = was_sound && leader.needs_new_epoch();
         let record;
         (record, self.held_up) = match decision {

@@ -5,7 +5,7 @@ use std::ops::AddAssign;
 use std::task::Poll;
 use std::time::Duration;
 
-use ranvier_plan::{Measured, Plan, ProposedPlan};
+use ranvier_plan::{Measured, Plan};
 use ranvier_store::Commit;
 use tokio::time::Instant;
 
@@ -93,8 +93,19 @@ impl<'a> Planner<'a> {
         self.open.as_ref().map_or(Duration::ZERO, |open| open.since.elapsed())
     }
 
-    /// Gives the balancer's proposal, if it has made one for the `present` epoch.
-    pub(super) fn handle_answer(&mut self, answer: Answer, present: Option<&Epoch>) -> Option<ProposedPlan> {
+    /// Passes on a `question` about the `present` epoch, unless another is open.
+    pub(super) fn ask(&mut self, present: Option<&Epoch>, question: impl FnOnce() -> Option<Question>) {
+        if self.open.is_none()
+            && let Some(question) = question()
+        {
+            let epoch = present.map(|present| present.number);
+            self.open = Some(OpenQuestion { since: Instant::now(), epoch, ids: Vec::new() });
+            self.question = Some(question);
+        }
+    }
+
+    /// Keeps a plan. Any other answer is given back, if it is about the `present` epoch.
+    pub(super) fn handle_answer(&mut self, answer: Answer, present: Option<&Epoch>) -> Option<Answer> {
         let OpenQuestion { since, epoch, ids } = self.open.take()?;
         match answer {
             Answer::Plan(Ok(plan)) => {
@@ -104,9 +115,11 @@ impl<'a> Planner<'a> {
                 self.plans.insert(ids, plan);
             }
             Answer::Plan(Err(lack)) => _ = self.refused.insert(ids, lack),
-            Answer::Proposal(proposal) => {
-                self.rests_until = since + REST * since.elapsed();
-                return proposal.filter(|_| present.map(|present| present.number) == epoch);
+            Answer::Proposal(_) | Answer::Room(_) => {
+                if matches!(answer, Answer::Proposal(_)) {
+                    self.rests_until = since + REST * since.elapsed();
+                }
+                return Some(answer).filter(|_| present.map(|present| present.number) == epoch);
             }
         }
         None
@@ -144,13 +157,13 @@ impl<'a> Planner<'a> {
             add(&mut measured.busy_s, &earlier.busy_s);
             add(&mut measured.synaptic_events, &earlier.synaptic_events);
         }
-        let now = Instant::now();
-        if now < self.rests_until || self.open.is_some() {
+        if Instant::now() < self.rests_until || self.open.is_some() {
             self.unweighed = Some(measured);
             return;
         }
-        self.open = Some(OpenQuestion { since: now, epoch: Some(epoch.number), ids: Vec::new() });
-        self.question = Some(Question::Proposal { plan: plan.clone(), window: measured, until: epoch.until });
+        self.ask(Some(epoch), || {
+            Some(Question::Proposal { plan: plan.clone(), window: measured, until: epoch.until })
+        });
     }
 }
 

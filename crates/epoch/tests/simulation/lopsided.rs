@@ -1,6 +1,7 @@
 //! One machine is small, cannot use the store, is slow to plan or meets a NaN, and the others are not held up for good.
 
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use ranvier_epoch::{Ending, Error, Interrupt, Settings, State};
@@ -10,7 +11,7 @@ use strum::VariantArray;
 use tokio::time::sleep;
 
 use crate::auditor::Promise;
-use crate::machines::{Fate, Machine};
+use crate::machines::{Fate, Machine, NoRoom};
 use crate::medium::{Handicap, Weather};
 use crate::neurons::changed;
 use crate::recovery::{CLUSTER, SECOND, recovery, running, settings, sizes};
@@ -404,6 +405,17 @@ fn handicap_one_meanwhile(story: &mut Story, fault: Handicap) {
 fn schedules_with_slow_planning_keep_the_promises_and_finish() {
     play_all(300_000_000, async |story| {
         story.world.planning_time.set(story.settings.timeouts.store.mul_f64(3.0 * story.rng.f64().powi(2)));
+    });
+}
+
+#[test]
+fn schedules_without_room_for_a_handover_keep_the_promises_and_finish() {
+    play_all(450_000_000, async |story| {
+        story.settings.handover_memory = Some(Arc::new(NoRoom));
+        // It is planning that finds out, and that may take a while.
+        if story.rng.bool() {
+            story.world.planning_time.set(story.settings.timeouts.store.mul_f64(story.rng.f64().powi(2)));
+        }
     });
 }
 
