@@ -12,6 +12,7 @@ use ranvier_model::{Stdp, Step};
 use ranvier_simd::dispatch;
 
 use super::StdpInput;
+use super::archive::Archive;
 use super::decay::LIFETIME_TAUS;
 
 /// The time from one sweep over the archives to the next.
@@ -22,6 +23,8 @@ pub const USUALLY_AWAITED: usize = 64;
 pub const SYNAPSES_A_SPIKE: usize = 64;
 /// An archive with no more spikes than this is not worth a look at its synapses.
 const FEW_SPIKES: usize = USUALLY_AWAITED / 2;
+/// Nor is one that has grown by less than one part in so many.
+const GROWTH_BEFORE_SWEEP: usize = 12;
 
 /// How much of its past a target is expected to keep for so many `sources`, whose last spikes have these `ages` in ms.
 pub fn awaited_ms(stdp: &Stdp, sources: f64, ages: &[(Range<f64>, f64)]) -> f64 {
@@ -37,15 +40,23 @@ pub fn awaited_ms(stdp: &Stdp, sources: f64, ages: &[(Range<f64>, f64)]) -> f64 
 impl StdpInput {
     /// Sweeps the archives after this `step`.
     pub(super) fn forget(&mut self, step: Step) {
-        if self.archives.iter().all(|archive| archive.spikes.len() <= FEW_SPIKES) {
+        // Every second sweep looks back twice as far, every fourth four times, and so on. So an archive that grows slowly
+        // has its turn rarely, and nobody has to remember when that last was.
+        let since = step - (self.sweep_steps << (step / self.sweep_steps).trailing_zeros());
+        let is_due = |archive: &Archive| {
+            let len = archive.spikes.len();
+            len > FEW_SPIKES && GROWTH_BEFORE_SWEEP * (len - 1 - archive.last_through(since)) >= len
+        };
+        if !self.archives.iter().any(is_due) {
             return;
         }
         // A presynaptic spike that is still to come may be earlier than the spikes after this step.
         let recent = step.saturating_sub(self.lookahead + self.longest_delay + 1);
         // For each spike that may be dropped, where the longest run of awaited spikes ends that begins with it.
-        let run_ends = self.archives.iter().map(|archive| {
-            vec![0u32; if archive.spikes.len() > FEW_SPIKES { archive.last_through(recent) } else { 0 }]
-        });
+        let run_ends = self
+            .archives
+            .iter()
+            .map(|archive| vec![0u32; if is_due(archive) { archive.last_through(recent) } else { 0 }]);
         let mut run_ends = Vec::from_iter(run_ends);
         dispatch!(self.level, simd => for (row, last) in self.last_spikes.iter().enumerate() {
             let faded = last.step.saturating_add(self.pairing_steps(last));

@@ -82,8 +82,8 @@ impl StdpInput {
         (size_of::<Archive>() + (USUALLY_AWAITED + Archive::GROWTH) * size_of::<TracedSpike>()) as f64,
     ];
 
-    /// The memory for each further spike, with the room that an archive grows by.
-    pub const FURTHER_SPIKE_BYTES: f64 = size_of::<TracedSpike>() as f64 * 1.125;
+    /// The memory for each further spike, with the room that an archive grows by and what waits there for a sweep.
+    pub const FURTHER_SPIKE_BYTES: f64 = size_of::<TracedSpike>() as f64 * 1.5;
 
     pub fn new(listing: &Listing, stdp: &Stdp) -> Result<Self, ModelError> {
         let (network, (table, weights)) = (listing.network, initial_synapses(listing, stdp)?);
