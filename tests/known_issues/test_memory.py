@@ -8,15 +8,15 @@ from .models import cells, fast, network, stdp
 @fails
 def test_the_plan_counts_the_spikes_that_are_held_back_for_neurons_that_fire_rarely(lab: Lab) -> None:
     """`awaited_ms_each` knows the rates of sources, and not how those of other neurons are spread."""
-    rate = {"lognormal": {"mean": -1, "std": 2, "max": 10}}
+    rate = {"lognormal": {"mean": -3, "std": 1, "max": 1}}
     populations = [
         cells("S", 1000, model="poisson_source", params={"rate": rate}),
         cells("P", 1000, model="parrot_neuron"),
-        cells("N", 1000, params={"I_e": 900}, record={"spikes": False}),
+        cells("N", 1000, params={"I_e": 1200}, record={"spikes": False}),
     ]
     relay = fast("S", "P", 1, rule="one_to_one", weight=1)
-    model = network(populations, [relay, fast("P", "N", 100, **stdp(1e-4, 1e-3))], dt=1.0)
-    options = ["--duration", 30_000, "--threads", 1]
+    model = network(populations, [relay, fast("P", "N", 50, **stdp(1e-4, 1e-3))], dt=1.0)
+    options = ["--duration", 15_000, "--threads", 1, "--memory", "32MiB"]
     planned_mib = lab.plan(model, *options)["memory_per_rank_mib"]
     ranvier("run", lab.file_of(model), "--out", lab.store, *options)
     saved_mib = sum(part.stat().st_size for part in lab.store.glob("state/*/*.part")) / 2**20
