@@ -1,6 +1,8 @@
 """Runs that take more memory than `plan` says and `--memory` allows. On a cluster, the job is killed."""
 
-from .expecting import fails, require
+from pathlib import Path
+
+from .expecting import fails, mostly_fails, require
 from .lab import Lab, ranvier
 from .models import cells, fast, network, stdp
 
@@ -21,3 +23,23 @@ def test_the_plan_counts_the_spikes_that_are_held_back_for_neurons_that_fire_rar
     ranvier("run", lab.file_of(model), "--out", lab.store, *options)
     saved_mib = sum(part.stat().st_size for part in lab.store.glob("state/*/*.part")) / 2**20
     require(saved_mib < planned_mib, f"its state alone takes {saved_mib} MiB of {planned_mib}")
+
+
+def private_peak_mib(pid: int) -> float:
+    """Without the pages of the program."""
+    fields = dict(line.split(":", 1) for line in Path(f"/proc/{pid}/status").read_text().splitlines())
+    return (int(fields["VmHWM"].split()[0]) - int(fields["RssFile"].split()[0])) / 1024
+
+
+@mostly_fails
+def test_a_small_machine_loads_the_parts_of_a_large_one_within_its_memory(lab: Lab) -> None:
+    """`StateReader::next` reads a part whole, and the plan counts only the machine's own, smaller ones."""
+    populations = [cells("S", 2000, model="poisson_source", params={"rate": 5}), cells("N", 4000)]
+    model = network(populations, [fast("S", "N", 2000, **stdp(1e-4, 1e-3))])
+    assert lab.launch(model, "--memory", "4GiB", duration_ms=1).wait() == 0
+    sizes = range(80, 200, 5)
+    given = next(mib for mib in sizes if not lab.plan(model, "--threads", 1, "--memory", f"{mib}MiB")["lack"])
+    machine = lab.launch(model, "--memory", f"{given}MiB", "--timeout", 1000)
+    lab.wait_for(lambda: machine.reached_ms() > 1, 60)
+    taken = sum(map(private_peak_mib, [machine.pid, *machine.ranks()]))
+    require(taken < given, f"it took {taken} MiB of {given}")

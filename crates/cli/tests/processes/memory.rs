@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::Read;
+use std::path::PathBuf;
 use std::process::Stdio;
 
 use nix::sys::signal::Signal;
@@ -331,6 +332,16 @@ pub fn private_peak_mib(job: &Job) -> f64 {
     job.workers().into_iter().chain([job.pid()]).filter_map(private_kib).sum::<u64>() as f64 / 1024.0
 }
 
+/// Waits for something that comes only after much state has been saved, for as long as parts of that come or go.
+pub fn after_saving(lab: &Lab, what: &str, has_happened: impl Fn() -> bool) {
+    let entries = |path: PathBuf| fs::read_dir(path).into_iter().flatten().flatten();
+    let parts = || entries(lab.path("store/state")).flat_map(|folder| entries(folder.path())).count();
+    while !has_happened() {
+        let before = parts();
+        eventually(what, || parts() != before || has_happened());
+    }
+}
+
 #[test]
 fn a_run_that_fits_in_its_memory_also_resumes_in_it() {
     let lab = plastic(20_000, 5, 10_000, 2500);
@@ -338,7 +349,7 @@ fn a_run_that_fits_in_its_memory_also_resumes_in_it() {
     let options = format!("--ranks 2 --no-replan --timeout 1000 --memory {limit_mib}MiB");
     lab.run("store", 20.0, &options);
     let job = lab.start_run("store", &format!("{options} --window 20"));
-    eventually("a commit", || lab.committed_ms("store") > 20.0);
+    after_saving(&lab, "a commit", || lab.committed_ms("store") > 20.0);
     let taken_mib = private_peak_mib(&job);
     println!("{taken_mib} MiB of {limit_mib}");
     assert!(taken_mib < 1.1 * f64::from(limit_mib), "{taken_mib} MiB of {limit_mib}");

@@ -10,7 +10,7 @@ use ranvier_store::{EpochRecord, Store};
 use serde_json::Value;
 
 use crate::lab::{Job, Lab, eventually};
-use crate::memory::{least_mib, plastic, private_peak_mib};
+use crate::memory::{after_saving, least_mib, plastic, private_peak_mib};
 
 /// Every machine gets neurons, so each that joins makes some move.
 const JOINING: &str = "--machines 2 --address 127.0.0.1 --placement interleaved --no-replan --timeout 4";
@@ -58,13 +58,14 @@ fn neurons_go_through_the_store_where_there_is_no_room_to_hand_them_over() {
     let options = format!(
         "--machines 2 --address 127.0.0.1 --placement interleaved --no-replan --window 20 --memory {limit_mib}MiB"
     );
-    // A run that has begun waits for its other machines only for one timeout.
-    lab.run("store", 1.0, "");
+    // A run that has begun waits for its other machines only for one timeout. With more memory it would write larger parts.
+    lab.run("store", 1.0, &format!("--memory {limit_mib}MiB"));
     let first = lab.start_run("store", &format!("{options} --timeout 10"));
-    eventually("a commit", || lab.committed_ms("store") > 1.0);
+    after_saving(&lab, "a commit", || lab.committed_ms("store") > 1.0);
     let second = lab.start_run("store", &format!("{options} --timeout 10"));
-    eventually("both to work", || epochs(&lab).last().unwrap().members.len() == 2);
-    lab.await_commit("store");
+    after_saving(&lab, "both to work", || epochs(&lab).last().unwrap().members.len() == 2);
+    let joined_ms = lab.committed_ms("store");
+    after_saving(&lab, "a commit of both", || lab.committed_ms("store") > joined_ms);
     let taken_mib = private_peak_mib(&first);
     println!("{taken_mib} MiB of {limit_mib}");
     assert!(handovers(&lab) == 0 && taken_mib < 1.1 * f64::from(limit_mib), "{taken_mib} MiB of {limit_mib}");
