@@ -217,6 +217,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [`statistics` took memory for each window](statistics-kept-every-commit.md)
 - [The memory of plastic synapses grew with the duration](stdp-grew-with-the-duration.md)
 - [`plan` miscounted the synapses between two sheets that meet at a corner](synapses-between-two-corners.md)
+- [The plan left out the spikes of a rank that is ahead](the-plan-left-out-the-spikes-of-a-rank-that-is-ahead.md)
 - [Python did not show the warnings of a launch](warnings-of-a-launch-in-python.md)
 
 ## Tests that failed now and then
