@@ -19,7 +19,8 @@ def numbers_of(page: Path) -> Json:
 def test_a_report_reads_only_the_end_of_a_huge_window(tmp_path: Path) -> None:
     """Its spikes all come in its last fifth, at 10 million in a ms."""
     burst = sources("S", 1_000_000, 0, params={"rate": 10_000, "start": 56})
-    store = run(tmp_path, {"populations": [burst]}, 70, "--window", 1000, "--ranks", 2)
+    # With several ranks, the steps that a part holds would depend on which of them is ahead.
+    store = run(tmp_path, {"populations": [burst]}, 70, "--window", 1000)
     output_of(RANVIER, "report", store, tmp_path / "report.html")
     numbers = numbers_of(tmp_path / "report.html")
     for figure, most_ms in ("statistics", 10), ("raster", 2):
