@@ -9,6 +9,8 @@ Nobody asked the ranks, and nobody held them, so they went on into a window that
 **Fix.** The guess is gone. When a machine that the epoch needs is leaving, the leader closes the epoch: it asks all ranks for a last window's end, by the same agreement as for any other, and they stand still there.
 When that is committed, it dismisses the machines that want to leave, and the others begin a new epoch. A machine that stands by is dismissed at once, unless too few would be left.
 A fixed window gets 5 s to reach its end, and is then cut short, so a long `--window` no longer outlasts the 25 s. A machine whose ranks are still building says so, and the epoch then has no window to wait for.
+At first the last window was still dropped if a machine that stood by was lost meanwhile, and left fewer than `--min-machines`. Now only those who compute it are missed:
+`the_loss_of_a_machine_that_stands_by_does_not_cost_a_stop_its_window`.
 
 **Test.** `stops_at_any_moment_commit_every_step_that_was_taken_and_end_in_time` plays 1,000 schedules, and holds each stop to the furthest step of that machine's ranks.
 `so_do_stops_beside_slow_plans_unfit_machines_and_dead_ends` plays 500 more. Others are

@@ -41,11 +41,17 @@ struct NextWindow {
 
 impl FailureDiagnosis {
     /// Quarantines the culprits when it finds the epoch over.
-    pub fn judge(&mut self, view: &LeaderView, epoch: &Epoch, quarantine: &mut Quarantine) -> Diagnosis {
-        // A machine that stands by is missed only if the run may not go on with so few.
+    pub fn judge(
+        &mut self,
+        view: &LeaderView,
+        epoch: &Epoch,
+        is_closing: bool,
+        quarantine: &mut Quarantine,
+    ) -> Diagnosis {
+        // A machine that stands by is missed only if the run may not go on with so few, and never for a last window.
         let present =
             epoch.members.iter().filter(|member| view.liveness(member.process.id) < Liveness::Silent);
-        let members: Vec<&Member> = if present.count() < view.settings.min_machines {
+        let members: Vec<&Member> = if !is_closing && present.count() < view.settings.min_machines {
             epoch.members.iter().collect()
         } else {
             epoch.workers().collect()

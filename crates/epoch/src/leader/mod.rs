@@ -212,6 +212,7 @@ impl Leader {
             None => match self.diagnosis.judge(
                 view,
                 &epoch.while_handing_over(view.committed),
+                self.closing.is_some(),
                 &mut self.quarantine,
             ) {
                 Diagnosis::Sound => return Ok(None),

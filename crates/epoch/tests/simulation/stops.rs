@@ -322,3 +322,19 @@ fn the_stop_of_a_machine_that_stands_by_ends_no_epoch_while_enough_are_left() {
         assert_eq!(sizes(world).await, [4]);
     });
 }
+
+#[test]
+fn the_loss_of_a_machine_that_stands_by_does_not_cost_a_stop_its_window() {
+    scenario(CLUSTER, async |world| {
+        let machines =
+            running(world, &Settings { min_machines: 8, plan: Options::default(), ..settings(8) }).await;
+        let worker = world.machine(world.epochs().await[0].workers().next().unwrap().process.pid as usize);
+        world.medium.disk().weather.part_time = 5 * SECOND;
+        sleep(SECOND).await;
+        let stop = Stop::of(world, &worker);
+        sleep(SECOND).await;
+        machines[1..].iter().find(|it| it.index != worker.index).unwrap().interrupt(Interrupt::Abort);
+        assert!(world.within(20 * SECOND, || !worker.is_alive()).await);
+        assert!(stop.step > stop.committed && worker.outcome().log.committed() >= stop.step);
+    });
+}
