@@ -1,5 +1,6 @@
 """Runs that take more memory than `plan` says and `--memory` allows. On a cluster, the job is killed."""
 
+import json
 from pathlib import Path
 
 from .expecting import fails, mostly_fails, require
@@ -43,3 +44,15 @@ def test_a_small_machine_loads_the_parts_of_a_large_one_within_its_memory(lab: L
     lab.wait_for(lambda: machine.reached_ms() > 1, 60)
     taken = sum(map(private_peak_mib, [machine.pid, *machine.ranks()]))
     require(taken < given, f"it took {taken} MiB of {given}")
+
+
+@mostly_fails
+def test_a_report_keeps_to_its_bound_although_one_rank_was_ahead(lab: Lab) -> None:
+    """It takes the spikes of a part to be spread evenly over its steps. Here 20 million are those of 2 ms."""
+    burst = cells("S", 1_000_000, model="poisson_source", params={"rate": 10_000, "start": 56})
+    model, page = lab.file_of(network([burst], [], rate_limit=1e9)), lab.folder / "report.html"
+    ranvier("run", model, "--out", lab.store, "--duration", 70, "--window", 1000, "--ranks", 2)
+    ranvier("report", lab.store, page)
+    data = page.read_text().split('<script id="report" type="application/json">')[1]
+    raster = json.loads(data.split("</script>")[0])["raster"]
+    require(raster["to_ms"] - raster["from_ms"] < 2.5, raster["from_ms"])
