@@ -79,6 +79,8 @@ class Judge:
                     self.complain("B4", "an epoch does not start at the last commit", time_s)
                 if members and len(members + record["plan"].get("standing_by", [])) < self.run.settings.least:
                     self.complain("G10", "an epoch has too few machines", time_s)
+                if re.search("joined$|new plan$", record["plan"]["reason"]) and "handover" not in record:
+                    self.complain("G13", f"epoch {number} reads its state from the store", time_s)
             elif record["kind"] == "commit":
                 if record["start"] != ends[-1] or record["epoch"] != number:
                     self.complain("D1", "a commit is out of turn", time_s)
@@ -129,13 +131,18 @@ class Judge:
     def stop(self, stop: Entry) -> None:
         launch: Launch = stop["launch"]
         self.counts["stop signals"] += 1
-        if launch.summary and stop["is_judged"]:
-            self.counts["stop signals judged"] += 1
-            step, took_s = self.run.step(launch.summary["committed_ms"]), launch.ended - stop["t"]
-            if step < stop["reported"]:
-                text = f"{launch.host} had reported step {stop['reported']}, and left with {step}"
-                promise = "S2" if stop["together"] > 1 else "S1"
-                self.complain(promise, f"{text} after {took_s:.2f} s ({stop['moment']})", stop["t"])
+        if not stop["is_judged"]:
+            return
+        self.counts["stop signals judged"] += 1
+        step, took_s = self.run.step((launch.summary or {}).get("committed_ms", 0)), launch.ended - stop["t"]
+        if step < stop["reported"]:
+            text = f"{launch.host} had reported step {stop['reported']}, and left with {step}"
+            promise = "S2" if stop["together"] > 1 else "S1"
+            self.complain(promise, f"{text} after {took_s:.2f} s ({stop['moment']})", stop["t"])
+        for it in self.logs[launch.option("--out")]:
+            reason = it["plan"]["reason"] if it["kind"] == "epoch" and it["t"] > launch.ended else ""
+            if re.search(rf"\(pid {launch.pid}\).* fell silent", reason):
+                self.complain("S3", f"after its stop, {reason}", it["t"])
 
     def evictions(self) -> None:
         """A store that stalls or is full, or blocked UDP, evicts nobody. Only lone faults are judged."""

@@ -58,15 +58,13 @@ def answer(judge: Judge, it: Entry) -> None:
 
 
 def state(judge: Judge, status: Entry, said: Entry) -> None:
-    """For a directory, `status` is allowed to go by its own clock."""
     run, began, ended = judge.run, status["asked"], status["answered"] + 1
-    if said["state"] in ("running", "waiting") or (run.settings.skew and not run.lab.s3):
+    if said["state"] in ("running", "waiting"):
         return
     alive = [
         launch
         for launch in run.lab.launches
-        if launch.option("--out") == status["store"] and launch.began < began - 3 and launch.ended > ended
-        if not any(began - 45 < when < ended for when, _ in launch.signals)
+        if launch.option("--out") == status["store"] and launch.is_awake(began - 3, ended)
     ]
     if alive and run.step(said["committed_ms"]) < judge.reach[status["store"]]:
         cause = [fault["name"] for fault in run.lab.faults if fault["t"] < status["answered"]][-1:]

@@ -139,6 +139,11 @@ class Lab:
     def working(self) -> list[str]:
         return workers(self.last("epoch", workers))
 
+    def has_joined(self, host: str) -> bool:
+        epoch = self.last("epoch")
+        standing_by = [member["process"]["host"] for _, member in epoch["plan"].get("standing_by", [])]
+        return host in workers(epoch) + standing_by
+
     def leader(self) -> str:
         epoch = self.last("epoch")
         return str(epoch["plan"]["leader"]["host"]) if epoch else ""

@@ -4,6 +4,8 @@ import json
 import subprocess
 import threading
 from collections.abc import Callable, Sequence
+from contextlib import suppress
+from pathlib import Path
 from signal import SIGCONT, SIGSTOP
 
 from tools.faults.record import Entry
@@ -68,8 +70,19 @@ class Launch:
     def last(self, kind: str) -> Entry:
         return next((event for event in reversed(self.events) if event["event"] == kind), {})
 
+    def is_awake(self, since: float, until: float) -> bool:
+        """Whether it lived all that time, and was neither paused nor told to leave."""
+        signals = [(when, number) for when, number in self.signals if when < until]
+        is_left_alone = all(when < since and number in (SIGSTOP, SIGCONT) for when, number in signals)
+        is_paused = bool(signals) and signals[-1][1] == SIGSTOP
+        return self.began < since and until < self.ended and is_left_alone and not is_paused
+
     def ranks(self) -> list[int]:
-        return descendants(self.pid)
+        """None while the commands that lead into its namespaces still run."""
+        with suppress(OSError):
+            if Path(f"/proc/{self.pid}/exe").samefile(RANVIER):
+                return descendants(self.pid)
+        return []
 
     def signal(self, number: int, with_ranks: bool = False) -> None:
         if self.code is None:

@@ -6,7 +6,7 @@ from signal import SIGKILL, SIGSTOP
 
 from .lab import record_key
 from .media import Disk
-from .processes import now, ranvier, send
+from .processes import now, ranvier, send, wait_for
 from .scenario import Scenario
 
 
@@ -15,6 +15,26 @@ def kill(run: Scenario) -> None:
     fault = run.lab.begin("kill", [host], moment=moment)
     run.kill([host])
     run.outage(fault, run.relaunch)
+
+
+def kill_alone(run: Scenario) -> None:
+    """With a timeout of 20 s, whether or not it has links, and though nobody takes its place."""
+    lab = run.lab
+    run.await_commit(30)
+    host, epoch = run.random.choice([lab.leader(), *lab.working()]), lab.last("epoch")
+    lab.begin("kill_without_relaunch", [host])
+    run.kill([host])
+    if not wait_for(lambda: lab.last("epoch") is not epoch, 14):
+        lab.complain("G5", f"{host} is not given up in half the timeout")
+
+
+def calm(run: Scenario) -> None:
+    """Nothing strikes but the model's own changes of activity, and windows must go on ending."""
+    run.await_commit(30)
+    run.lab.trace("calm")
+    for _ in range(8):
+        if not run.await_commit(10):
+            run.lab.complain("D10", "no commit for 10 s, though nothing has failed")
 
 
 def kill_many(run: Scenario) -> None:

@@ -38,6 +38,10 @@ def make(name: str, folder: Path) -> Network:
         case ["sheet"]:
             outputs = ["samples V_m", "samples w", "weights --traces"]
             return Network(models.sheet(3000), outputs, lambda n: [f"populations.I.params.I_e={5 * n}"])
+        case ["apart" | "listening" as kind]:
+            return with_busy_spells(is_fed=kind == "listening")
+        case ["heavy"]:
+            return heavy()
         case ["family", seed]:
             return ordinary(seed)
     raise ValueError(name)
@@ -121,6 +125,32 @@ def with_bursts(network: Network) -> Network:
     for area, kind in enumerate(kinds):
         wiring = {"rule": {"fixed_indegree": 4}, "weight": 5, "delay": {"uniform": {"min": 0.5, "max": 9}}}
         network.tree["projections"].append({"source": "G", "target": f"A{area}/E", **wiring, **kind})
+    return network
+
+
+def with_busy_spells(is_fed: bool) -> Network:
+    """Areas that feed nobody, but for one that may feed the last. At times its steps become very dear."""
+    times = [start + offset for start in range(3000, 5_000_000, 3300) for offset in (0, 300)]
+    spells = {"amplitude": {"times": times, "values": [1500, 0] * (len(times) // 2)}}
+    cells = {"size": 500, "model": "iaf_psc_exp", "initial": {"V_m": {"uniform": {"min": -70, "max": -55}}}}
+    quiet = cells | {"poisson": [{"rate": 5000, "weight": 30}]}
+    populations = [{"name": name, **quiet} for name in "ABC"] + [{"name": "D", **cells, "currents": [spells]}]
+    links = [("A", "A", 50), ("B", "B", 50), ("C", "C", 50), ("D", "D", 40000), *[("A", "D", 5)] * is_fed]
+    projections = [
+        {"source": source, "target": target, "rule": {"fixed_indegree": count}, "weight": 0.01, "delay": 2}
+        for source, target, count in links
+    ]
+    tree = {"populations": populations, "projections": projections}
+    return Network(tree, [], lambda n: [f"populations.A.params.I_e={5 * n}"])
+
+
+def heavy() -> Network:
+    """Its plastic synapses take more memory than the program does."""
+    network = mixed(4, 500)
+    learning = {"weight": 0.001, "delay": 1, "synapse_model": "stdp_synapse", "params": {"Wmax": 0.002}}
+    for area in range(4):
+        ends = {"source": f"A{area}/I", "target": f"A{area}/E", "rule": {"fixed_indegree": 2000}}
+        network.tree["projections"].append(ends | learning)
     return network
 
 

@@ -29,6 +29,7 @@ class Settings:
     spares: int = 0
     least: int = 1
     ranks: Sequence[int] = (1,)
+    memories: Sequence[str] = ("2GiB",)
     options: str = "--placement area"
     skew: bool = False
     changes: int = 0
@@ -74,7 +75,7 @@ class Scenario:
         assert wait_for(lambda: self.lab.refresh() is not None, 60), "the store does not answer"
         return self.lab.committed()
 
-    def launch(self, host: str, until_ms: str | None = None, memory: str = "2GiB") -> Launch:
+    def launch(self, host: str, until_ms: str | None = None, memory: str | None = None) -> Launch:
         pick, settings = self.random.choice, self.settings
         options = {
             "--out": self.lab.store,
@@ -83,7 +84,7 @@ class Scenario:
             "--min-machines": settings.least,
             "--ranks": pick(settings.ranks),
             "--threads": pick([1, 1, 1, 2]),
-            "--memory": memory,
+            "--memory": memory or pick(settings.memories),
             "--synapses": pick(["auto", "stored", "drawn"]),
             "--exchange": pick(["auto", "direct", "group"]),
             "--pattern": pick(["auto", "hub", "mesh"]),

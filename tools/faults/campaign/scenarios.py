@@ -4,6 +4,7 @@ from collections.abc import Callable
 from functools import partial
 
 from . import course, judge_readers
+from .dead_ends import run_into_dead_ends
 from .editing import edit_and_repeat
 from .judge import Judge
 from .lab import Lab
@@ -18,6 +19,16 @@ ONE_RUN = {
     "mixed": Settings(f"{NODE} blackout blackout udp loss flap long_pause remove", ranks=(1, 1, 2)),
     "default": Settings(f"{NODE} blackout stall udp garble", "sheet", machines=5, options=""),
     "stops": Settings("stop stop stop_all", machines=3, ranks=(1, 2)),
+    "some-stops": Settings("stop_some", ranks=(1, 2)),
+    "spare-stops": Settings("stop stop_some", machines=3, spares=2, least=2, options=SLICES),
+    "idle-stops": Settings("stop stop_some stop_all", "listening", options="--window 700"),
+    "apart": Settings("calm calm stop_some stop_all kill pause partition", "apart", ranks=(1, 2), fork=True),
+    "listening": Settings("calm calm stop_some kill one_link", "listening", machines=2, ranks=(1, 2, 3)),
+    "unequal": Settings(
+        "kill kill_many stop stop_some pause", "heavy", least=3, memories=("95MiB", "110MiB", "2GiB")
+    ),
+    "chmod": Settings("chmod", machines=3, ranks=(1, 2)),
+    "alone": Settings("kill_alone", "listening", machines=3, options="--timeout 20"),
     "early": Settings("early_stop early_stop stop_all", "listed", machines=3, ranks=(1, 2)),
     "stages": Settings("kill kill_many pause stop repair repair blackout partition", changes=3, fork=True),
     "store": Settings(
@@ -25,6 +36,7 @@ ONE_RUN = {
     ),
     "flaky": Settings("flaky flaky flaky repair", ranks=(1, 2), changes=1, fork=True),
     "one-store": Settings("broken_store", machines=3),
+    "spare-store": Settings("broken_store", machines=3, spares=1, least=3, ranks=(1, 2), options=SLICES),
     "unmounted": Settings("unmount kill", machines=3),
     "bursts": Settings(f"{NODE} blackout", "bursts", ranks=(1, 2, 3), options=SLICES, changes=2, fork=True),
     "repairs": Settings("repair_state repair kill", "listed", machines=3, changes=2, fork=True),
@@ -90,6 +102,7 @@ def one_run(settings: Settings, lab: Lab, seed: int, seconds: float) -> None:
 SCENARIOS: dict[str, Callable[[Lab, int, float], None]] = {
     "replace": replace_runs,
     "s3-replace": replace_runs,
+    "nan": run_into_dead_ends,
     "edits": edit_and_repeat,
     **{name: partial(one_run, settings) for name, settings in ONE_RUN.items()},
 }

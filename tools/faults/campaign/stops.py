@@ -4,7 +4,7 @@ import re
 import time
 from functools import partial
 from pathlib import Path
-from signal import SIGINT, SIGTERM, SIGUSR1
+from signal import SIGCONT, SIGINT, SIGKILL, SIGSTOP, SIGTERM, SIGUSR1
 
 from .launch import Launch
 from .processes import now, wait_for
@@ -24,27 +24,42 @@ def catches_signals(launch: Launch) -> bool:
 def is_window_doomed(run: Scenario) -> bool:
     """If another fault has struck the window in progress, no stop can commit it."""
     commits = [0, 0, *(commit["t"] for commit in run.lab.records("commit"))]
-    return run.is_flaky or any(
-        fault["t"] > commits[-1 if fault["name"] == "kill_to_provoke_an_epoch" else -2]
-        for fault in run.lab.faults
-        if not fault["name"].startswith("stop")
+    # Commits can follow the death of a machine that had saved several windows ahead.
+    working = [member["details"]["process"]["pid"] for member in run.lab.last("epoch").get("members", [])]
+    has_lost_one = any(launch.pid in working and launch.code == -SIGKILL for launch in run.lab.launches)
+    return (
+        run.is_flaky
+        or has_lost_one
+        or any(
+            fault["t"] > commits[-1 if fault["name"] == "kill_to_provoke_an_epoch" else -2]
+            for fault in run.lab.faults
+            if not fault["name"].startswith("stop")
+        )
     )
 
 
-def ask_to_stop(run: Scenario, hosts: list[str], moment: str, gap_s: float = 0) -> None:
+def ask_to_stop(
+    run: Scenario, hosts: list[str], moment: str, gap_s: float = 0, lagging: bool = False
+) -> None:
     lab, is_doomed = run.lab, is_window_doomed(run)
     launches = [lab.live[host] for host in hosts]
     for launch in launches:
         wait_for(partial(catches_signals, launch), 10, 0.0005)
+        if lagging:
+            # The ranks go on, and the command hears of that only after its signal.
+            launch.signal(SIGSTOP)
+            time.sleep(run.random.uniform(0, 0.4))
         takes_part = launch.last("epoch").get("member") or lab.leader() == launch.host
         reported = run.step(launch.last("progress").get("simulated_ms", 0))
         facts = {"moment": moment, "together": len(hosts), "is_judged": bool(takes_part and not is_doomed)}
         run.stops.append({"launch": launch, "t": now(), "reported": reported, **facts})
         launch.signal(run.random.choice([SIGTERM, SIGUSR1]), with_ranks=run.random.random() < 0.5)
+        if lagging:
+            launch.signal(SIGCONT)
         time.sleep(run.random.uniform(0, gap_s))
     for launch in launches:
-        if not launch.wait(40):
-            lab.complain("S4", f"{launch.host} is still there 40 s after its signal")
+        if not launch.wait(launch.signals[-1][0] + 27 - now() if launch.signals else 0):
+            lab.complain("S4", f"{launch.host} is still there 27 s after its signal")
             run.kill([launch.host])
 
 
@@ -60,6 +75,14 @@ def stop_all(run: Scenario) -> None:
     hosts = run.shuffled(run.alive())
     run.lab.begin("stop_all", hosts, moment=moment, gap_s=gap_s)
     ask_to_stop(run, hosts, moment, gap_s)
+
+
+def stop_some(run: Scenario) -> None:
+    moment, gap_s = run.aim(), run.random.choice([0, 0.05, 0.3, 1.5])
+    hosts = run.random.sample(run.alive(), run.random.randint(1, len(run.alive())))
+    lagging = run.random.random() < 0.3
+    run.lab.begin("stop_some", hosts, moment=moment, gap_s=gap_s, lagging=lagging)
+    ask_to_stop(run, hosts, moment, gap_s, lagging)
 
 
 def early_stop(run: Scenario) -> None:

@@ -3,15 +3,17 @@
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP
+from stat import S_IROTH
 
 from tools.faults.record import Entry
 
 from .lab import HEADER, part_keys
 from .machine_faults import blackout, kill, kill_many, pause
 from .media import Ceph, Disk
-from .processes import false_clock, now, ranvier, send, wait_for
+from .processes import false_clock, now, ranvier, send, shell, wait_for
 from .scenario import Scenario
 from .stops import stop, stop_all
 
@@ -19,8 +21,11 @@ FAILING_CALLS: dict[str, Entry] = {
     "all": {},
     "writing_parts": {"calls": ["create"], "only_parts": True},
     "reading_parts": {"calls": ["read"], "only_parts": True},
+    "reads": {"calls": ["read"]},
+    "listings": {"calls": ["list"]},
     "syncs": {"calls": ["sync"]},
     "deletions": {"calls": ["unlink"]},
+    "hanging_syncs": {"calls": ["sync"], "failures": 0, "delays": 1000, "longest_ms": 90_000},
     "links": {"calls": ["link"]},
 }
 
@@ -90,11 +95,35 @@ def broken_store(run: Scenario) -> None:
     """Every call of some kind fails on one machine."""
     host, name = run.random.choice([run.worker(), run.lab.leader()]), run.random.choice(list(FAILING_CALLS))
     fault = run.lab.begin(f"store_fails_for_one_{name}", [host])
-    run.lab.dials.set(host, 1000, **FAILING_CALLS[name])
-    if name == "reading_parts":
+    settings: Entry = {"failures": 1000} | FAILING_CALLS[name]
+    run.lab.dials.set(host, **settings)
+    if name.startswith("read"):
         run.kill([run.random.choice([other for other in run.alive() if other != host])])
+        if len(run.alive()) <= run.settings.least:
+            run.relaunch()
     run.must_go_on("G15", fault, 40)
     run.lab.dials.set(host)
+    is_wanted = name != "hanging_syncs" and not host.startswith("spare")
+    if is_wanted and not wait_for(partial(run.lab.has_joined, host), 40):
+        run.lab.complain("G8", f"{host} does not join again, though its store works")
+
+
+def chmod(run: Scenario) -> None:
+    """The live store is opened to all readers, perhaps while a machine is struck."""
+    lab = run.lab
+    run.await_commit(20)
+    secret = Path(lab.store, f"{lab.log[0]['id']}-secret")
+    known, fault = secret.read_bytes(), lab.begin("store_opened_to_readers")
+    shell(f"chmod -R a+rX {lab.store}", check=False)
+    if other := run.random.choice([kill, pause, stop, None, None]):
+        time.sleep(run.random.uniform(0, 3))
+        other(run)
+        run.relaunch()
+    if not wait_for(lambda: lab.medium.get(lab.store, secret.name) not in (known, None), 10):
+        lab.complain("N12", "the secret stays in use 10 s after it was opened")
+    elif secret.stat().st_mode & S_IROTH:
+        lab.complain("X3", "all may read the new secret")
+    run.must_go_on("G20", fault, 40)
 
 
 def garble(run: Scenario) -> None:
