@@ -49,6 +49,8 @@ class NeuronModel:
     threshold: str | None = None
     reset: str | None = None
     refractory: str | float | None = None
+    # This and `reset_within_step` are off unless given. crates/equations/src/definition.rs says for each what
+    # it gains, why it is off, when to turn it on, and its entry in the journal.
     fires_while_refractory: bool | None = None
     receptors: Mapping[str, str] | None = None
     nmda_receptor: str | None = None

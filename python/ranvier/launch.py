@@ -94,6 +94,9 @@ class Options(Layout, total=False):
         trace: A directory for a timeline of every rank's rounds, to open in Perfetto.
     """
 
+    # `overwrite`, `no_shared_memory`, `spare`, `no_replan` and `trace` are off, as for the command.
+    # crates/cli/src/args/mod.rs says for each what it gains, why it is off, when to turn it on, and its entry
+    # in the journal.
     seed: int
     overwrite: bool
     note: str

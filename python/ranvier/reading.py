@@ -401,6 +401,8 @@ class Run:
             raise UsageError(f"there is no timing for that; the epochs with a commit are {list(fruitful)}")
         return Timing(fruitful[epoch], **{name: np.array(s) for name, s in self._log.phases(epoch).items()})
 
+    # `repair` is off because it writes and simulates, for a time that was not measured. Turn it on to save a
+    # run in which this has found damage (journal/commit-log.md).
     def verify(self, *, repair: bool = False) -> None:
         """Raise `DamagedStoreError` unless every committed part is sound, or was recomputed."""
         self._call("verify", [self.store, *_command.flags({"repair": repair})], DamagedStoreError)
@@ -650,6 +652,8 @@ class Run:
         return edges, counts
 
 
+# `wait` spares a script its own polling, which has no gain to measure. It is off because a misspelt store
+# would be waited for without end. Turn it on for a job that is still queued. The journal has no entry on it.
 def open(store: str | os.PathLike[str], *, wait: bool = False) -> Run:
     """Open a finished or live run.
 

@@ -39,6 +39,8 @@ def sweep(
     measure: Callable[[Run], Mapping[str, Any]] | None = None,
     statistics_from: float | None = None,
     start_from: Run | str | os.PathLike[str] | None = None,
+    # This, `slurm` and `detach` are the command's switches. crates/cli/src/args/many.rs says for each what it
+    # gains, why it is off, when to turn it on, and its entry in the journal.
     overwrite: bool = False,
     note: str | None = None,
     threads: int | None = None,

@@ -53,6 +53,8 @@ class Normal(Part):
     min: float | None = None
     max: float | None = None
     _: KW_ONLY
+    # `clip` and `negative` are off in all of these families. crates/model/src/check/value.rs says for each
+    # what it gains, why it is off, when to turn it on, and its entry in the journal.
     clip: bool | None = None
     scale: float | None = None
     offset: float | None = None

@@ -26,10 +26,16 @@ pub struct Definition {
     /// Statements that are run when it does.
     pub reset: String,
     /// Whether the threshold is tested after each substep of [`SolverMethod::Rkf45`], and not once in a step.
+    // Lets a voltage that runs away at a spike be reset in time, as in NEST; its own gain and cost were not
+    // measured. It is off because Brian tests once in a step. Turn it on for neurons such as the adaptive
+    // exponential one (journal/equations.md, journal/bugs/input-past-the-threshold-is-missed.md).
     pub reset_within_step: bool,
     /// How long it is refractory, or the condition under which it stays so.
     pub refractory: String,
     /// Whether the threshold is tested even while it is refractory.
+    // Gives NEST's spike for a refractory neuron that is put above its threshold: at 1.1 ms and not at 3.2,
+    // in the case that was measured. It is off because in Brian and most models such a neuron cannot fire.
+    // Turn it on to copy a model that always tests (journal/bugs/multisynapse-waits-while-refractory.md).
     pub fires_while_refractory: bool,
     /// Statements that set the state at time 0.
     pub initial: String,

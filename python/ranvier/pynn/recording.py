@@ -38,6 +38,9 @@ class Recorder(recording.Recorder):
         """Convert the interval before PyNN compares it with that of the cells which are recorded already."""
         super().record(variables, ids, in_unit("sampling_interval", sampling_interval, "ms"), locations)
 
+    # `clear` here and in the populations lets a later call return only what is new; no gain was measured. It
+    # is off, as in PyNN, because the data are then gone. Turn it on to read a long run piece by piece
+    # (journal/bugs/pynn-cleared-too-early.md).
     def get(
         self,
         variables: Any,

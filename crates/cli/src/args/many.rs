@@ -42,6 +42,8 @@ pub struct SweepArgs {
     #[arg(long, hide = true, requires = "from", value_parser = identity)]
     pub from_id: Option<RunId>,
     /// Replace the runs in the way that have another model or parent. Those that are right stay
+    // Computes only the runs that have changed; the time saved was not measured. It is off because it deletes
+    // results. Turn it on after editing the model or the warm-up (journal/bugs/another-runs-results.md).
     #[arg(long)]
     pub overwrite: bool,
     /// Add each population's rate, CV, Fano factor, correlation and spectral peak, from this time on
@@ -51,6 +53,7 @@ pub struct SweepArgs {
     #[arg(long, value_name = "FILE")]
     pub table: Option<PathBuf>,
     /// Print the table as one JSON object
+    // Off unless a program reads the output, for the reasons at `RunArgs::json`.
     #[arg(long)]
     pub json: bool,
     /// How to show progress, on stderr
@@ -75,12 +78,18 @@ pub struct SweepPlacementArgs {
     #[arg(long, value_name = "SIZE", value_parser = bytes, conflicts_with = "slurm")]
     pub memory: Option<u64>,
     /// Submit the unfinished runs as a Slurm array, and watch it
+    // Spreads the runs over a cluster; that gain was not measured. It is off because it needs Slurm, and
+    // spends an allocation. Turn it on when one machine would take too long (journal/packing-a-sweep.md).
     #[arg(long)]
     pub slurm: bool,
     /// An option for sbatch, as in --sbatch=--time=2:00:00. Can be repeated
     #[arg(long, value_name = "OPTION", allow_hyphen_values = true, requires = "slurm")]
     pub sbatch: Vec<String>,
     /// End once the array is submitted. The same command later gives the table
+    // Frees the terminal while the tasks are queued; there is no gain to measure. It is off because the
+    // command then gives no table, and tells of no failed run. Turn it on for a sweep that outlasts your
+    // login. It has no entry of its own, and journal/packing-a-sweep.md says why a later call can take up the
+    // sweep.
     #[arg(long, requires = "slurm")]
     pub detach: bool,
 }
@@ -117,6 +126,7 @@ pub struct ListArgs {
     #[arg(default_value = ".")]
     pub folder: String,
     /// Print one JSON object
+    // Off unless a program reads the output, for the reasons at `RunArgs::json`.
     #[arg(long)]
     pub json: bool,
     #[command(flatten)]
@@ -128,6 +138,8 @@ pub struct PruneArgs {
     /// A directory or an s3:// URL
     pub folder: String,
     /// Really delete them. Without this, they are only shown
+    // Frees the space that the list shows. It is off because a wrong condition would delete results for good.
+    // Turn it on once you have read that list (journal/provenance-and-sharing.md).
     #[arg(long)]
     pub delete: bool,
     #[command(flatten)]
@@ -143,6 +155,7 @@ pub struct DiffArgs {
     #[arg(value_name = "OTHER")]
     pub second: String,
     /// Print one JSON object
+    // Off unless a program reads the output, for the reasons at `RunArgs::json`.
     #[arg(long)]
     pub json: bool,
 }

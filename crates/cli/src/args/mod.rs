@@ -131,6 +131,9 @@ pub struct RunArgs {
     #[arg(long, value_name = "STORE")]
     pub out: Option<String>,
     /// Replace the run in the store, unless it is live. Other files there stay
+    // Saves removing the old run by hand; that gain was not measured. It is off because it deletes results,
+    // where the same command would resume them. Turn it on to try a changed model under the same name
+    // (journal/running-again.md).
     #[arg(long, requires = "out")]
     pub overwrite: bool,
     /// The end time; a later one extends a finished run
@@ -149,6 +152,9 @@ pub struct RunArgs {
     #[arg(long, value_name = "MS", requires = "out", conflicts_with = "overwrite", value_parser = positive)]
     pub change_at: Option<f64>,
     /// Print the summary as one JSON object, last on stdout
+    // Gives scripts fields that stay the same, and no gain in speed was measured. It is off because people
+    // read the text more easily. Turn it on when a program reads the output, as Python does
+    // (journal/python-starts-the-command.md).
     #[arg(long)]
     pub json: bool,
     /// How to show progress, on stderr
@@ -159,15 +165,24 @@ pub struct RunArgs {
     #[command(flatten)]
     pub layout: LayoutArgs,
     /// Keep the first plan, however uneven the load turns out
+    // Spares the run every change of plan. It is off because new plans usually pay: in the simulated cluster
+    // 17.2 s became 14.3, although the worst seed lost a tenth (journal/refining-plans.md). Turn it on to
+    // compare timings, or if the plan keeps changing (journal/checking-from-outside.md).
     #[arg(long)]
     pub no_replan: bool,
     /// Write a timeline of every rank's rounds into this directory, for https://ui.perfetto.dev
+    // Shows whose frame ended each wait. It is off because it writes a few hundred bytes for each round of
+    // each rank; its cost in time was not measured. Turn it on for about 100 ms of a run that is slower than
+    // you expect (journal/progress-thread.md).
     #[arg(long, value_name = "DIRECTORY")]
     pub trace: Option<PathBuf>,
     /// What carries the spikes [default: mpi under mpirun, otherwise tcp]
     #[arg(long, value_enum)]
     pub transport: Option<TransportChoice>,
     /// Use the transport even between the ranks of one machine
+    // Saves 512 KiB a rank, and two descriptors a link. No gain in speed was measured: 1,000 ranks on 8 cores
+    // were as quick either way. It is off because 8 ranks took 0.365 s a biological second over sockets, and
+    // 0.214 over rings. Turn it on to test or time a transport on one machine (journal/shared-memory.md).
     #[arg(long)]
     pub no_shared_memory: bool,
     #[command(flatten)]
@@ -192,12 +207,19 @@ pub struct CallerArgs {
     #[arg(long, hide = true, requires = "change_at", value_parser = identity)]
     pub run_id: Option<RunId>,
     /// Replace the run in the store only if it is another
+    // Lets a sweep keep the runs that are right; the time saved was not measured. It is off because it
+    // deletes results, and `sweep --overwrite` turns it on (journal/bugs/another-runs-results.md).
     #[arg(long, hide = true, requires = "out", conflicts_with_all = ["overwrite", "change_at"])]
     pub overwrite_another: bool,
     /// Only make the checks that come before --overwrite removes a run
+    // Lets the launcher's machines refuse a new run while the old one is still there; there is no gain to
+    // measure. It is off because it simulates nothing. Python turns it on for `overwrite` with a `launcher`
+    // (journal/bugs/overwrite-deleted-and-then-refused.md).
     #[arg(long, hide = true, requires = "out", conflicts_with_all = ["overwrite", "change_at"])]
     pub check_overwrite: bool,
     /// Those checks have been made elsewhere: only remove the run
+    // The second step of `check_overwrite`, for a host that could not run the model itself. It is off because
+    // it skips the checks, so only Python turns it on, once they have passed. The same entry has it.
     #[arg(long, hide = true, requires = "check_overwrite")]
     pub only_clear: bool,
     /// MODEL is a sweep's copy, whose connection lists this store has, unless their own files still hold them
@@ -231,6 +253,10 @@ pub struct ClusterArgs {
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
     pub min_machines: u32,
     /// Stand by, and take the place of a machine that fails
+    // Keeps the run at its size when a machine fails; that gain in time was not measured. It is off because a
+    // spare computes nothing until then. Turn it on for an extra machine if the others could not hold or
+    // carry a lost one's share (journal/rollback.md,
+    // journal/bugs/a-relieved-spare-went-through-the-store.md).
     #[arg(long)]
     pub spare: bool,
     /// Go on without a machine or a process that has been silent for this long [default: 2 and 8]
@@ -271,6 +297,7 @@ pub struct StatusArgs {
     /// A directory or an s3:// URL
     pub store: String,
     /// Print one JSON object
+    // Off unless a program reads the output, for the reasons at `RunArgs::json`.
     #[arg(long)]
     pub json: bool,
 }
@@ -306,6 +333,9 @@ pub struct ReadArgs {
     #[command(flatten)]
     pub selection: SelectionArgs,
     /// Keep printing as windows are committed, until the run ends
+    // Gives each window as soon as it is committed; no gain was measured. It is off because the command then
+    // waits through crashes for as long as the run is unfinished. Turn it on to watch or process a live run
+    // (journal/bugs/a-follower-ended-with-the-shortest-launch.md).
     #[arg(long)]
     pub follow: bool,
 }
@@ -329,9 +359,13 @@ pub struct StatisticsArgs {
     #[arg(long, value_name = "MS", default_value_t = Binning::default().correlation_bin_ms, value_parser = positive)]
     pub correlation_bin: f64,
     /// Print the rate, CV and Fano factor of every neuron, as CSV
+    // Shows what a population's means hide; there is no gain to measure. It is off because it prints a line
+    // for every neuron. Turn it on for distributions, or to find single neurons
+    // (journal/streaming-statistics.md).
     #[arg(long, conflicts_with = "json")]
     pub by_neuron: bool,
     /// Print one JSON object
+    // Off unless a program reads the output, for the reasons at `RunArgs::json`.
     #[arg(long)]
     pub json: bool,
 }
@@ -353,6 +387,9 @@ pub struct SynapsesArgs {
     #[arg(long, value_name = "P", default_value_t = 1, value_parser = value_parser!(u32).range(1..=1 << 20))]
     pub ranks: u32,
     /// Print only their digest, which does not depend on their order
+    // Compares networks without printing them; the time saved was not measured. It is off because it hides
+    // the synapses. Turn it on to check that two builds are the same, and not that they are right
+    // (journal/checking-the-answers.md).
     #[arg(long)]
     pub digest: bool,
 }
@@ -371,9 +408,13 @@ pub struct PlanArgs {
     #[arg(long, value_name = "MS", value_parser = positive)]
     pub round_trip: Option<f64>,
     /// Really build this one rank, by itself, and report its build time and peak memory
+    // Measures what the plan only estimates, to within -9% and +5% for the examples. It is off because it
+    // takes the time and memory of a real rank. Turn it on before you ask for a large allocation
+    // (journal/dry-run-memory.md, journal/measurements/many-processes.md).
     #[arg(long, value_name = "RANK")]
     pub dry_run: Option<u32>,
     /// Print one JSON object
+    // Off unless a program reads the output, for the reasons at `RunArgs::json`.
     #[arg(long)]
     pub json: bool,
     #[command(flatten)]
@@ -385,6 +426,9 @@ pub struct RemoveArgs {
     /// A directory or an s3:// URL
     pub store: String,
     /// Take machines that fell silent without signing off to have ended, and not to be paused
+    // Frees a store whose machines died on other hosts; there is no gain to measure. It is off because a
+    // paused machine looks the same. Turn it on once the scheduler says that the job has ended
+    // (journal/running-again.md).
     #[arg(long)]
     pub force: bool,
 }
@@ -394,12 +438,16 @@ pub struct VerifyArgs {
     /// A directory or an s3:// URL
     pub store: String,
     /// Compute damaged or missing parts again
+    // Saves a damaged run; the time that it takes was not measured. It is off because it writes to the store,
+    // and may simulate the whole run again. Turn it on once `verify` has found damage
+    // (journal/commit-log.md).
     #[arg(long)]
     pub repair: bool,
     /// The identity that the run has to have. Only a script gives this
     #[arg(long, hide = true, value_parser = identity)]
     pub run_id: Option<RunId>,
     /// Print one JSON object
+    // Off unless a program reads the output, for the reasons at `RunArgs::json`.
     #[arg(long)]
     pub json: bool,
 }

@@ -26,12 +26,19 @@ pub struct WeightsArgs {
     #[arg(long, value_name = "FILE")]
     pub out: Option<PathBuf>,
     /// Print only their digest, which is the same however the run was computed
+    // Compares learnt weights without printing them; the time saved was not measured. It is off because it
+    // hides the weights. Turn it on to check that two runs learnt the same
+    // (journal/checking-clock-windows.md).
     #[arg(long)]
     pub digest: bool,
     /// Print the weights that the projection's record.weights kept over time
+    // This and `histogram` show how learning went, so there is no gain to measure. They are off because only
+    // a model that recorded them has them, while the last weights are always there. Turn one on for such a
+    // model (journal/plastic-synapses.md).
     #[arg(long)]
     pub traces: bool,
     /// Print the counts that its record.histogram kept over time
+    // Off, and when to turn it on, as for `traces`.
     #[arg(long)]
     pub histogram: bool,
     /// Of those two, only what is stamped later than this

@@ -36,6 +36,9 @@ fn assignment(
     }
     let neurons = view::chosen(node.table(schema::ASSIGNMENT)?, whole)?;
     // Only the store cares what it says.
+    // It keeps an assignment out of runs that take this store as their model, and has no gain to measure. It
+    // is off because a model's own assignments belong in every run. Python turns it on for what a script sets
+    // (journal/bugs/assignments-in-the-model.md).
     node.optional("this_run_only", Node::flag)?;
     let (time, variable) = (node.require("time")?, node.require("variable")?);
     let name = variable.one_of("variable", variable.text()?, &names)?;

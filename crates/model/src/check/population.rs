@@ -107,6 +107,9 @@ fn iaf(node: Node, model: &str, size: u32) -> Result<Iaf> {
         shape: match model {
             "iaf_psc_exp" => PscShape::Exp,
             "iaf_psc_alpha" => PscShape::Alpha,
+            // `refractory_input` keeps the input that would be lost, which is a choice of model and no
+            // measured gain. It is off as in NEST, and takes one more variable in memory. Turn it on where
+            // the model that you copy does (journal/state-as-named-columns.md).
             _ => PscShape::Delta { refractory_input: refractory_input.map_or(Ok(false), Node::flag)? },
         },
         params: iaf_params(node, size)?,

@@ -26,6 +26,9 @@ pub(super) fn positions(node: Node, name: &str, size: u32) -> Result<Positions> 
     let center = node.optional("center", |center| point(center, dimensions))?.unwrap_or_default();
     let extent = node.optional("extent", |sides| along_axes(sides, dimensions, 0.0, length))?;
     let extent = extent.map(|sides| Bounds { center, half: sides.map(|side| side / 2.0) });
+    // `wrap` gives neurons at an edge as many partners as the rest, which is a choice of model and no
+    // measured gain. It is off as in NEST, since tissue has edges. Turn it on where a small sheet stands for
+    // a large one. It has no entry of its own, and journal/wiring-by-distance.md has the wiring.
     let wraps = match node.get("wrap") {
         Some(each) if each.json.is_array() => along_axes(each, dimensions, false, Node::flag)?,
         Some(all) => all.flag().map(|wraps| from_fn(|axis| wraps && axis < dimensions))?,

@@ -92,6 +92,9 @@ fn distribution(name: &str, table: Node) -> Result<Value> {
         return Ok(Value::uniform(min, max));
     }
 
+    // `clip` gives NEST's `max` and `min`, which is a choice of model and no measured gain. It is off because
+    // draws then pile up on the bounds. Turn it on where the model that you copy clips
+    // (journal/exact-laws.md).
     let clip = table.optional("clip", Node::flag)?.unwrap_or(false);
     if clip && [min, max] == Distribution::UNBOUNDED {
         return table.refuse("there is no bound to clip at", "give a \"min\" or a \"max\"");
@@ -121,6 +124,8 @@ fn unbounded(name: &str, table: Node) -> Result<Value> {
     let factor =
         |node: Node| node.number_that(|x| x.abs() <= LARGEST, &format!("a number within ±{LARGEST:e}"));
     let offset = table.optional("offset", factor)?.unwrap_or(0.0);
+    // `negative` mirrors a family that is never below 0, and has no gain to measure. It is off so that a
+    // family means what its name says. Turn it on for inhibitory currents (journal/exact-laws.md).
     let sign = if table.optional("negative", Node::flag)? == Some(true) { -1.0 } else { 1.0 };
     // The unit belongs to the mean if that is a mean of the draws, and else to the scale.
     let has_mean = matches!(name, "normal" | "exponential");
