@@ -2,6 +2,8 @@
 
 **How it showed.** With the adapting period of Brian's manual, a neuron fired every 7.3 ms where Brian's fires every 5.3.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** The period was worked out once, at the spike. Brian compares it with the time since the spike in each step.
 
 **Fix.** A period that reads the time, or a variable that changes between spikes, is now compared in each step (`Refractory::ForChanging`). Other

@@ -2,6 +2,8 @@
 
 **How it showed.** With a firewall that had forgotten one connection, or a path that dropped large packets, a run stood still until the kernel gave up: for 929 s in one trial.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** A stream has no limit on unacknowledged bytes, since Linux would hold that against a peer that is only too busy to read. Probes were to make up for it,
 but they are new connections with small packets, and got through.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** `stimulate` said that no current has any effect, for more than 64 neurons whose gains began with 0.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** It checks a stand-in for the population, which has the parameters of the first neuron.
 
 **Fix.** For a current into a model of one's own, the stand-in has the population's real parameters.

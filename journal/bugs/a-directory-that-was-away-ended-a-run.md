@@ -3,6 +3,8 @@
 **How it showed.** A run whose file system was unmounted for a moment, or whose directory was moved away and back, ended and said that it was gone. Before format 3 it had waited.
 A launch whose directory was deleted before it had created its run waited for ever. And one that met a folder which had just been removed said "unsupported; check the path and your rights".
 
+**Found by.** A reviewer or a developer of other fixes, after the audit of e943d4d. Which of them was not recorded.
+
 **Cause.** "Not found" was taken to mean that the run had been removed, wherever on the path it arose. A write, on the other hand, took it for a passing error, or for a file system that takes no new names.
 
 **Fix.** The directory remembers the device on which it last saw its root. While the path leads to another, and no `log` is there, every call fails for the moment. So nothing is written to a bare mount point either, where the next mount

@@ -2,6 +2,8 @@
 
 **How it showed.** A model's list was a link to the store's copy. One EIO at a launch deleted that copy.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** A read that failed counted as damage. The check that the original is another file than the copy compared their paths as text.
 
 **Fix.** The two are compared by device and inode. A file counts as damaged only if all its bytes can be read and it then fails a second check. A read that fails again is an error, and deletes nothing.

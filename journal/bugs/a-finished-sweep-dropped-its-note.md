@@ -2,6 +2,8 @@
 
 **How it showed.** `sweep --note` left finished runs without the note, so `prune` would delete what it was to protect.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** Only a launch wrote the note, and a finished run is not launched.
 
 **Fix.** The sweep writes it into each finished run that it recognises, and warns if it cannot.

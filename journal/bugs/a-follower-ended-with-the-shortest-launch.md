@@ -2,6 +2,8 @@
 
 **How it showed.** With launches of different durations, `spikes --follow` ended with 0 after 104,702 of 353,915 rows, while `status` said that the run was not finished.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** An epoch ends where its shortest launch does. A follower took that for the end of the run, if the longer launch had not yet begun its own epoch.
 
 **Fix.** At the end of an epoch, the command and `Run.follow` ask `is_over`, which watches whether the heartbeat of any longer launch changes. So they wait for as long as one is alive.

@@ -2,6 +2,8 @@
 
 **How it showed.** On a store that refused one part in ten, or where the copy took longer than 256 timeouts, a fork waited for ever. On N machines it needed room for N copies of the parent's state.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** The whole copy was one call, which began again after any error, and which each machine made until a run was there.
 
 **Fix.** A launch keeps its `StateCopy` from one try to the next, so a failure costs one part. Before each part it looks at the copies of others, and waits for one that is further along for as long as that grows.

@@ -2,6 +2,8 @@
 
 **How it showed.** The change was refused as another rule: `all_to_all, not pairwise_bernoulli "1.0"`.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** A formula makes a projection spatial, and the comparison took that for another rule.
 
 **Fix.** A spatial rule that joins all pairs is `all_to_all` to the comparison, unless its delays are drawn. A rule or a delay that is random does

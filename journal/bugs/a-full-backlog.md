@@ -2,6 +2,8 @@
 
 **How it showed.** A stranger made 4,097 connections to the port of a rank that was building. Its machine was then left out, since "links to it broke".
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** A rank accepts nothing while it builds or waits for its epoch. With its backlog full, the kernel dropped the calls and probes of its peers, as if the host were gone.
 
 **Fix.** A thread of the listener wakes at each new connection, and hangs up on the oldest while more than half of the backlog is taken. A peer on which it hangs up takes that for a sign of

@@ -2,6 +2,8 @@
 
 **How it showed.** When two machines joined a run with plastic synapses, one of the first two took far more than its `--memory`.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** All state that leaves a rank is copied at once, encoded into a second copy and queued in a third, and all that arrives is gathered before any is loaded. Nothing
 counted that. And a rank that went back to a commit built its plastic synapses anew while it still had the old ones.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** After a laptop had slept, `status` called its run stopped, and `prune --older-than 2d --delete` deleted a run that had committed a second before.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** A machine read the wall clock once, at its launch, and added monotonic time to that. Monotonic time stands still during a sleep, and does not follow a clock that is set right.
 
 **Fix.** `Host` has a `wall_clock`, which is read for each heartbeat and each record. Timeouts still use only the monotonic clock.

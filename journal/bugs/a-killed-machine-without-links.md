@@ -2,6 +2,8 @@
 
 **How it showed.** One machine computed, and another stood by. When the first was killed, the next epoch came after the whole timeout, and not after half of it as promised.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** The only evidence that a silent process had died was a broken link between ranks. A machine that computes alone has none, and nor has a leader that is a spare or stands by.
 
 **Fix.** After three eighths of the timeout, whoever watches a silent machine connects once to the port of its first rank. Ranks die with their machine, so a refusal counts as a broken link does.

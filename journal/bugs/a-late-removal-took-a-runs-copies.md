@@ -3,6 +3,8 @@
 **How it showed.** A launch had copied its parent's state, and was paused before it created its run. Another run came and went in that place, and a process that was removing it was paused too. The launch woke, and finished.
 Then the removal woke, and deleted that run's first state. The same went for lists.
 
+**Found by.** A reviewer or a developer of other fixes, after the audit of e943d4d. Which of them was not recorded.
+
 **Cause.** Those copies are made before the header, so they look like the leftovers of a launch that has given up. The removal had listed them, and had seen no header.
 
 **Fix.** Each side writes first and looks second. Whoever deletes such copies marks their run as discarded, and then looks for its header again. A run looks for marks once it has its header, on every machine, until it has begun.

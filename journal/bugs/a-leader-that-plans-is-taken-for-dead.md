@@ -2,6 +2,8 @@
 
 **How it showed.** With 4,000 populations, two healthy machines deposed each other for ten minutes without a step. Ctrl-C waited for the plan.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** The leader searched for plans on the thread that sends its heartbeats and hints, and that hears its signals. So did the balancer, at each commit.
 
 **Fix.** The balancer now lives on a thread of its own, and answers one question at a time. The leader goes on deciding meanwhile: a sound epoch commits, and a vacancy waits. The leader holds to

@@ -2,6 +2,8 @@
 
 **How it showed.** Under a tight `ulimit -u`, as on a login node, `ranvier run` ended with a panic and the exit code 101.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** Rayon's global pool wants a thread for each core, and panics without them. Tokio panics if it cannot start its first thread for blocking calls, and if a runtime is dropped with the closure of a thread that could not be started.
 
 **Fix.** Work for all cores gets a pool of its own, and is done in turn if that cannot be had. A command starts four threads for blocking calls at once, and otherwise names the limit.

@@ -2,6 +2,8 @@
 
 **How it showed.** With `theirs` a colleague's link to a private folder, `--out theirs/run --overwrite` replaced the private run. So did a link of one's own that led to theirs. And in a container without root, root's link in the place of a store was refused.
 
+**Found by.** A reviewer or a developer of other fixes, after the audit of e943d4d. Which of them was not recorded.
+
 **Cause.** Only the last name of the path was looked at, as it was given. Such a container shows root and all other users as the same.
 
 **Fix.** Before a folder is first changed, a path that has links is walked one name at a time, and must end at the folder that was opened. Each link must be root's or our own, or lead to a folder that its owner may change anyway: their own,

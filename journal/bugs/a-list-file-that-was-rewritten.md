@@ -2,6 +2,8 @@
 
 **How it showed.** Two lists were written to one file name in turn, and each was connected. The run had the second twice.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** Python hands the command a model with each list's summary, and `Model::load` replaced that summary unchecked.
 
 **Fix.** A summary in a model file must have the rows that the file has now. Python makes the same check before it hands a file on, since `Model.save`

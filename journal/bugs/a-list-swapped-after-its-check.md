@@ -2,6 +2,8 @@
 
 **How it showed.** The owner of a model's connection list made its name a link to the user's private key while the launch began. The key lay in the store for a moment, for all to read.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** The list was copied by its name, and the copy was checked afterwards.
 
 **Fix.** The file is opened once. Its rows are checked, and then it is copied, both through that descriptor. Also, a copy in a directory is first opened by the backend, so that a pipe in its place does

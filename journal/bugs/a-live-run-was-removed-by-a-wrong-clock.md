@@ -2,6 +2,8 @@
 
 **How it showed.** With a clock 10 s behind on the run's host, `remove --force` deleted a run that committed every second.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** A heartbeat's age was the difference between its writer's clock and its reader's. The renewal of an unreadable secret went by the same age.
 
 **Fix.** Both now ask `live_machine`, which compares no clocks. It watches the heartbeats for one timeout on the observer's monotonic clock, and a machine lives if its heartbeat changes.

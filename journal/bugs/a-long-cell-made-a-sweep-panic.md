@@ -2,6 +2,8 @@
 
 **How it showed.** All runs finished, and the command panicked at a cell of over 65,535 characters.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** Rust's formatting takes no greater width.
 
 **Fix.** Columns are padded by hand, and the terminal shows only the start of a long cell.

@@ -2,6 +2,8 @@
 
 **How it showed.** A function that changes after 5 minutes did so at least two steps early.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** To forgive the error of a division, a millionth of the interval was added to the time.
 
 **Fix.** What is added is at most a thousandth of a step.

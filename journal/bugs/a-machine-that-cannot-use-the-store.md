@@ -2,6 +2,8 @@
 
 **How it showed.** With `EIO` on a leader's syncs, or on any machine's reads, nothing was committed for as long as that machine's heartbeats arrived. On S3 a wrong MTU did the same.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** A leader was replaced only if it was silent. A member was left out only if the others had saved a window and it had not, but a machine that cannot read keeps all from ending one.
 
 **Fix.** Comparing what machines happen to be doing cannot tell a bad machine from a bad store, since one may load gigabytes while another has nothing to write. So both sides do the same

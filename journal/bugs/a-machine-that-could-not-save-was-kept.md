@@ -3,6 +3,8 @@
 **How it showed.** On one of three machines, creating files in `spikes/` and `state/` failed. With `--min-machines 3` the run waited for as long as that lasted, beside a spare.
 Without that option the machine was left out after 34 s, and not after the promised 16.
 
+**Found by.** A reviewer or a developer of other fixes, after the audit of e943d4d. Which of them was not recorded.
+
 **Cause.** The leader counted only the members when it asked whether the run could do without the machine. And it forgave the first such failure as it does a silence, so the next epoch had that machine again.
 
 **Fix.** Spares and machines that wait to join are counted too, and the machine is kept out from the first time. Those that have already been late with the same window do not count, or two slow machines

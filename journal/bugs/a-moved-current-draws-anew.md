@@ -3,6 +3,8 @@
 **How it showed.** A population had a pulse and a bias with drawn amplitudes. After a change that removed the pulse, each neuron had another bias. The
 same went for the rates and weights of drives, and for the state of Ornstein-Uhlenbeck noise.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** An entry's place in its list keys its random numbers, and the bias had moved up.
 
 **Fix.** A change or a fork that moves such an entry is refused, and the message says how to end an entry in its place

@@ -2,6 +2,8 @@
 
 **How it showed.** That machine exited with the message. If the others needed it, by `--min-machines` or for its memory, they waited for ever, and said only that it was missing.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** To the protocol, a step without a valid result was a failure of one machine's ranks. But it is a property of the model, which any machine would meet.
 
 **Fix.** Before it leaves, the machine appends an epoch without members that names the step and the reason. Any machine may append such a record, so no leader is needed, and the log

@@ -2,6 +2,8 @@
 
 **How it showed.** 16 neurons with an in-degree of 1,000, no autapses, and a Gaussian profile whose `std` was a fifth of the grid's spacing.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** Partners are drawn by rejection against the probability at the distance 0. The check let a neuron's best partner be a million times less
 likely than that, whatever its degree.
 

@@ -3,6 +3,8 @@
 **How it showed.** A cell ran a warm-up for 2 ms and forked it, with a path as `start_from`. After the 2 was changed to 4 or to 1 and the cell was run again, it
 got the fork from 2 ms, with at most a warning.
 
+**Found by.** A reviewer or a developer of other fixes, after the audit of e943d4d. Which of them was not recorded.
+
 **Cause.** `time_meant` let a fork go on that this process had launched before, so that a script could take it further after extending its parent. And a path
 meant the furthest end that had been asked of a run, so a shorter warm-up went unnoticed.
 

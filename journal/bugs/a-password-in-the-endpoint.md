@@ -2,6 +2,8 @@
 
 **How it showed.** With `AWS_ENDPOINT_URL=http://ada:PASSWORD@host`, each message about a slow store had the password in it, and a run wrote that message into its heartbeat for all readers.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** A gateway is named by its URL.
 
 **Fix.** Such a URL is refused, without being repeated. S3 authenticates by its keys, whose signature takes the header that a password would go in. Hiding the password in our own

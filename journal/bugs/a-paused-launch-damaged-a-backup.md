@@ -2,6 +2,8 @@
 
 **How it showed.** A launch was paused, its store was replaced by an older copy, and the launch woke. It appended beyond the end of the copy's log, which nothing could read after that.
 
+**Found by.** A reviewer or a developer of other fixes, after the audit of e943d4d. Which of them was not recorded.
+
 **Cause.** A copy has the identity of its original, so the launch took it for its own run.
 
 **Fix.** In a directory, a launch remembers the last record that it has made durable, and writes and deletes only below a root that has that record. On any store, a writer that finds the record before its own missing deletes its own again and ends,

@@ -3,6 +3,8 @@
 **How it showed.** When an area that feeds nobody got busy, or areas were joined by nothing or by projections without synapses, no commit came for minutes, and SIGTERM saved nothing.
 With a long `--window`, the spikes of the quick rank piled up in the slow one: 1 GB where 50 MiB were planned.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** A window cannot end before the step of the fastest rank. The leader held that rank back by a limit, which travelled through the store and so had to be seconds ahead, at the
 speed of the past. It had been patched four times: no limit for ranks in lockstep, a wide one for ranks that seemed to keep together, an exception for idle ranks, and another for
 the start of an epoch. The test for lockstep counted empty projections, there was no limit at all with `--window`, and nothing counted bytes.

@@ -2,6 +2,8 @@
 
 **How it showed.** A run of 70 MiB aborted under `ulimit -v`.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** `DelayBuffer::new` reserved room as if every event waited for the longest possible delay.
 
 **Fix.** It reserves room for the events of 512 steps at most. The buffer has always been able to grow.

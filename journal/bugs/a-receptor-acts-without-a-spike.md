@@ -2,6 +2,8 @@
 
 **How it showed.** With `v += weight/inputs`, a neuron with no inputs ended the run in its first step.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** A receptor that takes the sum of its weights was run in each step, also on the sum 0.
 
 **Fix.** Its effect is dropped where the sum is 0, unless its factor is a finite constant and there is none anyway.

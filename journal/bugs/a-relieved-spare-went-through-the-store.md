@@ -2,6 +2,8 @@
 
 **How it showed.** When a machine joined to take its place back from a spare, the run stood still for a whole save, and all machines loaded their state from the store. A join is promised to read none.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** Only members of the new epoch could hand neurons over, and the spare was none.
 
 **Fix.** The epoch's record lists the spares that it has `relieved`. Until its first commit they count as members without neurons, after all others, and hand over as a machine does that is to stand by.

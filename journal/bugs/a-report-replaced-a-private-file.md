@@ -2,6 +2,8 @@
 
 **How it showed.** If the name of a report or an export was a link to a private file, that file was replaced by one that all could read. A colleague could lay such a link in a shared folder.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** `AtomicFile` followed any link, and made its draft with the rights that the umask allows.
 
 **Fix.** It follows only the user's own links at that name, and refuses another's. The draft gets no right that the older file lacked, and the older file's group.

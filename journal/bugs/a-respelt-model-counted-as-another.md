@@ -3,6 +3,8 @@
 **How it showed.** A fork was refused, with the advice to overwrite it, after its parent was run again with its keys in another order or with another
 name. A resume was refused for a default initial value that was spelt out, and for other spaces in a formula of distance.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** A fork knew its parent by a digest of the model's text. The comparison of models took an initial value that was left out for none, and kept
 the spaces of formulas.
 

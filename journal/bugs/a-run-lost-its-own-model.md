@@ -3,6 +3,8 @@
 **How it showed.** `ranvier run store --out store --overwrite` was killed before it wrote its first record, and the same command then found no run.
 Killed a moment earlier, it silently ran the model from before the run's last change.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** The removal deleted the only copy of the model before the new header held it.
 
 **Fix.** The latest model and its seeds are first written to `.kept-model-ID.json` in the store. A store that is named as a model gives that copy if it

@@ -2,6 +2,8 @@
 
 **How it showed.** While a disk was full, `status` on another host said `stopped` of a live run, and `remove --force` deleted it. `status` said the same of any run elsewhere if its own clock was a minute ahead.
 
+**Found by.** A reviewer or a developer of other fixes, after the audit of e943d4d. Which of them was not recorded.
+
 **Cause.** A heartbeat is a new file, which takes room. And `status` took one look, and compared a date with its own clock.
 
 **Fix.** A machine whose heartbeat fails touches the old one, which takes no room, and moves its `ctime`. `remove --force` watches for that as for a new heartbeat, and compares no clocks. So does `status`, for three heartbeats, if all machines seem silent.

@@ -2,6 +2,8 @@
 
 **How it showed.** While a disk was full, `status` said `stopped` of a live run on the same host, and `remove --force` deleted it.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** A full store takes no heartbeats. The host was asked whether a process had ended, but not whether it was running.
 
 **Fix.** A machine records when its process began, so that it cannot be confused with a later one of the same pid. If that process is on the observer's host and is not suspended, the run is `waiting`, and is

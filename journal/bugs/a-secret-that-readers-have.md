@@ -2,6 +2,8 @@
 
 **How it showed.** After `chmod -R a+rX`, or `chmod -R g-w`, of a store, a user without the right to write it read the secret, posed as a rank, and had 27 Hz committed for 94.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** A run kept its first secret for ever, and nobody looked at who could read it.
 
 **Fix.** A launch compares who may read the secret with who may write the store, lists included, and renews it if there is anyone else and no machine is live. On a file system that keeps no

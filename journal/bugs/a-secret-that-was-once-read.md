@@ -2,6 +2,8 @@
 
 **How it showed.** After `chmod 644` and `chmod 600` of the secret, the next launch went on with it. A live run kept its secret however open that was.
 
+**Found by.** A reviewer or a developer of other fixes, after the audit of e943d4d. Which of them was not recorded.
+
 **Cause.** A launch only saw who could read the secret at that moment. And a machine had no way to change its secret but to end.
 
 **Fix.** A secret is stamped once it has its name, which makes its `mtime` and its `ctime` equal. Any change of its rights moves only the second, which nobody can set back, and the next launch then renews it.

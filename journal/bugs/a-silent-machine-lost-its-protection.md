@@ -2,6 +2,8 @@
 
 **How it showed.** A run with a suspended machine is to be refused by `remove`, `prune` and `--overwrite`. Once the others had gone on without it for 32 s, it no longer was.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** The leader deleted the heartbeat after four timeouts, so as not to poll it for ever. That heartbeat was the only trace of the machine.
 
 **Fix.** The leader moves it to a name that ends in `.silent`. The run does not poll those, but `machines_present` reads them. A machine that returns deletes its own when it signs off.

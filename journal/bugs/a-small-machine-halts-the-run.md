@@ -3,6 +3,8 @@
 **How it showed.** With one machine of 2 GiB and one of 40 MiB, a run that the first could hold alone waited "for machines with more memory": at the start, or after any failure,
 also if the small one was a spare. In the simulation, seed 3004722 and six others never finished, although their machines had the memory that the model needed.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** Neurons were shared by speed alone. The search asked the memory only whether more machines were needed, and a plan on all of them was taken as it came. In those seeds
 it left a machine without neurons.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A launch from a clean repository was recorded as `modified` after `git update-index --split-index`, or in a checkout with `--sparse-index`.
 
+**Found by.** A reviewer or a developer of other fixes, after the audit of e943d4d. Which of them was not recorded.
+
 **Cause.** libgit2 cannot read such an index, and what could not be compared counted as changed.
 
 **Fix.** The record says what is known: it has the commit, and `modified` is null. `status` says that the files could not be compared.

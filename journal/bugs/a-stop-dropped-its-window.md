@@ -3,6 +3,8 @@
 **How it showed.** After SIGTERM or SIGUSR1 the last commit lay before steps that the machine had taken. A command that lagged behind its rank left with 1 or 2 of 16 finished windows.
 The window was also lost if the leader was a spare or stood by, and on a machine that was stopped just after the leader had left. A stop during a build waited 25 s for nothing.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** Each machine guessed by itself which window was in progress, from the step that its ranks or the workers' heartbeats had last told of, and left when that was committed.
 Nobody asked the ranks, and nobody held them, so they went on into a window that could never be committed. Two earlier fixes had only improved the guess.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** In the header of a store, a list's summary was replaced by the path of a private list. `ranvier run theirs --out theirs --set name=x --overwrite` then copied that list into the store.
 
+**Found by.** A reviewer or a developer of other fixes, after the audit of e943d4d. Which of them was not recorded.
+
 **Cause.** A saved model was taken as it came, and any change of a model reads the lists that have no summary yet.
 
 **Fix.** A saved model with such a list counts as damaged. One with a summary can only lead to a file whose digest its writer knew.

@@ -4,6 +4,8 @@
 before either raised its error. A fork or a sweep began from the new run without a word, and a launch could return it. The export of a stage had later spikes if the store was
 extended just then.
 
+**Found by.** A reviewer or a developer of other fixes, after the audit of e943d4d. Which of them was not recorded.
+
 **Cause.** Python checked the run's identity before and after the command, which itself read whatever was there.
 
 **Fix.** Python names the identity that it means, and `Store::expecting` refuses to read the log of any other run. All later calls of a command are tied to the run whose log it has

@@ -2,6 +2,8 @@
 
 **How it showed.** From the first part of a save on, each write took 3 s. The 50 MB were not saved in 90 s. They took half a minute if the store had been as slow from the start.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** The machine took its late heartbeats for a queue of its own parts, and [lowered its limit](../limiting-uploads.md) to one part of 256 KiB. It put at most 2 s of the delay down to the store.
 
 **Fix.** If more than that remains for a whole timeout, the machine begins no part until it has timed a heartbeat without any. A link that is slow for its own parts is quick then, and nothing changes. A store that is still slow is

@@ -4,6 +4,8 @@
 and they had another model. After a commit, later runs of the old model recorded the new one. A sweep was also refused once its warm-up was deleted,
 and a value for each neuron of a store's model was too long for a command line.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** A sweep passed on paths, and each run read them when its turn came.
 
 **Fix.** A sweep reads each of them once. Every run gets a copy of its model, also of a store's, the warm-up's time and fingerprint, and the state of

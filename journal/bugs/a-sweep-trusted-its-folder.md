@@ -3,6 +3,8 @@
 **How it showed.** A colleague replaced the script in `.sweep`, and the next sweep submitted it under the user's name. A link in the place of the
 sweep's lock, or of the file that `--trace` was about to make, had its target emptied.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** A file that had the right name was trusted, and `File::create` follows links.
 
 **Fix.** The script is a private temporary file, of which Slurm keeps a copy. A run checks the copy of its model against the hash in its name. The

@@ -2,6 +2,8 @@
 
 **How it showed.** The command was still there long after the script had ended.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** The store was removed at exit, and only then was the run told to commit its window there.
 
 **Fix.** Such a job is aborted at exit, before its store is removed.

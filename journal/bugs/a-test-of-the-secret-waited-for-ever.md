@@ -2,6 +2,8 @@
 
 **How it showed.** `a_machine_that_slept_through_a_renewal_joins_again_and_holds_nobody_up` failed in CI with "waited in vain for a new secret". It passed 48 times of 48 elsewhere.
 
+**Found by.** CI.
+
 **Cause.** The test was wrong in two ways, and the log does not tell which of them struck. It opened the secret to all readers, and took for granted that those may not write the store.
 Under a umask of 0 they may, so nothing needs renewing, and it fails every time. It also started the next launch as soon as it had sent SIGSTOP. A machine that has not stopped yet, or whose last heartbeat
 is still on its way, is rightly taken for live.

@@ -2,6 +2,8 @@
 
 **How it showed.** A `bernoulli_synapse` with the weight `0.7 + 0.2 + 0.1` moved its target by -1 mV.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** The weight was rounded up to a count of 2⁵⁰. A line, which packs a count with its target, has room for one less, and overflowed.
 
 **Fix.** `Weights::line` keeps the count within its bits, which is off by one part in 10¹⁵. All scaled and listed weights pass through it. A coarser

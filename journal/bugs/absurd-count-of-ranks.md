@@ -2,6 +2,8 @@
 
 **How it showed.** It was found by reading the code: the report makes a table with a row for each rank that a record claims.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** `Epoch::of` took any count.
 
 **Fix.** It calls a record damaged that has more than four times the ranks that a launch may ask for.

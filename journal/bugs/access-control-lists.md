@@ -3,6 +3,8 @@
 **How it showed.** In a store that its group may write, a default list for a mere reader let that reader open the run's secret. And after a colleague had extended a run that was
 shared by a list, its owner could not remove it, or under the umask 027 even read it.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** Sharing knew mode bits, and copied a list without reading it. On a file with a list, the bits for the group are the mask, so raising them let in every inherited
 entry. And a copied list names the owner only as "the owner", who on a colleague's folder is the colleague.
 

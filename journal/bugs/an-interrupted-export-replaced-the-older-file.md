@@ -2,6 +2,8 @@
 
 **How it showed.** Ctrl-C or SIGTERM in about the last second of an export was ignored: the older file was replaced, and the exit code was 0. A closed terminal, or Ctrl-C in Python, left a hidden draft as large as the export.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** Signals were seen only while the export waited for the store, and it does not wait once it has the last part. SIGHUP was not caught. Python's `subprocess.run` kills its child 0.25 s after Ctrl-C.
 
 **Fix.** An export yields before each batch, and `AtomicFile::publish` yields once more between the sync and the rename. A signal that has arrived comes first. SIGHUP, SIGQUIT, SIGUSR1 and SIGUSR2 are caught too,

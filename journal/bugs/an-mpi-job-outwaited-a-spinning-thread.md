@@ -2,6 +2,8 @@
 
 **How it showed.** Under MPI a thread that spun, for instance inside the library, held the job's allocation to its end. The guarantees admitted it.
 
+**Found by.** Earlier work, which only wrote it down. The audit of e943d4d listed it as a bug.
+
 **Cause.** From outside, spinning looks like working. Over TCP a wrong guess costs a restart with a longer limit. Under MPI it ends the job, so a rank that worked had no limit at all.
 
 **Fix.** All of `HangDetector`'s limits hold under MPI too, 16 times as long: 17 minutes for one round of the loop, and 68 for a build. A round now has

@@ -2,6 +2,8 @@
 
 **How it showed.** When the main thread of the first rank was stopped, a job on one node held its allocation and did nothing.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** That thread runs the protocol. Another thread went on sending heartbeats to the ranks, and there was no other node to miss it.
 
 **Fix.** Under MPI it is watched like a rank's threads, and by the same rule: `mpi/main_thread.rs`. After 16 timeouts in which it has neither computed nor waited for a disk, the process ends with a message.

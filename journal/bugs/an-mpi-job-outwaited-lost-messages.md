@@ -2,6 +2,8 @@
 
 **How it showed.** If the fabric lost messages and MPI did not notice, all ranks waited for each other. The log said for whom, but the job never ended.
 
+**Found by.** Earlier work, which only wrote it down. The audit of e943d4d listed it as a bug.
+
 **Cause.** A gap shows only when a later message arrives. And no rank can tell by itself whether a silent peer is cut off or only slow.
 
 **Fix.** The leader can, since heartbeats do not go through the fabric. Each rank tells for how long it has only waited, without a step or a frame, and for whom. Once all that was sent has arrived,

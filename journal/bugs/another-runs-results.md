@@ -4,6 +4,8 @@
 reported a store as its finished run after `--from` was dropped, the warm-up was extended or the run was changed, and under Slurm it said nothing. The
 row of a run that had gone further covered all of it.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** Two functions decided whether a store held the right run. `Experiment::accept` compared only the model of the last step, and warned of
 earlier ones and of a parent that was not named. The sweep had a stricter test of its own, but left the refusal to `ranvier run` and trusted its exit
 code. So `sweep --overwrite` also deleted runs that a plain sweep called right.

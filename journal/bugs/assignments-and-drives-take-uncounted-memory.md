@@ -2,6 +2,8 @@
 
 **How it showed.** With 500 assignments or 500 such drives for 100,000 neurons, `plan` said about 30 MiB, and the run took 800 or 400.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** Each block kept 16 bytes for each neuron and assignment, and 8 for each weight that a drive had drawn.
 
 **Fix.** An assignment's values are drawn when its time comes, and take no memory. The weights of the drives that are on together are counted.

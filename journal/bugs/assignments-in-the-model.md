@@ -3,6 +3,8 @@
 **How it showed.** After `cells.set(V_m=-80)` between two stages, a neuron at rest jumped to -80 mV at that time in a sweep of a function, in a fork,
 in the trunk of a branch, and in the run of a saved model. A value that waited also overrode an initial value that was given later.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** The assignment went into the model's tree, and each way out of the model had to remember to take it out again. Only two did.
 
 **Fix.** Assignments never enter the tree (`_assignments.py`). They wait beside it, and `Model._for_run` puts them into a copy, at the time at which

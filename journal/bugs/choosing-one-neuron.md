@@ -2,6 +2,8 @@
 
 **How it showed.** `E[5]` took 8 bytes for each neuron of E.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** `_indices.chosen` indexed `np.arange(len(neurons))`.
 
 **Fix.** It checks the indices' range, and uses them as they are.

@@ -2,6 +2,8 @@
 
 **How it showed.** A token that a script was given stood in the page's source.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** The whole provenance was embedded.
 
 **Fix.** Only the user, the time and the git commit of the first launch are, with the note.

@@ -3,6 +3,8 @@
 **How it showed.** Of 200 single bits that were flipped in messages between ranks, 63 gave a wrong result with exit code 0, and 7 hung the run. A damaged gap is another
 neuron's spike, and the reader of a damaged length waits for bytes that never come.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** Frames had no checksum. TCP's has 16 bits, and does not cover a router's or a network card's memory.
 
 **Fix.** Both transports check all that they carry, so moving neurons are covered too. Damage loses the link, and the run begins a new epoch from its last commit.

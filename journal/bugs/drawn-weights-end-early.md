@@ -3,6 +3,8 @@
 **How it showed.** The docs said that draws end at 6.3 deviations. A rule's weights end at 4.8, which made the mean of a lognormal 2% too low at a `std`
 of 3, and about a tenth at 4.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** An entry has 19 random bits for its weight. They choose one of as many equal shares of the distribution, and the weight was its middle. In the
 outermost share of a wide lognormal, the mean lies far beyond the middle.
 

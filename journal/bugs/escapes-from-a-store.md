@@ -2,6 +2,8 @@
 
 **How it showed.** A note with escape sequences erased its own row in `prune`, or set the clipboard of whoever ran `list` or `status`.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** Notes, names and messages were printed as they were.
 
 **Fix.** The command's few ways to print text spell control characters out, as `\u001b`. That is also valid within JSON, which leaves some of them as they are. A line break cannot begin a false row.

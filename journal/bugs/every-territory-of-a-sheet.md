@@ -2,6 +2,8 @@
 
 **How it showed.** With 8,000 neurons each, a rank took 82 MiB among 1,024 ranks and 342 MiB among 16,384. The plan said 63 for both.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** To find its 45 peers, a rank covered the neurons of every rank with boxes, and kept them all.
 
 **Fix.** A `Territory` keeps only the hull of each of its ranges. It makes the boxes again, and keeps them, once that hull turns out to be within reach.

@@ -2,6 +2,8 @@
 
 **How it showed.** After `run = rv.run(model, run.store, 200)` the directory was gone.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** Only the launch that had made a temporary store held it. The new `Run` had just its path, so the store went with the old object.
 
 **Fix.** `TemporaryStore.holding` finds the live temporary store that a path is, or lies in. Every `Run`, `Job` and `Simulation` asks, however it was

@@ -3,6 +3,8 @@
 **How it showed.** When plans came to be made apart from the protocol, the large schedule with the seed 20 no longer finished in time. In it most hints are false, for good. Twenty epochs in
 100 s committed nothing.
 
+**Found by.** The seeded simulation, during another fix.
+
 **Cause.** There were two. A leader decides on an epoch only when it has read the heartbeats of all whom it watches, and it watched every sender that a hint named. So machines that do not exist
 kept it waiting for seconds on end. And each epoch was ended by a few other machines that seemed silent. Only their own timeouts then doubled, so all 235 had to have their turn.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** With the weight `1 / (distance + 1e-9)` on a grid of 100 neurons, 9,216 of 9,900 weights were 0.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** A formula's weight is a short float that reaches down to 2⁻³¹ of the formula's bound. That bound is its value at the distance 0, even if no
 pair has it.
 

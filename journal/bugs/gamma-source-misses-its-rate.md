@@ -2,6 +2,8 @@
 
 **How it showed.** With the order 0.1 it began at 52 Hz for 100, and had 58 Hz for 10 in the step after a change.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** Such a process often has several spikes within a step. The source fired one, and owed the others to later steps. It began without that
 debt, and paid it off at the old rate after a change.
 

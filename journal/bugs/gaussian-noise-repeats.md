@@ -3,6 +3,8 @@
 **How it showed.** A run was given noise from 0 to 50 ms, and after a change, or in a fork, from 100 to 150 ms. The second presentation had the very
 numbers of the first. A new `interval` brought old numbers back too.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** `NoiseSampler::at` keyed a draw by the number of intervals since `start`.
 
 **Fix.** A draw is keyed by the time at which its interval begins, which no later stage can have again.

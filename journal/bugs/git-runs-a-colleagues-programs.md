@@ -3,6 +3,8 @@
 **How it showed.** `ranvier run theirs/model.toml` executed a program of the model's author, with the user's rights. It took an unpacked archive whose `.git/config`
 had `core.fsmonitor` or a clean filter, a clone with a bare repository inside it, or a file named `git` beside the model while `PATH` had an empty entry.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** For the provenance, a launch ran `git status` in the model's folder. That command obeys the settings of whatever repository it finds there.
 
 **Fix.** The repository is read in our own process, by libgit2, which has no file system monitors, external filters or hooks: `launch/git.rs`. Switching the settings off

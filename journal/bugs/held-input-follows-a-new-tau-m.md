@@ -2,6 +2,8 @@
 
 **How it showed.** `iaf_psc_delta` with `refractory_input` differed from NEST if `tau_m` was changed while a neuron held input.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** NEST works out on arrival what will be left of the input at the end of the refractory period. We let it decay step by step.
 
 **Fix.** The kernel does it NEST's way. So `V_held` now shows what will be left.

@@ -2,6 +2,8 @@
 
 **How it showed.** With 250,000 sources, the state of a block went into one section. The plan counts the parts that a machine holds as 16 MiB each.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** Each piece of a block's state repeated the last spikes of all its sources. So that this added little, a piece was never cut below 32 times their size.
 
 **Fix.** If those common columns are large, they are left out of the pieces and follow in *supplements*, which are cut to size too. A supplement is a section with

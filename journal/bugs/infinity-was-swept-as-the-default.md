@@ -2,6 +2,8 @@
 
 **How it showed.** The row for `inf`, `nan` or `1e999` was finished, with the rate of the default.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** Such a number became JSON's `null`, which removes the key.
 
 **Fix.** It is refused, as `--set` refuses it.

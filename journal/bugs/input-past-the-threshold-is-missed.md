@@ -2,6 +2,8 @@
 
 **How it showed.** A jump to 100 mV fired a step late, and one to just above the threshold never did.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** Only the substeps tested the threshold, and the input comes after them.
 
 **Fix.** A neuron that has not fired in its substeps is tested once more, after the input and `update`. One that has fired in them cannot fire again

@@ -2,6 +2,8 @@
 
 **How it showed.** A list gave one neuron the weight 10⁹ and another 10⁻⁷. The second became 0.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** All neurons of a population count their input in one quantum, and the check compared it only with a list's heaviest weight.
 
 **Fix.** If the quantum is above 10⁻⁹, the engine's check reads the list, and refuses it if some neuron's heaviest weight would be off by more than

@@ -3,6 +3,8 @@
 **How it showed.** With `log-checkpoints` a link to another store's `log`, a repair, `prune` or an extension deleted that log. A note that was a link put a private file into
 a report. A folder that was swapped for a link just after it was made gave the group the right to write the user's home. One named pipe hung `list` for a whole shared folder.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** The directory backend joined the root and a key into a path, and the kernel followed every link on it. Keys could come from the log, with `..` in them.
 
 **Fix.** The backend opens the root by its path, which may be a link, and from there one name at a time with `O_NOFOLLOW`. Every call acts on a name in a folder that is

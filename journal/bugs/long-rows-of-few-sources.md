@@ -2,6 +2,8 @@
 
 **How it showed.** Three sources with 200 million stored synapses passed a `--memory` of 600 MiB by far.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** A source's row is put in order as a whole, at 10 bytes a synapse. The plan counted that for 32,768 synapses at most.
 
 **Fix.** It counts a whole row for each thread that builds, and more for plastic synapses. So `--synapses stored` refuses such a model before it starts, and `auto` goes on

@@ -2,6 +2,8 @@
 
 **How it showed.** It was 15.0 nS where NEST has 10.6.
 
+**Found by.** Earlier work, which only wrote it down. The audit of e943d4d listed it as a bug.
+
 **Cause.** New parameters can make the jump of a source's gating variable negative. The source took that jump, but passed on 0, so its targets no
 longer followed it.
 

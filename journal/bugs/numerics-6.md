@@ -2,6 +2,8 @@
 
 **How it showed.** Several wrong answers could only be fixed by giving other bits.
 
+**Found by.** The finders of the bugs that it names.
+
 **Cause.** They are the entries of this folder that name the version: Gaussian noise, gamma sources, refractory sources after a change, wide lognormal weights, three parts of the equations language, and
 `refractory_input`.
 

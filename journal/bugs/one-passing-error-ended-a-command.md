@@ -3,6 +3,8 @@
 **How it showed.** A single 503 ended a reader, cost a repair its work, or left half a run behind `--overwrite`. A 409 on the run header ended a launch with "there is no run". An object with two slashes in its key
 made a launch wait for ever.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** The client's own retries are off, so that the protocol can fail over, and only the protocol and `--follow` made their own. A 409 was taken for "exists", and a listing that the client cannot parse for a service that does not answer.
 
 **Fix.** A store that is opened by its location tries such a call again, with pauses that double, for up to 5 s. The protocol asks for a handle `without_retries`. A header that is said to exist and cannot be read is a passing error. A key that

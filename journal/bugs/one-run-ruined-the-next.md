@@ -4,6 +4,8 @@
 of seed 1, and `verify` passed. The same came of `mv` on a live store, of `verify --repair` beside an overwrite, and of a removal's DELETE that landed late on S3. A reader behind
 a slow pipe printed half of one run and half of the next, with exit code 0. A follower did the same, or waited for ever.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** Records, parts and all else had the same names in every run. No check before a write can mend that, since a process can pause between the two.
 
 **Fix.** Format 3. A run has a random identity, which is in its header and begins the name of each of its objects. A `LogSummary` carries it, and the calls that take no log take the

@@ -4,6 +4,8 @@
 a sweep without Slurm to submit to, and Python with a `launcher` and a bad option. Ctrl-C while the model was read took effect only once the run was
 gone.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** Three fronts called `clear_for` at moments of their own. The command did so before the checks that come with a new store, a sweep cleared
 all stores before it launched anything, and Python before the command had seen any option. Signals were caught at once, and first looked at in the
 protocol.

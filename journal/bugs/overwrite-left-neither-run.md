@@ -2,6 +2,8 @@
 
 **How it showed.** Under `ulimit -n 32`, `--overwrite --ranks 48` removed the old run, and then could not start its ranks. With `--from`, a parent that was removed after its check did the same.
 
+**Found by.** A reviewer or a developer of other fixes, after the audit of e943d4d. Which of them was not recorded.
+
 **Cause.** The ranks were started, and the parent's state was copied, only after the removal.
 
 **Fix.** If there is a run to replace, the checks start the ranks, test the store beside them, and end them again. They also count the links of the first plan against the limit on open files. A fork copies its parent's state and its lists beside the old run, and takes all that its header says of the parent.

@@ -2,6 +2,8 @@
 
 **How it showed.** `ranvier plan --placement interleaved` panicked for the largest model that there can be.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** A bisection in `Forecaster::end_within` began one past the end of its span, which wrapped round to 0.
 
 **Fix.** It keeps the last end that is possible instead.

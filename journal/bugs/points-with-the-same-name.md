@@ -2,6 +2,8 @@
 
 **How it showed.** The points `E.params.I_e=500` and `I.params.I_e=500` were refused as one run that came twice.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** A path in a run's name was shortened by the other paths of its own point only.
 
 **Fix.** Points whose names would be the same are named by their whole paths.

@@ -2,6 +2,8 @@
 
 **How it showed.** A run that was made a moment before, by a leader whose clock was 100 days behind, was deleted by `prune --older-than 90d --delete`.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** A run's age was the difference between its leader's clock and that of whoever pruned.
 
 **Fix.** The dates in the log still choose the runs, as for `list`. But a run is deleted only if `Store::time_since_last_record` agrees, which takes both times from the store: on S3 the last record's

@@ -2,6 +2,8 @@
 
 **How it showed.** `sources.record("spikes")` after the first `run()` made the next one fail, though the docs let what is recorded change.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** Such sources become a drive of their targets, and are no neurons of the model. A run cannot gain neurons.
 
 **Fix.** The time so far is simulated again in a model that also has them, silent, with weights of 0 and after all else, so that it comes to the same state. The script goes

@@ -3,6 +3,8 @@
 **How it showed.** `get_data(clear=True)` on an assembly of two views of one population lost the spikes of the second. `write_data(clear=True)` lost
 everything if the file could not be written.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** PyNN clears member by member, although views share their population's recorder, and it clears before it writes.
 
 **Fix.** Clearing comes last. It still clears the whole population, as PyNN defines it.

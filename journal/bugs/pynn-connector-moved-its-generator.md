@@ -3,6 +3,8 @@
 **How it showed.** One seeded connector gave other pairs at a second receptor, and the values of neurons that were drawn after a projection were not
 NEST's. The documents promised both.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** The rule was keyed by a number from the script's generator. PyNN draws this connector's pairs from a copy.
 
 **Fix.** The number comes from a copy. The connectors with a fixed number do move their generator on, with NEST by more draws than here, and the documents

@@ -3,6 +3,8 @@
 **How it showed.** `"NoMutual"` gave mutual pairs with a fixed number. A connection set with weights connected other cells than it named. A file's row with
 a target out of range was dropped, and a source of -1 became the last cell.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** What PyNN's own code hands to the backend was taken on trust. It ignores that option, gives cells for indices in one connector, and checks a
 file only in part.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** `inject_into(cells.all())` gave no current and no error.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** `CellSet.of` went through the cells twice.
 
 **Fix.** It makes a list of them first. A cell that is named twice got the current once, and is now refused.

@@ -2,6 +2,8 @@
 
 **How it showed.** With `min_delay="auto"` it got one step, where `get_min_delay()` and NEST gave the shortest delay so far.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** The default and the reported minimum were two properties.
 
 **Fix.** They are one. As with NEST, a current that is injected before any projection holds it at one step, since NEST connects it with the minimum of that

@@ -2,6 +2,8 @@
 
 **How it showed.** A source fired late after a script had shifted what it had read. So it was with the arrays of a `StepCurrentSource`.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** The backend handed out the objects that it makes its models from.
 
 **Fix.** It hands out copies.

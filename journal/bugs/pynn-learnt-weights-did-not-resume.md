@@ -2,6 +2,8 @@
 
 **How it showed.** It stopped at its first `get("weight")`, each time, although the documents promised that the same script resumes.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** A store keeps only the weights of its last commit, and that lay further on.
 
 **Fix.** `Segment.present_state` simulates the store's models again up to the present, in another store, and goes on there at each further reading. Keeping

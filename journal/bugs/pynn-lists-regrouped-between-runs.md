@@ -3,6 +3,8 @@
 **How it showed.** After `set(A_plus=...)`, `get("weight")` gave each synapse the weight of another. A projection that drew no synapse could not run on
 after `set(weight=...)`.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** A projection becomes one list for each set of parameters, in the order of their values. Each change made the lists anew, so they no longer
 matched those in the store.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** Both work with NEST, and raised errors here.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** They had been overlooked.
 
 **Fix.** A slice is a list of synapses, and the backend offers `Sequence`.

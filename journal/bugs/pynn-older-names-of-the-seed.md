@@ -2,6 +2,8 @@
 
 **How it showed.** All repetitions of a script that gave the seed by one of NEST's older names were the same.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** `setup` ignores the options of other backends, as PyNN asks, and knew only `rng_seed`.
 
 **Fix.** It also takes `rng_seeds_seed`, the first of `rng_seeds`, `grng_seed` and `native_rng_baseseed`.

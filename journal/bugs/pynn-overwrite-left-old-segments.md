@@ -2,6 +2,8 @@
 
 **How it showed.** Only the segments that the new script reached were replaced, so one folder held two networks without a word.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** Each segment is a store of its own, and overwrote only itself.
 
 **Fix.** Before a script's first run, `pynn/stores.py` looks for other segments in the folder. If one is live, it refuses. Otherwise one step of the new

@@ -3,6 +3,8 @@
 **How it showed.** After `reset()`, `get_data("spikes")` deleted the voltages of all earlier segments, and `end()` wrote files without them. A view gave
 all cells of its population in those segments. Reading an assembly left its first member with the cells of the others for good.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** PyNN's recorder hands out the very segments that it keeps. Its filter empties the lists that a shallow copy shares with them, matches no name of
 a signal, and knows nothing of views. Its assembly merges into what it is handed.
 

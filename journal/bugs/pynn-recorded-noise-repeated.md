@@ -2,6 +2,8 @@
 
 **How it showed.** Each presentation got the same current to the bit.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** The script's process draws a recorded noise, and numbered the draws from `start`.
 
 **Fix.** A draw is keyed by the step at which it begins.

@@ -3,6 +3,8 @@
 **How it showed.** A rule drew the same weights after each `setup()` from a generator that the repetitions shared, or that had no seed. And once a
 projection had been seen or run, `set(U=...)` with another seed changed nothing.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** The ranks draw these values, keyed by the projection's stream. Only the generator's seed went into that, and only while the synapses could still
 change with it.
 

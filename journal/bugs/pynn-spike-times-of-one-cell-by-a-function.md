@@ -2,6 +2,8 @@
 
 **How it showed.** `Population(1, SpikeSourceArray(spike_times=lambda i: Sequence(...)))` raised an `IndexError`.
 
+**Found by.** A reviewer or a developer of other fixes, after the audit of e943d4d. Which of them was not recorded.
+
 **Cause.** For one cell, PyNN evaluates the function to an array without a dimension.
 
 **Fix.** It is given one.

@@ -2,6 +2,8 @@
 
 **How it showed.** Two trials of a script with `reset()` had the very same noise in all segments but one.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** A segment's trial was the sum of the two numbers.
 
 **Fix.** It is `100000 * trial + segment`. Results without a `trial` stay as they were.

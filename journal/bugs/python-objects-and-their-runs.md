@@ -4,6 +4,8 @@
 A `Simulation` went on from the run that had replaced its own. `stage.follow()` gave 130 spikes for 60. `Run.model` lagged behind a change. A forked
 `Simulation` resumed 20 ms late after its parent had gone on, and any `Simulation` lost its store after `os.chdir`.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** Each of these calls passed on a path, or asked the parent or the working directory anew, where it should have asked the run that the object
 stands for.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** With every `fsync` answering EROFS, as on a file system that has given up after an error, a run reported its windows as committed.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** One function synced folders for readers and for writers. It excused EROFS, since a reader may have the store on a read-only mount.
 
 **Fix.** A write fails if its folder cannot be synced. So does making another's record durable, in a process that has written to the store itself, for which the mount cannot

@@ -3,6 +3,8 @@
 **How it showed.** Its rate swung between 47 and 123 Hz for 90, if the old rate had changed within the last dead time. A new `dead_time` had the same
 effect.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** A neuron makes up for the chance that it is dead. Its state held that chance, but not when it had come about. The engine took it to have been
 spread evenly over the last dead time.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** For one window of 4.4 billion spikes a report took 130 s. And it read 35 million samples of histograms, where 20 million are promised.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** The raster and the statistics each read at least one whole window. The figure of the weights had no bound at all.
 
 **Fix.** `budget::affordable_end` may begin inside a window. It finds out where the window's spikes lie from the sizes and the steps of its parts, so a burst at the end does not

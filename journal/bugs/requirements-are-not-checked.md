@@ -3,6 +3,8 @@
 **How it showed.** Through a named expression, a requirement was checked only for neuron 0. And drawn parameters could break one between their
 extremes: an `aeif` population with a `Delta_T` just above 0 began to run, and died of a NaN.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** The check looked for lists by neuron only among the names in the requirement's text, and tried a distribution only at its two ends.
 
 **Fix.** It now takes the parameters that the compiled requirement reads, and also tries 128 points between the extremes. Since a narrow gap can

@@ -2,6 +2,8 @@
 
 **How it showed.** A first launch took 600 of its 640 MiB, and the resume over 850.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** Two batches of four parts were under way. Each part was copied to be sent to a rank, and again when that decoded it. And parts of plastic state were
 [far larger than they should be](huge-parts-of-plastic-state.md). The plan counts eight and a half parts, for saving.
 With that mended, a machine still took 411 MiB of 330: glibc's allocator kept the freed parts, in a pool for each thread. Nor did the plan count the state that one of several machines

@@ -3,6 +3,8 @@
 **How it showed.** Spikes at float32 10.1 and 100.3 ms fired at 10.2 and 100.4, if they came as a list, as a series, through `set` or with a unit. A
 `t_ref` of 4.3 lasted 4.4 ms, and a schedule began a step late.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** Only `add_spike_source` widened single precision by its digits, and only for bare arrays. All else was widened by its bits, to
 10.100000381, and then rounded up to the grid. Multiplying by a unit of `quantities` widens an array before Ranvier sees it.
 

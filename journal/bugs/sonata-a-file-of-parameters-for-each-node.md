@@ -2,6 +2,8 @@
 
 **How it showed.** It ended in an `AttributeError`.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** `dynamics_params` was always taken for a group, and BMTK also writes it as a column.
 
 **Fix.** As a column it names each node's file, and nodes with different files become different populations.

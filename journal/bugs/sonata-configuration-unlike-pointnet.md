@@ -3,6 +3,8 @@
 **How it showed.** The network's file overrode the simulation's. A linked configuration read the input beside its original. `run.precise_times` was
 ignored.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** Whatever was read first won, links were resolved before `${configdir}` was taken, and the key was unknown.
 
 **Fix.** The simulation's file replaces the sections of the network's, and both those of the including file. Links are resolved only to find cycles.

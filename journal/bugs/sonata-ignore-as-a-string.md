@@ -2,6 +2,8 @@
 
 **How it showed.** Nothing fired.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** Names were looked for within the string.
 
 **Fix.** A string is one name.

@@ -2,6 +2,8 @@
 
 **How it showed.** In NEST that port is for spikes that are not to be repeated.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** The 1 was passed on as the number of the parrot's only receptor.
 
 **Fix.** Such edges are left out, since a static synapse does nothing there.

@@ -2,6 +2,8 @@
 
 **How it showed.** 0.35 ms became 3 steps, and in PointNet 4.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** The type's value was filled into a column of single precision.
 
 **Fix.** Columns are widened by their bits as they are read, which is what NEST gets.

@@ -2,6 +2,8 @@
 
 **How it showed.** The bytes of a private file became weights, and so a part of a store that others read.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** HDF5 follows external storage, external links and virtual datasets without being asked.
 
 **Fix.** Each file is searched for all three before anything is read from it, and refused if it has one.

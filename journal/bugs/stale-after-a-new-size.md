@@ -3,6 +3,8 @@
 **How it showed.** After a population had grown from 3 to 6, only 3 of "all" its neurons were recorded. After an earlier population had grown,
 `part.neurons` named that one's neurons.
 
+**Found by.** Earlier work, which only wrote it down. The audit of e943d4d listed it as a bug.
+
 **Cause.** "All" was spelt as the present size, and a part kept the numbers that it was made with.
 
 **Fix.** "All" is spelt as a slice without an end. A part keeps its indices, and works out its numbers from where its population lies now. If the

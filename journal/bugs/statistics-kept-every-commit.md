@@ -2,6 +2,8 @@
 
 **How it showed.** The same spikes took 7 MiB from one window, and 50 MiB from 3,000.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** The command made a `Selection` to find its span and its populations, and that read and kept the commit of every window.
 
 **Fix.** It makes one without commits. The reader fetches those a few at a time, as it did already.

@@ -2,6 +2,8 @@
 
 **How it showed.** With sources whose rates were lognormal, a run took five times its plan after 40 s, and every commit grew with it.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** A target kept each of its spikes that lay within 40 time constants after the last spike of any source of its block. If sources fall silent one
 after the other, that is every spike. The plan counted 64.
 

@@ -3,6 +3,8 @@
 **How it showed.** 999 weights of 5 and one of -100 were shown as inhibitory, with a mean of -47.5. A list onto `E + I` that reached only E was shown
 with half of its synapses on I.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** Both came from the estimates that planning uses: the middle of the extremes, and shares by size.
 
 **Fix.** `Network::connectivity` reads each list that has weights or joins a union, and counts by pair of populations. The report,

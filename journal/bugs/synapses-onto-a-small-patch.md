@@ -2,6 +2,8 @@
 
 **How it showed.** From a large sheet onto a small patch, the run either passed its `--memory` or was refused.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** The count was the mean over 24 sources, of which none or one lay above the patch.
 
 **Fix.** If one sampled source has more than twice the mean, 24 targets are sampled too, and the more even sample counts. The old number also sizes

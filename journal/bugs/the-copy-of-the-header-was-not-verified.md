@@ -2,6 +2,8 @@
 
 **How it showed.** With the file in `headers/` damaged or deleted, `verify` called the store sound. That copy is all that keeps a run if a late deletion takes its first record.
 
+**Found by.** A reviewer or a developer of other fixes, after the audit of e943d4d. Which of them was not recorded.
+
 **Cause.** The copy was only read where the first record was missing.
 
 **Fix.** `verify` compares the two, and `--repair` copies the first record again. A run that has not begun need not have its copy yet.

@@ -2,6 +2,8 @@
 
 **How it showed.** 200,000 sources at 1 kHz on one rank fed a slower one. `plan` gave that rank 35 MiB, and it took 114. With a million sources it took 355 MiB for 105.
 
+**Found by.** A reviewer or a developer of other fixes, after the audit of e943d4d. Which of them was not recorded.
+
 **Cause.** [The lead](a-rank-ran-so-far-ahead-that-no-window-ended.md) bounds the spikes that wait in a slower rank, but the plan did not count them. And the bound counted each spike once,
 though it passes through three buffers that keep their room.
 

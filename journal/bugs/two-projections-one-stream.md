@@ -2,6 +2,8 @@
 
 **How it showed.** A projection kept `stream = 1` after the one before it was removed. The next that was added had the same synapses and weights.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** A projection without a `stream` takes its place in the list, and nothing compared that with the streams that were given.
 
 **Fix.** The model is refused if both projections draw anything (`crates/model/src/check/stream.rs`). Picking a free stream would silently change

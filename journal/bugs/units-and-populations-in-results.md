@@ -3,6 +3,8 @@
 **How it showed.** A parameter of 40 Hz was reported as 0.04 under a caption that said Hz. In NWB a variable in pA/ms had a `conversion` of 1. A table
 of samples did not describe a population whose spikes were not recorded.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** The report printed values as equations hold them, without their unit. NWB knew the factors of seven units. The metadata listed populations
 by their spikes alone.
 

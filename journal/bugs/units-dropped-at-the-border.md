@@ -3,6 +3,8 @@
 **How it showed.** `phase=90*pq.deg` became 1.57 degrees, and so did a mask's angle. A time delta of 10.1 ms became 10,100,000 ms.
 `part.set(rate="5*Hz")` gave 5 kHz if the neuron model had no parameters.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** `_units.held` made bare radians of an angle, and `tolist` made bare nanoseconds of a time delta. `NeuronValues` took any population without
 parameters for a source, whose rates are in Hz.
 

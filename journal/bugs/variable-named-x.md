@@ -2,6 +2,8 @@
 
 **How it showed.** A neuron at (5, 7) had a `y` of 7 and an `x` of 0.01.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** `Samples.to_dataframe` assigned the variable's column over any other of that name.
 
 **Fix.** If the name is taken, the column is called `value`, as in a Parquet export.

@@ -2,6 +2,8 @@
 
 **How it showed.** It waited for ever if the parent had read the weights of more than 8,192 targets.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** The child inherited rayon's global pool without its threads.
 
 **Fix.** Each reading has a pool of its own.

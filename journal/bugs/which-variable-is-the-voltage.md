@@ -3,6 +3,8 @@
 **How it showed.** An adaptive threshold `vt`, or `V_held`, was printed as `v_m`. Beside a population that recorded `V_m`, one that recorded `v` was
 missing.
 
+**Found by.** The audit of e943d4d.
+
 **Cause.** One name was guessed for all populations, and from what was recorded alone.
 
 **Fix.** `Population::voltage_trace` decides for each population, from all of its model's variables: a usual name, or else the only one in mV that
