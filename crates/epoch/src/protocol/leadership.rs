@@ -234,8 +234,9 @@ fn vacancy(known: &Knowledge) -> Option<String> {
     let epoch = log.epoch.as_ref();
     let unreachable = || heartbeat.unreachable.iter().filter_map(|&rank| epoch?.member_with(rank));
     let is_gone = |id| detector.liveness(id).is_lost(unreachable().any(|member| member.process.id == id));
-    // A machine that can only run alone leaves the first chance to those that were running.
-    let defers = known.is_standalone() && epoch.is_some_and(|epoch| !epoch.ids().all(is_gone));
+    // A machine that can only run alone leaves the first chance to the others that were running.
+    let is_at_hand = |id| id != known.id() && !is_gone(id);
+    let defers = known.is_standalone() && epoch.is_some_and(|epoch| epoch.ids().any(is_at_hand));
     if !is_gone(leader.id) || defers {
         return None;
     }

@@ -85,6 +85,26 @@ fn a_second_launch_stands_by_and_takes_over() {
 }
 
 #[test]
+fn a_launch_takes_the_lead_back_from_a_spare_that_claimed_it_and_was_lost() {
+    for fate in [Fate::Killed, Fate::Vanished] {
+        scenario(LAPTOP, async |world| {
+            let machine = launch(world, &world.experiment, 3000);
+            world.pass(0).await;
+            let spare = world.launch(&Settings { spare: true, ..machine.settings.clone() });
+            // It never gets as far as an epoch with members.
+            world.planning_time.set(3_600_000 * MS);
+            machine.set_paused(true);
+            assert!(world.within(60_000 * MS, || spare.has_waited("to make a plan")).await);
+            spare.end(fate);
+            world.planning_time.take();
+            machine.set_paused(false);
+            assert!(world.within(15_000 * MS, || !machine.is_alive()).await, "it waits for itself");
+            assert_eq!(machine.outcome().ending, Ending::Finished);
+        });
+    }
+}
+
+#[test]
 fn a_finished_run_is_left_alone_and_a_longer_one_extends_it() {
     scenario(LAPTOP, async |world| {
         launch(world, &world.experiment, 100);
