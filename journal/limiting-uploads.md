@@ -58,7 +58,7 @@ A link that drops packets has lucky heartbeats, and should not meet this rule, b
 
 We thought of pausing the parts to measure the idle delay again, as LEDBAT++ does. But a machine would then measure the queue of the run's other machines, allow itself four times that, and make them do the same.
 For that reason what is added is at most a quarter of the timeout. That left a store that suddenly takes more than 2.5 s for every call with one part at a time.
-For those the parts [are now paused after all](bugs/a-store-that-turned-slow-crawled.md), and what a machine may conclude from that is bounded too.
+For those the parts [are now paused after all](bugs/a-store-that-turned-slow-crawled.md), and only a delay that outlasts a pause of all machines counts beyond half the timeout.
 
 ## What it costs, and what is left
 

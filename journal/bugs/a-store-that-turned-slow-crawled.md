@@ -15,4 +15,9 @@ That run now takes 45 s.
 
 **Cost.** Where even the smallest parts delay a heartbeat by over 2 s, a machine pauses for one heartbeat in each timeout, and the queue of several may grow to 4.5 s.
 
-**What is left.** A store that turns slower than those bounds still crawls until that save is over: see `nor_does_one_that_takes_more_than_half_the_timeout`. Only a pause of all machines at once could tell it from their own queue.
+**Beyond those bounds** a store still crawled, since only a pause of all machines at once can tell it from their own queue. That pause needs no message. A delay beyond the bound is beyond it for every machine, so each lowers
+its limit and pauses, and it now stays paused while the delay lasts, for up to eight calls. If the queue was theirs, it drains, and the pause ends. If not, the bound rises by steps of half a timeout, up to the two timeouts after
+which a heartbeat is given up. All machines have the same steps, so one that measures the queue of the others gets no more than they have. `nor_does_one_that_takes_more_than_half_the_timeout` goes up to 14 s a call, and
+`a_queue_that_the_smallest_parts_of_many_machines_make_is_not_taken_for_a_slow_store` is the other side. Both use the model, whose calls are all alike. No real store was tried.
+
+That costs one pause of 36 s or more. Where a call takes just under a step of the bound, the limit grows by only a few percent with each round of parts.

@@ -32,6 +32,13 @@ const BASE_DELAY_DIVISOR: u32 = 4;
 /// too is bounded, and a machine that saves alone has the whole timeout, since nobody waits for its heartbeats.
 const PAUSED_DELAY_DIVISOR: u32 = 2;
 
+/// While a delay is beyond that bound, all machines whose parts could cause it lower their limits and pause too. One that
+/// outlasts a pause of so many calls is therefore the store's own, and raises the bound by as many steps as it needs.
+const CALLS_IN_LONG_PAUSE: u32 = 8;
+
+/// A heartbeat is given up after this many timeouts, so the bound rises no further.
+const MOST_TIMEOUTS_OF_DELAY: u32 = 2;
+
 /// How many bytes may be on their way to the store, and in parts of what size.
 pub(super) struct UploadLimit {
     full_part_bytes: u64,
@@ -45,9 +52,11 @@ pub(super) struct UploadLimit {
     /// The delay that remained at the lowest limit. It shows a store that turned slow while parts were on their way.
     base_delay: Duration,
     /// No part is begun until a small call has shown whether more than the greatest base delay remains without them.
-    is_paused: bool,
+    pause: Option<Pause>,
     /// What that call took, or any quicker one since.
     paused_delay: Duration,
+    /// The least delay since the start of a pause that took all of its time.
+    lasting_delay: Duration,
     /// Whether no other machine of the run saves.
     pub is_alone: bool,
     /// Since when every small call has been late in spite of the lowest limit, and the least of their delays.
@@ -56,6 +65,11 @@ pub(super) struct UploadLimit {
     late_call: Option<Range<Instant>>,
     /// When a part was last on its way.
     busy_at: Option<Instant>,
+}
+
+struct Pause {
+    ends_by: Instant,
+    least_delay: Duration,
 }
 
 impl UploadLimit {
@@ -69,7 +83,8 @@ impl UploadLimit {
             delay: Duration::ZERO,
             idle_delay: Duration::ZERO,
             base_delay: Duration::ZERO,
-            is_paused: false,
+            pause: None,
+            lasting_delay: Duration::ZERO,
             paused_delay: Duration::ZERO,
             is_alone: false,
             late_at_lowest: None,
@@ -85,7 +100,7 @@ impl UploadLimit {
     }
 
     pub fn is_paused(&self) -> bool {
-        self.is_paused
+        self.pause.is_some()
     }
 
     pub fn most_bytes(&self) -> u64 {
@@ -100,14 +115,12 @@ impl UploadLimit {
     /// Takes note of when a recent small call began and ended.
     pub fn observe(&mut self, small_call: Range<Instant>) {
         self.delay = small_call.end - small_call.start;
-        if self.busy_at < Some(small_call.start) {
-            if std::mem::take(&mut self.is_paused) {
-                // The same call is observed again, and must not pass for one of an idle machine then.
-                (self.paused_delay, self.busy_at) = (self.delay, Some(small_call.end));
-            } else {
-                self.idle_delay = self.delay;
-            }
+        if self.is_paused() {
+            self.observe_in_pause(&small_call);
+        } else if self.busy_at < Some(small_call.start) {
+            self.idle_delay = self.delay;
         }
+        self.lasting_delay = self.lasting_delay.min(self.delay);
         self.base_delay = self.base_delay.min(self.delay);
         self.paused_delay = self.paused_delay.min(self.delay);
         let (is_late, earlier) = (self.headroom(self.delay) < 1.0, self.late_at_lowest.take());
@@ -118,13 +131,30 @@ impl UploadLimit {
                 self.late_at_lowest = Some((since, least_delay));
             } else {
                 self.base_delay = least_delay.min(self.timeout / BASE_DELAY_DIVISOR);
-                self.is_paused |=
-                    (self.base_delay < least_delay) && least_delay < TARGET_DELAY + self.most_paused_delay();
+                if self.base_delay < least_delay && least_delay < MOST_TIMEOUTS_OF_DELAY * self.timeout {
+                    let ends_by =
+                        small_call.end + CALLS_IN_LONG_PAUSE * least_delay.max(self.most_paused_delay());
+                    self.pause.get_or_insert(Pause { ends_by, least_delay });
+                }
             }
         }
         if is_late {
             self.late_call = Some(small_call);
         }
+    }
+
+    fn observe_in_pause(&mut self, small_call: &Range<Instant>) {
+        let is_bearable = self.delay < TARGET_DELAY + self.most_paused_delay();
+        let Some(pause) = &mut self.pause else { return };
+        pause.least_delay = pause.least_delay.min(self.delay);
+        if small_call.end >= pause.ends_by {
+            self.lasting_delay = self.lasting_delay.max(pause.least_delay);
+        } else if !is_bearable || self.busy_at >= Some(small_call.start) {
+            return;
+        }
+        // The same call is observed again, and must not pass for one of an idle machine then.
+        (self.pause, self.paused_delay) = (None, self.delay);
+        self.busy_at = self.busy_at.max(Some(small_call.end));
     }
 
     /// A part is on its way `now`.
@@ -152,7 +182,11 @@ impl UploadLimit {
     }
 
     fn most_paused_delay(&self) -> Duration {
-        if self.is_alone { self.timeout } else { self.timeout / PAUSED_DELAY_DIVISOR }
+        // All machines have the same steps, so one that measures the queue of the others does not outbid them.
+        let step = self.timeout / PAUSED_DELAY_DIVISOR;
+        let steps = self.lasting_delay.saturating_sub(TARGET_DELAY).div_duration_f64(step) as u32;
+        let least = if self.is_alone { self.timeout } else { step };
+        (step * steps.saturating_add(1)).clamp(least, MOST_TIMEOUTS_OF_DELAY * self.timeout)
     }
 
     fn least_bytes(&self) -> u64 {
@@ -255,11 +289,21 @@ mod tests {
         assert!(save_s < 40.0 * 3.0, "{save_s} s");
     }
 
-    /// A known issue. No machine can tell such a delay from the parts of the others, which would make it seem dead.
     #[test]
-    #[should_panic(expected = "it crawls")]
     fn nor_does_one_that_takes_more_than_half_the_timeout() {
-        assert!(long_save_of_all_s(4, |_| 5.0).0 < 70.0 * 5.0, "it crawls");
+        for (machines, delay_s) in [(4, 5.0), (4, 7.0), (4, 10.0), (4, 14.0), (1, 9.0), (1, 13.0)] {
+            let (save_s, _) = long_save_of_all_s(machines, |_| delay_s);
+            assert!(save_s < 70.0 * delay_s, "{save_s} s for {machines} at {delay_s} s a call");
+        }
+    }
+
+    #[test]
+    fn a_queue_that_the_smallest_parts_of_many_machines_make_is_not_taken_for_a_slow_store() {
+        for (machines, mib_per_s) in [(8, 0.4), (32, 1.0), (64, 1.5)] {
+            let (_, longest_s) = long_save_of_all_s(machines, |mib| 0.01 + mib / mib_per_s);
+            let smallest_parts_s = machines as f64 / 4.0 / mib_per_s;
+            assert!(longest_s < 1.2 * smallest_parts_s + 1.0 / mib_per_s, "{longest_s} s for {machines}");
+        }
     }
 
     #[test]
