@@ -39,7 +39,7 @@ wrote 146 a second and not 125. With windows of 0.09 s it was 1,439, which a rev
 
 The first design was afraid of a leader that can commit but that half of the machines cannot hear. So silence on a link is never enough. A machine that loses a link says
 so in its heartbeat, at once. The other end reads that heartbeat eight times a second while it suspects the machine, and on finding itself named there it goes back to the
-store's timeout. Only a machine that is silent on both channels is given up in 2 s. Where UDP is blocked no link ever comes up, and the old protocol runs.
+store's timeout. A heartbeat that [merely goes on changing](bugs/late-hints-evicted-the-living.md) is a sign of life too. Only a machine that is silent on both channels is given up in 2 s. Where UDP is blocked no link ever comes up, and the old protocol runs.
 
 It works the other way too. A machine whose hints arrive gets twice the store's timeout, so a store that stalls for some machines evicts nobody, which we could not promise before.
 

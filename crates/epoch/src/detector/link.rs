@@ -9,6 +9,10 @@ pub(super) struct HintLink {
     received: Option<Duration>,
     /// When the link last worked both ways, or else when this machine began to try it.
     confirmed: Duration,
+    /// When the peer was last seen to live although the link was down.
+    vouched: Duration,
+    /// Whether the peer's heartbeat has been read since the link went down. Only a later one shows that it lives.
+    is_read_while_down: bool,
     state: HintLinkState,
 }
 
@@ -25,7 +29,8 @@ enum HintLinkState {
 
 impl HintLink {
     pub fn new(now: Duration) -> Self {
-        Self { received: None, confirmed: now, state: HintLinkState::Unusable }
+        let state = HintLinkState::Unusable;
+        Self { received: None, confirmed: now, vouched: now, is_read_while_down: false, state }
     }
 
     pub fn expect(&mut self, now: Duration) {
@@ -38,6 +43,18 @@ impl HintLink {
         self.received = Some(now);
         if hears_us {
             (self.state, self.confirmed) = (HintLinkState::Established, now);
+            self.is_read_while_down = false;
+        }
+    }
+
+    /// The peer's heartbeat was read. Hints that come late can keep a peer from noticing that the link is down, so one
+    /// that goes on writing heartbeats need not say so.
+    pub fn note_heartbeat(&mut self, is_new: bool, now: Duration, down_after: Duration) {
+        if self.state == HintLinkState::Established && self.is_down(now, down_after) {
+            if is_new && self.is_read_while_down {
+                self.vouched = now;
+            }
+            self.is_read_while_down = true;
         }
     }
 
@@ -63,6 +80,6 @@ impl HintLink {
 
     /// How long the peer has been silent, if this link can tell.
     pub fn silence(&self, now: Duration) -> Option<Duration> {
-        (self.state != HintLinkState::Unusable).then(|| now - self.confirmed)
+        (self.state != HintLinkState::Unusable).then(|| now - self.confirmed.max(self.vouched))
     }
 }

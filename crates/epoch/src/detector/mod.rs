@@ -3,6 +3,7 @@
 //! The leader watches everyone, and the others watch the leader. Where hints have been getting through, a short
 //! silence on the direct link is enough. But the link may be what failed. So a machine that loses a link says so at
 //! once in its heartbeat, and the other end, on reading that, goes back to the slow heartbeats and their timeout.
+//! Heartbeats that go on changing meanwhile count as signs of life too.
 
 mod access;
 mod clock;
@@ -184,6 +185,7 @@ impl FailureDetector {
             if let Some(heartbeat) = &found {
                 peer.hint_address = heartbeat.process.hint_address;
                 peer.heard = (is_new && peer.reading.is_some()).then_some(at).or(peer.heard);
+                peer.link.note_heartbeat(is_new, direct_now, down_after);
                 if heartbeat.links_down.contains(&me) && peer.link.is_down(direct_now, down_after) {
                     peer.link.give_up();
                 }
