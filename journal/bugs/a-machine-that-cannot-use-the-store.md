@@ -20,4 +20,4 @@ that fails to load also reads the first byte of those parts, and its heartbeat n
 For the parts there are `so_is_one_that_can_read_all_but_the_state_whether_it_leads_or_not` and `state_that_no_machine_can_read_evicts_and_deposes_nobody`.
 
 **Cost.** Two fields in the heartbeat, and while there is trouble three calls a second from each machine that has it or watches it, and up to 64 more while a load fails. A launch for one machine makes no trials. The run stands still for
-two timeouts, and for three more if a transfer hangs. A fault that most machines have is taken for the store's, and waited for. So is one that spares the first byte of a part, and one that strikes only the parts which a machine writes while it computes alone.
+two timeouts, and for three more if a transfer hangs. A fault that most machines have, and some that the trial missed, were [left for later](most-machines-could-not-use-the-store.md).

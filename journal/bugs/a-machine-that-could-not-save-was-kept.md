@@ -12,4 +12,4 @@ would push each other out for ever. For the same reason one that had to be taken
 
 **Test.** `a_machine_that_can_write_all_but_its_parts_is_left_out_at_the_first_time_or_replaced_by_a_spare`, and `it_is_waited_for_if_its_memory_is_needed_or_the_spare_is_no_better`.
 
-**Cost.** A machine whose uploads stall once for two timeouts sits out for two more, and then joins again. One that computes alone is still waited for, since nothing shows that the store takes the parts of others.
+**Cost.** A machine whose uploads stall once for two timeouts sits out for two more, and then joins again. One that computes alone is [found by a trial](most-machines-could-not-use-the-store.md).

@@ -4,7 +4,7 @@ use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use ranvier_model::Step;
 use ranvier_plan::{Machine, Rank};
-use ranvier_store::{Author, RunId, SILENT_MARK, Share, Store, StoreError};
+use ranvier_store::{Author, RunId, SILENT_MARK, Share, Store, StoreError, Trial};
 use serde::{Deserialize, Serialize};
 
 use crate::{Host, Listeners, Position, Process, Schedule, Settings, Standstill, Timing};
@@ -66,9 +66,9 @@ pub(crate) struct Heartbeat {
     /// It fails a trial of the store, or its calls on the log do. See [`StoreAccess`](crate::detector::StoreAccess).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub cannot_use_store: bool,
-    /// The parts that its trials read until one has passed, by their places in the committed state.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub parts_on_trial: Vec<usize>,
+    /// What its trials do until one has passed.
+    #[serde(default, skip_serializing_if = "Trial::is_plain")]
+    pub trial: Trial,
     /// Whom or what it waits for.
     pub waiting: Option<String>,
 }
@@ -137,7 +137,7 @@ impl Heartbeat {
             saved: Vec::new(),
             store_trouble: None,
             cannot_use_store: false,
-            parts_on_trial: Vec::new(),
+            trial: Trial::default(),
             waiting: None,
         }
     }

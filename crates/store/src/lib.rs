@@ -34,6 +34,7 @@ mod secret;
 mod share;
 mod state;
 mod store;
+mod trial;
 mod verify;
 
 pub use backend::{Access, Backend, BackendError, Creation};
@@ -53,4 +54,5 @@ pub use removal::RunObjects;
 pub use share::{PART_BYTES, ShareBuilder};
 pub use state::{SavedState, StateReader};
 pub use store::Store;
+pub use trial::Trial;
 pub use verify::{Damage, PartContent, Verification};

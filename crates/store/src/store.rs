@@ -3,15 +3,13 @@
 use std::{fmt, path::Path, sync::Arc};
 
 use bytes::Bytes;
-use futures::future::{join, try_join_all};
+use futures::future::try_join_all;
 
 use crate::backend::{Directory, Patient, S3};
-use crate::layout::{FOLDERS, PROBES, REMOVED, STATE, is_secret, target_of};
-use crate::{Backend, BackendError, Creation, LogSummary, Result, RunId, StoreError};
+use crate::layout::{FOLDERS, PROBES, REMOVED, is_secret, target_of};
+use crate::{Backend, BackendError, Creation, Result, RunId, StoreError};
 
 const RACES_ON_SUSPICION: usize = 16;
-/// More than the largest packet, since a path with a wrong MTU lets the small ones through.
-const TRIAL_BYTES: usize = 16 << 10;
 
 /// A handle on a run's store. It caches nothing, is cheap to clone, and displays as its location.
 #[derive(Clone)]
@@ -71,29 +69,6 @@ impl Store {
             StoreError::Backend(BackendError::Permanent(why)) => self.unfit(why),
             other => other,
         })
-    }
-
-    /// Writes an object durably, reads it back and deletes it. Meanwhile it reads the first byte of the parts at these
-    /// `places` in the state that `log` has committed. This is the same work for every writer, so it tells a fault of one
-    /// machine from a fault of the store.
-    pub async fn trial(&self, log: &LogSummary, places: &[usize]) -> Result<()> {
-        let parts = log.state().into_iter().flat_map(|state| state.files(STATE)).enumerate();
-        // One that is missing has been superseded.
-        let reads = parts
-            .filter(|(place, _)| places.contains(place))
-            .map(|(_, (key, _))| async move { self.backend.get_range(&key, 0..1).await });
-        let (written, read) = join(self.write_and_read_back(), try_join_all(reads)).await;
-        read?;
-        written
-    }
-
-    async fn write_and_read_back(&self) -> Result<()> {
-        // The writer's own name is that of its probe, which may be under way.
-        let key = format!("{PROBES}/{:016x}", !self.writer);
-        self.backend.put(&key, vec![vec![0; TRIAL_BYTES].into()]).await?;
-        let read = self.backend.get(&key).await;
-        self.backend.delete(&key).await?;
-        read?.map(drop).ok_or_else(|| self.vanished(&key))
     }
 
     async fn refuse_foreign_files(&self) -> Result<()> {

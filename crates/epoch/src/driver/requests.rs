@@ -177,7 +177,7 @@ impl<'a> Requests<'a> {
 
     /// Finds out whether trouble with the store, here or on another machine, is the store's fault.
     pub fn try_store(&mut self, Protocol { known, membership, .. }: &mut Protocol) {
-        use CallKind::{ListHeartbeats, Load, Log, ReadHeartbeat, Trial, WriteHeartbeat};
+        use CallKind::{ListHeartbeats, Load, Log, ReadHeartbeat, Trial, Write, WriteHeartbeat};
         let (store, calls, intervals) = (self.store, &mut self.calls, known.intervals());
         let fails_trial = calls.have_failed(Duration::ZERO, |kind| kind == Trial);
         known.note_access(
@@ -192,12 +192,14 @@ impl<'a> Requests<'a> {
         if known.needs_trial(in_trouble) && is_heard && calls.is_due(Trial, intervals.heartbeat) {
             let fails_to_load = calls.have_failed(Duration::ZERO, |kind| kind == Load);
             let own = membership.state_to_load().filter(|_| fails_to_load).map(StateReader::next_places);
-            let parts = known.choose_parts_for_trial(own.unwrap_or_default());
+            let writes_parts = calls.have_failed(Duration::ZERO, |kind| matches!(kind, Write(_)));
+            let trial =
+                known.choose_trial(ranvier_store::Trial { reads: own.unwrap_or_default(), writes_parts });
             let (log, began) = (known.log.summary.clone(), Instant::now());
             calls.start(Trial, async move {
                 // Whether a failure ends the launch is for the calls to tell that the run needs.
                 store
-                    .trial(&log, &parts)
+                    .trial(&log, &trial)
                     .await
                     .map_err(|error| BackendError::Transient(error.to_string()))?;
                 Ok(Response::Tried(began.elapsed()))

@@ -44,14 +44,15 @@ impl<'a> LeaderView<'a> {
         self.detector.heartbeats().filter(|it| self.liveness(it.id()) < Liveness::Silent).chain([self.me])
     }
 
-    /// Whether to go on without a machine because it cannot use the store. That takes enough others that can, and no
-    /// fewer than cannot.
+    /// Whether to go on without a machine because it cannot use the store. That takes enough others that can.
     pub(super) fn is_shut_out(&self, id: u64) -> bool {
-        if !self.access.is_at_fault(id) {
-            return false;
-        }
-        let (unable, able): (Vec<_>, Vec<_>) = self.present().partition(|it| it.cannot_use_store);
-        able.len() >= unable.len().max(self.settings.min_machines)
+        let able = || self.present().filter(|it| !it.cannot_use_store).count();
+        self.access.is_at_fault(id) && able() >= self.settings.min_machines.max(1)
+    }
+
+    /// Whether more machines say that they cannot use the store than do not.
+    pub fn do_most_complain(&self) -> bool {
+        2 * self.present().filter(|it| it.cannot_use_store).count() > self.present().count()
     }
 
     pub(super) fn since_launch(&self) -> Duration {

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use ranvier_store::Trial;
+
 use super::knowledge::Knowledge;
 use crate::heartbeat::Heartbeat;
 
@@ -9,6 +11,10 @@ use crate::heartbeat::Heartbeat;
 /// twice as long as the last, up to the second number of times.
 const LEADERS_BY_CHANCE: u64 = 2;
 const MOST_DOUBLINGS: u64 = 3;
+
+/// What most machines suffer is more likely a fault of the store, and going on without them costs more. So they are given
+/// this many times as long.
+const PATIENCE_WITH_MOST: u32 = 4;
 
 /// Enough for the parts that two machines are loading.
 const MOST_PARTS_ON_TRIAL: usize = 64;
@@ -30,22 +36,25 @@ impl Knowledge<'_> {
         !self.is_standalone() && (in_trouble || self.access.needs_trials())
     }
 
-    /// The parts that the next trial must read: those that an earlier one has, here or on a machine that complains, and
-    /// those that this machine `fails_to_load`. So a part that nobody can read fails the trials of all.
-    pub fn choose_parts_for_trial(&mut self, fails_to_load: Vec<usize>) -> Vec<usize> {
+    /// What the next trial must do: all that an earlier one has, here or on a machine that complains, and what this
+    /// machine's `own` calls fail at. So what nobody can do fails the trials of all.
+    pub fn choose_trial(&mut self, own: Trial) -> Trial {
         let is_open = |it: &&Heartbeat| it.cannot_use_store && !self.access.is_at_fault(it.id());
-        let of_others = self.detector.heartbeats().filter(is_open).flat_map(|it| it.parts_on_trial.clone());
-        let parts = &mut self.heartbeat.parts_on_trial;
-        for place in of_others.chain(fails_to_load) {
-            if parts.len() < MOST_PARTS_ON_TRIAL && !parts.contains(&place) {
-                parts.push(place);
+        let of_others = self.detector.heartbeats().filter(is_open).map(|it| &it.trial);
+        let trial = &mut self.heartbeat.trial;
+        for other in of_others.chain([&own]) {
+            trial.writes_parts |= other.writes_parts;
+            for &place in &other.reads {
+                if trial.reads.len() < MOST_PARTS_ON_TRIAL && !trial.reads.contains(&place) {
+                    trial.reads.push(place);
+                }
             }
         }
-        parts.clone()
+        trial.clone()
     }
 
     pub fn handle_passed_trial(&mut self, time_taken: Duration) {
-        self.heartbeat.parts_on_trial.clear();
+        self.heartbeat.trial = Trial::default();
         let timeout = self.intervals().timeouts.store;
         // A trial fails after a whole timeout. So on a store that is slow for all, some fail while others just pass.
         if time_taken > timeout / 2 {
@@ -55,6 +64,8 @@ impl Knowledge<'_> {
         let leaders = claims + u64::from(self.log.takeovers_since_commit);
         let doublings = leaders.saturating_sub(LEADERS_BY_CHANCE).min(MOST_DOUBLINGS);
         // That is as long as a machine gets whose hints arrive and whose heartbeats do not.
-        self.access.note_passed_trial(self.detector.store_time(), 2 * timeout * (1 << doublings));
+        let patience = 2 * timeout * (1 << doublings);
+        let factor = if self.view().do_most_complain() { PATIENCE_WITH_MOST } else { 1 };
+        self.access.note_passed_trial(self.detector.store_time(), factor * patience);
     }
 }

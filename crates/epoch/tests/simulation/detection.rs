@@ -221,6 +221,24 @@ fn nobody_is_evicted_for_a_brief_pause_for_lost_hints_or_for_a_store_that_stalls
     });
 }
 
+/// Old hints keep one end of a link content, so it never says in the store that the link is down.
+#[test]
+fn nobody_is_evicted_for_hints_that_come_late() {
+    for late in [0.7, 0.8, 0.9, 1.0] {
+        scenario(QUICK, async |world| {
+            let window = WindowLength::fixed(1000);
+            let machines = running(world, &Settings { window, ..long_run(8) }).await;
+            world.hint_faults.set(HintFaults { late, ..HintFaults::default() });
+            assert!(steps_in(world, 300 * SECOND).await > 0);
+            assert_eq!(sizes(world).await, [8]);
+            // Its last hints arrive for another half minute.
+            machines[1].end(Fate::Vanished);
+            sleep(20 * SECOND).await;
+            assert_eq!(sizes(world).await, [8, 7]);
+        });
+    }
+}
+
 #[test]
 fn without_hints_a_loss_is_found_through_the_store() {
     for victim in [0, 1] {
@@ -248,9 +266,9 @@ fn a_machine_whose_hints_arrive_but_that_cannot_reach_the_store_is_given_up_in_t
 }
 
 #[test]
-fn a_machine_whose_parts_do_not_reach_the_store_is_left_out_unless_it_is_needed_or_most_are_like_it() {
+fn a_machine_whose_parts_do_not_reach_the_store_is_left_out_unless_it_is_needed_or_all_are_like_it() {
     for (victims, min_machines, is_left_out) in
-        [(0..1, 1, true), (1..2, 1, true), (1..2, 4, false), (1..4, 1, false)]
+        [(0..1, 1, true), (1..2, 1, true), (1..2, 4, false), (1..4, 1, true), (0..4, 1, false)]
     {
         scenario(QUICK, async |world| {
             let machines =

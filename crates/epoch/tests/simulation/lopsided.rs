@@ -134,36 +134,75 @@ fn state_that_no_machine_can_read_evicts_and_deposes_nobody() {
     }
 }
 
-/// Holds the run to a recovery, once the `fault` has struck the workers of the first epoch that do not lead it.
-fn assert_leader_takes_over(settings: Settings, fault: Handicap) {
-    let aftermath = simulate(1, CLUSTER, None, async |world| {
+/// The `fault` strikes the workers of the first epoch that do not lead it. They are left out after the `patience`, stay
+/// out while it lasts, and come back when it ends.
+fn assert_leader_takes_over(settings: Settings, fault: Handicap, patience: Duration) {
+    scenario(CLUSTER, async |world| {
         let leader = running(world, &settings).await.remove(0);
-        for worker in world.epochs().await[0].workers().filter(|it| it.process != leader.process) {
-            handicap(world, &world.machine(worker.process.pid as usize), fault);
-        }
+        let first = world.epochs().await.remove(0);
+        let victims = Vec::from_iter(first.workers().filter(|it| it.process != leader.process));
+        victims.iter().for_each(|it| handicap(world, &world.machine(it.process.pid as usize), fault));
+        sleep(patience).await;
+        assert_eq!(sizes(world).await, [settings.machines]);
+        let committed = world.committed();
+        assert!(world.within(25 * SECOND, || world.committed() > committed).await, "it waits");
+        sleep(20 * SECOND).await;
+        assert_eq!(sizes(world).await, [settings.machines, settings.machines - victims.len()]);
+        world.medium.disk().weather.handicaps.clear();
+        sleep(20 * SECOND).await;
+        assert_eq!(sizes(world).await.last(), Some(&settings.machines));
+    });
+}
+
+#[test]
+fn one_machine_goes_on_if_two_others_cannot_use_the_store() {
+    for fault in [Handicap::CannotWrite, Handicap::CannotWriteParts] {
+        assert_leader_takes_over(settings(3), fault, 64 * SECOND);
+    }
+}
+
+#[test]
+fn it_does_so_even_if_one_of_them_leads() {
+    for fault in HANDICAPS.into_iter().chain([Handicap::CannotWriteParts]) {
+        scenario(CLUSTER, async |world| {
+            running(world, &settings(3)).await[..2].iter().for_each(|it| handicap(world, it, fault));
+            sleep(10 * SECOND).await;
+            let committed = world.committed();
+            assert!(world.within(120 * SECOND, || world.committed() > committed).await, "{fault:?}");
+        });
+    }
+}
+
+#[test]
+fn a_machine_that_computes_alone_is_replaced_if_it_can_write_all_but_its_parts() {
+    let settings = Settings { plan: Options::default(), ..settings(8) };
+    assert_leader_takes_over(settings, Handicap::CannotWriteParts, 16 * SECOND);
+}
+
+/// Whether the run goes on after a loss, although one machine has this `fault`.
+fn recovers_in_spite_of(fault: Handicap) -> bool {
+    let aftermath = simulate(1, CLUSTER, None, async |world| {
+        let machines = running(world, &settings(3)).await;
+        handicap(world, &machines[1], fault);
+        machines[2].end(Fate::Killed);
         sleep(10 * SECOND).await;
         let committed = world.committed();
-        world.within(600 * SECOND, || world.committed() > committed).await
+        world.within(40 * SECOND, || world.committed() > committed).await
     });
     assert_eq!(aftermath.breaches, []);
-    assert!(aftermath.value == Some(true), "it waits");
+    aftermath.value == Some(true)
 }
 
-/// A known issue. The fault is taken for the store's.
 #[test]
-#[should_panic(expected = "it waits")]
-fn one_machine_goes_on_if_two_others_cannot_use_the_store() {
-    assert_leader_takes_over(settings(3), Handicap::CannotWrite);
+fn a_machine_that_can_read_only_the_start_of_a_part_is_left_out() {
+    assert!(recovers_in_spite_of(Handicap::CannotReadBytes(10, u64::MAX)));
 }
 
-/// A known issue. It passes its trials, and no other machine has parts that would show the store to take them.
+/// A known issue. It passes its trials.
 #[test]
 #[should_panic(expected = "it waits")]
-fn a_machine_that_computes_alone_is_replaced_if_it_can_write_all_but_its_parts() {
-    assert_leader_takes_over(
-        Settings { plan: Options::default(), ..settings(8) },
-        Handicap::CannotWriteParts,
-    );
+fn so_is_one_that_can_read_all_of_a_part_but_its_middle() {
+    assert!(recovers_in_spite_of(Handicap::CannotReadBytes(10, 20)), "it waits");
 }
 
 /// At these latencies some trials just pass, and others just fail.
@@ -186,7 +225,12 @@ fn a_store_that_is_slow_or_flaky_for_all_evicts_and_deposes_nobody() {
 
 #[test]
 fn a_store_that_takes_only_heartbeats_from_all_evicts_and_deposes_nobody() {
-    let faults = [Handicap::CannotWrite, Handicap::CannotRead, Handicap::LargestCall(2000)];
+    let faults = [
+        Handicap::CannotWrite,
+        Handicap::CannotRead,
+        Handicap::LargestCall(2000),
+        Handicap::CannotWriteParts,
+    ];
     for (fault, lasting_s) in faults.into_iter().flat_map(|it| [20, 33, 47, 61, 600].map(|s| (it, s))) {
         scenario(CLUSTER, async |world| {
             let machines = running(world, &settings(4)).await;
@@ -380,6 +424,18 @@ fn schedules_with_a_machine_that_cannot_use_the_store_keep_the_promises_and_fini
 #[test]
 fn so_do_those_with_one_that_cannot_read_the_state() {
     play_all(250_000_000, async |story| handicap_one_meanwhile(story, Handicap::CannotReadState));
+}
+
+#[test]
+fn so_do_those_with_several_that_cannot_use_the_store_each_in_its_own_way() {
+    play_all(150_000_000, async |story| {
+        for _ in 0..story.rng.usize(1..=4) {
+            let of_parts = [Handicap::CannotWriteParts, Handicap::CannotReadBytes(10, u64::MAX)];
+            let faults = [&HANDICAPS[..], &of_parts].concat();
+            let fault = faults[story.rng.usize(..faults.len())];
+            handicap_one_meanwhile(story, fault);
+        }
+    });
 }
 
 fn handicap_one_meanwhile(story: &mut Story, fault: Handicap) {

@@ -74,6 +74,8 @@ pub enum Handicap {
     CannotLoad,
     /// Its reads of state fail, and no others.
     CannotReadState,
+    /// Its reads of state fail if they touch the bytes from the first offset up to the second.
+    CannotReadBytes(u64, u64),
     /// Its writes of state and of results fail, and no others.
     CannotWriteParts,
     /// A call that moves more bytes than this hangs, as on a path with a wrong MTU.
@@ -386,6 +388,10 @@ impl Backend for Client {
     }
 
     async fn get(&self, key: &str) -> Result<Option<Bytes>, BackendError> {
+        self.get_range(key, 0..u64::MAX).await
+    }
+
+    async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Bytes>, BackendError> {
         let is_machine = ![0, u64::MAX].contains(&self.id);
         self.medium.disk().checkpoint_reads += u64::from(is_machine && key.starts_with(LOG_CHECKPOINTS));
         self.medium.disk().state_reads += u64::from(is_machine && key.starts_with("state/"));
@@ -397,16 +403,13 @@ impl Backend for Client {
                 std::future::pending().await
             }
             Some(Handicap::CannotReadState) if is_state => handicap,
+            Some(Handicap::CannotReadBytes(from, to)) if is_state && range.start < to && from < range.end => {
+                handicap
+            }
             _ => Some(Handicap::CannotRead),
         };
-        self.overcome_handicap(bytes.len(), fatal).await.map(|()| Some(bytes))
-    }
-
-    async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Bytes>, BackendError> {
-        let within = |bytes: Bytes| {
-            bytes.slice(bytes.len().min(range.start as usize)..bytes.len().min(range.end as usize))
-        };
-        Ok(self.get(key).await?.map(within))
+        self.overcome_handicap(bytes.len(), fatal).await?;
+        Ok(Some(bytes.slice(bytes.len().min(range.start as usize)..bytes.len().min(range.end as usize))))
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<String>, BackendError> {

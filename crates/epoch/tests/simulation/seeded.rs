@@ -119,7 +119,9 @@ fn play_all(seeds: Range<u64>, features: &[&str]) {
 
 #[test]
 fn schedules_with_over_200_machines_keep_the_promises_and_finish() {
-    let seeds = number("SEED").map_or(0..number("LARGE_SCHEDULES").unwrap_or(24), |seed| seed..seed + 1);
+    let first = number("SKIP").unwrap_or(0);
+    let usual = first..first + number("LARGE_SCHEDULES").unwrap_or(24);
+    let seeds = number("SEED").map_or(usual, |seed| seed..seed + 1);
     seeds.into_par_iter().for_each(|seed| {
         let aftermath = play_on(200..=256, seed, None);
         if number("SEED").is_some() {
