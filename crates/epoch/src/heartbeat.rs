@@ -34,7 +34,7 @@ pub(crate) struct Heartbeat {
     /// The machines that it watches and exchanges no hints with, in ascending order.
     #[serde(default)]
     pub links_down: Vec<u64>,
-    /// The latest epoch that it has seen. The next nine fields speak of that epoch.
+    /// The latest epoch that it has seen. The next eleven fields speak of that epoch.
     pub epoch: u64,
     /// `None` until its ranks are built.
     pub step: Option<Step>,
@@ -47,6 +47,9 @@ pub(crate) struct Heartbeat {
     /// The epoch is to end for a stop, and its ranks have not begun it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_still_building: bool,
+    /// A repair has replaced the state that it was loading.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub must_load_again: bool,
     #[serde(default)]
     pub standstill: Standstill,
     /// The ranks to which a connection has broken.
@@ -131,6 +134,7 @@ impl Heartbeat {
             dismissed: Vec::new(),
             is_stalled: false,
             is_still_building: false,
+            must_load_again: false,
             standstill: Standstill::default(),
             unreachable: Vec::new(),
             unanswered: Vec::new(),
@@ -159,7 +163,7 @@ impl Heartbeat {
 
     pub fn enter(&mut self, epoch: u64) {
         (self.epoch, self.step, self.waiting_for, self.is_stalled) = (epoch, None, None, false);
-        self.standstill = Standstill::default();
+        (self.standstill, self.must_load_again) = (Standstill::default(), false);
         self.unreachable.clear();
         self.unanswered.clear();
         self.dismissed.clear();

@@ -101,7 +101,8 @@ impl Settings {
             min_machines: 1,
             spare: false,
             timeouts: Timeouts::default(),
-            grace: Duration::from_secs(25),
+            // Leaving takes a moment more, and a stop is promised to take at most 25 s.
+            grace: Duration::from_millis(24_500),
             plan: ranvier_plan::Options::default(),
             first_plan: None,
             carrier: ranvier_plan::Carrier::default(),

@@ -78,6 +78,11 @@ impl StateReader {
         Self { log: log.clone(), parts: parts.clone(), filter, unread, given: Vec::new() }
     }
 
+    /// Whether its parts are no longer the state that `log` has committed.
+    pub fn is_superseded_in(&self, log: &LogSummary) -> bool {
+        log.state() != Some(&self.parts)
+    }
+
     /// Whether all has been given.
     pub fn is_finished(&self) -> bool {
         self.unread.is_empty()

@@ -15,7 +15,8 @@ static TRIAL_BYTES: [u8; 16 << 10] = [0; _];
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Trial {
-    /// It reads both ends of the parts at these places in the committed state.
+    /// It reads both ends of the parts at these places in the committed state. A later state may have fewer, so
+    /// the places wrap around.
     pub reads: Vec<usize>,
     /// It writes and deletes an object in each of the folders for the latest epoch's parts.
     pub writes_parts: bool,
@@ -48,9 +49,10 @@ impl Store {
 
     /// A part that is missing has been superseded.
     async fn read_ends(&self, log: &LogSummary, places: &[usize]) -> Result<()> {
-        let parts = log.state().into_iter().flat_map(|state| state.files(STATE)).enumerate();
-        let ends = parts
-            .filter(|(place, _)| places.contains(place))
+        let parts = Vec::from_iter(log.state().into_iter().flat_map(|state| state.files(STATE)));
+        let count = parts.len();
+        let ends = (parts.into_iter().enumerate())
+            .filter(|(place, _)| places.iter().any(|named| named % count == *place))
             .flat_map(|(_, (key, part))| [(key.clone(), 0), (key, part.bytes.saturating_sub(1))]);
         try_join_all(ends.map(|(key, at)| async move { self.backend.get_range(&key, at..at + 1).await }))
             .await?;

@@ -16,7 +16,7 @@ use std::time::Duration;
 use futures::{FutureExt, Stream, StreamExt};
 use ranvier_store::{LogSummary, RunId, Store, StoreError};
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use self::calls::{CallKind, PendingStoreCalls};
 use self::hints::Hints;
@@ -30,6 +30,11 @@ use crate::{
     Cost, DeadEnd, Ending, Error, Event, Experiment, HintSocket, Host, Interrupt, LocalRanks, Outcome,
     RankEvent, Settings, Timeouts,
 };
+
+/// How long a machine that leaves may wait for the store.
+const FAREWELL: Duration = Duration::from_secs(3);
+/// The same after an abort, or once a stop has used up its grace.
+const HASTY_FAREWELL: Duration = Duration::from_millis(300);
 
 /// Takes part in the run in `store` until `settings.until` is committed.
 ///
@@ -93,18 +98,21 @@ pub async fn take_part(
         () = driver.tell_of_dead_end() => {}
     }
     let cost = driver.protocol.known.log.meter.cost;
-    driver.leave(&ending).await;
+    let latest = driver.protocol.stop_deadline.map(|deadline| deadline.max(Instant::now()) + HASTY_FAREWELL);
+    let at_most = |time| latest.into_iter().fold(Instant::now() + time, Ord::min);
+    let time = if matches!(ending, Ok(Ending::Aborted)) { HASTY_FAREWELL } else { FAREWELL };
+    _ = timeout_at(at_most(time), driver.leave(&ending)).await;
     // A rank that misses its list, say, does not know why.
     if ending.is_err()
         && let Ok(Err(gone @ StoreError::RunGone(_))) =
-            timeout(Duration::from_secs(1), store.confirm(run)).await
+            timeout_at(at_most(Duration::from_secs(1)), store.confirm(run)).await
     {
         return Err(gone.into());
     }
     let (ending, mut log) = (ending?, log.into_inner().summary);
     if ending == Ending::Stopped {
         // A machine may see that its leader has left before it has seen the leader's last commit.
-        _ = timeout(Duration::from_secs(1), store.refresh(&mut log)).await;
+        _ = timeout_at(at_most(Duration::from_secs(1)), store.refresh(&mut log)).await;
     }
     Ok(Outcome { ending, log, cost })
 }
@@ -208,8 +216,12 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
                 membership.saver.written(number, write);
             }
             Response::Tried(time_taken) => known.handle_passed_trial(time_taken),
-            Response::Maintained { checkpointed, warning } => {
-                maintenance.checkpointed = checkpointed.unwrap_or(maintenance.checkpointed);
+            Response::Collected(epochs, warning) => {
+                maintenance.collected = epochs;
+                warning.into_iter().for_each(|warning| known.report(Event::Warning(warning)));
+            }
+            Response::Checkpointed(records, warning) => {
+                maintenance.checkpointed = records;
                 warning.into_iter().for_each(|warning| known.report(Event::Warning(warning)));
             }
         }
@@ -242,16 +254,13 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
         let in_haste = matches!(ending, Ok(Ending::Aborted));
         let joins_again = ending.as_ref().is_err_and(Error::asks_to_join_again);
         let Self { protocol: Protocol { mut known, maintenance, .. }, requests, mut hints, .. } = self;
-        let farewell = async {
-            let store =
-                requests.withdraw_heartbeat(known.id(), joins_again.then(|| known.heartbeat.clone())).await;
-            // Whoever watches this machine looks for a newer heartbeat, and finds that there is none.
-            known.news.written = u64::MAX;
-            hints.send(&known);
-            if known.leads() && !in_haste {
-                requests::finish_maintenance(store, &known, &maintenance).await;
-            }
-        };
-        _ = timeout(Duration::from_millis(if in_haste { 300 } else { 3000 }), farewell).await;
+        let store =
+            requests.withdraw_heartbeat(known.id(), joins_again.then(|| known.heartbeat.clone())).await;
+        // Whoever watches this machine looks for a newer heartbeat, and finds that there is none.
+        known.news.written = u64::MAX;
+        hints.send(&known);
+        if known.leads() && !in_haste {
+            requests::finish_maintenance(store, &known, &maintenance).await;
+        }
     }
 }

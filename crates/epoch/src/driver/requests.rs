@@ -41,11 +41,10 @@ pub(super) enum Response {
     Written(u64),
     /// The store has passed a trial, in this time.
     Tried(Duration),
-    /// Garbage was collected, or a checkpoint of so many records was written. If that cannot be done, there is a warning.
-    Maintained {
-        checkpointed: Option<u64>,
-        warning: Option<String>,
-    },
+    /// Garbage was collected, for the last time that of so many ended epochs. If that cannot be done, there is a warning.
+    Collected(usize, Option<String>),
+    /// The same for a checkpoint of so many records.
+    Checkpointed(u64, Option<String>),
 }
 
 /// The log as the calls read and write it.
@@ -211,10 +210,12 @@ impl<'a> Requests<'a> {
     pub fn maintain(&mut self, Protocol { known, maintenance, .. }: &mut Protocol) {
         let (store, intervals) = (self.store, known.intervals());
         if known.leads()
-            && maintenance.has_old_state
+            && (maintenance.has_garbage
+                || self.calls.have_failed(Duration::ZERO, |kind| kind == CallKind::Collect))
             && self.calls.is_due(CallKind::Collect, 5 * intervals.poll)
         {
-            let (log, ended) = (known.log.summary.clone(), maintenance.begin_collection());
+            let log = known.log.summary.clone();
+            let (ended, collected) = maintenance.begin_collection(&log);
             let long_silent = known.detector.silent_in_store(4 * intervals.timeouts.store);
             let long_silent: Vec<_> =
                 long_silent.map(|id| (id, known.detector.heartbeat(id).cloned())).collect();
@@ -228,9 +229,11 @@ impl<'a> Requests<'a> {
                     .await
             };
             self.calls.start(CallKind::Collect, async move {
-                let lasting = collect.await.err().filter(|error| !error.is_transient());
-                let warning = lasting.map(|error| format!("old state is not being deleted: {error}"));
-                Ok(Response::Maintained { checkpointed: None, warning })
+                let warn = |error| format!("old state is not being deleted: {error}");
+                match collect.await.err() {
+                    Some(error) if error.is_transient() => Err(error),
+                    error => Ok(Response::Collected(collected, error.map(warn))),
+                }
             });
         }
         if maintenance.is_checkpoint_due(known) && self.calls.is_due(CallKind::Checkpoint, Duration::ZERO) {
@@ -241,10 +244,7 @@ impl<'a> Requests<'a> {
             self.calls.start(CallKind::Checkpoint, async move {
                 match store.checkpoint_log(&log).await.err() {
                     Some(error) if error.is_transient() => Err(error),
-                    error => Ok(Response::Maintained {
-                        checkpointed: Some(log.records()),
-                        warning: error.map(warn),
-                    }),
+                    error => Ok(Response::Checkpointed(log.records(), error.map(warn))),
                 }
             });
         }

@@ -81,6 +81,10 @@ impl FailureDiagnosis {
             }
         }
 
+        if heartbeats(view, epoch).any(|heartbeat| heartbeat.must_load_again) {
+            return Diagnosis::Over("a repair replaced the state that was being loaded".into());
+        }
+
         let cuts = links(view, epoch, |heartbeat| heartbeat.cut_off_from().collect());
         if cuts.is_empty() {
             self.cut_since = None;

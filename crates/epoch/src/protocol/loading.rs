@@ -1,6 +1,6 @@
 //! Streaming the saved state of a machine's neurons to its ranks, a few parts at a time.
 
-use ranvier_store::{SavedState, StateReader};
+use ranvier_store::{LogSummary, SavedState, StateReader};
 
 use super::PARTS_IN_FLIGHT;
 
@@ -18,6 +18,10 @@ pub(super) struct Loading {
 impl Loading {
     pub fn new(reader: StateReader) -> Self {
         Self { reader, unacknowledged: 0, last_batch: 0 }
+    }
+
+    pub fn is_superseded_in(&self, log: &LogSummary) -> bool {
+        self.reader.is_superseded_in(log)
     }
 
     /// The next batch is read once the ranks have only the last one left to take in.

@@ -10,33 +10,35 @@ const EPOCHS_A_TAKEOVER: u64 = 2;
 
 /// What is left to do.
 pub(crate) struct Maintenance {
-    /// Whether a commit has made an earlier state needless since the last collection.
-    pub has_old_state: bool,
+    /// Whether a commit has made an earlier state needless since the last collection, or an epoch the parts of another.
+    pub has_garbage: bool,
     /// The epochs that may have left uncommitted parts: from shortly before the launch on, oldest first.
     pub ended: Vec<EndedEpochs>,
-    /// How many of them have been collected.
-    collected: usize,
+    /// How many of them have been collected for the last time.
+    pub collected: usize,
     /// How many records this machine's last checkpoint covers.
     pub checkpointed: u64,
 }
 
 impl Maintenance {
-    /// An epoch's garbage is collected after a later epoch's first commit, and a launch cannot know if it was.
+    /// An epoch's garbage is last collected after a later epoch's first commit, and a launch cannot know if it was.
     pub(super) fn new(log: &LogSummary) -> Self {
         let committing = log.last_commit().map_or(1, |commit| commit.epoch);
         let first = committing.min(log.epoch_count().saturating_sub(EPOCHS_A_TAKEOVER));
         let ended = log.epoch().map(|latest| EndedEpochs::before(latest, first)).into_iter().collect();
-        Self { has_old_state: false, ended, collected: 0, checkpointed: 0 }
+        Self { has_garbage: false, ended, collected: 0, checkpointed: 0 }
     }
 
     pub(super) fn epoch_began(&mut self, epoch: &EpochRecord) {
         self.ended.push(EndedEpochs::before(epoch, epoch.number - 1));
     }
 
-    /// Gives the epochs that have ended since the last collection.
-    pub fn begin_collection(&mut self) -> Vec<EndedEpochs> {
-        self.has_old_state = false;
-        self.ended[std::mem::replace(&mut self.collected, self.ended.len())..].to_vec()
+    /// Gives the ended epochs to look at, and what `collected` will be after that. Until the next epoch has committed, a
+    /// slow machine may well add to their parts.
+    pub fn begin_collection(&mut self, log: &LogSummary) -> (Vec<EndedEpochs>, usize) {
+        self.has_garbage = false;
+        let has_committed = log.last_commit().is_some_and(|commit| commit.epoch == log.epoch_count());
+        (self.ended[self.collected..].to_vec(), if has_committed { self.ended.len() } else { self.collected })
     }
 
     /// A new leader writes one at once, unless the log is short.

@@ -203,6 +203,14 @@ impl Membership {
         }
     }
 
+    /// A repair may cut the state into other parts, so a load cannot go on there. It takes a new epoch to begin it again.
+    pub(super) fn handle_repair(&self, known: &mut Knowledge) {
+        let loading = self.current.as_ref().and_then(|current| current.loading.as_ref());
+        if loading.is_some_and(|loading| loading.is_superseded_in(&known.log.summary)) {
+            (known.heartbeat.must_load_again, known.news.is_unwritten) = (true, true);
+        }
+    }
+
     /// Says in the heartbeat whether a stop has found the ranks still building. Word that they have begun may be on its
     /// way up to this process, and is given a moment to arrive.
     pub(super) fn publish_building(&mut self, known: &mut Knowledge) {

@@ -85,7 +85,8 @@ impl<'a> Protocol<'a> {
                     let what = format!("another launch has just changed its model, at {time_ms} ms");
                     return Err(Error::Different(vec![what]));
                 }
-                Record::Header(_) | Record::Repair(_) => {}
+                Record::Repair(_) => self.membership.handle_repair(&mut self.known),
+                Record::Header(_) => {}
             }
         }
         let Some(latest) = log.epoch().filter(|epoch| epoch.number > self.known.log.latest_epoch) else {
@@ -115,14 +116,17 @@ impl<'a> Protocol<'a> {
         known.detector.note_commit();
         self.membership.handle_commit(known, commit);
         self.leadership.handle_commit(known, commit, &timing);
-        self.maintenance.has_old_state |= known.leads() && known.log.epoch.is_some();
+        self.maintenance.has_garbage |= known.leads() && known.log.epoch.is_some();
         Ok(())
     }
 
     fn enter(&mut self, epoch: &Epoch) -> Result<(), Error> {
         let known = &mut self.known;
         let predecessor = known.log.leader().map(|leader| leader.id);
+        let follows_members = known.log.epoch.is_some();
         known.log.enter(epoch)?;
+        // The next commit may need the room that the uncommitted parts of earlier epochs take.
+        self.maintenance.has_garbage |= known.leads() && follows_members && epoch.handover.is_none();
         self.membership.enter(known, epoch);
         // What was there at the launch is most often the end of an earlier one, and no news.
         if known.news.written > 0 && !epoch.members.is_empty() {

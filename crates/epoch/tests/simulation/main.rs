@@ -21,5 +21,6 @@ mod schedule;
 mod seeded;
 mod standalone;
 mod stops;
+mod upkeep;
 mod windows;
 mod world;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use fastrand::Rng;
-use ranvier_store::{Backend, BackendError, Creation, RunId, Store};
+use ranvier_store::{Author, Backend, BackendError, Creation, RunId, Store};
 
 use crate::world::Bug;
 
@@ -53,6 +53,8 @@ pub struct Weather {
     /// An attempt to append an epoch with a handover times out, and takes effect this much later.
     pub handover_late_ms: Option<u64>,
     pub is_full: bool,
+    /// It is full for any further part of state.
+    pub most_state_parts: Option<usize>,
     pub is_away: bool,
     /// Clients that cannot reach it.
     pub cut_off: BTreeSet<u64>,
@@ -78,6 +80,8 @@ pub enum Handicap {
     CannotReadBytes(u64, u64),
     /// Its writes of state and of results fail, and no others.
     CannotWriteParts,
+    /// Its deletions of state fail, and no others.
+    CannotDeleteState,
     /// A call that moves more bytes than this hangs, as on a path with a wrong MTU.
     LargestCall(usize),
 }
@@ -123,6 +127,16 @@ impl Medium {
         let mut disk = self.disk();
         disk.synced.clear();
         std::mem::take(&mut disk.visible)
+    }
+
+    /// Copies all parts of one author to the folders of another.
+    pub fn copy_parts(&self, from: Author, to: Author) {
+        let (disk, [from, to]) = (&mut *self.disk(), [from, to].map(|author| format!("/{author}/")));
+        for (key, bytes) in disk.visible.clone().into_iter().filter(|(key, _)| key.contains(&from)) {
+            let key = key.replace(&from, &to);
+            disk.visible.insert(key.clone(), bytes);
+            disk.sync(&key);
+        }
     }
 
     pub fn store(&self, client: u64) -> Store {
@@ -195,6 +209,15 @@ impl Medium {
 }
 
 impl Disk {
+    pub fn state_parts(&self) -> usize {
+        self.visible.keys().filter(|key| key.starts_with("state/")).count()
+    }
+
+    fn is_full_for(&self, key: &str) -> bool {
+        let is_reached = |most| key.starts_with("state/") && self.state_parts() >= most;
+        self.weather.is_full || self.weather.most_state_parts.is_some_and(is_reached)
+    }
+
     fn sync(&mut self, key: &str) {
         match self.visible.get(key) {
             Some(bytes) => self.synced.insert(key.into(), bytes.clone()),
@@ -277,6 +300,9 @@ impl Client {
                 self.overcome_handicap(bytes.len(), Some(Handicap::CannotWrite)).await?
             }
             Write::Overwrite(bytes) => self.overcome_handicap(bytes.len(), None).await?,
+            Write::Delete if key.starts_with("state/") => {
+                self.overcome_handicap(0, Some(Handicap::CannotDeleteState)).await?
+            }
             Write::Delete => {}
         }
         let (medium, key, power_cuts) = (self.medium.clone(), key.to_owned(), self.medium.disk().power_cuts);
@@ -318,7 +344,7 @@ async fn land(
         match &write {
             Write::Delete => _ = disk.visible.remove(&key),
             Write::Create(_) if is_fenced && disk.visible.contains_key(&key) => return Ok(Creation::Exists),
-            _ if disk.weather.is_full => return Err(failure("no space is left")),
+            _ if disk.is_full_for(&key) => return Err(failure("no space is left")),
             Write::Put(bytes) | Write::Create(bytes) | Write::Overwrite(bytes) => {
                 disk.visible.insert(key.clone(), bytes.clone());
             }

@@ -283,6 +283,19 @@ fn a_stop_during_a_build_leaves_at_once_whoever_builds() {
 }
 
 #[test]
+fn a_stop_takes_at_most_25_s_even_if_the_store_never_answers() {
+    for machines in [1, 3] {
+        scenario(CLUSTER, async |world| {
+            let machines = running(world, &settings(machines)).await;
+            world.medium.disk().weather = Weather { is_away: true, hangs: u64::MAX, ..Weather::default() };
+            machines.iter().for_each(|machine| machine.interrupt(Interrupt::Stop));
+            sleep(25 * SECOND).await;
+            assert!(machines.iter().all(|machine| machine.outcome().ending == Ending::Stopped));
+        });
+    }
+}
+
+#[test]
 fn a_stop_cuts_a_window_short_whose_fixed_end_is_far() {
     scenario(CLUSTER, async |world| {
         let settings = Settings { window: WindowLength::fixed(CLUSTER.until), ..settings(2) };

@@ -1,0 +1,60 @@
+//! Repairs and the collection of garbage, beside a live run. All times are simulated.
+
+use ranvier_store::{Appended, Author, Parts, Record, Repair};
+use tokio::time::sleep;
+
+use crate::lopsided::handicap;
+use crate::machines::Fate;
+use crate::medium::Handicap;
+use crate::recovery::{CLUSTER, SECOND, running, settings};
+use crate::world::{World, scenario};
+
+/// Gives the last window new parts, and collects the old ones.
+async fn repair_last_window(world: &World) {
+    let (store, mut history) = (world.medium.store(0), world.history().await);
+    let (last, author) = (history.commits().last().unwrap().clone(), Author::Repair(1));
+    world.medium.copy_parts(last.state.author, author);
+    let [spikes, state] = [last.spikes, last.state].map(|parts| Parts { author, ..parts });
+    let repair = Repair { spikes, state: Some(state), activity: last.activity };
+    assert_ne!(store.append(&mut history, Record::Repair(repair)).await.unwrap(), Appended::Lost);
+    store.collect(&history).await.unwrap();
+}
+
+#[test]
+fn a_run_goes_on_if_a_repair_replaces_the_state_that_a_machine_is_loading() {
+    for (machines, loader) in [(1, 0), (3, 0), (3, 1)] {
+        scenario(CLUSTER, async |world| {
+            let loader = running(world, &settings(machines)).await.remove(loader);
+            handicap(world, &loader, Handicap::CannotReadState);
+            loader.lose_a_rank(SECOND);
+            sleep(4 * SECOND).await;
+            repair_last_window(world).await;
+            world.medium.disk().weather.handicaps.clear();
+            assert!(world.pass(world.committed()).await < 8 * SECOND);
+        });
+    }
+}
+
+#[test]
+fn the_parts_of_an_epoch_that_was_lost_make_room_for_the_next_even_if_deleting_fails_at_first() {
+    for cannot_delete_s in [0, 30] {
+        scenario(CLUSTER, async |world| {
+            let machines = running(world, &settings(2)).await;
+            world.medium.disk().weather.stuck_uploads.insert(machines[1].process.id);
+            sleep(10 * SECOND).await;
+            machines.iter().for_each(|machine| machine.end(Fate::Killed));
+            sleep(SECOND).await;
+            let parts = world.medium.disk().state_parts();
+            world.medium.disk().weather.most_state_parts = Some(parts);
+
+            let (committed, next) = (world.committed(), world.launch(&settings(1)));
+            if cannot_delete_s > 0 {
+                handicap(world, &next, Handicap::CannotDeleteState);
+                sleep(cannot_delete_s * SECOND).await;
+                assert_eq!(world.committed(), committed);
+                world.medium.disk().weather.handicaps.clear();
+            }
+            assert!(world.within(20 * SECOND, || world.committed() > committed).await, "it waits for room");
+        });
+    }
+}

@@ -1,0 +1,13 @@
+# A stop took 29 s while the store was away
+
+**How it showed.** With S3 unreachable, SIGTERM took 29 s, where 25 are promised and Slurm kills after 30.
+
+**Found by.** A tester of the protocol.
+
+**Cause.** The machine waited 25 s for its window, and then 3 s to withdraw its heartbeat and 1 s for a last look at the log.
+
+**Fix.** It waits 24.5 s for the window, and all that follows ends 0.3 s after that at the latest.
+
+**Test.** `a_stop_takes_at_most_25_s_even_if_the_store_never_answers`.
+
+**Cost.** Half a second less for the last window. A machine that has used up its time may leave its heartbeat behind on a slow store.
