@@ -160,11 +160,15 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A fork might never begin](a-fork-might-never-begin.md)
 - [A leader that planned was taken for dead](a-leader-that-plans-is-taken-for-dead.md)
 - [A limit on threads gave a panic](a-limit-on-threads-gave-a-panic.md)
+- [A launch for one machine waited for itself](a-lone-machine-waited-for-itself.md)
 - [A sweep over a value for each neuron panicked before it wrote its table](a-long-cell-made-a-sweep-panic.md)
 - [A machine that could not use the store halted the run](a-machine-that-cannot-use-the-store.md)
 - [A machine that could not save its windows was kept, though a spare waited](a-machine-that-could-not-save-was-kept.md)
+- [The run waited for machines that could not use the store, if they were most or passed their trials](most-machines-could-not-use-the-store.md)
 - [A NaN ended only the machine that met it](a-nan-ends-one-machine-only.md)
 - [A fixed degree with a very narrow profile was not drawn in ten minutes](a-narrow-profile-takes-for-ever.md)
+- [A repair made a run that was loading its state wait for ever](a-repair-beside-a-loading-run.md)
+- [After a crash, a run's own garbage kept it from committing](a-runs-garbage-filled-its-disk.md)
 - [A rank ran so far ahead that no window ended](a-rank-ran-so-far-ahead-that-no-window-ended.md)
 - [A rare long delay reserved gigabytes of addresses](a-rare-long-delay-reserves-gigabytes.md)
 - [A receptor made a NaN in a neuron that got no spike](a-receptor-acts-without-a-spike.md)
@@ -176,6 +180,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [An MPI job waited for ever for messages that were lost](an-mpi-job-outwaited-lost-messages.md)
 - [An outage of the store ended a repair, and lost its work](an-outage-ended-a-repair.md)
 - [False hints kept a run of 235 machines from committing](false-hints-among-many-machines.md)
+- [Hints that came late got living machines evicted, over and over](late-hints-evicted-the-living.md)
 - [One passing error of S3 ended a command](one-passing-error-ended-a-command.md)
 - [Planning exactly 2³² − 1 neurons gave a panic](planning-the-largest-model.md)
 - [A PyNN run with callbacks never ended](pynn-callbacks-never-ended.md)
@@ -197,6 +202,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A model that was only spelt otherwise counted as another](a-respelt-model-counted-as-another.md)
 - [A run that waited for a full store seemed stopped](a-run-that-waited-for-its-store-seemed-stopped.md)
 - [A stop dropped the window in progress](a-stop-dropped-its-window.md)
+- [A stop took 29 s while the store was away](a-stop-outlasted-its-25-s.md)
 - [A store that turned slow during a save was written at a crawl](a-store-that-turned-slow-crawled.md)
 - [Building plastic synapses took a table of all sources](a-table-of-all-sources.md)
 - [A job in a temporary store outlived Python by 25 s](a-temporary-job-outlived-python.md)

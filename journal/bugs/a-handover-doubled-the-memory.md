@@ -20,3 +20,8 @@ the leader did that on the thread that shows that it lives. Now it is a question
 
 **Tried in vain.** On paper: streaming the state between ranks in bounded pieces. A rank can load nothing until it has sent all that leaves and has built its new blocks, so
 ranks that pass neurons round in a ring would wait for each other.
+
+Handing over in several smaller steps was measured on the model of `tests/known_issues/test_joining.py`, and not built. Its one rank is planned at 51 MiB, with 15.5 MiB of state. A join went through the store with a `--memory` of 60, 80 and 100 MiB, and was a
+handover with 120. There the giving rank's peak rose from 56 to 64 MiB and its machine's from 27 to 31, in one run. So the count is cautious, but a handover does take room that the tightest plan lacks. Smaller steps shrink only the copies on their way.
+Each new plan may cut all of a rank's blocks anew, and their state is held while they are built, which is up to 15.5 MiB however few neurons leave. So steps would help between about 70 and 120 MiB, at the price of a build for each, and not below.
+A full fix needs an engine that gives up its blocks one at a time, and plans that keep the other blocks as they are. Refusing the join would keep the promise to the letter, but leave the new machine idle for good.
