@@ -91,8 +91,8 @@ struct SweepRun {
     arguments: Vec<String>,
     /// `None` if its model is not valid.
     variant: Option<Arc<Variant>>,
-    /// Whether another run is in its store, which it is to replace.
-    overwrites: bool,
+    /// The other run that is in its store, if it is to replace that.
+    overwrites: Option<RunId>,
     threads: Threads,
     state: RunState,
 }
@@ -173,7 +173,7 @@ impl Sweep {
     /// The whole command line of a run, but for how many threads it has.
     fn command_of(&self, run: &SweepRun) -> Vec<OsString> {
         let note = self.request.note.as_ref().map(|note| format!("--note={note}"));
-        let overwrite = run.overwrites.then(|| "--overwrite-another".to_owned());
+        let overwrite = run.overwrites.map(|other| format!("--overwrite-only={}", String::from(other)));
         let arguments = run.arguments.iter().chain(&self.request.options).chain(&note).chain(&overwrite);
         let arguments = arguments.map(OsString::from);
         self.request.command.iter().cloned().chain(["run".into()]).chain(arguments).collect()

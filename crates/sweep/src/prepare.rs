@@ -221,7 +221,7 @@ impl SweepRequest {
             seeds,
             arguments,
             variant: None,
-            overwrites: false,
+            overwrites: None,
             threads: Threads::exactly(1),
             state: RunState::Unfinished,
         }

@@ -26,7 +26,7 @@ impl Sweep {
         match self.last_commit_of(run, &store, &log).await {
             Err(Error::Run(ranvier_epoch::Error::Different(_))) if self.request.overwrite => {
                 refuse_to_overwrite(&store, sources)?;
-                run.overwrites = true;
+                run.overwrites = Some(log.run());
                 Ok(RunState::Unfinished)
             }
             Ok(Some(_)) => {

@@ -206,11 +206,11 @@ pub struct CallerArgs {
     /// The identity that the run to be changed has to have
     #[arg(long, hide = true, requires = "change_at", value_parser = identity)]
     pub run_id: Option<RunId>,
-    /// Replace the run in the store only if it is another
+    /// Replace the run in the store only if it has this identity
     // Lets a sweep keep the runs that are right; the time saved was not measured. It is off because it
     // deletes results, and `sweep --overwrite` turns it on (journal/bugs/another-runs-results.md).
-    #[arg(long, hide = true, requires = "out", conflicts_with_all = ["overwrite", "change_at"])]
-    pub overwrite_another: bool,
+    #[arg(long, hide = true, requires = "out", conflicts_with_all = ["overwrite", "change_at"], value_parser = identity)]
+    pub overwrite_only: Option<RunId>,
     /// Only make the checks that come before --overwrite removes a run
     // Lets the launcher's machines refuse a new run while the old one is still there; there is no gain to
     // measure. It is off because it simulates nothing. Python turns it on for `overwrite` with a `launcher`

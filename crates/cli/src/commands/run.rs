@@ -19,7 +19,7 @@ use serde_json::json;
 
 use super::interrupts::{aside, exit_after, interrupts};
 use super::new_store::NewStore;
-use crate::args::{ClusterArgs, ProgressStyle, RunArgs, TransportChoice};
+use crate::args::{CallerArgs, ClusterArgs, ProgressStyle, RunArgs, TransportChoice};
 use crate::exit::Exit;
 use crate::output::{count, machines_in_use, note, print_json, print_table, results_table, size, too_few};
 use crate::progress::RunProgress;
@@ -138,7 +138,7 @@ async fn prepare(
     ensure!(is_alone || args.out.is_some(), "several machines meet through their store; name one with --out");
     let overwrite = match &args.caller {
         _ if args.overwrite => Overwrite::Always,
-        caller if caller.overwrite_another => Overwrite::IfDifferent,
+        &CallerArgs { overwrite_only: Some(run), .. } => Overwrite::Only(run),
         caller if caller.check_overwrite => Overwrite::ByCaller,
         _ => Overwrite::Never,
     };

@@ -146,7 +146,9 @@ fn a_list_that_only_the_overwritten_run_had_is_found_after_a_crash() {
         let location = lab.path("store").display().to_string();
         let source = ModelSource::open(&lab.path("model"), &[&location]).await.unwrap();
         let store = Store::open(&location).unwrap();
-        clear_for(&store, &source.model.check().unwrap(), source.relies_on(&store), None).await.unwrap();
+        clear_for(&store, &source.model.check().unwrap(), source.relies_on(&store), None, None)
+            .await
+            .unwrap();
     });
     assert_eq!(results(&lab.run("store", 20.0, "--overwrite")), results(&expected));
 }

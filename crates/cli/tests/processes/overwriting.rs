@@ -228,13 +228,27 @@ fn a_run_that_replaces_the_run_of_its_own_model_finds_that_model_after_a_crash()
     runtime.block_on(async {
         let store = Store::open(lab.path("store").to_str().unwrap()).unwrap();
         let network = ModelSource::open(&lab.path("store"), &[]).await.unwrap().model.check().unwrap();
-        clear_for(&store, &network, true, None).await.unwrap();
+        clear_for(&store, &network, true, None, None).await.unwrap();
     });
     assert!(lab.status("store").is_null());
     let again = lab.json("run store --out store --duration 30 --threads 1 --overwrite");
     assert_eq!(results(&again), results(&expected));
     lab.stdout("remove store");
     assert!(lab.refusal("run store --out store --duration 30").contains("there is no run"));
+}
+
+#[test]
+fn a_run_that_takes_the_place_of_the_one_to_overwrite_after_the_checks_stays() {
+    let lab = Lab::new();
+    let in_the_way = lab.run("store", 10.0, "")["run_id"].as_str().unwrap().parse().unwrap();
+    let later = lab.run("store", 10.0, "--seed 2 --overwrite");
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(async {
+        let store = Store::open(lab.path("store").to_str().unwrap()).unwrap();
+        let network = ModelSource::open(&lab.path("model"), &[]).await.unwrap().model.check().unwrap();
+        clear_for(&store, &network, false, Some(in_the_way), None).await.unwrap_err();
+    });
+    assert_eq!(results(&lab.json("verify store")), results(&later));
 }
 
 #[test]

@@ -380,3 +380,25 @@ fn the_runs_of_a_sweep_that_is_killed_end_too() {
     job.exit_code();
     eventually("the end of all processes", || job.processes().is_empty());
 }
+
+#[test]
+fn a_task_whose_turn_comes_late_replaces_only_the_run_that_was_in_its_way() {
+    let lab = Lab::with_model(MODEL);
+    let version = |current| format!("--duration 50 --overwrite --set {CURRENT}={current}");
+    lab.json(&sweep(&version(1)));
+    assert!(with_slurm(&lab, &version(2)).output().unwrap().status.success());
+    lab.json(&sweep(&version(3)));
+    let later = lab.status("runs/seed=1");
+    let said = run_queued_task(&lab);
+    assert!(said.contains("a different run") && said.ends_with("exit code 1\n"), "{said}");
+    assert_eq!(lab.status("runs/seed=1"), later);
+
+    assert!(with_slurm(&lab, &version(2)).output().unwrap().status.success());
+    // The second start is that after a requeue.
+    let [first, second] = [(); 2].map(|()| {
+        assert!(run_queued_task(&lab).ends_with("exit code 0\n"));
+        lab.status("runs/seed=1")
+    });
+    assert_eq!(first, second);
+    assert_eq!(first["spike_digest"], lab.run("alone", 50.0, &format!("--set {CURRENT}=2"))["spike_digest"]);
+}

@@ -26,7 +26,6 @@ pub use self::checked::CheckedLaunch;
 pub use self::cluster::ClusterOptions;
 pub use self::launcher::Launcher;
 pub use self::overwrite::Overwrite;
-use self::overwrite::make_room;
 pub use self::provenance::{Invocation, ProvenanceWriter};
 use crate::control::TraceFile;
 use crate::host::address;
@@ -141,7 +140,8 @@ impl Launch {
     pub async fn clear_store(self, source: ModelSource, network: Arc<Network>) -> Result<Vec<String>, Error> {
         let (store, until) = (Store::open(&self.store)?, end_step(&network, self.duration_ms)?);
         let relies_on_store = source.relies_on(&store);
-        make_room(&store, &self.experiment(&store, source, network, until)?, until, relies_on_store).await
+        let experiment = self.experiment(&store, source, network, until)?;
+        self.overwrite.make_room(&store, &experiment, until, relies_on_store).await
     }
 
     fn experiment(
@@ -203,7 +203,7 @@ impl Launch {
                 "--min-machines {min_machines} exceeds --machines {machines}; {fix}"
             )));
         }
-        if matches!(self.overwrite, Overwrite::Always | Overwrite::IfDifferent) && !self.is_alone() {
+        if matches!(self.overwrite, Overwrite::Always | Overwrite::Only(_)) && !self.is_alone() {
             return Err(Error::Refused(format!(
                 "with --overwrite each machine would remove what the others have begun; give the command `ranvier \
                  remove {}` once, before they start",

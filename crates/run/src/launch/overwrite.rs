@@ -6,7 +6,7 @@ use std::io;
 use ranvier_epoch::{Experiment, LocalRanks, Parent, PreparedFork, RankEvent};
 use ranvier_exchange::pace_neighbours;
 use ranvier_model::Step;
-use ranvier_store::{Store, StoreError};
+use ranvier_store::{RunId, Store, StoreError};
 
 use super::CheckedLaunch;
 use crate::local_ranks::RankProcesses;
@@ -24,8 +24,9 @@ pub enum Overwrite {
     Never,
     /// It is replaced.
     Always,
-    /// It is replaced where it would be refused. So the same command resumes, as a sweep's runs must.
-    IfDifferent,
+    /// It is replaced if it is this one, which a sweep has found in the way. So the same command resumes, and one that
+    /// has waited in a queue spares what was made meanwhile.
+    Only(RunId),
     /// The caller will remove it, by [`Launch::clear_store`](super::Launch::clear_store), once the launches of all machines have passed
     /// their checks.
     ByCaller,
@@ -40,9 +41,12 @@ impl Overwrite {
         experiment: &Experiment,
         until: Step,
     ) -> Result<bool, Error> {
-        if self == Self::Never
-            || self == Self::IfDifferent && !holds_another(store, experiment, until).await?
-        {
+        let is_spared = match self {
+            Self::Never => true,
+            Self::Only(run) => store.run_id().await? != Some(run),
+            Self::Always | Self::ByCaller => false,
+        };
+        if is_spared {
             return Ok(false);
         }
         if let Some(parent) = &experiment.parent {
@@ -51,21 +55,24 @@ impl Overwrite {
         store.probe().await?;
         Ok(self != Self::ByCaller)
     }
-}
 
-/// Removes the run in `store`, if there is one, to make room for a run of `experiment` to the step `until`. Gives warnings
-/// for the user.
-pub(super) async fn make_room(
-    store: &Store,
-    experiment: &Experiment,
-    until: Step,
-    relies_on_store: bool,
-) -> Result<Vec<String>, Error> {
-    let fork = prepare_fork(store, experiment, until).await?;
-    clear_for(store, &experiment.network, relies_on_store, fork.as_ref().map(PreparedFork::run)).await?;
-    let Some(fork) = fork else { return Ok(Vec::new()) };
-    // If that fails, the launch creates the run in its usual way, which waits for the store.
-    Ok(fork.create(store, experiment).await.unwrap_or_default())
+    /// Removes the run in `store`, if there is one, to make room for a run of `experiment` to the step `until`. Gives
+    /// warnings for the user.
+    pub(super) async fn make_room(
+        self,
+        store: &Store,
+        experiment: &Experiment,
+        until: Step,
+        relies_on_store: bool,
+    ) -> Result<Vec<String>, Error> {
+        let fork = prepare_fork(store, experiment, until).await?;
+        let only = if let Self::Only(run) = self { Some(run) } else { None };
+        clear_for(store, &experiment.network, relies_on_store, only, fork.as_ref().map(PreparedFork::run))
+            .await?;
+        let Some(fork) = fork else { return Ok(Vec::new()) };
+        // If that fails, the launch creates the run in its usual way, which waits for the store.
+        Ok(fork.create(store, experiment).await.unwrap_or_default())
+    }
 }
 
 /// The parent may be removed at any moment, which must not leave the user with neither run.
@@ -85,8 +92,9 @@ impl CheckedLaunch {
     /// Removes the run that is to be overwritten, if there is one. This comes before [`CheckedLaunch::run`].
     pub async fn clear_store(&mut self) -> Result<(), Error> {
         if self.replaces {
+            let Self { request, store, experiment, settings, relies_on_store, .. } = &*self;
             self.warnings =
-                make_room(&self.store, &self.experiment, self.settings.until, self.relies_on_store).await?;
+                request.overwrite.make_room(store, experiment, settings.until, *relies_on_store).await?;
         }
         Ok(())
     }
@@ -125,15 +133,6 @@ impl CheckedLaunch {
             peers.extend(pace_neighbours(&working, rank));
             check_open_files(peers.len())
         })
-    }
-}
-
-async fn holds_another(store: &Store, experiment: &Experiment, until: Step) -> Result<bool, Error> {
-    let Some(log) = store.summary().await? else { return Ok(false) };
-    match experiment.recognise(store, &log, until).await {
-        Ok(_) => Ok(false),
-        Err(ranvier_epoch::Error::Different(_)) => Ok(true),
-        Err(error) => Err(error.into()),
     }
 }
 

@@ -19,7 +19,7 @@ pub enum SilentMachines {
 
 /// Removes the run in a store, and tells whether there was one. All else in that place stays.
 pub async fn remove_run(store: &Store, silent: SilentMachines) -> Result<bool, Error> {
-    let had_run = remove_run_except(store, &[], None, silent).await?;
+    let had_run = remove_run_except(store, &[], None, None, silent).await?;
     store.forget_kept_model().await?;
     Ok(had_run)
 }
@@ -35,11 +35,12 @@ pub async fn remove_chosen_run(store: &Store, run: RunId) -> Result<(), Error> {
 
 /// Removes the run in a store, if there is one, so that a run of `network` can take its place. That run's launch must
 /// have passed its checks. If it `takes_its_model` from the old run, the same command finds that model after a crash.
-/// What has been prepared for the `next` run stays.
+/// What has been prepared for the `next` run stays. It fails for any run but the `only` one, if that is given.
 pub async fn clear_for(
     store: &Store,
     network: &Network,
     takes_its_model: bool,
+    only: Option<RunId>,
     next: Option<RunId>,
 ) -> Result<(), Error> {
     if takes_its_model {
@@ -49,12 +50,13 @@ pub async fn clear_for(
     }
     // The model may have been read from this very store, whose copies of its lists may be the only ones.
     let lists: Vec<_> = network.lists().map(|list| list.id).collect();
-    remove_run_except(store, &lists, next, SilentMachines::MayReturn).await.map(drop)
+    remove_run_except(store, &lists, only, next, SilentMachines::MayReturn).await.map(drop)
 }
 
 async fn remove_run_except(
     store: &Store,
     lists: &[ListId],
+    only: Option<RunId>,
     next: Option<RunId>,
     silent: SilentMachines,
 ) -> Result<bool, Error> {
@@ -62,6 +64,9 @@ async fn remove_run_except(
     next.into_iter().for_each(|next| objects.spare(next));
     // A long run takes a while to list, so this comes second, just before the first deletion.
     if let Some(run) = objects.run() {
+        if only.is_some_and(|only| only != run) {
+            return Err(StoreError::OtherRun(store.to_string()).into());
+        }
         refuse_if_in_use(store, run, silent).await?;
     }
     store.remove_run(objects).await?;
