@@ -192,6 +192,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 ## Other broken promises
 
 - [A current was refused because it had no effect on the first neuron](a-current-is-judged-by-the-first-neuron.md)
+- [A sweep did not resume after it was killed while it removed an old run](a-sweep-stuck-after-a-cut-removal.md)
 - [A handover that failed dropped a finished window](a-failed-handover-dropped-a-finished-window.md)
 - [A weight that was a formula could not become a number](a-formula-cannot-become-a-number.md)
 - [A handover took far more memory than a machine was given](a-handover-doubled-the-memory.md)

@@ -6,7 +6,7 @@ use ranvier_engine::NUMERICS_VERSION;
 use ranvier_epoch::{Experiment, check_rate_limit};
 use ranvier_model::{Seeds, Step};
 use ranvier_run::Error;
-use ranvier_store::{Commit, LogSummary, Store};
+use ranvier_store::{Commit, LogSummary, RunId, Store};
 
 use crate::prepare::Sources;
 use crate::{RunState, Sweep, SweepEvent, SweepRun};
@@ -21,13 +21,16 @@ impl Sweep {
         on_event: &mut impl FnMut(SweepEvent),
     ) -> Result<RunState, Error> {
         let store = Store::open(&run.store)?;
+        if self.request.overwrite
+            && let Some(other) = self.run_with_other_seeds(run, &store).await
+        {
+            return mark_to_overwrite(run, other, &store, sources);
+        }
         // `ranvier run` waits for a store that is away, and says what is wrong with any other.
         let Ok(Some(log)) = store.summary().await else { return Ok(RunState::Unfinished) };
         match self.last_commit_of(run, &store, &log).await {
             Err(Error::Run(ranvier_epoch::Error::Different(_))) if self.request.overwrite => {
-                refuse_to_overwrite(&store, sources)?;
-                run.overwrites = Some(log.run());
-                Ok(RunState::Unfinished)
+                mark_to_overwrite(run, log.run(), &store, sources)
             }
             Ok(Some(_)) => {
                 if let Err(error) = self.keep_note(&store, &log).await {
@@ -37,6 +40,13 @@ impl Sweep {
             }
             unfinished => unfinished.map(|_| RunState::Unfinished),
         }
+    }
+
+    /// The run in `store`, if its header alone shows that it is another. That may be all that can be read of a run of
+    /// an older release, once its removal has been cut short.
+    async fn run_with_other_seeds(&self, run: &SweepRun, store: &Store) -> Option<RunId> {
+        let ((experiment, _), header) = (self.experiment(run)?, store.header().await.ok()??);
+        (!experiment.other_seeds(&header).is_empty()).then_some(header.id)
     }
 
     /// Whether the store is known to hold this run, up to the sweep's end.
@@ -96,14 +106,20 @@ impl Sweep {
     }
 }
 
-fn refuse_to_overwrite(store: &Store, sources: &Sources) -> Result<(), Error> {
+fn mark_to_overwrite(
+    run: &mut SweepRun,
+    other: RunId,
+    store: &Store,
+    sources: &Sources,
+) -> Result<RunState, Error> {
     let problem = if sources.include(store) {
         "holds a model of this sweep; give a copy of that run as the model"
     } else if Path::new(&store.to_string()).is_symlink() {
         // The user did not name this store, and a colleague may have made the link.
         "is a link; delete the link"
     } else {
-        return Ok(());
+        run.overwrites = Some(other);
+        return Ok(RunState::Unfinished);
     };
     Err(Error::Refused(format!("{store} is not overwritten, since it {problem}, or give another --out")))
 }

@@ -402,3 +402,17 @@ fn a_task_whose_turn_comes_late_replaces_only_the_run_that_was_in_its_way() {
     assert_eq!(first, second);
     assert_eq!(first["spike_digest"], lab.run("alone", 50.0, &format!("--set {CURRENT}=2"))["spike_digest"]);
 }
+
+/// A run of format 2 loses its records before its header, so a removal that is cut short leaves a log with gaps.
+#[test]
+fn a_run_whose_header_is_anothers_is_overwritten_whatever_is_left_of_its_log() {
+    let lab = Lab::with_model(MODEL);
+    for (store, seed) in [("runs/seed=1", 7), ("runs/seed=2", 2)] {
+        lab.run(store, 30.0, &format!("--seed {seed} --window 10"));
+        fs::remove_file(lab.of_run(&format!("{store}/log"), "0000000002.json")).unwrap();
+    }
+    let (table, _) = with_failures(&lab, "--duration 30 --seeds 1,2 --overwrite");
+    assert_eq!(table["runs"][0]["spike_digest"], lab.run("alone", 30.0, "")["spike_digest"]);
+    // This one may be the right run, and a backup would mend it.
+    assert!(table["runs"][1]["error"].as_str().unwrap().contains("is missing"), "{table}");
+}

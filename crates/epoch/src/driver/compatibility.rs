@@ -41,7 +41,7 @@ impl Experiment {
     }
 
     /// All that tells the run of `theirs` from ours, but for its models and its parent.
-    pub(super) fn other_seeds(&self, theirs: &RunHeader) -> Vec<String> {
+    pub fn other_seeds(&self, theirs: &RunHeader) -> Vec<String> {
         let mut found = self.other_numbers(theirs);
         if theirs.trial != self.trial {
             found.push(format!("its trial is {}, not {}", theirs.trial, self.trial));

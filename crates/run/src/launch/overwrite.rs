@@ -67,7 +67,9 @@ impl Overwrite {
     ) -> Result<Vec<String>, Error> {
         let fork = prepare_fork(store, experiment, until).await?;
         let only = if let Self::Only(run) = self { Some(run) } else { None };
-        clear_for(store, &experiment.network, relies_on_store, only, fork.as_ref().map(PreparedFork::run))
+        // A sweep has its own copy of the model, and the old run's log may be beyond reading.
+        let keeps_model = relies_on_store && only.is_none();
+        clear_for(store, &experiment.network, keeps_model, only, fork.as_ref().map(PreparedFork::run))
             .await?;
         let Some(fork) = fork else { return Ok(Vec::new()) };
         // If that fails, the launch creates the run in its usual way, which waits for the store.
