@@ -63,6 +63,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A store that was overwritten between Python's check and the command was taken for the old run](a-store-replaced-between-check-and-command.md)
 - [One sweep mixed warm-ups, models and git commits](a-sweep-read-its-inputs-again.md)
 - [An early stop reported an empty run](an-early-stop-reported-an-empty-run.md)
+- [An extension whose run was removed during its checks began another at time 0](an-extension-began-anew.md)
 - [A run resumed with another record of a union](another-record-of-a-union.md)
 - [An edited script or sweep got the results of the old one](another-runs-results.md)
 - [A variable that one simulation had set was set again in other runs](assignments-in-the-model.md)

@@ -17,6 +17,16 @@ pub struct LatestModel {
     /// Whose log it is, and its length.
     run: RunId,
     records: u64,
+    /// Whether it comes from the log, and not from a copy that was kept.
+    #[serde(skip)]
+    is_logged: bool,
+}
+
+impl LatestModel {
+    /// The run whose model it is, unless the removal of that has begun.
+    pub fn run(&self) -> Option<RunId> {
+        self.is_logged.then_some(self.run)
+    }
 }
 
 impl Store {
@@ -48,6 +58,7 @@ impl Store {
             change: log.change().cloned(),
             run: log.run(),
             records: log.records(),
+            is_logged: true,
         })
     }
 

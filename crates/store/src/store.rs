@@ -43,6 +43,11 @@ impl Store {
         Self { expected: run, ..self }
     }
 
+    /// Whether the caller means a certain run, and so must not make a new one if that is gone.
+    pub fn expects_a_run(&self) -> bool {
+        self.expected.is_some()
+    }
+
     /// The same store, for a caller that decides itself when to try again.
     pub fn without_retries(&self) -> Self {
         Self { backend: self.backend.without_retries().unwrap_or_else(|| self.backend.clone()), ..*self }

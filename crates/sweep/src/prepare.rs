@@ -34,7 +34,7 @@ impl Sweep {
         let names =
             || points.iter().flat_map(|point| all_seeds.iter().map(|&seeds| point.name_of_run(seeds)));
         refuse_repeats(names())?;
-        let (parent, from) = request.pin_parent(names()).await?.unzip();
+        let (parent, from) = request.pin_parent(&shared, names()).await?.unzip();
         let sources = Sources::open(&points, shared).await?;
         request.refuse_if_never_valid(&points, &sources)?;
 
@@ -113,10 +113,11 @@ impl SweepRequest {
     /// has been deleted, it is the one that the first of the runs with these `names` began from.
     async fn pin_parent(
         &self,
+        source: &ModelSource,
         names: impl Iterator<Item = String>,
     ) -> Result<Option<(Parent, Vec<String>)>, Error> {
         let Some(location) = self.parent.as_deref().map(absolute).transpose()? else { return Ok(None) };
-        let store = Store::open(&location)?.expecting(self.parent_id);
+        let store = source.open_to_continue(&location, self.parent_id)?;
         let mut parent = Parent { store, location, pin: ParentPin::default() };
         let asked = |grid: TimeGrid| self.parent_time_ms.map(|ms| grid.last_step_by(ms));
         let (grid, step, fingerprint) = match parent.store.summary().await? {

@@ -2,7 +2,9 @@
 
 use std::fs;
 
-use crate::lab::{Lab, eventually, results};
+use nix::sys::signal::{Signal, killpg};
+
+use crate::lab::{Job, Lab, eventually, results};
 
 #[test]
 fn a_run_extends_on_any_rank_count() {
@@ -139,4 +141,40 @@ fn damaged_parts_are_named_withheld_and_repaired() {
     assert_eq!(lab.json("verify store --repair")["repaired"].as_array().unwrap().len(), 3);
     assert_eq!(lab.stdout("spikes store"), sound);
     lab.finish_and_compare("store", "--ranks 2");
+}
+
+/// What a launch says that has read its model, and is paused in its checks while something happens `meanwhile`.
+fn refusal_after(lab: &Lab, launch: &str, meanwhile: &str) -> String {
+    let stopping = "strace -fqq -o calls -e trace=bind -e inject=bind:signal=STOP:when=1";
+    let said = fs::File::create(lab.path("said")).unwrap();
+    let mut job = Job::of(lab.wrapped(stopping, launch).stderr(said));
+    eventually("its checks", || {
+        fs::read_to_string(lab.path("calls")).is_ok_and(|it| it.contains("stopped by"))
+    });
+    lab.stdout(meanwhile);
+    eventually("its end", || {
+        _ = killpg(job.pid(), Signal::SIGCONT);
+        job.processes().is_empty()
+    });
+    assert_eq!(job.exit_code(), Some(1), "`{launch}` went on after `{meanwhile}`");
+    fs::read_to_string(lab.path("said")).unwrap()
+}
+
+#[test]
+fn a_launch_that_takes_its_model_from_a_run_goes_on_from_that_very_run_or_not_at_all() {
+    let stronger = "--set populations.A/E.params.I_e=300";
+    let replace = format!("run model --out store --duration 20 --threads 1 --overwrite {stronger}");
+    for (options, meanwhile, reason) in [
+        ("--out store", "remove store", "this run is gone"),
+        ("--out store", &replace, "has been overwritten"),
+        ("--out fork --from store", "remove store", "cannot start from store"),
+        ("--out fork --from store", &replace, "has been overwritten"),
+    ] {
+        let lab = Lab::new();
+        lab.run("store", 10.0, "");
+        lab.run("store", 20.0, &format!("--change-at 10 {stronger}"));
+        let said = refusal_after(&lab, &format!("run store --duration 30 --threads 1 {options}"), meanwhile);
+        assert!(said.contains(reason), "{said}");
+        assert!(lab.committed_ms("store") <= 20.0 && lab.status("fork").is_null());
+    }
 }

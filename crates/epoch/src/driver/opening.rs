@@ -169,7 +169,7 @@ impl<'a, S> Opening<'a, S> {
                 Ok(Err(Error::Store(error))) if may_pass(&error) => error,
                 // A late deletion by an earlier removal can undo a creation. Nothing is lost while no epoch has begun.
                 Ok(Err(Error::Store(error @ StoreError::RunGone(_))))
-                    if read_so_far.as_ref().is_none_or(|log| log.records() == 1) =>
+                    if read_so_far.as_ref().map_or(!self.store.expects_a_run(), |log| log.records() == 1) =>
                 {
                     // An identity that has had a header once is never used again.
                     self.take_another_identity();
@@ -249,6 +249,9 @@ impl<'a, S> Opening<'a, S> {
         if let Some(step) = experiment.change_at {
             let reason = StoreError::NoRun(store.to_string()).to_string();
             return Err(Error::Change { time_ms: experiment.network.time_ms(step), reason });
+        }
+        if store.expects_a_run() {
+            return Err(StoreError::RunGone(store.to_string()).into());
         }
         let parent = match &experiment.parent {
             Some(parent) => Some((&parent.store, experiment.parent_log(parent, settings.until).await?)),

@@ -100,7 +100,10 @@ impl Launch {
         if !self.is_alone() {
             settings.kept_state_bytes = kept_state_bytes(&resources.machine);
         }
-        let store = Store::open(&self.store)?.expecting(self.run_id);
+        let store = match self.overwrite {
+            Overwrite::Never => source.open_to_continue(&self.store, self.run_id)?,
+            _ => Store::open(&self.store)?,
+        };
         let relies_on_store = source.relies_on(&store);
         let experiment = self.experiment(&store, source, network.clone(), settings.until)?;
         let addresses = node.as_ref().map_or_else(|| self.addresses(), |node| Ok(vec![node.ip]))?;
@@ -159,7 +162,7 @@ impl Launch {
         }
         let step = self.parent_time_ms.map(|ms| network.whole_steps("--from-time", ms)).transpose()?;
         let pin = ParentPin { step, fingerprint: self.parent_fingerprint };
-        let open = |location: &str| Store::open(location).map(|store| store.expecting(self.parent_id));
+        let open = |location: &str| source.open_to_continue(location, self.parent_id);
         let parent = self.parent.clone();
         let parent = parent.map(|location| open(&location).map(|store| Parent { store, location, pin }));
         let parent = parent.transpose()?;

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use ranvier_engine::{NUMERICS_VERSION, SAME_WIRING, has_long_tail};
 use ranvier_model::{ErrorKind, Model, Network, Seeds};
-use ranvier_store::{ModelChange, RunHeader, Store};
+use ranvier_store::{LatestModel, ModelChange, RunHeader, RunId, Store};
 use serde::Deserialize;
 use serde_json::Value;
 use tempfile::TempDir;
@@ -25,6 +25,8 @@ pub struct ModelSource {
     pub changed_at_ms: Option<f64>,
     /// The store to take the lists from, unless all were read from their own files.
     pub lists_in: Option<Store>,
+    /// The run that was in that store, if this is its latest model.
+    run: Option<RunId>,
 }
 
 /// Connection lists that were fetched from S3. Dropping this deletes them.
@@ -92,7 +94,15 @@ impl ModelSource {
 
     /// A model that is not that of a run.
     pub fn of_file(model: Model, lists_in: Option<Store>) -> Self {
-        Self { model, seeds: None, other_numerics: None, other_wiring: None, changed_at_ms: None, lists_in }
+        Self {
+            model,
+            seeds: None,
+            other_numerics: None,
+            other_wiring: None,
+            changed_at_ms: None,
+            lists_in,
+            run: None,
+        }
     }
 
     /// As [`ModelSource::open`], for a launch that resumes the run in `out`. If `location` is that very store, the
@@ -102,14 +112,16 @@ impl ModelSource {
         if !source.is_run_in(&store) {
             return Ok(source);
         }
-        let latest = store.latest_model().await?;
-        Self::of_run(&store, &latest.header, latest.change.as_ref())
+        Self::of_latest(&store, &store.latest_model().await?)
     }
 
     async fn of_store(location: &str) -> Result<Self, Error> {
         let store = Store::open(location)?;
-        let latest = store.model_for_new_runs().await?;
-        Self::of_run(&store, &latest.header, latest.change.as_ref())
+        Self::of_latest(&store, &store.model_for_new_runs().await?)
+    }
+
+    fn of_latest(store: &Store, latest: &LatestModel) -> Result<Self, Error> {
+        Ok(Self { run: latest.run(), ..Self::of_run(store, &latest.header, latest.change.as_ref())? })
     }
 
     /// The model of a `change`, or else the first one of the run.
@@ -123,12 +135,21 @@ impl ModelSource {
             other_wiring: other_wiring(header, tree),
             changed_at_ms: change.map(|change| header.time_grid().ms(change.step)),
             lists_in: Some(store.clone()),
+            run: None,
         })
     }
 
     /// Whether this is the model of the run in `store`, which was named in the place of a file.
     pub fn is_run_in(&self, store: &Store) -> bool {
         self.seeds.is_some() && self.relies_on(store)
+    }
+
+    /// Opens a store to go on from its run, which must be `expected` if that is given. Otherwise, if the model was taken
+    /// from there, it must be the run that was there then.
+    pub fn open_to_continue(&self, location: &str, expected: Option<RunId>) -> Result<Store, Error> {
+        let store = Store::open(location)?;
+        let own = self.run.filter(|_| self.is_run_in(&store));
+        Ok(store.expecting(expected.or(own)))
     }
 
     /// Whether the model or its connection lists were looked for in `store`.
