@@ -26,6 +26,8 @@ pub const FOLDERS: [&str; 9] =
 pub const FIRST_RECORD: &str = "log/0000000000.json";
 /// The name of the run's note, in the folder [`PROVENANCE`].
 pub const NOTE: &str = "note";
+/// The last note that came with a launch. If the run's note is another, it was written by hand.
+pub const LAUNCH_NOTE: &str = "launch-note";
 pub const SECRET: &str = "secret";
 /// Says that a run was removed from among other files, so that the next may begin there.
 pub const REMOVED: &str = "probes/run-removed";

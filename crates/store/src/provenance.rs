@@ -1,12 +1,14 @@
 //! Who launched a run, how and why. No result depends on any of it, so it is kept beside the log and not in it.
 
+use bytes::Bytes;
+use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::backend::CALLS_IN_FLIGHT;
-use crate::layout::{NOTE, PROVENANCE, bare, parse_record_name, record_name};
+use crate::layout::{LAUNCH_NOTE, NOTE, PROVENANCE, bare, parse_record_name, record_name};
 use crate::seal::{seal, unseal};
-use crate::{Result, RunId, Store};
+use crate::{Creation, Result, RunId, Store};
 
 /// One launch that took a run further.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,10 +56,39 @@ impl Store {
 
     /// Replaces the run's note. An empty one removes it.
     pub async fn set_note(&self, run: RunId, note: &str) -> Result<()> {
-        let key = run.key(PROVENANCE, NOTE);
-        match note {
-            "" => Ok(self.backend.delete(&key).await?),
-            _ => Ok(self.backend.put(&key, vec![format!("{note}\n").into()]).await?),
+        self.write_note(&run.key(PROVENANCE, NOTE), note).await
+    }
+
+    /// Gives the run the note that came with a launch, unless it has one that was written by hand. Launches are repeated,
+    /// so there is a warning for the user only the first time that this note is turned down.
+    pub async fn offer_note(&self, run: RunId, note: &str) -> Result<Option<String>> {
+        let [key, key_of_last] = [NOTE, LAUNCH_NOTE].map(|name| run.key(PROVENANCE, name));
+        let (present, last) =
+            try_join(self.backend.get_text(&key), self.backend.get_text(&key_of_last)).await?;
+        let offered = text_of(note);
+        let is_taken = match (&present, &offered) {
+            _ if present == offered => true,
+            (None, Some(text)) => self.backend.create(&key, text.clone()).await? == Creation::Created,
+            _ if present == last => self.write_note(&key, note).await.map(|()| true)?,
+            _ => false,
+        };
+        if last == offered {
+            return Ok(None);
+        }
+        self.write_note(&key_of_last, note).await?;
+        // Several machines may offer one note at once.
+        let is_turned_down = !is_taken && self.backend.get_text(&key).await? != offered;
+        Ok(is_turned_down.then(|| {
+            format!(
+                "the run keeps its note, which was written by hand; `ranvier note {self} TEXT` replaces it"
+            )
+        }))
+    }
+
+    async fn write_note(&self, key: &str, note: &str) -> Result<()> {
+        match text_of(note) {
+            Some(text) => Ok(self.backend.put(key, vec![text]).await?),
+            None => Ok(self.backend.delete(key).await?),
         }
     }
 
@@ -79,4 +110,9 @@ impl Store {
         }
         Ok(provenance)
     }
+}
+
+/// What the file of a note holds. An empty note has none.
+fn text_of(note: &str) -> Option<Bytes> {
+    (!note.is_empty()).then(|| format!("{note}\n").into())
 }

@@ -16,8 +16,8 @@ use serde::de::IgnoredAny;
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::drafts::is_draft;
 use crate::layout::{
-    FIRST_RECORD, HEADERS, HEARTBEATS, LISTS, LOG, LOG_CHECKPOINTS, NOTE, PROBES, PROVENANCE, REMOVED,
-    SECRET, SILENT_MARK, SPIKES, STATE, TEMP_MARK, bare, header_key, is_copy_of, name_in, owner_of,
+    FIRST_RECORD, HEADERS, HEARTBEATS, LAUNCH_NOTE, LISTS, LOG, LOG_CHECKPOINTS, NOTE, PROBES, PROVENANCE,
+    REMOVED, SECRET, SILENT_MARK, SPIKES, STATE, TEMP_MARK, bare, header_key, is_copy_of, name_in, owner_of,
     parse_part_name, parse_record_name, record_key, record_name,
 };
 use crate::seal::unseal;
@@ -215,7 +215,7 @@ fn is_record(name: &str) -> bool {
 }
 
 fn is_provenance(name: &str) -> bool {
-    name == NOTE || is_record(name)
+    name == NOTE || name == LAUNCH_NOTE || is_record(name)
 }
 
 fn is_list(name: &str) -> bool {

@@ -33,8 +33,8 @@ impl Sweep {
                 mark_to_overwrite(run, log.run(), &store, sources)
             }
             Ok(Some(_)) => {
-                if let Err(error) = self.keep_note(&store, &log).await {
-                    on_event(run.warning(format!("the store may lack the note: {error}")));
+                if let Some(warning) = self.offer_note(&store, &log).await {
+                    on_event(run.warning(warning));
                 }
                 Ok(RunState::Finished)
             }
@@ -81,12 +81,10 @@ impl Sweep {
         }
     }
 
-    /// A finished run is not launched, and so would not get the sweep's note.
-    async fn keep_note(&self, store: &Store, log: &LogSummary) -> Result<(), Error> {
-        match &self.request.note {
-            Some(note) => Ok(store.set_note(log.run(), note).await?),
-            None => Ok(()),
-        }
+    /// A finished run is not launched, and so would not get the sweep's note. This gives any warning.
+    async fn offer_note(&self, store: &Store, log: &LogSummary) -> Option<String> {
+        let offered = store.offer_note(log.run(), self.request.note.as_ref()?).await;
+        offered.unwrap_or_else(|error| Some(format!("the store may lack the note: {error}")))
     }
 
     /// What a run's command asks for, and its last step.

@@ -416,3 +416,22 @@ fn a_run_whose_header_is_anothers_is_overwritten_whatever_is_left_of_its_log() {
     // This one may be the right run, and a backup would mend it.
     assert!(table["runs"][1]["error"].as_str().unwrap().contains("is missing"), "{table}");
 }
+
+#[test]
+fn a_sweep_replaces_its_own_note_and_never_one_that_was_written_by_hand() {
+    let lab = Lab::with_model(MODEL);
+    let notes_after = |options: &str| {
+        let output = lab.command(&sweep(&format!("--seeds 1,2 {options}"))).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        let warnings = String::from_utf8_lossy(&output.stderr).matches("written by hand").count();
+        json!([lab.status("runs/seed=1")["note"], lab.status("runs/seed=2")["note"], warnings])
+    };
+    assert_eq!(notes_after("--duration 10 --note scan"), json!(["scan", "scan", 0]));
+    lab.stdout("note runs/seed=2 keep");
+    assert_eq!(notes_after("--duration 10 --note scan"), json!(["scan", "keep", 0]));
+    assert_eq!(notes_after("--duration 20 --note scan"), json!(["scan", "keep", 0]));
+    assert_eq!(notes_after("--duration 20 --note second"), json!(["second", "keep", 1]));
+    assert_eq!(notes_after("--duration 30 --note third"), json!(["third", "keep", 1]));
+    lab.stdout("remove runs/seed=2");
+    assert_eq!(fs::read_dir(lab.path("runs/seed=2")).unwrap().count(), 0);
+}

@@ -23,7 +23,7 @@ pub struct Invocation {
     pub source: PathBuf,
     /// What that repository held when a sweep took its model from there. Otherwise it is read now.
     pub git: Option<Option<GitState>>,
-    /// Replaces the run's note.
+    /// Replaces the run's note, unless that was written by hand.
     pub note: Option<String>,
 }
 
@@ -33,7 +33,8 @@ pub struct ProvenanceWriter {
     invocation: Invocation,
     /// The repository is read at once, since it may change while the launch waits for other machines.
     record: Option<JoinHandle<LaunchRecord>>,
-    writing: Option<JoinHandle<Result<(), StoreError>>>,
+    /// It gives any warning about the note.
+    writing: Option<JoinHandle<Result<Option<String>, StoreError>>>,
 }
 
 impl ProvenanceWriter {
@@ -51,11 +52,11 @@ impl ProvenanceWriter {
         {
             let (store, note) = (self.store.clone(), self.invocation.note.take());
             self.writing = Some(tokio::spawn(async move {
-                write_note(&store, run, note).await?;
-                match record.await {
-                    Ok(record) => store.record_launch(run, number, &record).await,
-                    Err(_) => Ok(()),
+                let warning = write_note(&store, run, note).await?;
+                if let Ok(record) = record.await {
+                    store.record_launch(run, number, &record).await?;
                 }
+                Ok(warning)
             }));
         }
     }
@@ -64,17 +65,17 @@ impl ProvenanceWriter {
     pub async fn finish(self, outcome: Option<&Outcome>) -> Result<(), String> {
         let written = async {
             match (self.writing, outcome.map(|it| (it.ending, it.log.run()))) {
-                (_, Some((Ending::Aborted, _))) => Ok(()),
-                (Some(writing), _) => writing.await.unwrap_or(Ok(())),
+                (_, Some((Ending::Aborted, _))) => Ok(None),
+                (Some(writing), _) => writing.await.unwrap_or(Ok(None)),
                 // There was no epoch, since the run was finished already.
                 (None, Some((Ending::Finished, run))) => {
                     write_note(&self.store, run, self.invocation.note).await
                 }
-                (None, _) => Ok(()),
+                (None, _) => Ok(None),
             }
         };
         let why = match tokio::time::timeout(TIMEOUT, written).await {
-            Ok(Ok(())) => return Ok(()),
+            Ok(Ok(warning)) => return warning.map_or(Ok(()), Err),
             Ok(Err(error)) => error.to_string(),
             Err(_) => "the git repository or the store did not answer".to_owned(),
         };
@@ -82,10 +83,10 @@ impl ProvenanceWriter {
     }
 }
 
-async fn write_note(store: &Store, run: RunId, note: Option<String>) -> Result<(), StoreError> {
+async fn write_note(store: &Store, run: RunId, note: Option<String>) -> Result<Option<String>, StoreError> {
     match note {
-        Some(note) => store.set_note(run, &note).await,
-        None => Ok(()),
+        Some(note) => store.offer_note(run, &note).await,
+        None => Ok(None),
     }
 }
 

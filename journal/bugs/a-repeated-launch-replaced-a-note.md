@@ -1,0 +1,16 @@
+# A repeated launch or sweep replaced a note that was written by hand
+
+**How it showed.** One run of `sweep --note scan` was given a note of its own, to keep it. The same sweep again made it `scan` without a word, and `prune --note scan` deleted the run.
+A repeated or requeued `run --note` did the same.
+
+**Found by.** A tester of the operator's tools.
+
+**Cause.** Every launch wrote its note, and so did a sweep for each finished run, since [another fix](a-finished-sweep-dropped-its-note.md). Nothing told whose note was there.
+
+**Fix.** The store also keeps the last note that came with a launch. A launch replaces the run's note only if it is that one, and writes nothing if it repeats it. A new note that is
+turned down gets a warning, once.
+
+**Test.** `a_sweep_replaces_its_own_note_and_never_one_that_was_written_by_hand` in `sweeps.rs`, for finished runs and for launches.
+
+**Cost.** One more small file in format 3, and two reads for a launch with a note. A note by hand takes `ranvier note` to replace. One that is written in the very moment in which
+a launch replaces an earlier launch's note by a new one can still be lost, since a store has no compare-and-swap.
