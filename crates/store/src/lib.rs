@@ -48,7 +48,7 @@ pub use layout::{Author, SILENT_MARK};
 pub use log::*;
 pub use part::{EncodedPart, RecordedEvent};
 pub use piece::{Piece, RankOutput};
-pub use provenance::{GitState, LaunchRecord, Provenance};
+pub use provenance::{BatchJob, GitState, LaunchRecord, Provenance};
 pub use reader::{Batch, Query, Reader};
 pub use removal::RunObjects;
 pub use share::{PART_BYTES, ShareBuilder};

@@ -27,6 +27,18 @@ pub struct LaunchRecord {
     pub git: Option<GitState>,
     /// The release of Ranvier.
     pub version: String,
+    /// The job of Slurm in which the command was given.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub job: Option<BatchJob>,
+}
+
+/// One start of a job's script.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchJob {
+    /// The job's number, which it keeps when it is requeued.
+    pub id: u32,
+    /// How often it had been requeued.
+    pub restarts: u32,
 }
 
 /// What a git repository had checked out.

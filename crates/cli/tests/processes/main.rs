@@ -24,6 +24,7 @@ mod parents;
 mod plasticity;
 mod reading;
 mod refusals;
+mod requeueing;
 mod resuming;
 mod sameness;
 mod secret;

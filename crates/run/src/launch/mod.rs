@@ -8,6 +8,7 @@ mod launcher;
 mod mpi_node;
 mod overwrite;
 mod provenance;
+mod requeueing;
 mod secret;
 
 use std::ffi::OsString;
@@ -144,6 +145,9 @@ impl Launch {
         let (store, until) = (Store::open(&self.store)?, end_step(&network, self.duration_ms)?);
         let relies_on_store = source.relies_on(&store);
         let experiment = self.experiment(&store, source, network, until)?;
+        if requeueing::has_begun_before(&store, &experiment, until).await? {
+            return Ok(Vec::new());
+        }
         self.overwrite.make_room(&store, &experiment, until, relies_on_store).await
     }
 

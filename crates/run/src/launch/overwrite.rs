@@ -9,6 +9,7 @@ use ranvier_model::Step;
 use ranvier_store::{RunId, Store, StoreError};
 
 use super::CheckedLaunch;
+use super::requeueing::has_begun_before;
 use crate::local_ranks::RankProcesses;
 use crate::rank::check_open_files;
 use crate::results::{clear_for, refuse_if_in_use};
@@ -22,7 +23,7 @@ const MOST_LOSSES: u32 = 2;
 pub enum Overwrite {
     /// It is resumed if it is the one that is asked for, and refused otherwise.
     Never,
-    /// It is replaced.
+    /// It is replaced, unless this is a requeued job that has begun it.
     Always,
     /// It is replaced if it is this one, which a sweep has found in the way. So the same command resumes, and one that
     /// has waited in a queue spares what was made meanwhile.
@@ -44,7 +45,7 @@ impl Overwrite {
         let is_spared = match self {
             Self::Never => true,
             Self::Only(run) => store.run_id().await? != Some(run),
-            Self::Always | Self::ByCaller => false,
+            Self::Always | Self::ByCaller => has_begun_before(store, experiment, until).await?,
         };
         if is_spared {
             return Ok(false);

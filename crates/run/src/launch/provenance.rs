@@ -9,6 +9,7 @@ use ranvier_store::{GitState, LaunchRecord, RunId, Store, StoreError};
 use tokio::task::JoinHandle;
 
 use super::git::git_state;
+use super::requeueing::this_job;
 use crate::host;
 
 /// A short run waits this long at its end for the repository and the store.
@@ -109,6 +110,7 @@ impl Invocation {
             command: self.command,
             directory: directory.display().to_string(),
             version: env!("CARGO_PKG_VERSION").into(),
+            job: this_job(),
         }
     }
 }

@@ -1,0 +1,48 @@
+//! Slurm starts a job's script again with the same words, `--overwrite` among them.
+
+use serde_json::Value;
+
+use crate::lab::{Lab, results};
+
+/// The identity of the run in `store` after a launch with `--overwrite`, in a job that was requeued `restarts` times.
+fn overwrite(lab: &Lab, job: u32, restarts: u32, duration_ms: f64, options: &str) -> Value {
+    in_job(lab, job, restarts).run("store", duration_ms, &format!("--overwrite {options}"))["run_id"].clone()
+}
+
+fn in_job(lab: &Lab, job: u32, restarts: u32) -> Lab {
+    let count = if restarts > 0 { format!("SLURM_RESTART_COUNT={restarts}") } else { String::new() };
+    lab.under(&format!("env SLURM_JOB_ID={job} {count}"))
+}
+
+#[test]
+fn a_requeued_job_resumes_the_run_that_it_has_begun() {
+    let lab = Lab::new();
+    lab.run("warm", 5.0, "");
+    let expected = lab.run("expected", 30.0, "--from warm");
+    lab.run("store", 10.0, "--seed 2");
+    let first = overwrite(&lab, 7, 0, 10.0, "--from warm");
+    lab.stdout("remove warm");
+    assert_eq!(overwrite(&lab, 7, 1, 20.0, "--from warm"), first);
+    // This is how Python overwrites if it has a launcher.
+    for steps in ["--check-overwrite", "--check-overwrite --only-clear"] {
+        in_job(&lab, 7, 2).stdout(&format!("run model --out store --duration 30 --from warm {steps}"));
+    }
+    assert_eq!(overwrite(&lab, 7, 2, 30.0, "--from warm"), first);
+    assert_eq!(results(&lab.status("store")), results(&expected));
+}
+
+#[test]
+fn a_requeued_job_still_overwrites_any_other_run() {
+    let lab = Lab::new();
+    let mut before = overwrite(&lab, 7, 0, 20.0, "");
+    for (why, job, restarts, duration_ms, options) in [
+        ("another job made it", 8, 1, 20.0, ""),
+        ("this very start made it", 8, 1, 20.0, ""),
+        ("it is too long", 8, 2, 10.0, ""),
+        ("it has another seed", 8, 3, 10.0, "--seed 2"),
+    ] {
+        let after = overwrite(&lab, job, restarts, duration_ms, options);
+        assert_ne!(after, before, "{why}");
+        before = after;
+    }
+}
