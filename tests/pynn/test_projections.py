@@ -100,3 +100,16 @@ def test_a_lognormal_that_is_too_wide_for_a_rule_is_drawn_by_pynn() -> None:
     sim.run(1)
     expected = sim.RandomDistribution(*wide, rng=sim.NumpyRNG(1)).next(9)
     assert sorted(projection.get("weight", "list", with_address=False)) == sorted(expected)
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_seeded_connector_and_seeded_weights_and_delays_go_together(order: int) -> None:
+    rng, population = sim.NumpyRNG(42), cells(10)
+    weight, delay = (sim.RandomDistribution("uniform", (1, 3), rng=rng) for _ in range(2))
+    kinds = [
+        (sim.FixedProbabilityConnector(1.0, rng=rng), sim.StaticSynapse(weight=0.001, delay=1)),
+        (sim.AllToAllConnector(), sim.StaticSynapse(weight=weight, delay=delay)),
+    ]
+    projections = [sim.Projection(population, population, *kind) for kind in kinds[::order]]
+    sim.run(1)
+    assert [len(it) for it in projections] == [100, 100]

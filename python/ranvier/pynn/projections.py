@@ -191,7 +191,8 @@ class Projection(common.Projection):
         keys = {name: it for name, it in rule.keys.items() if name not in ("source", "target")}
         _, *autapses = np.intersect1d(self.sources.ids, self.targets.ids, return_indices=True)
         banned = None if keys.get("allow_autapses", True) else np.array(autapses).tobytes()
-        self._origin = number, self.shape, keys, banned
+        # A number of NumPy's would be compared with each item of another projection's list.
+        self._origin = np.asarray(number).tolist(), self.shape, keys, banned
         return [it for it in self.state.projections if it._origin == self._origin]
 
     def _may_draw_as(self, twin: Projection, parameters: Mapping[str, LazyArray]) -> bool:
