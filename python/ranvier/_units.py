@@ -19,8 +19,8 @@ from ranvier.errors import ModelError
 _FINEST_BINARY_STEP = 2**-7
 # In ms. A coarser last bit may be all that tells a time from that of the step before.
 _COARSEST_LAST_BIT = 2**-9
-# By this share a product of two numbers in single precision may be off.
-_TWO_ROUNDINGS = 2**-23
+# By this share a time in single precision may be off after a change of its unit, whose factor is rounded too.
+_THREE_ROUNDINGS = 3 * 2**-24
 
 
 def has_unit(value: object) -> bool:
@@ -147,24 +147,37 @@ def on_grid(value: Any, dt: float) -> Any:
         written_out = as_written(value)
         is_single = getattr(getattr(value, "dtype", None), "itemsize", 0) == 4 and written_out is not value
         return _snapped(np.asarray(value, np.float64), written_out, dt)[()] if is_single else written_out
-    if is_timed_array(value) or _is_time_delta(value):
-        return value
-    is_of_brian = not hasattr(value, "simplified")
-    ms = _single_ms_of_brian(value) if is_of_brian else None
-    if ms is None and not _fits_single(np.asarray(value)):
-        return value
-    numbers, unit = held(value)
+    ms = _ms_if_once_single(value)
+    return value if ms is None else written(_snapped(ms, held(value)[0], dt), "ms")
+
+
+def _ms_if_once_single(value: Any) -> NDArray[np.float64] | None:
+    """Return the ms of a time with a unit, if it had single precision in that unit, in ms or in seconds.
+
+    Multiplying by a unit may widen it, and a later change of the unit then fills the other bits.
+    """
+    if hasattr(value, "simplified"):
+        factor, unit = held(value.units)
+    elif hasattr(value, "dim") and not is_timed_array(value):
+        factor, unit = _in_held_unit(1, _si_unit_of_brian(value.dim))
+    else:
+        return None
+    own = np.asarray(value)
     if unit != "ms":
-        return value
-    if ms is None:
-        ms = np.asarray(value, np.float64) * (1000 if is_of_brian else float(held(value.units)[0]))
-    return written(_snapped(ms, numbers, dt), unit)
+        return None
+    ms = own.astype(np.float64) * factor
+    with np.errstate(invalid="ignore", over="ignore"):
+        # Small whole numbers fit single precision whatever they were, as the ticks of a clock in µs do.
+        is_counted = own.dtype != np.float32 and np.all((own % 1 == 0) & (own < 2**24))
+        forms = [ms, ms / 1000] if is_counted else [ms, ms / 1000, own]
+        was_single = any(np.allclose(it, it.astype(np.float32), rtol=1e-15, atol=0) for it in forms)
+    return ms if was_single else None
 
 
 def _snapped(ms: NDArray[np.float64], otherwise: NDArray[np.float64], dt: float) -> NDArray[np.float64]:
     with np.errstate(invalid="ignore", over="ignore"):
         steps = np.round(ms / dt)
-        is_near = (abs(steps * dt - ms) <= _TWO_ROUNDINGS * ms) & (steps < 2**32) & (ms % 1 != 0)
+        is_near = (abs(steps * dt - ms) <= _THREE_ROUNDINGS * ms) & (steps < 2**32) & (ms % 1 != 0)
     nearest = _native.times_ms(dt, np.where(is_near, steps, 0).astype(np.uint32).ravel())
     return np.where(is_near, nearest.reshape(ms.shape), otherwise)
 

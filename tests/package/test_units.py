@@ -236,6 +236,41 @@ def test_late_times_in_single_precision_fall_on_their_steps(dt: float, start: fl
         assert set(run.spikes(start=time - np.float32(2 * dt), stop=time).steps) == {step}
 
 
+@pytest.mark.parametrize(("dt", "start"), [(0.1, 0), (0.1, 40_000), (0.025, 1000), (0.05, 16_000)])
+def test_times_in_single_precision_fall_on_their_steps_after_a_change_of_unit(
+    dt: float, start: float
+) -> None:
+    steps = np.arange(1, 2000, 3) + round(start / dt)
+    single, in_seconds = (steps * dt).astype(np.float32), (steps * dt / 1000).astype(np.float32)
+    trains: list[Any] = [
+        pq.Quantity(single, "ms").rescale("s"),
+        pq.Quantity(in_seconds, "s").rescale("ms"),
+        steps.astype(np.float32) * np.float32(dt) / 1000 * pq.s,
+        # These are widened first, and converted in double precision.
+        (single * pq.ms).rescale("s"),
+        (in_seconds * pq.s).rescale("ms"),
+        (in_seconds * pq.s).rescale("us"),
+    ]
+    model = rv.Model(dt=dt)
+    model.add_spike_source("source", trains)
+    run = rv.run(model, start + 200, threads=1, progress=False)
+    late = [np.count_nonzero(np.round(train / dt) != steps) for train in run.spikes().trains()]
+    assert late == [0] * len(trains)
+
+
+def test_a_time_that_is_just_after_the_end_of_a_step_comes_in_the_next() -> None:
+    model = rv.Model()
+    trains: list[Any] = [
+        np.array([10_000_001]) * pq.us,
+        np.array([10_000.001]) * pq.ms,
+        np.array([10.000_001]) * pq.s,
+        TimeOfBrian.in_ms([10_000.001]),
+        np.array([10_000.002], np.float32),
+    ]
+    model.add_spike_source("source", trains)
+    assert rv.run(model, 10_001, progress=False).spikes().times.tolist() == [10_000.1] * len(trains)
+
+
 def test_a_model_file_gives_its_grid_to_times_in_single_precision() -> None:
     steps = np.arange(41_001, 41_200, 3)
     times = steps.astype(np.float32) * np.float32(0.025)
