@@ -18,6 +18,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from ranvier import _native
+from ranvier._addressees import Addressees
 from ranvier._assignments import Assignment, split_off, with_assignments, without_initial_values
 from ranvier._entry import SOURCES, NeuronValues, Recording, by_variable, recording, with_recording
 from ranvier._indices import Indices, indices_tree
@@ -89,6 +90,7 @@ class Model:
         self._now = 0.0
         # The variables that `set` has been given since, for the next run.
         self._waiting: tuple[Assignment, ...] = ()
+        self._addressees = Addressees()
         self._lists = Lists()
         # The model of a run reads its lists from that run's store, which must stay even if it is temporary.
         self._lists_store: object = None
@@ -467,8 +469,14 @@ class Model:
         members = self._members(neurons)
         if self._now == 0 and self._waiting:
             self._make_way_for(members, values)
-        if len(members) == 1 and self._set_in_arrays(members[0], values):
-            return
+        if not (len(members) == 1 and self._set_in_arrays(members[0], values)):
+            self._set_in_tree(members, values)
+        if self._now == 0 and self._addressees.any_has_run:
+            initial = {name for it in members for name in self._entries[it.name].get("initial", {})}
+            if initial & values.keys():
+                self._addressees = self._addressees.after_setting(0)
+
+    def _set_in_tree(self, members: list[Population], values: Mapping[str, object]) -> None:
         entries, size, before = dict(self._entries), sum(it.size for it in members), 0
         for part in members:
             own = slice(before, before := before + part.size)
@@ -480,6 +488,8 @@ class Model:
             )
         tree, added = split_off(checked({**self._tree, "populations": list(entries.values())}), self._tree)
         self._adopt(tree)._waiting += added
+        if added:
+            self._addressees = self._addressees.after_setting(self._now)
 
     def _set_in_arrays(self, part: Population, values: Mapping[str, Any]) -> bool:
         """Set plain numbers where there is an array by neuron already, and return whether that was possible.
@@ -518,7 +528,11 @@ class Model:
 
     def _advance(self, time: float) -> None:
         """Note that a `Simulation` has come to this time, and has set the variables that waited."""
-        self._now, self._waiting = time, ()
+        self._now, self._waiting, self._addressees = time, (), self._addressees.after_running()
+
+    def _take_over(self, time: float) -> None:
+        """Note that a `Simulation` which has come to this time with another model goes on with this one."""
+        self._now, self._addressees = time, self._addressees.after_taking_over()
 
     def _rewind(self, start: float) -> Self:
         """Begin anew. The variables that wait are set at `start`, and so at 0 become initial values."""
@@ -526,6 +540,9 @@ class Model:
         if start == 0 and waiting:
             self._adopt(self._beginning_with(waiting))
         self._now, self._waiting = start, waiting if start else ()
+        self._addressees = self._addressees.after_making()
+        if waiting:
+            self._addressees = self._addressees.after_setting(start)
         return self
 
     def _for_run(self, start: float, earlier: Sequence[Assignment] = ()) -> Self:

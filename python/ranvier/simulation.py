@@ -5,6 +5,7 @@ from __future__ import annotations
 from typing import Unpack
 
 from ranvier import _command, launch
+from ranvier._addressees import Standing
 from ranvier._assignments import Assignment
 from ranvier._clock import Clock
 from ranvier._parents import start_of
@@ -29,7 +30,6 @@ class Simulation:
         **options: Those of `ranvier.run`. With `overwrite`, the first run replaces what is in the store.
 
     Attributes:
-        model: What the next run simulates.
         start: The time at which it began, in ms. That is 0 unless it starts from another run.
         time: The time that it has reached.
     """
@@ -37,7 +37,6 @@ class Simulation:
     def __init__(
         self, model: Model, out: Place | None = None, *, progress: bool = True, **options: Unpack[Options]
     ) -> None:
-        self.model = model
         self._temporary = None if out is not None else TemporaryStore()
         # Places are pinned now, since the script may change its working directory between two runs.
         self._store = _command.location(self._temporary.path if self._temporary else out or "")
@@ -54,7 +53,20 @@ class Simulation:
         # The last variables that it has set. Later stages keep them, or each would count as a change.
         self._assignments: tuple[Assignment, ...] = ()
         self.time = self.start = self._start_now()
-        model._rewind(self.start)
+        self.model = model
+
+    @property
+    def model(self) -> Model:
+        """What the next run simulates."""
+        return self._model
+
+    @model.setter
+    def model(self, model: Model) -> None:
+        if self._results is None:
+            model._rewind(self.start)
+        else:
+            model._take_over(self.time)
+        self._model, self._known_passings = model, len(model._addressees.passed)
 
     @property
     def results(self) -> Run:
@@ -77,11 +89,7 @@ class Simulation:
             raise UsageError(
                 f"the simulation is at {self.time:g} ms already; give a later time than {time:g} ms"
             )
-        if self.model._waiting and self.model._now != self.time:
-            raise UsageError(
-                f"a variable was set at {self.model._now:g} ms, where another simulation of this model is; "
-                "give each its own `model.copy()`"
-            )
+        self._check_variables_are_ours()
         options = self._options.copy()
         if self._results is not None:
             # The store has its own copy of a parent's state, so the parent may be gone by now.
@@ -121,7 +129,26 @@ class Simulation:
             )
         self._results, self.time, self._assignments = results, until, waiting or self._assignments
         self.model._advance(until)
+        self._known_passings = len(self.model._addressees.passed)
         return results
+
+    def _check_variables_are_ours(self) -> None:
+        now, addressees, has_run = self.model._now, self.model._addressees, self._results is not None
+        times = {it.time for it in addressees.waiting}
+        if addressees.have_passed_over(Standing(self.time, has_run), self._known_passings):
+            problem = (
+                f"a variable was set at {self.time:g} ms, and another simulation of this model has taken it"
+            )
+        elif (self.model._waiting or (times and has_run)) and now != self.time:
+            problem = f"a variable was set at {now:g} ms, where another simulation of this model is"
+        elif times and has_run and self.time not in times:
+            problem = f"a variable was set at {max(times):g} ms, before the model came to this simulation"
+        else:
+            return
+        raise UsageError(
+            f"{problem}; give each simulation its own `model.copy()` from the start, and set variables in "
+            "`simulation.model`"
+        )
 
     def _start_now(self) -> float:
         resumed = None if self._options.get("overwrite") else self._store

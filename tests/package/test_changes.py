@@ -11,6 +11,7 @@ import sysconfig
 import time
 import zlib
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pytest
@@ -154,6 +155,79 @@ def test_a_variable_is_not_set_at_the_time_of_another_simulation() -> None:
     model.populations["cells"].set(V_m=-60)
     with pytest.raises(rv.UsageError, match="set at 2 ms, where another simulation"):
         behind.run(2)
+
+
+def under_way(model: rv.Model, **options: Any) -> rv.Simulation:
+    simulation = rv.Simulation(model, progress=False, **options)
+    simulation.run(2)
+    return simulation
+
+
+def test_a_simulation_does_not_go_on_without_a_variable_that_another_has_taken() -> None:
+    model, cells = at_rest()
+    first, second = under_way(model), under_way(model)
+    cells.set(V_m=-80)
+    assert voltages_at(first.run(1), 3) == [-80, -80]
+    with pytest.raises(rv.UsageError, match="set at 2 ms, and another simulation of this model has taken"):
+        second.run(1)
+
+    first, second = (rv.Simulation(model, start_from=first.results, progress=False) for _ in range(2))
+    cells.set(V_m=-75)
+    assert voltages_at(first.run(1), 4) == [-75, -75]
+    with pytest.raises(rv.UsageError, match="set at 3 ms, and another"):
+        second.run(1)
+
+
+@pytest.mark.parametrize("order", ["make set", "set make", "set make run", "make set make"])
+def test_a_new_simulation_does_not_take_a_variable_from_an_older_one_without_a_word(order: str) -> None:
+    """The value is the initial one, so nothing but the variable tells the two models apart."""
+    model, cells = at_rest()
+    cells.set(V_m=-70)
+    older = newer = under_way(model)
+    for action in order.split():
+        if action == "make":
+            newer = rv.Simulation(model, progress=False)
+        elif action == "set":
+            cells.set(V_m=-70)
+        else:
+            newer.run(1)
+    with pytest.raises(rv.UsageError, match="another simulation of this model"):
+        older.run(1)
+    newer.run(1)
+
+
+def test_a_simulation_sets_variables_in_a_model_that_it_is_given_later() -> None:
+    model, _ = at_rest()
+    simulation = under_way(model)
+    simulation.model = model.copy()
+    simulation.model.populations["cells"].set(V_m=-80)
+    assert voltages_at(simulation.run(1), 3) == [-80, -80]
+
+    simulation.model.populations["cells"].set(V_m=-75)
+    simulation.model = simulation.model.copy()
+    assert voltages_at(simulation.run(1), 4) == [-75, -75]
+
+    other = simulation.model.copy()
+    other.populations["cells"].set(V_m=-70)
+    simulation.model = other
+    with pytest.raises(rv.UsageError, match="set at 0 ms, before the model came to this simulation"):
+        simulation.run(1)
+
+
+def test_simulations_that_take_turns_with_a_model_keep_their_own_variables() -> None:
+    model, cells = at_rest()
+    trunk = under_way(model)
+    for voltage in (-80, -75):
+        fork = rv.Simulation(model, start_from=trunk.results, progress=False)
+        cells.set(V_m=voltage)
+        assert voltages_at(fork.run(1), 3) == [voltage] * 2
+    assert voltages_at(trunk.run(2), 4) == [-70, -70]
+    for voltage in (-80, -75):
+        trial = rv.Simulation(model, progress=False)
+        cells.set(V_m=voltage)
+        trial.run(2)
+        cells.set(V_m=voltage - 10)
+        assert voltages_at(trial.run(1), 3) == [voltage - 10] * 2
 
 
 def test_initial_values_that_a_saved_state_replaces_are_warned_of(capsys: pytest.CaptureFixture[str]) -> None:
