@@ -238,3 +238,19 @@ def test_generators_with_one_seed_give_the_same_weights(nest: ModuleType, connec
             later.set(weight=uniform(seed))
             found.append(weights(later))
         assert found[0] == found[1] != found[2]
+
+
+def test_a_stepped_current_goes_on_until_the_first_of_its_new_times(nest: ModuleType) -> None:
+    def script(sim: Any) -> dict[str, Any]:
+        cell = sim.Population(1, sim.IF_curr_exp())
+        cell.record(["spikes", "v"])
+        source = sim.StepCurrentSource(times=[5.0, 150.0], amplitudes=[1.5, 3.0])
+        source.inject_into(cell)
+        sim.run(100)
+        source.set_parameters(times=[280.0], amplitudes=[0.0])
+        sim.run(100)
+        source.set_parameters(times=[250.0, 270.0], amplitudes=[2.0, 0.5])
+        sim.run(100)
+        return recorded(cell)
+
+    assert_same(script, nest)

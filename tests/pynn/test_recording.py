@@ -115,3 +115,18 @@ def test_each_file_that_end_writes_has_all_that_was_recorded_to_it() -> None:
     sim.end()
     assert contents(in_file("cells.pkl")) == contents(in_file("path.pkl")) == [(3, [3])] * 2
     assert contents(in_file("all.pkl")) == [(5, [3])] * 2
+
+
+def test_a_stepped_current_that_is_held_is_recorded_and_ends_with_its_segment() -> None:
+    cell, source = sim.Population(1, sim.IF_curr_exp()), sim.StepCurrentSource(times=[1.0], amplitudes=[0.5])
+    source.inject_into(cell)
+    source.record()
+    cell.record("v")
+    sim.run(2)
+    source.times = [3.0, 3.5]
+    source.amplitudes = [0.25, 0.0]
+    sim.run(2)
+    assert source.get_data().magnitude[[5, 15, 25, 32, 38], 0].tolist() == [0, 0.5, 0.5, 0.25, 0]
+    sim.reset()
+    sim.run(3)
+    assert np.ptp(cell.get_data().segments[1].analogsignals[0].magnitude) == 0

@@ -154,7 +154,31 @@ class ACSource(CurrentSource, electrodes.ACSource):
 
 
 class StepCurrentSource(CurrentSource, electrodes.StepCurrentSource):
-    """Each amplitude from its time to the next. Of those whose times round to one step, the last counts."""
+    """Each amplitude from its time to the next. Of those whose times round to one step, the last counts.
+
+    If it is given new times after a run, the current that flows goes on until the first of them, as in NEST.
+    """
+
+    def set_parameters(self, copy: bool = True, **parameters: Any) -> None:
+        """Change parameters from now on."""
+        super().set_parameters(copy, **parameters)
+        self._before_first = float(_amplitudes_at(np.array(simulator.state.step), *self._last_run))
+
+    def rewind(self) -> None:
+        """Go back to time 0."""
+        super().rewind()
+        self._before_first, self._last_run = 0.0, (np.empty(0), np.empty(0))
+
+    def prepare(self, until: int) -> None:
+        """Get ready for a run through this step."""
+        super().prepare(until)
+        if len(self.times) == len(self.amplitudes):
+            self._last_run = self._schedule()
+
+    def _schedule(self) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+        if self._before_first and len(self.times) and self.times[0] > 0:
+            return np.append(0.0, self.times), np.append(self._before_first, self.amplitudes)
+        return self.times, self.amplitudes
 
     def _on_grid(self, values: dict[str, Any]) -> dict[str, Any]:
         times, amplitudes = values["times"], values["amplitudes"]
@@ -170,11 +194,18 @@ class StepCurrentSource(CurrentSource, electrodes.StepCurrentSource):
     def _native(self, cells: slice) -> Tree:
         if len(self.times) == len(self.amplitudes) == 0:
             return {"amplitude": 0}
-        return {"amplitude": {"times": self.times.tolist(), "values": (self.amplitudes * PA_PER_NA).tolist()}}
+        times, amplitudes = self._schedule()
+        return {"amplitude": {"times": times.tolist(), "values": (amplitudes * PA_PER_NA).tolist()}}
 
     def _current(self, steps: NDArray[np.int64]) -> NDArray[np.float64]:
-        passed = np.searchsorted(np.rint(self.times / simulator.state.dt), steps, side="right")
-        return np.append(0.0, self.amplitudes)[passed]
+        return _amplitudes_at(steps, *self._schedule())
+
+
+def _amplitudes_at(
+    steps: NDArray[np.int64], times: NDArray[np.float64], amplitudes: NDArray[np.float64]
+) -> NDArray[np.float64]:
+    passed = np.searchsorted(np.rint(times / simulator.state.dt), steps, side="right")
+    return np.append(0.0, amplitudes)[passed]
 
 
 class NoisyCurrentSource(CurrentSource, electrodes.NoisyCurrentSource):
