@@ -1,5 +1,6 @@
 """Positions, regions and rules that depend on distance."""
 
+from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
@@ -7,7 +8,18 @@ import pytest
 from matplotlib.figure import Figure
 
 import ranvier as rv
-from ranvier.spatial import Circular, Grid, Random, curve_order, distance, dx, exponential, gaussian, where
+from ranvier.spatial import (
+    Circular,
+    Formula,
+    Grid,
+    Random,
+    curve_order,
+    distance,
+    dx,
+    exponential,
+    gaussian,
+    where,
+)
 
 CORNER = Circular(0.3, anchor=(0.9, 0.9))
 
@@ -49,6 +61,34 @@ def test_synapses_follow_their_formulas() -> None:
     assert weight[offset[:, 0] > 0].mean() == pytest.approx(30, rel=0.01)
     assert weight[offset[:, 0] < 0].mean() == pytest.approx(15, rel=0.01)
     assert sorted(model.synapses(e, source=17).target) == sorted(target[source == 17])
+
+
+@pytest.mark.parametrize(
+    ("built", "text"),
+    [
+        (lambda: where(dx == 0, 5, 1), "5 if dx == 0 else 1"),
+        (lambda: 1 + (distance != 0) * (dx == distance), "1 + (distance != 0) * (dx == distance)"),
+        (lambda: Formula("1 + distance") * 2, "2 + 2 * distance"),
+        (lambda: -Formula("(1) + (distance)"), "-1 - distance"),
+        (lambda: Formula("-exp(dx)") ** 2, "exp(dx) ** 2"),
+        (lambda: 9 - Formula("1 if dx > 0 else 2"), "8 if dx > 0 else 7"),
+    ],
+)
+def test_a_formula_that_is_built_means_what_it_says(built: Callable[[], Formula], text: str) -> None:
+    def weights(weight: Formula | str) -> list[float]:
+        model = rv.Model()
+        cells = model.add_population("E", 9, positions=Grid((3, 3), (3, 3)))
+        model.connect(cells, cells, rv.AllToAll(), weight=weight, delay=1)
+        return list(model.synapses().weight)
+
+    assert weights(built()) == pytest.approx(weights(text), rel=1e-4)
+
+
+def test_a_formula_gets_no_brackets_that_it_does_not_need() -> None:
+    """Its text is part of the model, by which a run is recognised."""
+    assert (
+        1e-9 - exponential(distance / 2) * -3
+    ).formula == "(1e-09 - (exponential((distance / 2.0), 1.0) * (-3.0)))"
 
 
 def test_a_region_is_stimulated_and_read_across_the_wrap(run: rv.Run) -> None:

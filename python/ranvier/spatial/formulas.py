@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
+import re
 from dataclasses import dataclass
+from itertools import accumulate
 from numbers import Real
 from typing import Any, TypeAlias
 
@@ -10,7 +12,7 @@ from ranvier.errors import ModelError
 from ranvier.values import Exponential, Gamma, LogNormal, Normal, Part, Uniform, Value
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class Formula(Part):
     """An expression of `distance`, `dx`, `dy` and `dz`. Build one with arithmetic, as in `1 + distance / 2`.
 
@@ -66,6 +68,14 @@ class Formula(Part):
 
     def __rpow__(self, other: Term) -> Formula:
         return _formula("({} ** {})", other, self)
+
+    def __eq__(self, other: Term) -> Formula:  # type: ignore[override]
+        return _formula("({} == {})", self, other)
+
+    def __ne__(self, other: Term) -> Formula:  # type: ignore[override]
+        return _formula("({} != {})", self, other)
+
+    __hash__ = object.__hash__
 
     def __lt__(self, other: Term) -> Formula:
         return _formula("({} < {})", self, other)
@@ -174,7 +184,14 @@ def _formula(template: str, *terms: Term) -> Formula:
     draws = [it.draw for it in formulas if it.draw is not None]
     if any(draw is not draws[0] for draw in draws):
         raise ModelError("a formula has one random number for each synapse; use only one distribution in it")
-    return Formula(template.format(*(it.formula for it in formulas)), draws[0] if draws else None)
+    return Formula(template.format(*(_enclosed(it.formula) for it in formulas)), draws[0] if draws else None)
+
+
+def _enclosed(text: str) -> str:
+    """Put brackets round a text that a script has written, unless it is one name, number, call or bracket."""
+    depths = accumulate((it == "(") - (it == ")") for it in text)
+    outside = "".join(it for it, depth in zip(text, depths, strict=True) if depth == 0)
+    return text if re.fullmatch(r"\w*\)?|[\d.]+(e[+-]\d+)?", outside) else f"({text})"
 
 
 def _as_formula(term: object) -> Formula:
