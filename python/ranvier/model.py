@@ -347,6 +347,10 @@ class Model:
                 "the neurons are chosen twice; leave out `neurons`, and index the target instead"
             )
         members, key = self._members(target), "poisson" if isinstance(stimulus, Poisson) else "currents"
+        # The neurons of a union count once each.
+        joined = select(self._populations, members)
+        if sum(map(len, joined)) < sum(map(len, members)):
+            members = joined
         size, before, added = sum(it.size for it in members), 0, []
         for member in members:
             share = share_of(stimulus, slice(before, before := before + member.size), size)

@@ -76,6 +76,16 @@ def test_a_stimulus_reaches_only_its_neurons_with_their_own_numbers(tmp_path: Pa
     assert set(run.spikes(start=50).neurons) == {5, 9}
 
 
+def test_a_stimulus_reaches_each_neuron_of_a_union_once() -> None:
+    model = rv.Model()
+    cells = model.add_population("E", 4, record_V_m=True)
+    model.stimulate(cells[:2] + cells[1:3], rv.Current(100))
+    found = rv.run(model, 100, progress=False).voltages(start=99.9).values
+    assert found.round(2).tolist() == [-66, -66, -66, -70]
+    with pytest.raises(rv.ModelError, match="4 numbers for 3 neurons"):
+        model.stimulate(cells[:2] + cells[1:3], rv.Current([1, 2, 3, 4]))
+
+
 def test_parts_are_recorded_and_read(tmp_path: Path) -> None:
     def run(name: str, recorded: bool | slice) -> rv.Run:
         model = rv.Model()
