@@ -146,6 +146,20 @@ with multiprocessing.get_context("fork").Pool(1) as pool:
     assert subprocess.check_output([sys.executable, "-c", script], text=True) == "20000\n"
 
 
+def test_a_formula_keeps_the_light_weights_of_a_lognormal_or_is_refused() -> None:
+    def weights(draw: rv.LogNormal) -> Any:
+        model = rv.Model()
+        cells = model.add_population("E", 300, positions=rv.spatial.Random(extent=(1, 1)))
+        weight = draw * rv.spatial.exp(-rv.spatial.distance / 100)
+        model.connect(cells, cells, rv.AllToAll(), weight=weight, delay=1.0)
+        return model.synapses().weight
+
+    assert np.all(weights(rv.LogNormal(0, 1)) > 0)
+    with pytest.raises(rv.ModelError, match='cut its tail off with "max"'):
+        weights(rv.LogNormal(0, 3))
+    assert np.mean(weights(rv.LogNormal(0, 3, max=1e4)) == 0) < 1e-3
+
+
 def test_weights_that_a_run_would_refuse_are_not_listed() -> None:
     model = rv.Model()
     sheet = model.add_population("sheet", 100, "iaf_psc_exp", positions=rv.spatial.Grid([10, 10], [10, 10]))

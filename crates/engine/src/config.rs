@@ -89,9 +89,21 @@ pub enum BuildError {
     TinyWeight { projection: usize, target: String, weight: Value, quantum: f64 },
     #[error(
         "projections[{projection}].weight: the formula can reach {heaviest:.1e}, and beside that its weights up to \
-         {resolution:.1e} would become 0: bound it by what the nearest neurons get, as with max(distance, 0.1)"
+         {resolution:.1e} would become 0: bound it by what the nearest neurons get, as with max(distance, 0.1), or \
+         narrow its draw if it has one"
     )]
     SteepFormula { projection: usize, heaviest: f64, resolution: f64 },
+    #[error(
+        "projections[{projection}].weight: with its heaviest draw the formula can reach {heaviest:.1e}, and beside that its \
+         weights up to {resolution:.1e} would become 0: give the draw a smaller spread or a tighter \"max\" (\"min\" if it \
+         is negative), or bound the formula, as with clip(..., 0, 100)"
+    )]
+    WideDraw { projection: usize, heaviest: f64, resolution: f64 },
+    #[error(
+        "projections[{projection}].weight: about {percent:.1}% of the formula's mean lies beyond 5.3 deviations of its draw, \
+         where that ends: give the draw a smaller spread, or cut its tail off with \"max\" (\"min\" if it is negative)"
+    )]
+    LongTailOfDraw { projection: usize, percent: f64 },
     #[error(
         "projections[{projection}].weight: about {percent:.0}% of the mean of {weight} lies beyond 4.8 deviations, where drawn \
          weights all have one size: give a smaller std, or cut the tail off with \"max\" (\"min\" if they are negative)"

@@ -2,13 +2,15 @@
 
 use std::collections::HashMap;
 
-use ranvier_model::{Distribution, Family, Network, Projection, Value};
+use ranvier_model::{Distribution, DrawEnds, Family, Network, Projection, Value};
 use ranvier_wiring::{self as wiring, ComputedWeights, MOST_SYNAPSES};
 
 use crate::BuildError;
 
 /// Drawn weights may lose this share of their mean with the ends of their tails.
 const MOST_LOST_IN_TAILS: f64 = 0.02;
+/// Those of a formula may lose less, since nothing makes up for it there.
+const MOST_LOST_BY_FORMULA: f64 = 0.001;
 /// In mV, pA or nS. Sums that count in finer steps lose nothing of a list that a neuron could feel.
 const HARMLESS_QUANTUM: f64 = 1e-9;
 /// A neuron's heaviest listed weight must be this many quanta, and so is right to 1%.
@@ -46,18 +48,23 @@ pub fn check(network: &Network) -> Result<(), BuildError> {
 }
 
 fn check_formula(projection: &Projection) -> Result<(), BuildError> {
-    let lightest = projection.rule.spatial().and_then(|rule| rule.lightest_weight);
-    match ComputedWeights::of(projection).map(ComputedWeights::resolution).zip(lightest) {
-        Some((resolution, lightest)) if lightest <= resolution => {
-            let (least, greatest) = projection.weight.extremes();
-            Err(BuildError::SteepFormula {
-                projection: projection.number,
-                heaviest: greatest.max(-least),
-                resolution,
-            })
+    let (Some(rule), Some(weights)) = (projection.rule.spatial(), ComputedWeights::of(projection)) else {
+        return Ok(());
+    };
+    let (least, greatest) = projection.weight.extremes();
+    let (projection, heaviest, resolution) = (projection.number, greatest.max(-least), weights.resolution());
+    if let Some(DrawEnds { light_weight, share_lost_in_tails }) = rule.draw_ends {
+        if share_lost_in_tails > MOST_LOST_BY_FORMULA {
+            return Err(BuildError::LongTailOfDraw { projection, percent: 100.0 * share_lost_in_tails });
         }
-        _ => Ok(()),
+        if light_weight.is_some_and(|light| light <= resolution) {
+            return Err(BuildError::WideDraw { projection, heaviest, resolution });
+        }
     }
+    if rule.lightest_weight.is_some_and(|lightest| lightest <= resolution) {
+        return Err(BuildError::SteepFormula { projection, heaviest, resolution });
+    }
+    Ok(())
 }
 
 /// No other family has so much of its mean so far out.

@@ -65,7 +65,7 @@ pub use receptor::Receptor;
 pub use rule::Rule;
 pub use seeds::Seeds;
 pub use short_term::{NmdaGating, SpikeFactor, Tsodyks};
-pub use spatial::{ByDistance, Degree, SpatialRule};
+pub use spatial::{ByDistance, Degree, DrawEnds, SpatialRule};
 pub use state::{ElementType, NeuronStates, StateAssignment, StateColumn};
 pub use stimulus::*;
 pub use subscription::{Subscription, Territory};

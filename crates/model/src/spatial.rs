@@ -20,6 +20,8 @@ pub struct SpatialRule {
     pub delay_ms: Option<ByDistance>,
     /// For a `weight` that is set, an estimate of the lightest that matters. All lighter ones together are negligible.
     pub lightest_weight: Option<f64>,
+    /// For a `weight` that draws a number.
+    pub draw_ends: Option<DrawEnds>,
     /// An estimate of the sum of the probabilities of all targets, for a source in their midst.
     pub partners: f64,
     /// An estimate of the synapses between these two populations. It is above 0.
@@ -51,6 +53,15 @@ pub struct ByDistance {
     pub draw: Value,
     /// An estimate of its mean over the synapses.
     pub(crate) mean: f64,
+}
+
+/// Estimates of how far the random number of a formula spreads its weights, at the distances that give most of the input.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DrawEnds {
+    /// All but a few of the weights are at least this heavy, or else as good as 0 beside the others at their distance.
+    pub light_weight: Option<f64>,
+    /// The share of the mean magnitude that is lost because the tails of the draw end.
+    pub share_lost_in_tails: f64,
 }
 
 impl SpatialRule {

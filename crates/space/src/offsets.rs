@@ -52,6 +52,16 @@ impl Offsets {
         formula.evaluate(level, &[distances, dx, dy, dz, draws], results, registers);
     }
 
+    /// A formula's results with each of some `draws`, for the pair `at` one place or else for no offset.
+    pub(crate) fn evaluate_one(&mut self, at: Option<usize>, formula: &Formula, draws: &[f64]) -> Vec<f64> {
+        let Self { distances, axes: [dx, dy, dz], registers, .. } = self;
+        let [distances, dx, dy, dz] =
+            [distances, dx, dy, dz].map(|column| vec![at.map_or(0.0, |at| column[at]); draws.len()]);
+        let mut results = vec![0.0; draws.len()];
+        formula.evaluate(Level::new(), &[&distances, &dx, &dy, &dz, draws], &mut results, registers);
+        results
+    }
+
     /// That of each pair.
     pub(crate) fn distances(&self) -> &[f64] {
         &self.distances[..self.len]

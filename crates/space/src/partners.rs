@@ -18,6 +18,8 @@ use crate::profile::Profile;
 const SPLITS: u32 = 24;
 /// The most neurons of a cell that are looked at.
 const SAMPLES: usize = 8;
+/// So many connections stand for all where each is looked at closely.
+const TYPICAL: u32 = 32;
 
 /// A sample of the pairs between some centers and all partners. It is good to about a tenth, and serves for estimates.
 pub struct PartnerSample {
@@ -87,13 +89,11 @@ impl PartnerSample {
         (all > 0.0).then(|| sum / all)
     }
 
-    /// The magnitudes of a formula in ascending order, each with how many connections of one center it stands for.
+    /// The magnitudes of a formula, each with how many connections of one center it stands for.
     /// Those at the distance 0 are left out. `draw` gives its random number.
     pub fn magnitudes_of(&mut self, formula: &Formula, draw: &Value) -> Vec<(f64, f64)> {
-        let (mut values, mut magnitudes) = (Vec::new(), Vec::new());
-        for quartile in [0.25, 0.75] {
-            self.offsets.draws = vec![draw.quantile(quartile); self.connections.len()];
-            self.offsets.evaluate(Level::new(), formula, &mut values);
+        let mut magnitudes = Vec::new();
+        for values in self.at_quartiles(formula, draw) {
             for ((value, &count), &distance) in
                 values.iter().zip(&self.connections).zip(self.offsets.distances())
             {
@@ -102,8 +102,36 @@ impl PartnerSample {
                 }
             }
         }
-        magnitudes.sort_by(|a, b| a.0.total_cmp(&b.0));
         magnitudes
+    }
+
+    /// The magnitudes of a formula with each of some `draws`, for a few connections. Each stands for an equal part of the
+    /// sum of all magnitudes at the quartiles of `draw`. The distance 0 is added, since the sample may miss a narrow peak.
+    pub fn typical_magnitudes(&mut self, formula: &Formula, draw: &Value, draws: &[f64]) -> Vec<Vec<f64>> {
+        let [lower, upper] = self.at_quartiles(formula, draw);
+        let sums = self.connections.iter().enumerate().scan(0.0, |sum, (at, &count)| {
+            let own = count * (lower[at].abs() + upper[at].abs());
+            *sum += if own.is_finite() { own } else { 0.0 };
+            Some(*sum)
+        });
+        let sums = Vec::from_iter(sums);
+        let total = sums.last().copied().unwrap_or(0.0);
+        let parts =
+            (0..TYPICAL).filter(|_| total > 0.0).map(|nth| (f64::from(nth) + 0.5) / f64::from(TYPICAL));
+        let places = parts.map(|share| Some(sums.partition_point(|&sum| sum < total * share)));
+        let magnitudes =
+            |at| self.offsets.evaluate_one(at, formula, draws).into_iter().map(f64::abs).collect();
+        places.chain([None]).map(magnitudes).collect()
+    }
+
+    /// A formula's results for each offset, at the lower and at the upper quartile of its `draw`.
+    fn at_quartiles(&mut self, formula: &Formula, draw: &Value) -> [Vec<f64>; 2] {
+        [0.25, 0.75].map(|quartile| {
+            let mut values = Vec::new();
+            self.offsets.draws = vec![draw.quantile(quartile); self.connections.len()];
+            self.offsets.evaluate(Level::new(), formula, &mut values);
+            values
+        })
     }
 }
 

@@ -1,6 +1,6 @@
 //! The fixed-point scale of a population's sums, and whether it is fine enough for a projection's weights.
 
-use ranvier_model::{Distribution, Family, Network, Projection, SpikeFactor, Value};
+use ranvier_model::{Distribution, Family, Network, Projection, SpatialRule, SpikeFactor, Value};
 use ranvier_random::InverseCdf;
 
 use crate::Wiring;
@@ -68,8 +68,10 @@ pub fn coarsest_quantum(projection: &Projection) -> f64 {
         }
         _ if projection.rule.list().is_some_and(|list| list.has_weights) => for_constant,
         _ if has_weight_formula(projection) => {
-            let lightest = projection.rule.spatial().and_then(|rule| rule.lightest_weight);
-            lightest.map_or(for_constant, |lightest| for_constant.min(lightest / 10.0))
+            let light =
+                |rule: &SpatialRule| [rule.lightest_weight, rule.draw_ends.and_then(|it| it.light_weight)];
+            let light = projection.rule.spatial().into_iter().flat_map(light).flatten();
+            light.fold(for_constant, |coarsest, light| coarsest.min(light / 10.0))
         }
         // Its lightest weights lie far below its spread. All but 2% of them are kept to within 1%.
         Value::Drawn(Distribution { family: Family::Lognormal { .. }, offset: 0.0, .. }) => {

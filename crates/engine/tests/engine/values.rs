@@ -1,7 +1,9 @@
 //! Weights, delays and parameters follow their distributions, tails included.
 
+use std::sync::Arc;
+
 use ranvier_engine::{BuildError, check, synapse_digest};
-use ranvier_model::{Digest, ListColumns, Synapse};
+use ranvier_model::{Digest, ListColumns, Network, Synapse};
 use serde_json::{Value as Json, json};
 use statrs::distribution::{ContinuousCDF, Gamma, Normal};
 
@@ -179,6 +181,90 @@ fn a_formula_is_refused_if_weights_that_matter_would_become_0() {
             assert!(!is_refused(tame, side, allow_autapses), "{tame} on a side of {side}");
         }
     }
+}
+
+/// A sheet or a cube of this `side`, with a `weight` between all its neurons.
+fn by_distance(side: &[u32], formula: &str, draw: &Json) -> Arc<Network> {
+    let positions = json!({"grid": side, "extent": side});
+    let size: u32 = side.iter().product();
+    let sheet = json!({"name": "E", "size": size, "model": "iaf_psc_exp", "positions": positions});
+    let weight = json!({"formula": formula, "draw": draw});
+    let wire = json!({"source": "E", "target": "E", "rule": "all_to_all", "weight": weight, "delay": 1});
+    network(json!({"populations": [sheet], "projections": [wire]}))
+}
+
+#[test]
+fn a_formula_is_refused_if_a_wide_draw_would_lose_its_ends() {
+    let lognormal = |mean: f64, std: f64| json!({"lognormal": {"mean": mean, "std": std}});
+    let bounded = |std: f64, max: f64| json!({"lognormal": {"mean": 0, "std": std, "max": max}});
+    let normal = json!({"normal": {"mean": 0, "std": 1}});
+    for (formula, draw) in [
+        ("draw * exp(-distance / 100)", lognormal(0.0, 3.0)),
+        ("-draw * exp(-distance)", lognormal(-12.0, 2.6)),
+        ("draw * gaussian(distance, 0, 0.1)", lognormal(0.0, 3.0)),
+        ("exp(3 * draw - distance)", normal.clone()),
+        ("exp(-distance) / draw", lognormal(0.0, 3.0)),
+        ("draw**3 + 0 * distance", lognormal(0.0, 1.0)),
+    ] {
+        let outcome = check(&by_distance(&[20, 20], formula, &draw));
+        assert!(matches!(outcome, Err(BuildError::LongTailOfDraw { .. })), "{formula}, {draw}: {outcome:?}");
+    }
+    for (formula, draw) in [
+        ("draw * exp(-distance / 100)", bounded(3.0, 5e6)),
+        ("draw * exp(-distance)", bounded(3.0, 1e6)),
+        ("1e-6 * draw * exp(-distance / 100)", bounded(4.0, 3e6)),
+    ] {
+        let outcome = check(&by_distance(&[20, 20], formula, &draw));
+        assert!(matches!(outcome, Err(BuildError::WideDraw { .. })), "{formula}, {draw}: {outcome:?}");
+    }
+
+    for draw in [lognormal(-0.3, 2.0), lognormal(0.0, 2.0), bounded(3.0, 1e4)] {
+        check(&by_distance(&[20, 20], "draw * exp(-distance / 5)", &draw)).unwrap();
+    }
+    let ordinary = [
+        lognormal(0.0, 1.0),
+        lognormal(-0.3, 1.5),
+        normal,
+        json!({"normal": {"mean": 1, "std": 2, "min": 0, "clip": true}}),
+        json!({"uniform": {"min": 0, "max": 1}}),
+        json!({"exponential": {"mean": 3, "negative": true}}),
+        json!({"gamma": {"shape": 0.1}}),
+    ];
+    for side in [&[20, 20][..], &[300, 300], &[40, 40, 40]] {
+        for profile in [
+            "exp(-distance / 100)",
+            "exp(-distance / 2)",
+            "gaussian(distance, 0, 0.1)",
+            "gaussian(distance, 0, 3)",
+            "dx",
+        ] {
+            for draw in &ordinary {
+                let outcome = check(&by_distance(side, &format!("draw * {profile}"), draw));
+                assert!(outcome.is_ok(), "{profile}, {draw} on {side:?}: {outcome:?}");
+            }
+        }
+        let width = json!({"uniform": {"min": 0.01, "max": 3}});
+        check(&by_distance(side, "gaussian(distance, 0, draw)", &width)).unwrap();
+        check(&by_distance(side, "min(draw, 100) * exp(-distance)", &lognormal(0.0, 3.0))).unwrap();
+    }
+}
+
+#[test]
+fn a_wide_draw_that_is_not_refused_keeps_its_light_weights() {
+    let mut accepted = 0;
+    for std in [1.0, 2.0, 2.2, 2.4, 2.6, 3.0, 4.0] {
+        for max in [1e2, 1e4, 1e6, 1e8] {
+            let draw = json!({"lognormal": {"mean": 0, "std": std, "max": max}});
+            let network = by_distance(&[20, 20], "draw * exp(-distance / 100)", &draw);
+            if check(&network).is_ok() {
+                let all = synapses(&network, 1);
+                let lost = all.iter().filter(|it| it.weight == 0.0).count() as f64 / all.len() as f64;
+                assert!(lost < 0.02, "{lost} of {draw} are 0");
+                accepted += 1;
+            }
+        }
+    }
+    assert!(accepted >= 18, "only {accepted}");
 }
 
 #[test]

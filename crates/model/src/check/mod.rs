@@ -21,6 +21,7 @@ mod synapse;
 mod time;
 mod value;
 mod view;
+mod weight_formula;
 
 use std::collections::HashMap;
 

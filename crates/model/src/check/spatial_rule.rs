@@ -5,6 +5,7 @@ use ranvier_space::{
 };
 
 use super::value::{LARGEST, value};
+use super::weight_formula::{draw_ends, lightest_that_matters};
 use super::{Assembly, delay, rule_name, space};
 use crate::error::Result;
 use crate::node::Node;
@@ -16,12 +17,6 @@ const SAMPLED_NEURONS: u32 = 24;
 const MOST_UNEVENNESS: f64 = 2.0;
 /// A sample that finds no synapse may have missed some.
 const FEWEST_SYNAPSES: f64 = 1e-9;
-/// Weights may be lost if together they are less than this share of a neuron's.
-const NEGLIGIBLE_SHARE: f64 = 1e-3;
-/// A negligible share of this is about where a formula's weights become 0.
-const LEAST_SHARE_OF_HEAVIEST: f64 = 1e-6;
-/// In mV, pA or nS. No synapse is meant to be heavier, so a formula that can be has a pole.
-const POLE: f64 = 1e5;
 
 /// What a projection has for one pair of populations: its rule, its weight and its delay.
 pub(super) type Drawing = (Rule, Value, Value);
@@ -183,6 +178,7 @@ fn pair(
     }
     let lightest_weight =
         weight.as_ref().and_then(|weight| lightest_that_matters(weight, &weights, &mut sample));
+    let draw_ends = weight.as_ref().and_then(|weight| draw_ends(weight, &weights, &mut sample));
     let mut shortest_delays = Vec::new();
     if let Some(delay) = &mut delay_ms {
         let (shortest_ms, longest_ms) = (network.dt_ms / 2.0, network.time_ms(MAX_DELAY_STEPS));
@@ -204,27 +200,13 @@ fn pair(
         weight,
         delay_ms,
         lightest_weight,
+        draw_ends,
         partners,
         synapses,
         sampled_synapses,
         shortest_delays,
     };
     Ok((Rule::Spatial(Box::new(rule)), weights, delays))
-}
-
-/// The sample may have missed a neuron's few heavy weights, and leaves out its autapse. So its weights are taken to add up to
-/// at least a share of the heaviest of `all`, unless that is only a pole's.
-fn lightest_that_matters(weight: &ByDistance, all: &Value, sample: &mut PartnerSample) -> Option<f64> {
-    let (least, greatest) = all.extremes();
-    let heaviest = greatest.max(-least);
-    let least_total = LEAST_SHARE_OF_HEAVIEST * if heaviest > POLE { 1.0 } else { heaviest };
-    let magnitudes = sample.magnitudes_of(&weight.formula, &weight.draw);
-    let total: f64 = magnitudes.iter().map(|(magnitude, count)| magnitude * count).sum();
-    let mut negligible = NEGLIGIBLE_SHARE * total.max(least_total);
-    magnitudes.into_iter().find_map(|(magnitude, count)| {
-        negligible -= magnitude * count;
-        (negligible < 0.0).then_some(magnitude)
-    })
 }
 
 /// Where some neurons lie that are spread evenly through a `view`.
