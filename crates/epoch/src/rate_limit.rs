@@ -45,11 +45,15 @@ fn span(network: &Network, limit_hz: f64, window: Step) -> Step {
     window.max(network.ceil_to_steps(1e3 / limit_hz))
 }
 
-/// Fails if a run ran away at its last commit. That window counts, so a run can have failed and yet reached its end.
+/// Fails if a run ran away at its last commit, unless its model has been changed since. That window counts, so each new
+/// launch would otherwise take the run one window further, until it seemed to be finished.
 pub async fn check_rate_limit(store: &Store, log: &LogSummary, network: &Network) -> Result<(), Error> {
-    let Some(limit_hz) = network.rate_limit_hz else { return Ok(()) };
-    let recent = log.committed().saturating_sub(span(network, limit_hz, 0))..log.committed();
-    check(network, limit_hz, 0, &store.commits(log, recent).await?)
+    let Some(limit_hz) = network.rate_limit_hz.filter(|_| log.model_since() < log.committed()) else {
+        return Ok(());
+    };
+    let window = log.epoch().and_then(|epoch| epoch.window_steps).unwrap_or(0);
+    let recent = log.committed().saturating_sub(span(network, limit_hz, window))..log.committed();
+    check(network, limit_hz, window, &store.commits(log, recent).await?)
 }
 
 /// Fails if a population was too fast at the end of `commits`. Every machine reads the same commits, and so

@@ -66,8 +66,6 @@ impl Sweep {
         let Some((experiment, end)) = self.experiment(run) else { return Ok(None) };
         experiment.recognise(store, log, end).await?;
         if log.committed() <= end {
-            // A run that passed the rate limit has failed. Each new attempt would take it one window further, until it
-            // seemed to be finished.
             check_rate_limit(store, log, &experiment.network).await?;
             return Ok(log.last_commit().filter(|commit| commit.end() == end).cloned());
         }

@@ -127,6 +127,33 @@ fn a_runaway_population_is_named() {
 }
 
 #[test]
+fn a_run_that_ran_away_stays_failed_until_its_limit_or_its_model_is_changed() {
+    // It fires at 135 Hz.
+    let lab = Lab::with_model(
+        r#"{"rate_limit": 20, "populations": [{"name": "A", "size": 3, "model": "iaf_psc_exp", "params": {"I_e": 900}}]}"#,
+    );
+    for (store, duration_ms) in [("whole", 100), ("half", 200)] {
+        for _ in 0..3 {
+            let line = format!("run model --out {store} --duration {duration_ms} --window 100");
+            assert!(lab.refusal(&line).contains("ending at 100 ms"));
+        }
+    }
+    lab.run("whole", 200.0, "--window 100 --set rate_limit=200");
+    lab.run("half", 200.0, "--window 100 --change-at 100 --set populations.A.params.I_e=0");
+}
+
+#[test]
+fn a_finished_run_is_judged_over_the_same_time_when_it_is_launched_again() {
+    let lab = Lab::with_model(
+        r#"{"rate_limit": 50, "populations": [{"name": "A", "size": 3, "model": "iaf_psc_exp",
+            "currents": [{"amplitude": 900, "start": 200}]}]}"#,
+    );
+    for _ in 0..2 {
+        assert_eq!(lab.run("store", 230.0, "--window 200")["spikes"], 12);
+    }
+}
+
+#[test]
 fn one_spike_in_a_short_window_is_no_runaway() {
     // It fires at 63 Hz, first in the step that ends at 13.9 ms.
     let lab = Lab::with_model(

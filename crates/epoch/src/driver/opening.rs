@@ -14,7 +14,7 @@ use super::calls::{may_pass, test_store, too_slow};
 use super::forking::{Chase, Forking};
 use crate::heartbeat::{Heartbeat, name_of, sign_off};
 use crate::intervals::Intervals;
-use crate::rate_limit::RateLimit;
+use crate::rate_limit::{RateLimit, check_rate_limit};
 use crate::{Error, Event, Experiment, Host, Settings};
 
 /// A machine that takes longer than this to open the store says meanwhile that it is there.
@@ -218,6 +218,9 @@ impl<'a, S> Opening<'a, S> {
                 network.time_ms(log.committed()),
                 network.time_ms(settings.until)
             ));
+        }
+        if log.committed() <= settings.until {
+            check_rate_limit(store, &log, network).await?;
         }
         if log.committed() >= settings.until {
             return Ok(Opened {
