@@ -5,6 +5,8 @@ import re
 import subprocess
 from pathlib import Path
 
+import pytest
+
 from tools.simulators.activity import Json
 from tools.simulators.commands import RANVIER, output_of
 
@@ -16,11 +18,11 @@ def numbers_of(page: Path) -> Json:
     return dict(json.loads(data.split("</script>")[0]))
 
 
-def test_a_report_reads_only_the_end_of_a_huge_window(tmp_path: Path) -> None:
-    """Its spikes all come in its last fifth, at 10 million in a ms."""
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_a_report_reads_only_the_end_of_a_huge_window(tmp_path: Path, ranks: int) -> None:
+    """Its spikes all come in its last fifth, at 10 million in a ms. One rank may be ahead of the other."""
     burst = sources("S", 1_000_000, 0, params={"rate": 10_000, "start": 56})
-    # With several ranks, the steps that a part holds would depend on which of them is ahead.
-    store = run(tmp_path, {"populations": [burst]}, 70, "--window", 1000)
+    store = run(tmp_path, {"populations": [burst]}, 70, "--window", 1000, "--ranks", ranks)
     output_of(RANVIER, "report", store, tmp_path / "report.html")
     numbers = numbers_of(tmp_path / "report.html")
     for figure, most_ms in ("statistics", 10), ("raster", 2):

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use ranvier_export::Selection;
 use ranvier_model::Step;
-use ranvier_store::Commit;
+use ranvier_store::{Commit, StoreError};
 
 /// No figure decodes more spikes than about this, unless a single step holds more.
 pub const MOST_SPIKES_READ: u64 = 20_000_000;
@@ -18,12 +18,22 @@ pub fn spikes_to_read(selection: &Selection, commit: &Commit) -> u64 {
 
 /// The longest end of the selection that begins no sooner than `earliest` and has about `most` spikes at most. Also
 /// gives about how many it has.
-pub fn affordable_end(selection: &Selection, earliest: Step, most: u64) -> (Range<Step>, f64) {
+pub async fn affordable_end(
+    selection: &Selection,
+    earliest: Step,
+    most: u64,
+) -> Result<(Range<Step>, f64), StoreError> {
     let end = selection.span().end;
+    let neurons = Vec::from_iter(selection.recorded().map(|(_, population)| population.neurons.clone()));
     let (mut start, mut spikes) = (end, 0.0);
     for (commit, common) in selection.windows().rev().take_while(|(_, common)| earliest < common.end) {
         let all = spikes_to_read(selection, commit) as f64;
-        let after = |step: Step| all * commit.spikes.share_of(commit.start, step..common.end);
+        if common == (commit.start..commit.end()) && earliest <= commit.start && spikes + all <= most as f64 {
+            (start, spikes) = (common.start, spikes + all);
+            continue;
+        }
+        let spread = selection.store().spike_spread(commit, &neurons).await?;
+        let after = |step: Step| all * spread.share_of(step..common.end);
         // The last step is read however many spikes it has.
         let (mut first, mut last) = (common.start.max(earliest), common.end.min(end - 1));
         while first < last {
@@ -35,5 +45,5 @@ pub fn affordable_end(selection: &Selection, earliest: Step, most: u64) -> (Rang
             break;
         }
     }
-    (start..end, spikes)
+    Ok((start..end, spikes))
 }

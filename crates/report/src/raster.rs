@@ -34,7 +34,7 @@ pub struct Raster {
 
 impl Raster {
     pub async fn of(selection: &Selection) -> Result<Self, StoreError> {
-        let (mut span, spikes) = affordable_end(selection);
+        let (mut span, spikes) = affordable_end(selection).await?;
         let mut bands = Band::by_population(selection.recorded(), MOST_BANDS);
         let populations = &selection.log().header().populations;
         for band in &mut bands {
@@ -69,9 +69,10 @@ impl Raster {
 }
 
 /// The last stretch that is short enough to see and cheap enough to read, with about how many spikes it has.
-pub(crate) fn affordable_end(selection: &Selection) -> (Range<Step>, f64) {
+pub(crate) async fn affordable_end(selection: &Selection) -> Result<(Range<Step>, f64), StoreError> {
     let visible_steps = (LONGEST_MS / selection.ms(1)).round().max(1.0) as Step;
     budget::affordable_end(selection, selection.span().end.saturating_sub(visible_steps), MOST_SPIKES_READ)
+        .await
 }
 
 /// So many of a band's recorded neurons, evenly spaced.

@@ -83,7 +83,7 @@ impl Maps {
             })
         };
         let (recorded, (span, spikes)) =
-            (placed().map(|(_, view)| f64::from(view.size())).sum::<f64>(), affordable_end(selection));
+            (placed().map(|(_, view)| f64::from(view.size())).sum::<f64>(), affordable_end(selection).await?);
         if recorded == 0.0 || span.is_empty() {
             return Ok(None);
         }

@@ -48,7 +48,7 @@ impl StatisticsFigure {
             ..=MOST_BANDS => Band::by_population(selection.recorded(), MOST_BANDS),
             _ => Band::by_area(selection.recorded(), MOST_BANDS),
         };
-        let (span, _) = affordable_end(selection, 0, MOST_SPIKES);
+        let (span, _) = affordable_end(selection, 0, MOST_SPIKES).await?;
         if span.is_empty() || bands.is_empty() {
             return Ok(None);
         }

@@ -49,7 +49,7 @@ pub use log::*;
 pub use part::{EncodedPart, RecordedEvent};
 pub use piece::{Piece, RankOutput};
 pub use provenance::{BatchJob, GitState, LaunchRecord, Provenance};
-pub use reader::{Batch, Query, Reader};
+pub use reader::{Batch, Query, Reader, SpikeSpread};
 pub use removal::RunObjects;
 pub use share::{PART_BYTES, ShareBuilder};
 pub use state::{SavedState, StateReader};

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::layout::{STATE, window_glob};
-use crate::part::{Section, SectionFilter, SectionKind, damaged, malformed};
+use crate::part::{Section, SectionFilter, SectionHeader, SectionKind, damaged, malformed};
 use crate::{EncodedPart, LogSummary, Part, Parts, Result, Store, StoreError};
 
 /// The checkpoint of some neurons, or a piece of it: all that they need to go on from a step.
@@ -56,6 +56,8 @@ pub struct StateReader {
     filter: SectionFilter,
     /// The parts that may hold some of the neurons, with their keys.
     unread: VecDeque<(String, Part)>,
+    /// How many of the wanted sections of the first of them have been given.
+    given_sections: usize,
     /// The neurons that have been given.
     given: Vec<Range<NeuronId>>,
 }
@@ -75,7 +77,7 @@ impl StateReader {
         let filter = SectionFilter::new(&[SectionKind::States, SectionKind::Spikes], neurons);
         let files = parts.files(STATE).filter(|(_, part)| !filter.overlapping(&part.neurons).is_empty());
         let unread = files.map(|(key, part)| (key, part.clone())).collect();
-        Self { log: log.clone(), parts: parts.clone(), filter, unread, given: Vec::new() }
+        Self { log: log.clone(), parts: parts.clone(), filter, unread, given_sections: 0, given: Vec::new() }
     }
 
     /// Whether its parts are no longer the state that `log` has committed.
@@ -104,8 +106,8 @@ impl StateReader {
             .collect()
     }
 
-    /// What the next parts hold: at least one, and then as many as stay within `most_bytes`. Those that are
-    /// `in_memory` are not fetched. The last call fails unless each neuron has then been given once.
+    /// What the next parts hold: as many as stay within `most_bytes`, or else as many sections of one, and at least one
+    /// section. Parts that are `in_memory` are not fetched. The last call fails unless each neuron has then been given once.
     pub async fn next(
         &mut self,
         store: &Store,
@@ -146,26 +148,30 @@ impl StateReader {
             bytes += part.bytes;
             is_first || bytes <= most_bytes
         });
-        let reads = next.map(|(key, part)| async move {
+        let reads = next.enumerate().map(|(nth, (key, part))| async move {
+            let mut portion = Portion::new(if nth == 0 { this.given_sections } else { 0 }, most_bytes);
+            let mut is_wanted = |header: &SectionHeader| this.filter.wants(header) && portion.takes(header);
             let sections = match in_memory.iter().find(|held| held.key == *key) {
-                Some(held) => {
-                    held.sections.iter().filter(|it| this.filter.wants(&it.header)).cloned().collect()
-                }
-                None => store.read_part(key, part, &this.filter).await?,
+                Some(held) => held.sections.iter().filter(|it| is_wanted(&it.header)).cloned().collect(),
+                None => store.read_sections(key, part, is_wanted).await?,
             };
-            this.decode(sections).ok_or_else(|| malformed(key))
+            this.decode(sections).map(|piece| (piece, portion.first_left)).ok_or_else(|| malformed(key))
         });
-        let pieces = try_join_all(reads.collect::<Vec<_>>()).await?;
+        let (pieces, first_left): (Vec<_>, Vec<_>) =
+            try_join_all(reads.collect::<Vec<_>>()).await?.into_iter().unzip();
+        // Only a part that is read alone can be too large.
+        let first_left = first_left.into_iter().flatten().next();
+        let finished = pieces.len() - usize::from(first_left.is_some());
 
         let mut given = self.given.clone();
         let states = pieces.iter().flat_map(|piece| &piece.states).filter(|states| !states.is_supplement());
         given.extend(states.map(|states| states.neurons.clone()));
-        if pieces.len() == self.unread.len() && !self.is_each_neuron_once(&given) {
+        if finished == self.unread.len() && !self.is_each_neuron_once(&given) {
             let key = window_glob(self.log.run(), STATE, self.parts.author, self.parts.end);
             return Err(damaged(&key, "does not hold each neuron once"));
         }
-        self.given = given;
-        self.unread.drain(..pieces.len());
+        (self.given, self.given_sections) = (given, first_left.unwrap_or(0));
+        self.unread.drain(..finished);
         Ok(pieces)
     }
 
@@ -189,6 +195,37 @@ impl StateReader {
         let count = |ranges: &[Range<NeuronId>]| ranges.iter().map(|range| range.len()).sum::<usize>();
         let wanted = self.filter.neurons();
         count(given) == count(wanted) && SectionFilter::new(&[], given).neurons() == wanted
+    }
+}
+
+/// Those of a part's wanted sections that one call gives. A machine with more memory may have saved larger parts than
+/// this one can hold.
+struct Portion {
+    first: usize,
+    seen: usize,
+    bytes_left: u64,
+    /// The place of the first section that has to wait for the next call.
+    first_left: Option<usize>,
+}
+
+impl Portion {
+    fn new(first: usize, most_bytes: u64) -> Self {
+        Self { first, seen: 0, bytes_left: most_bytes, first_left: None }
+    }
+
+    /// It is asked about each section in turn.
+    fn takes(&mut self, header: &SectionHeader) -> bool {
+        let place = self.seen;
+        self.seen += 1;
+        if place < self.first || self.first_left.is_some() {
+            return false;
+        }
+        if place > self.first && header.bytes > self.bytes_left {
+            self.first_left = Some(place);
+            return false;
+        }
+        self.bytes_left = self.bytes_left.saturating_sub(header.bytes);
+        true
     }
 }
 

@@ -356,6 +356,19 @@ fn a_run_that_fits_in_its_memory_also_resumes_in_it() {
 }
 
 #[test]
+fn a_small_machine_loads_the_parts_of_a_large_one_within_its_memory() {
+    let lab = plastic(2000, 5, 4000, 2000);
+    lab.run("store", 1.0, "--memory 4GiB");
+    let limit_mib = least_mib(&lab, "");
+    let job =
+        lab.start_run("store", &format!("--no-replan --timeout 1000 --window 20 --memory {limit_mib}MiB"));
+    after_saving(&lab, "a commit", || lab.committed_ms("store") > 1.0);
+    let taken_mib = private_peak_mib(&job);
+    println!("{taken_mib} MiB of {limit_mib}");
+    assert!(taken_mib < f64::from(limit_mib), "{taken_mib} MiB of {limit_mib}");
+}
+
+#[test]
 fn the_plan_counts_the_spikes_that_are_held_back_for_rare_sources() {
     let lab = plastic(1000, 10, 5000, 100);
     let planned = |duration_ms: u32, rate: &str| {

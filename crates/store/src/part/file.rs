@@ -82,17 +82,6 @@ impl Parts {
         self.shares.iter().flatten().map(|part| part.bytes).sum()
     }
 
-    /// About what share of the events of a window lies in the `steps` after their start, through their end. The window
-    /// begins after `start`. Each part is taken to be spread evenly over its own steps.
-    pub fn share_of(&self, start: Step, steps: Range<Step>) -> f64 {
-        let bytes = self.shares.iter().flatten().map(|part| {
-            let own = part.first_step.saturating_sub(1).max(start)..part.last_step().unwrap_or(self.end);
-            let common = own.start.max(steps.start)..own.end.min(steps.end);
-            part.bytes as f64 * common.len() as f64 / own.len().max(1) as f64
-        });
-        bytes.sum::<f64>() / self.bytes().max(1) as f64
-    }
-
     /// Each part, with its key in `folder`.
     pub(crate) fn files(&self, folder: &str) -> impl Iterator<Item = (String, &Part)> {
         let parts =
@@ -167,6 +156,16 @@ impl Store {
         part: &Part,
         filter: &SectionFilter,
     ) -> Result<Vec<Section>> {
+        self.read_sections(key, part, |header| filter.wants(header)).await
+    }
+
+    /// The same for the sections that `is_wanted`, which is asked about each in their order.
+    pub(crate) async fn read_sections(
+        &self,
+        key: &str,
+        part: &Part,
+        mut is_wanted: impl FnMut(&SectionHeader) -> bool,
+    ) -> Result<Vec<Section>> {
         let index_bytes = u64::from(part.index_bytes);
         let head_bytes = if part.bytes <= CHEAP_BYTES { part.bytes.max(index_bytes) } else { index_bytes };
         let head = self.read_exactly(key, 0..head_bytes).await?;
@@ -178,7 +177,7 @@ impl Store {
         for header in headers {
             let span = offset..offset + header.bytes;
             offset = span.end;
-            if filter.wants(&header) {
+            if is_wanted(&header) {
                 wanted.push((span, header));
             }
         }

@@ -7,7 +7,7 @@ mod section;
 mod states;
 
 pub use file::{EncodedPart, SectionFilter, damaged, malformed};
-pub use section::{Events, RecordedEvent, Section, SectionKind};
+pub use section::{Events, RecordedEvent, Section, SectionHeader, SectionKind};
 
 #[cfg(test)]
 mod tests;

@@ -1,6 +1,7 @@
 //! Spikes and samples in order of step and neuron, from committed windows only.
 
 mod merge;
+mod spread;
 
 use std::collections::VecDeque;
 use std::ops::{Range, RangeInclusive};
@@ -11,6 +12,7 @@ use ranvier_model::{NeuronId, Sample, Step};
 
 pub use self::merge::Batch;
 use self::merge::{BYTES_AHEAD, Merge};
+pub use self::spread::SpikeSpread;
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::log::CommitCursor;
 use crate::part::{RecordedEvent, SectionFilter, SectionKind};

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use ranvier_model::{Spike, Step};
+use ranvier_model::{NeuronStates, Spike, Step};
 use ranvier_store::*;
 use serde_json::{Value, json};
 
@@ -105,6 +105,53 @@ async fn state_comes_back_a_few_parts_at_a_time() {
         all.in_flight.extend(lot.iter().flat_map(|state| state.in_flight.clone()));
     }
     script.assert_holds(&all, 6 * WINDOW, &neurons);
+}
+
+#[tokio::test]
+async fn a_part_that_is_too_large_for_its_reader_comes_a_few_sections_at_a_time() {
+    let ((folder, _), script) = (temporary(), Script::small());
+    let (tap, store) = Tap::on(folder.path());
+    let (history, neurons) = (one_long_window(&script, &store).await, [0..333, 500..1000]);
+    for most_bytes in [0, SMALL_PART_BYTES * 6 / 10] {
+        let mut reader = StateReader::of_last_commit(&history, &neurons).unwrap();
+        let mut all = SavedState { step: 6 * WINDOW, ..SavedState::default() };
+        tap.dials().failing_reads = Some(3);
+        while !reader.is_finished() {
+            let Ok(lot) = reader.next(&store, most_bytes, &[]).await else { continue };
+            let states = Vec::from_iter(lot.iter().flat_map(|state| state.states.clone()));
+            let bytes: usize = states.iter().map(NeuronStates::bytes).sum();
+            assert!(states.len() <= 1 || bytes as u64 <= most_bytes, "{bytes} bytes at once");
+            all.states.extend(states);
+            all.in_flight.extend(lot.iter().flat_map(|state| state.in_flight.clone()));
+        }
+        all.in_flight.sort_unstable();
+        script.assert_holds(&all, 6 * WINDOW, &neurons);
+    }
+}
+
+#[tokio::test]
+async fn the_spread_of_a_windows_spikes_is_known_although_one_rank_was_ahead() {
+    let ((_folder, store), script) = (temporary(), Script::small());
+    let mut history = store.create_run(script.header()).await.unwrap();
+    let record = Record::Epoch(EpochRecord { window_steps: None, ..epoch(&history, 1) });
+    assert_eq!(store.append(&mut history, record).await, Ok(Appended::Won));
+    // Two ranks fire in each of the last 100 steps, and the first has finished before the second hands over anything.
+    let pieces = [0..50, 50..100].into_iter().flat_map(|neurons| {
+        (910..=1000).step_by(10).map(move |end| {
+            let steps = end - 9..=end;
+            let spikes = steps.flat_map(|step| neurons.clone().map(move |neuron| Spike { step, neuron }));
+            RankOutput { step: end, spikes: spikes.collect(), ..RankOutput::default() }
+        })
+    });
+    let pieces = pieces.map(|output| output.encode(&script.network));
+    let share = store.save(ShareBuilder::new(RUN, Author::Epoch(1), 0, 0, 1200), pieces).await.unwrap();
+    let commit = history.next_commit(&[share], Value::Null).unwrap();
+    assert!(commit.spikes.shares[0].len() > 1);
+    let spread = store.spike_spread(&commit, &script.everyone()).await.unwrap();
+    for start in (900..1000).step_by(5) {
+        let share = spread.share_of(start..1000);
+        assert!((share - f64::from(1000 - start) / 100.0).abs() < 1e-9, "{share} after {start}");
+    }
 }
 
 #[tokio::test]
