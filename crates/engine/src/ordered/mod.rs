@@ -91,7 +91,7 @@ pub fn archive_bytes<'a>(
 }
 
 /// For each population, how much of a neuron's past its plastic synapses are expected to await at the step `end`, summed
-/// over the projections. Only sources count, since nothing tells how rarely the slowest of other neurons will fire.
+/// over the projections. Only sources and their parrots count, since nothing tells how rarely the slowest of other neurons will fire.
 pub fn awaited_ms_each(network: &Network, end: Step) -> Vec<f64> {
     let (mut awaited, mut ages) = (vec![0.0; network.populations.len()], BTreeMap::new());
     for projection in &network.projections {

@@ -118,6 +118,26 @@ fn the_spikes_that_are_held_back_for_rare_sources_are_foretold() {
     }
 }
 
+#[test]
+fn parrots_are_foretold_to_be_as_silent_as_the_sources_that_they_repeat() {
+    let rate = json!({"lognormal": {"mean": 0, "std": 2, "max": 100}});
+    let learning = |source, target| {
+        json!({"source": source, "target": target, "rule": {"fixed_indegree": 50}, "weight": 1e-4, "delay": 1,
+            "synapse_model": "stdp_synapse"})
+    };
+    let network = network(json!({
+        "populations": [
+            {"name": "in", "size": 1000, "model": "poisson_source", "params": {"rate": rate}},
+            {"name": "parrots", "size": 1000, "model": "parrot_neuron"},
+            {"name": "direct", "size": 20, "model": "iaf_psc_exp"},
+            {"name": "relayed", "size": 20, "model": "iaf_psc_exp"}],
+        "projections": [
+            {"source": "in", "target": "parrots", "rule": "one_to_one", "weight": 1, "delay": 1},
+            learning("in", "direct"), learning("parrots", "relayed")]}));
+    let awaited_ms = awaited_ms_each(&network, 400_000);
+    assert!(awaited_ms[2] > 1000.0 && awaited_ms[3] == awaited_ms[2], "{awaited_ms:?}");
+}
+
 /// However many spikes its target holds back meanwhile, and however many other targets there are.
 #[test]
 fn a_weight_waits_for_its_silent_source_and_then_is_what_the_rule_gives() {

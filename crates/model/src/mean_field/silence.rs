@@ -4,14 +4,15 @@ use std::iter::successors;
 use std::ops::Range;
 
 use super::Horizon;
-use crate::{Dynamics, Network, Step};
+use crate::{Dynamics, Network, Rule, Step};
 
 /// The first range of ages ends here, and each further one at one and a half times its start.
 const YOUNGEST_MS: f64 = 100.0;
 
 /// For ranges of ages in ms, the share of a `population` whose last spike is that old at the step `end`. The neurons are
-/// taken to fire by chance. It is empty unless the model gives their rates or their spikes.
+/// taken to fire by chance. It is empty unless the model gives their rates or their spikes, or those that they repeat.
 pub fn last_spike_ages(network: &Network, population: usize, end: Step) -> Vec<(Range<f64>, f64)> {
+    let population = repeated_by(network, population).unwrap_or(population);
     let horizon = Horizon { after: 0, last: end.clamp(1, Step::MAX - 1) };
     let end_ms = f64::from(horizon.last) * network.dt_ms;
     let mean = |f: &dyn Fn(f64) -> f64| match &network.populations[population].dynamics {
@@ -29,4 +30,13 @@ pub fn last_spike_ages(network: &Network, population: usize, end: Step) -> Vec<(
         mean(&|hz| silent(hz, ages.start) - silent(hz, ages.end)).map(|share| (ages, share))
     };
     successors(Some(0.0..end_ms.min(YOUNGEST_MS)), next).map_while(with_share).collect()
+}
+
+/// The population whose spikes some parrots repeat one to one, if they have no other synapses. Scripts for NEST put those
+/// between a generator and plastic synapses.
+fn repeated_by(network: &Network, parrots: usize) -> Option<usize> {
+    let Dynamics::Equations(model) = &network.populations[parrots].dynamics else { return None };
+    let mut inputs = network.projections.iter().filter(|projection| projection.target == parrots);
+    let only = inputs.next().filter(|only| only.rule == Rule::OneToOne && inputs.next().is_none())?;
+    (model.name == "parrot_neuron").then_some(only.source)
 }
