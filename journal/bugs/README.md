@@ -55,6 +55,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 ## One run's results for another's, and false reports
 
 - [A closed pipe hid a failure](a-closed-pipe-hid-a-failure.md)
+- [A run that had passed its rate limit finished if it was launched often enough](a-runaway-finished-when-repeated.md)
 - [A sweep reported a finished run as cancelled](a-finished-task-was-reported-as-cancelled.md)
 - [A follower ended with the shortest launch](a-follower-ended-with-the-shortest-launch.md)
 - [From the third stage on, a new spike in the past vanished without a word](a-late-spike-in-a-third-stage.md)
@@ -69,6 +70,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A run resumed with another record of a union](another-record-of-a-union.md)
 - [An edited script or sweep got the results of the old one](another-runs-results.md)
 - [A variable that one simulation had set was set again in other runs](assignments-in-the-model.md)
+- [A variable that was set between stages reached only one simulation of its model](a-variable-reached-one-simulation.md)
 - [A bit that flipped between two ranks was committed](damaged-frames.md)
 - [`diff` left out the differences that followed another](diff-left-out-later-differences.md)
 - [PyNN's `overwrite` left segments of the old network in the store](pynn-overwrite-left-old-segments.md)
@@ -87,6 +89,9 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [The mean of wide lognormal weights was too low](drawn-weights-end-early.md)
 - [exponential_euler gave noise Itô's meaning](exponential-euler-gives-ito.md)
 - [Most weights of a steep formula were 0](formula-weights-become-0.md)
+- [Neurons that were in a union twice got its stimulus twice](an-overlapping-union-was-stimulated-twice.md)
+- [A formula that was built in Python meant something else](formulas-built-in-python.md)
+- [A wide lognormal in a formula lost both of its ends](a-wide-draw-in-a-formula.md)
 - [An irregular gamma source had the wrong rate at its start and after a change](gamma-source-misses-its-rate.md)
 - [Gaussian noise repeated itself when it was started again](gaussian-noise-repeats.md)
 - [Held input decayed with another tau_m than in NEST](held-input-follows-a-new-tau-m.md)
@@ -122,8 +127,10 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [Editing the spike times that PyNN's `get` returned changed the sources](pynn-handed-out-its-own-arrays.md)
 - [PyNN's learnt weights were swapped after new rates of learning](pynn-lists-regrouped-between-runs.md)
 - [PyNN's negative A_plus was taken for 0](pynn-negative-a-plus.md)
+- [New times for PyNN's `StepCurrentSource` switched its current off](pynn-new-steps-switched-the-current-off.md)
 - [PyNN's `rng_seeds_seed` was dropped](pynn-older-names-of-the-seed.md)
 - [PyNN's generators with one seed gave other weights](pynn-one-seed-gave-other-weights.md)
+- [Two seeded projections crashed a PyNN script](pynn-two-seeded-projections-crashed.md)
 - [PyNN's own classes dropped units and the digits of single precision](pynn-own-classes-dropped-units.md)
 - [A recorded NoisyCurrentSource that was started again gave the same noise](pynn-recorded-noise-repeated.md)
 - [PyNN's repetitions got the same weights from a generator that had moved on](pynn-rules-ignored-the-state-of-a-generator.md)
@@ -225,6 +232,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A slice of a PyNN projection was broken, and `sim.Sequence` was missing](pynn-missing-parts-of-the-interface.md)
 - [A report read more than its bounds](reports-read-beyond-their-bounds.md)
 - [A run that fitted in its memory did not fit when it resumed](resuming-took-more-memory.md)
+- [A small machine read the parts of a large one whole](a-small-machine-read-large-parts-whole.md)
 - [The runs of a sweep that was killed went on](runs-outlived-their-sweep.md)
 - [`statistics` took memory for each window](statistics-kept-every-commit.md)
 - [The memory of plastic synapses grew with the duration](stdp-grew-with-the-duration.md)

@@ -14,6 +14,7 @@ room for that block's state.
 **Test.** `neurons_go_through_the_store_where_there_is_no_room_to_hand_them_over` in `crates/cli/tests/processes/moving.rs`, and
 `a_change_without_room_for_a_handover_goes_through_the_store_and_computes_no_step_twice` in the simulation of `crates/epoch`. There,
 `schedules_without_room_for_a_handover_keep_the_promises_and_finish` and the schedules of stops play such changes among faults.
+`a_rollback_drops_its_plastic_synapses_before_it_builds_them_anew` is in `crates/engine/tests/rollback_memory.rs`.
 
 **Cost.** Such a change takes a commit, a build and a load of all state. Where much state moves, the memory of every rank is counted under both plans, once. At first
 the leader did that on the thread that shows that it lives. Now it is a question to planning, and the ranks go on until the answer comes.

@@ -24,5 +24,4 @@ now at 4.9 deviations, so higher moments are too low. More bits would change eve
 **Found later.** Python judged a run of version 5 by its first model alone. If a change had brought such weights, `run.model.synapses()` gave the new ones as that run's. Each model is now judged by itself
 (`test_wide_weights_that_an_older_run_got_by_a_change_are_not_made_up`).
 
-**What is left.** A `draw` in a spatial formula still ends at 5.3 deviations, and the formula's weights span a factor of 10⁹. At a `std` of 3 the mean is about 0.5% too low by calculation, and 24% of the weights were 0.
-No fix has been tried. `test_a_formula_keeps_the_light_weights_of_a_lognormal` is expected to fail.
+[A `draw` in a spatial formula](a-wide-draw-in-a-formula.md) has an entry of its own.

@@ -13,5 +13,6 @@ mislead it. Variables and weights now share the 20 million samples, and a record
 
 **Cost.** The figure of many large histograms covers less time, and so do those of more than eight variables. One step and one histogram are read however large they are.
 
-**The estimate is rough.** A part is taken to be spread evenly over its steps. If one rank was ahead of another it is not, and a raster then read 25 million spikes in place of 20.
-That made the test of a huge window fail now and then, so its run has one rank, with the same limits.
+**Found later,** by the test of a huge window, which failed now and then. A part was taken to be spread evenly over its steps. If one rank was ahead of another it is not, and a raster then read 25 million spikes in place of 20.
+`Store::spike_spread` now goes by the sections, each of which is a piece of one rank. That costs a read of each part's index, for the one or two windows that a figure cuts.
+That test runs on two ranks again, and `the_spread_of_a_windows_spikes_is_known_although_one_rank_was_ahead` in `crates/store/tests/store/streaming.rs` does not depend on which is ahead.

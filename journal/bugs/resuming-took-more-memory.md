@@ -15,5 +15,4 @@ saving. The process of a machine gives back every freed block from 128 KiB on, a
 **Test.** `a_run_that_fits_in_its_memory_also_resumes_in_it` in `crates/cli/tests/processes/memory.rs`.
 
 **Cost.** A machine fetches two parts at a time in place of four, which may slow a resume from a distant store. That was not measured, nor were the
-added page faults. Each of several machines needs up to 5% more memory by the plan. A part is still read whole, so a machine with under 1 GiB that loads the
-larger parts of another may hold up to four of 16 MiB. One that was given 70 MiB took 69, and one with 140 took 147 to 152. That is an expected failure in `tests/known_issues/test_memory.py`.
+added page faults. Each of several machines needs up to 5% more memory by the plan. [A part that is too large is read by its sections](a-small-machine-read-large-parts-whole.md).

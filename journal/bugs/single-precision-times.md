@@ -31,5 +31,12 @@ A model that was given as a file still lacked its `dt` there, for a duration and
 (`test_a_model_file_gives_its_grid_to_times_in_single_precision`). And single precision times Brian's `ms` still came late, even at 10.1 ms: Brian makes seconds in double
 precision of it, which fit single precision no longer. `_single_ms_of_brian` finds the numbers of which they are exactly that product.
 
+A change of unit in single precision rounds a third time, as in `Quantity(single, "ms").rescale("s")`, and up to 4% of such times still came late. `on_grid` now allows three roundings, which is one part in 5.6 million.
+The author of that fix found two siblings. `(single * pq.ms).rescale("s")` converts in double precision, and about half of those came late. So `_ms_if_once_single` also asks whether the numbers fit single precision in ms or in seconds.
+And whole numbers always fit it, so `10_000_001 * pq.us` was put at 10,000 ms, a step early. Whole numbers below 2²⁴ no longer count as widened
+(`test_times_in_single_precision_fall_on_their_steps_after_a_change_of_unit` and `test_a_time_that_is_just_after_the_end_of_a_step_comes_in_the_next`).
+
+More roundings cannot be allowed for: four would put 5000.001 ms, which is meant to be later, at 5000 ms. Nor can single precision in µs be found again in Brian's seconds, since any whole number of µs looks the same.
+
 **No fix is possible** for what `tolist()` or `astype` has widened, and it is no bug. 10.100000381 is then a number in double precision, which is rounded up as the
 docs say and as NEST does. SONATA's files hand over that very number, and must get NEST's step.

@@ -23,9 +23,13 @@ In `crates/cli/tests/processes/memory.rs`: `the_plan_counts_the_spikes_that_are_
 **Cost.** No weight and no spike changes. The plan counts 0.375 bytes more for each plastic synapse, and about 200 for each target. A sweep looks at each synapse of a target whose turn it is.
 With 1,000 synapses a target and lognormal rates, a run took 11.0 s of processor time, and 11.6 before. With a sweep of all targets twice a second, a larger one took twice as long as before.
 
+**Found later.** Scripts for NEST put parrots between a generator and plastic synapses. Parrots whose only input is one to one now count as what they repeat
+(`parrots_are_foretold_to_be_as_silent_as_the_sources_that_they_repeat`).
+
 **Still open.** Nothing tells the plan how rarely the slowest of other neurons will fire, so for those sources it only allows 64 spikes a target and one for every 64 synapses.
 `tests/known_issues/test_memory.py` shows a run that takes more.
 
 **Tried in vain.** A hard bound, with synapses that learnt early from the oldest spikes, was built and undone. It kept the spikes of a run, but 8,241 of 50,000 weights that were read in one model
 were no longer NEST's, and a fork with `learning = false` went on with those and fired other spikes. On paper: a second, hidden weight would mend both. But after a stimulus that has ended all synapses
 need one, which is 80% more memory for every model, and a new learning rate would still miss the pairings that were made early.
+Also on paper: counting the worst case for all neurons. That is every spike of the run, 360 kB for a target at 10 Hz over 1,000 s, beside some 14 kB for its 1,000 synapses. It would refuse ordinary models.

@@ -1,0 +1,13 @@
+# A formula that was built in Python meant something else
+
+**How it showed.** `PairwiseBernoulli((dx == 0) * (distance < 3))` made no synapses in place of 95. `-Formula("1 + distance")` had a mean of +1.55 in place of -3.55.
+
+**Found by.** A tester of the Python package.
+
+**Cause.** `Formula` had the `==` of a data class, so `dx == 0` was `False`, which counts as a number. And a script's own text was pasted into a larger formula without brackets.
+
+**Fix.** `==` and `!=` build formulas, as `<` does. A text gets brackets unless it is one name, number, call or bracket, so formulas that were right keep their text.
+
+**Test.** `test_a_formula_that_is_built_means_what_it_says` and `test_a_formula_gets_no_brackets_that_it_does_not_need` in `tests/package/test_space.py`.
+
+**Cost.** Python can no longer test two formulas for equality, nor two rules that hold them. Compare their `to_tree()`.
