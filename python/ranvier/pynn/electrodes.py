@@ -159,6 +159,8 @@ class StepCurrentSource(CurrentSource, electrodes.StepCurrentSource):
     If it is given new times after a run, the current that flows goes on until the first of them, as in NEST.
     """
 
+    _last_run: tuple[NDArray[np.float64], NDArray[np.float64]]
+
     def set_parameters(self, copy: bool = True, **parameters: Any) -> None:
         """Change parameters from now on."""
         super().set_parameters(copy, **parameters)
