@@ -188,6 +188,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A stimulus after a quiet time stopped the commits](a-stimulus-after-a-quiet-time-stopped-the-commits.md)
 - [An MPI job waited for ever for a thread that spun](an-mpi-job-outwaited-a-spinning-thread.md)
 - [An MPI job waited for ever for its main thread](an-mpi-job-outwaited-its-main-thread.md)
+- [An MPI job waited for ever for its ranks to meet](an-mpi-job-outwaited-its-start.md)
 - [An MPI job waited for ever for messages that were lost](an-mpi-job-outwaited-lost-messages.md)
 - [An outage of the store ended a repair, and lost its work](an-outage-ended-a-repair.md)
 - [False hints kept a run of 235 machines from committing](false-hints-among-many-machines.md)

@@ -151,6 +151,21 @@ fn a_library_that_allows_no_threads_is_refused() {
 }
 
 #[test]
+fn a_job_whose_ranks_never_meet_ends_with_a_message() {
+    const ONE_NEVER_COMES: &str = r#"#include <mpi.h>
+        #include <stdlib.h>
+        #include <unistd.h>
+        int MPI_Init_thread(int *argc, char ***argv, int required, int *provided) {
+            while (atoi(getenv("OMPI_COMM_WORLD_RANK")) == 1) pause();
+            return PMPI_Init_thread(argc, argv, required, provided);
+        }"#;
+    let lab = Lab::new();
+    let lab = mpirun(&lab, &format!("-n 2 {}", preloading(&lab, ONE_NEVER_COMES)));
+    let words = refusal(&lab, "--timeout 0.1");
+    assert!(words.contains("MPI has not brought the ranks together"), "{words}");
+}
+
+#[test]
 fn a_bit_that_flips_in_the_fabric_costs_only_time() {
     // An epoch's first message, the epoch and the number of a later one, and spikes.
     let flips = [(0, 0), (12, 0), (12, 8), (30, -6), (50, -7)];

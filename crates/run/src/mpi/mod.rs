@@ -17,13 +17,16 @@ use ranvier_plan::{Rank, Routes};
 
 use self::bootstrap::{AddressMap, NodeRole};
 use self::main_thread::watch_main_thread;
-use crate::Error;
 use crate::control::Setup;
 use crate::local_ranks::{MpiNode, serve_as_external_rank};
 use crate::rank::{Fabric, Links, RankContext, RankThreads, serve};
+use crate::{Error, host};
 
 /// How long a rank that is done waits for the others, whose machines may still be committing or collecting.
 const FINALISE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// For how many timeouts the processes of a job may try to meet. A large job may need minutes.
+const TIMEOUTS_TO_MEET: u32 = 128;
 
 /// How often a rank that is being built checks whether it is still wanted.
 const DISMISSAL_POLL: Duration = Duration::from_millis(50);
@@ -51,8 +54,9 @@ impl MpiJob {
         thread::Builder::new().name("rank".to_owned()).spawn(move || {
             run_mpi_thread(tasks, &purpose, &role_sender, &context).and_then(|()| finalise.send(()).ok());
         })?;
-        let (NodeRole { socket, node }, waker) = role.recv().map_err(|_| crashed())??;
-        watch_main_thread(timeout.unwrap_or(Timeouts::default().store))?;
+        let timeout = timeout.unwrap_or(Timeouts::default().store);
+        let (NodeRole { socket, node }, waker) = await_meeting(&role, timeout)??;
+        watch_main_thread(timeout)?;
         let start = move |setup: Setup| {
             let listeners = Listeners { ip: setup.ip, ports: vec![setup.slots.start as u16] };
             let (rank, context) = RankThreads::new(setup, listeners, Box::new(move || waker.wake()))?;
@@ -73,6 +77,23 @@ impl MpiJob {
             .recv_timeout(FINALISE_TIMEOUT)
             .map_err(|_| Error::Job("some ranks did not finalise MPI".to_owned()))
     }
+}
+
+/// MPI waits for ever for a process that never comes. The timeouts are counted one by one, so that a job which was
+/// suspended loses only one of them.
+fn await_meeting<T>(outcome: &mpsc::Receiver<T>, timeout: Duration) -> Result<T, Error> {
+    for _ in 0..TIMEOUTS_TO_MEET {
+        match outcome.recv_timeout(timeout) {
+            Err(RecvTimeoutError::Timeout) => {}
+            outcome => return outcome.map_err(|_| crashed()),
+        }
+    }
+    Err(Error::Job(format!(
+        "on {}, MPI has not brought the ranks together in {:.0?}; check the nodes and the fabric, or give a longer \
+         --timeout if MPI needs more time to start",
+        host::name(),
+        timeout * TIMEOUTS_TO_MEET
+    )))
 }
 
 /// The main function of the one thread that calls MPI.
