@@ -29,8 +29,8 @@ list's summary to be part of the model. So it is read when it enters the model, 
 
 In 2fbea0b a rank that rebuilt compared only the list's row count and extremes with that summary. That is too weak:
 a list drawn again with another seed while a run lasts would pass, and silently rewire it. A rank reads only its own
-row groups, so it cannot recompute the digest. It now also compares a digest of the footer (each column chunk's
-size, place and extremes). An edit that leaves all of those alone would still pass; the format's page says so.
+row groups, so it cannot recompute the digest. A digest of the footer was [too weak as well](bugs/a-list-changed-under-a-live-run.md).
+The launch now gives it a digest of each row group.
 
 **What counts as impossible.** Draws come from the inverse distribution function, so they have known extremes, and
 "a delay could round to 0" is decided exactly: an unbounded normal(10, 0.5) is valid, normal(1.5, 0.75) is not.

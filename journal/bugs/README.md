@@ -59,6 +59,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A sweep reported a finished run as cancelled](a-finished-task-was-reported-as-cancelled.md)
 - [A follower ended with the shortest launch](a-follower-ended-with-the-shortest-launch.md)
 - [From the third stage on, a new spike in the past vanished without a word](a-late-spike-in-a-third-stage.md)
+- [A list that changed under a live run gave wrong spikes](a-list-changed-under-a-live-run.md)
 - [A run had the list that was in the file by then, and not the one that was connected](a-list-file-that-was-rewritten.md)
 - [A notebook got the fork of its old warm-up](a-notebook-got-its-old-fork.md)
 - [A split or a sparse git index counted as uncommitted changes](a-split-git-index.md)
@@ -172,6 +173,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A leader that planned was taken for dead](a-leader-that-plans-is-taken-for-dead.md)
 - [A limit on threads gave a panic](a-limit-on-threads-gave-a-panic.md)
 - [A launch for one machine waited for itself](a-lone-machine-waited-for-itself.md)
+- [A store that was away while ranks read a list ended their machine](a-list-that-was-away-ended-a-machine.md)
 - [A sweep over a value for each neuron panicked before it wrote its table](a-long-cell-made-a-sweep-panic.md)
 - [A machine that could not use the store halted the run](a-machine-that-cannot-use-the-store.md)
 - [A machine that could not save its windows was kept, though a spare waited](a-machine-that-could-not-save-was-kept.md)

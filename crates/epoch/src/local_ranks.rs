@@ -259,7 +259,7 @@ pub enum RankEvent {
         /// From the knock.
         machine: u64,
     },
-    /// A rank died or fell silent. All ranks restart by themselves, and report [`RankEvent::Ready`] again.
+    /// A rank died, fell silent or could not read a file. All ranks restart by themselves, and report [`RankEvent::Ready`] again.
     Lost {
         /// Names the rank and what happened to it.
         reason: String,

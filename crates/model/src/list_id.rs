@@ -1,6 +1,8 @@
 //! How a checked model names a connection list.
 
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
 
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +13,8 @@ use crate::Digest;
 pub struct ConnectionList {
     /// A Parquet file. Any file with the same `id` may take its place.
     pub path: PathBuf,
+    /// A copy of that file, which is tried first.
+    pub copy: Option<PathBuf>,
     /// Its number of rows.
     pub synapses: u64,
     /// Whether it has a column of weights. If not, they are drawn from the projection's.
@@ -19,6 +23,7 @@ pub struct ConnectionList {
     pub has_delays: bool,
     /// What the file holds.
     pub id: ListId,
+    pub(crate) index: ListIndex,
 }
 
 /// Tells the file of a connection list by its contents, wherever it lies.
@@ -26,6 +31,26 @@ pub struct ConnectionList {
 pub struct ListId {
     /// Of the rows, whatever their order and encoding.
     pub digest: Digest,
-    /// Of the file's footer. It tells a rank, which reads only a part, that the file was replaced.
+    /// Of the file's footer, and so of how the rows are grouped.
     pub layout: Digest,
+}
+
+/// The row groups of a list, once a pass over all of them has given its [`ListId::digest`]. With them, a part of the
+/// file can be found and checked without the rest. Clones share them.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ListIndex(pub Arc<Mutex<Option<Arc<[RowGroup]>>>>);
+
+/// An index follows from its list, whether it has been made yet or not.
+impl PartialEq for ListIndex {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct RowGroup {
+    /// From its least target to its greatest.
+    pub targets: RangeInclusive<u32>,
+    /// Of its rows, whatever their order.
+    pub digest: Digest,
 }

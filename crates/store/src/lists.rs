@@ -28,7 +28,7 @@ impl Store {
             } else if let Some(copy) = self.list_path(run, &list.id).filter(|copy| *copy != list.path)
                 && !holds(&copy, &list.id)?
             {
-                // Ranks read a directory's copy, and check only the part that they read.
+                // Ranks read a directory's copy, and the original may go while they run.
                 self.replace_list(run, list).await?;
             } else {
                 self.backend.make_durable(&key).await?;

@@ -1,14 +1,17 @@
 //! A store has its own copies of connection lists, so it can be moved and their files deleted.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use nix::sys::signal::{Signal, kill};
+use nix::sys::stat::Mode;
+use nix::unistd::mkfifo;
 use ranvier_model::ListColumns;
 use ranvier_run::{ModelSource, clear_for};
 use ranvier_store::Store;
 
-use crate::lab::{Lab, results};
+use crate::hangs::is_opening_a_pipe;
+use crate::lab::{Lab, eventually, results};
 
 const LIST: &str = "list.parquet";
 
@@ -24,6 +27,14 @@ fn write_list(lab: &Lab, rows: impl Iterator<Item = u32>) {
     ListColumns { source: &source, target: &target, ..ListColumns::default() }
         .write(&lab.path(LIST))
         .unwrap();
+}
+
+/// Changes a source, and leaves the footer as it is.
+fn damage(list: &Path) {
+    let mut bytes = fs::read(list).unwrap();
+    let at = bytes.windows(2).position(|pair| pair == [30, 0]).unwrap();
+    bytes[at] = 29;
+    fs::write(list, bytes).unwrap();
 }
 
 pub fn first_file(lab: &Lab, folder: &str) -> PathBuf {
@@ -109,18 +120,57 @@ fn ranks_rebuild_after_the_list_is_deleted() {
 }
 
 #[test]
+fn ranks_rebuild_from_the_original_if_the_copy_was_damaged_meanwhile() {
+    let lab = lab_with_list();
+    let job = lab.start_run("store", "--window 20");
+    lab.await_commit("store");
+    damage(&first_file(&lab, "store/connection-lists"));
+    kill(job.workers()[0], Signal::SIGKILL).unwrap();
+    (0..20).for_each(|_| lab.await_commit("store"));
+    drop(job);
+    lab.finish_and_compare("store", "");
+}
+
+#[test]
+fn a_run_ends_if_no_sound_file_is_left_for_its_ranks() {
+    let lab = lab_with_list();
+    let mut job = lab.start_run("store", "--window 20");
+    lab.await_commit("store");
+    damage(&first_file(&lab, "store/connection-lists"));
+    damage(&lab.path(LIST));
+    kill(job.workers()[0], Signal::SIGKILL).unwrap();
+    assert_eq!(job.exit_code(), Some(1));
+    write_list(&lab, 0..200);
+    lab.finish_and_compare("store", "");
+}
+
+#[test]
+fn a_build_that_fails_to_read_a_list_is_tried_again() {
+    let lab = lab_with_list();
+    let job = lab.start_run("store", "--window 20");
+    lab.await_commit("store");
+    // A pipe holds the next build up, and then fails its read as a store that is away would.
+    let (copy, pipe) = (first_file(&lab, "store/connection-lists"), lab.path("pipe"));
+    fs::remove_file(lab.path(LIST)).unwrap();
+    fs::rename(&copy, lab.path("copy")).unwrap();
+    mkfifo(&pipe, Mode::S_IRWXU).unwrap();
+    fs::hard_link(&pipe, &copy).unwrap();
+    kill(job.workers()[0], Signal::SIGKILL).unwrap();
+    eventually("a build", || job.workers().into_iter().any(is_opening_a_pipe));
+    fs::rename(lab.path("copy"), &copy).unwrap();
+    let _writer = fs::OpenOptions::new().read(true).write(true).open(&pipe).unwrap();
+    (0..20).for_each(|_| lab.await_commit("store"));
+    drop(job);
+    write_list(&lab, 0..200);
+    lab.finish_and_compare("store", "");
+}
+
+#[test]
 fn a_damaged_copy_is_named_never_used_and_replaced_from_the_original() {
     let lab = lab_with_list();
     lab.run("store", 20.0, "");
     let copy = first_file(&lab, "store/connection-lists");
-    // This changes a source, and leaves the footer, which is all that a rank checks, as it is.
-    let damage = || {
-        let mut bytes = fs::read(&copy).unwrap();
-        let at = bytes.windows(2).position(|pair| pair == [30, 0]).unwrap();
-        bytes[at] = 29;
-        fs::write(&copy, bytes).unwrap();
-    };
-    damage();
+    damage(&copy);
     assert!(lab.refusal("verify store").contains("connection-lists/"));
     fs::rename(lab.path(LIST), lab.path("away")).unwrap();
     for line in ["verify store --repair", "synapses store", "run model --out store --duration 40"] {
@@ -129,7 +179,7 @@ fn a_damaged_copy_is_named_never_used_and_replaced_from_the_original() {
 
     fs::rename(lab.path("away"), lab.path(LIST)).unwrap();
     assert_eq!(lab.json("verify store --repair")["repaired"][0]["content"], "list");
-    damage();
+    damage(&copy);
     let unfinished_copy = copy.with_extension("parquet~1");
     fs::write(&unfinished_copy, "").unwrap();
     lab.finish_and_compare("store", "");

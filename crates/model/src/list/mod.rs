@@ -1,5 +1,6 @@
 //! Synapses given one by one, in a Parquet file.
 
+mod checked;
 mod reader;
 mod summary;
 mod writer;
@@ -11,9 +12,8 @@ pub use summary::ListSummary;
 pub(crate) use summary::{Summarise, are_summarised, summarise};
 pub use writer::ListColumns;
 
-use crate::error::{ErrorKind, ModelError, Result};
+use crate::error::Result;
 use crate::{ConnectionList, ListId, Network, NeuronId, Projection, Rule, Synapse, Value};
-use reader::ListFile;
 
 impl Network {
     /// The connection lists, in the order of their projections.
@@ -27,6 +27,14 @@ impl Network {
             Rule::List(list) => Some(&mut **list),
             _ => None,
         })
+    }
+
+    /// Reads each list once, so that the processes which are given this network need read only their own parts.
+    pub fn index_lists(&self) -> Result<()> {
+        self.projections
+            .iter()
+            .filter_map(|it| it.rule.list())
+            .try_for_each(|list| list.row_groups().map(drop))
     }
 }
 
@@ -42,15 +50,14 @@ impl ConnectionList {
     pub(crate) fn tally(&self, network: &Network, pairs: &[Projection]) -> Result<Vec<(f64, Option<f64>)>> {
         let ends = pairs.iter().map(|pair| network.ends(pair));
         let ends = Vec::from_iter(ends.map(|ends| (ends.targets.own(), ends.sources.own())));
-        let mut sums = vec![(0.0, 0.0); pairs.len()];
-        self.open()?.for_each_row(None, |row| {
+        let sums = self.fold_rows(None, vec![(0.0, 0.0); pairs.len()], |sums, row| {
             let pair = ends.iter().position(|(targets, sources)| {
                 targets.contains(&row.target) && sources.contains(&row.source)
             });
-            let (synapses, weights) = &mut sums[pair.ok_or_else(|| self.changed())?];
+            let (synapses, weights) = &mut sums[pair?];
             *synapses += 1.0;
             *weights += row.weight.unwrap_or(0.0);
-            Ok(())
+            Some(())
         })?;
         let mean = |(synapses, weights): (f64, f64)| {
             (synapses, self.has_weights.then(|| weights / synapses.max(1.0)))
@@ -58,18 +65,8 @@ impl ConnectionList {
         Ok(sums.into_iter().map(mean).collect())
     }
 
-    fn open(&self) -> Result<ListFile<'_>> {
-        let file = ListFile::open(&self.path)?;
-        if file.layout() == self.id.layout { Ok(file) } else { Err(self.changed()) }
-    }
-
-    fn changed(&self) -> ModelError {
-        let problem = format!("the list {} has changed since the model was read", self.path.display());
-        ModelError::new(ErrorKind::File, problem, "put the old file back, or load the model again")
-    }
-
     /// The synapses onto `targets` (network-wide numbers), in the file's order.
-    /// Row groups whose statistics rule these targets out are not read. A weight or a delay that is to be
+    /// Row groups without such targets are read only to [make the index](Network::index_lists). A weight or a delay that is to be
     /// drawn is the least possible for now.
     pub fn read(
         &self,
@@ -82,18 +79,16 @@ impl ConnectionList {
         let local = |neuron: NeuronId| neuron.clamp(population.start, population.end) - population.start;
         let ends = network.ends(projection);
         let wanted = ends.targets.positions(&(local(targets.start)..local(targets.end)));
-        let mut synapses = Vec::new();
         if wanted.is_empty() {
-            return Ok(synapses);
+            return Ok(Vec::new());
         }
 
-        let file = self.open()?;
         let (lightest, heaviest) = match projection.weight {
             Value::Drawn(column) if self.has_weights => column.bounds.into(),
             other => other.extremes(),
         };
         let delays = network.delay_steps(projection);
-        file.for_each_row(Some(&wanted), |row| {
+        self.fold_rows(Some(&wanted), Vec::new(), |synapses, row| {
             if wanted.contains(&row.target) {
                 let weight = row.weight.unwrap_or(lightest);
                 let delay_steps = row.delay_ms.map_or(*delays.start(), |ms| network.round_to_steps(ms));
@@ -101,7 +96,7 @@ impl ConnectionList {
                     && (lightest..=heaviest).contains(&weight)
                     && delays.contains(&delay_steps);
                 if !as_checked {
-                    return Err(self.changed());
+                    return None;
                 }
                 if ends.sources.own().contains(&row.source) {
                     let source = sources.start + ends.sources.index(row.source);
@@ -109,8 +104,7 @@ impl ConnectionList {
                     synapses.push(Synapse { source, target, weight, delay_steps });
                 }
             }
-            Ok(())
-        })?;
-        Ok(synapses)
+            Some(())
+        })
     }
 }

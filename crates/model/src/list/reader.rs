@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 use std::fs::File;
-use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 
 use parquet::basic::{SortOrder, Type};
@@ -10,7 +10,6 @@ use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
 use parquet::data_type::DataType;
 use parquet::errors::ParquetError;
 use parquet::file::reader::{FileReader, RowGroupReader, SerializedFileReader};
-use parquet::file::statistics::Statistics;
 
 use crate::Digest;
 use crate::error::{ErrorKind, ModelError, Result};
@@ -27,6 +26,13 @@ pub(super) struct ListRow {
     pub delay_ms: Option<f64>,
 }
 
+impl ListRow {
+    pub fn digest(&self) -> Digest {
+        let [weight, delay] = [self.weight, self.delay_ms].map(|x| x.map_or(u64::MAX, f64::to_bits));
+        Digest::of(&[self.source.into(), self.target.into(), weight, delay])
+    }
+}
+
 pub(super) struct ListFile<'a> {
     path: &'a Path,
     reader: SerializedFileReader<File>,
@@ -37,7 +43,8 @@ pub(super) struct ListFile<'a> {
 impl<'a> ListFile<'a> {
     pub fn open(path: &'a Path) -> Result<Self> {
         let file = File::open(path).map_err(|error| unreadable(path, error))?;
-        let reader = SerializedFileReader::new(file).map_err(|error| unreadable(path, error))?;
+        let reader =
+            unwinding(|| SerializedFileReader::new(file)).map_err(|error| unreadable(path, error))?;
         let mut positions = [None; 4];
         for (position, column) in
             reader.metadata().file_metadata().schema_descr().columns().iter().enumerate()
@@ -76,39 +83,35 @@ impl<'a> ListFile<'a> {
         digests.sum()
     }
 
-    /// Visits all rows, or those of the row groups that may hold some of `targets`.
-    pub fn for_each_row(
-        &self,
-        targets: Option<&Range<u32>>,
-        mut visit: impl FnMut(ListRow) -> Result<()>,
-    ) -> Result<()> {
+    pub fn groups(&self) -> usize {
+        self.reader.num_row_groups()
+    }
+
+    /// Visits the rows of one of its [groups](Self::groups), and gives their digest.
+    pub fn visit_group(&self, index: usize, mut visit: impl FnMut(ListRow) -> Result<()>) -> Result<Digest> {
         let broken = |error| unreadable(self.path, error);
-        for index in 0..self.reader.num_row_groups() {
-            if targets.is_some_and(|targets| !self.may_hold(index, targets)) {
-                continue;
+        let group = self.reader.get_row_group(index).map_err(broken)?;
+        let columns =
+            self.positions.map(|position| position.map(|at| ListColumnReader::open(&*group, at)).transpose());
+        let mut columns = columns.into_iter().collect::<Result<Vec<_>, _>>().map_err(broken)?;
+        let (rows, mut digest) = (group.metadata().num_rows().max(0) as usize, Digest::default());
+        for done in (0..rows).step_by(BATCH_ROWS) {
+            let batch = BATCH_ROWS.min(rows - done);
+            let mut numbers: [Vec<f64>; 4] = Default::default();
+            for (i, column) in columns.iter_mut().enumerate() {
+                let Some(column) = column else { continue };
+                numbers[i] = unwinding(|| column.read(batch)).map_err(broken)?;
+                self.check(i, &numbers[i], batch)?;
             }
-            let group = self.reader.get_row_group(index).map_err(broken)?;
-            let columns = self
-                .positions
-                .map(|position| position.map(|at| ListColumnReader::open(&*group, at)).transpose());
-            let mut columns = columns.into_iter().collect::<Result<Vec<_>, _>>().map_err(broken)?;
-            let rows = group.metadata().num_rows().max(0) as usize;
-            for done in (0..rows).step_by(BATCH_ROWS) {
-                let batch = BATCH_ROWS.min(rows - done);
-                let mut numbers: [Vec<f64>; 4] = Default::default();
-                for (i, column) in columns.iter_mut().enumerate() {
-                    let Some(column) = column else { continue };
-                    numbers[i] = column.read(batch).map_err(broken)?;
-                    self.check(i, &numbers[i], batch)?;
-                }
-                let [source, target, weight, delay] = &numbers;
-                for i in 0..batch {
-                    let (weight, delay_ms) = (weight.get(i).copied(), delay.get(i).copied());
-                    visit(ListRow { source: source[i] as u32, target: target[i] as u32, weight, delay_ms })?;
-                }
+            let [source, target, weight, delay] = &numbers;
+            for i in 0..batch {
+                let (weight, delay_ms) = (weight.get(i).copied(), delay.get(i).copied());
+                let row = ListRow { source: source[i] as u32, target: target[i] as u32, weight, delay_ms };
+                digest = digest + row.digest();
+                visit(row)?;
             }
         }
-        Ok(())
+        Ok(digest)
     }
 
     fn check(&self, column: usize, numbers: &[f64], rows: usize) -> Result<()> {
@@ -125,20 +128,12 @@ impl<'a> ListFile<'a> {
             None => Ok(()),
         }
     }
+}
 
-    fn may_hold(&self, group: usize, targets: &Range<u32>) -> bool {
-        let group = self.reader.metadata().row_group(group);
-        let extremes = match self.positions[TARGET].and_then(|position| group.column(position).statistics()) {
-            Some(Statistics::Int32(of)) => {
-                [of.min_opt(), of.max_opt()].map(|x| x.map(|&x| f64::from(x as u32)))
-            }
-            Some(Statistics::Int64(of)) => [of.min_opt(), of.max_opt()].map(|x| x.map(|&x| x as f64)),
-            Some(Statistics::Double(of)) => [of.min_opt(), of.max_opt()].map(|x| x.copied()),
-            _ => [None; 2],
-        };
-        let [Some(min), Some(max)] = extremes else { return true };
-        !(min >= f64::from(targets.end) || max < f64::from(targets.start))
-    }
+/// The Parquet library panics on some kinds of damage. What it was reading is not used again.
+fn unwinding<T>(read: impl FnOnce() -> Result<T, ParquetError>) -> Result<T, ParquetError> {
+    catch_unwind(AssertUnwindSafe(read))
+        .unwrap_or_else(|_| Err(ParquetError::General("it is damaged".to_owned())))
 }
 
 fn flaw(path: &Path, what: &str, fix: &str) -> ModelError {

@@ -61,25 +61,32 @@ impl ListSummary {
         let mut summary = Self { file, layout: list.layout(), ..Self::default() };
         let widen =
             |range: Option<[f64; 2]>, x: f64| range.map_or([x, x], |[min, max]| [min.min(x), max.max(x)]);
-        list.for_each_row(None, |row| {
-            let [weight, delay] = [row.weight, row.delay_ms].map(|x| x.map_or(u64::MAX, f64::to_bits));
-            summary.rows += 1;
-            summary.digest =
-                summary.digest + Digest::of(&[row.source.into(), row.target.into(), weight, delay]);
-            summary.sources = summary.sources.max(u64::from(row.source) + 1);
-            summary.targets = summary.targets.max(u64::from(row.target) + 1);
-            summary.weight = row.weight.map(|x| widen(summary.weight, x));
-            summary.delay = row.delay_ms.map(|x| widen(summary.delay, x));
-            Ok(())
-        })?;
+        for group in 0..list.groups() {
+            let digest = list.visit_group(group, |row| {
+                summary.rows += 1;
+                summary.sources = summary.sources.max(u64::from(row.source) + 1);
+                summary.targets = summary.targets.max(u64::from(row.target) + 1);
+                summary.weight = row.weight.map(|x| widen(summary.weight, x));
+                summary.delay = row.delay_ms.map(|x| widen(summary.delay, x));
+                Ok(())
+            })?;
+            summary.digest = summary.digest + digest;
+        }
         Ok(summary)
     }
 }
 
 impl From<&ListSummary> for ConnectionList {
     fn from(&ListSummary { ref file, rows, digest, layout, weight, delay, .. }: &ListSummary) -> Self {
-        let (has_weights, has_delays) = (weight.is_some(), delay.is_some());
-        Self { path: file.clone(), synapses: rows, has_weights, has_delays, id: ListId { digest, layout } }
+        Self {
+            path: file.clone(),
+            copy: None,
+            synapses: rows,
+            has_weights: weight.is_some(),
+            has_delays: delay.is_some(),
+            id: ListId { digest, layout },
+            index: Default::default(),
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use std::fs;
 use std::ops::Range;
 use std::path::Path;
 
-use ranvier_model::{ListColumns, Model, ModelError, Rule, Synapse};
+use ranvier_model::{ListColumns, Model, ModelError, Network, Rule, Synapse};
 use tempfile::tempdir;
 
 use crate::EVERY_FEATURE;
@@ -22,11 +22,14 @@ fn load(folder: &Path, keys: &str) -> Result<Model, ModelError> {
 }
 
 fn read(model: &Model, targets: Range<u32>) -> Result<Vec<(u32, u32, f64, u32)>, ModelError> {
-    let network = model.check()?;
+    read_in(&model.check()?, targets)
+}
+
+fn read_in(network: &Network, targets: Range<u32>) -> Result<Vec<(u32, u32, f64, u32)>, ModelError> {
     let projection = network.projections.last().unwrap();
     let Rule::List(list) = &projection.rule else { panic!("not a list") };
     let plain = |Synapse { source, target, weight, delay_steps }| (source, target, weight, delay_steps);
-    Ok(list.read(&network, projection, targets)?.into_iter().map(plain).collect())
+    Ok(list.read(network, projection, targets)?.into_iter().map(plain).collect())
 }
 
 fn pairs<'a>(source: &'a [u32], target: &'a [u32]) -> ListColumns<'a> {
@@ -68,12 +71,36 @@ fn a_rank_reads_only_its_row_groups() {
     assert_eq!(pieces.each_ref().map(Vec::len), [60_000, 10_000, 130_000]);
     assert_eq!(pieces.concat(), read(&model, 80..100).unwrap());
 
+    let network = model.check().unwrap();
+    network.index_lists().unwrap();
+
     // The first row group holds targets 80 to 86.
     let mut bytes = fs::read(&path).unwrap();
     bytes[4..64].fill(0xff);
     fs::write(&path, bytes).unwrap();
-    assert_eq!(read(&model, 87..113).unwrap(), pieces[2]);
-    assert!(read(&model, 86..87).is_err());
+    assert_eq!(read_in(&network, 87..113).unwrap(), pieces[2]);
+    assert!(read_in(&network, 86..87).is_err());
+}
+
+#[test]
+fn no_flipped_bit_in_a_list_gives_other_synapses() {
+    let folder = tempdir().unwrap();
+    let path = folder.path().join(LIST);
+    let list = ListColumns { weight: Some(&[1.0, 5.0, 3.0, 9.0]), ..pairs(&[1, 9, 4, 6], &[0, 3, 5, 9]) };
+    list.write(&path).unwrap();
+    for (sound, keys) in [(fs::read(&path).unwrap(), "delay = 1"), (FOREIGN.to_vec(), "")] {
+        fs::write(&path, &sound).unwrap();
+        let model = load(folder.path(), keys).unwrap();
+        let (unread, indexed) = (|| model.check().unwrap(), model.check().unwrap());
+        let expected = read_in(&indexed, 80..100).unwrap();
+        for bit in 0..8 * sound.len() {
+            let mut damaged = sound.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            fs::write(&path, damaged).unwrap();
+            let network = if bit % 9 == 0 { &unread() } else { &indexed };
+            assert!(read_in(network, 80..100).ok().is_none_or(|found| found == expected), "bit {bit}");
+        }
+    }
 }
 
 #[test]

@@ -61,7 +61,7 @@ impl Setup {
         }
         let mut network = Network { past: past.clone(), ..Network::clone(&self.network) };
         if let Some(folder) = folder {
-            network.lists_mut().for_each(|list| list.path = folder.join(run.list_name(&list.id)));
+            network.lists_mut().for_each(|list| list.copy = Some(folder.join(run.list_name(&list.id))));
         }
         Arc::new(network)
     }

@@ -53,6 +53,7 @@ pub struct DryRunTask {
 impl DryRunTask {
     /// `command` is the program, with its first arguments.
     pub fn run_in_child(&self, command: &[OsString]) -> Result<DryRun, Error> {
+        self.network.index_lists()?;
         let task = postcard::to_stdvec(self).map_err(io::Error::other)?;
         let mut child = Command::new(&command[0])
             .args(&command[1..])

@@ -95,6 +95,7 @@ impl Launch {
         }
         let longest_window = settings.window.steps.unwrap_or(Step::MAX).min(settings.until);
         let resources = Resources::new(&network, &self.layout, longest_window, settings.until)?;
+        network.index_lists()?;
         settings.part_bytes = part_bytes(&resources.machine);
         settings.handover_memory =
             Some(Arc::new(HandoverEstimate { network: network.clone(), resources: resources.clone() }));

@@ -50,6 +50,8 @@ pub enum Interruption {
     Command(Command),
     LinkBroken(Rank),
     DeadEnd(DeadEnd),
+    /// A file has failed the rank, but may serve one that is started afresh.
+    FileFailed(String),
     Failed(String),
     Dismissed,
 }

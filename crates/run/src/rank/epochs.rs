@@ -9,7 +9,7 @@ use std::{iter, mem};
 use ranvier_engine::{BuildError, Config, CpuEngine, Engine};
 use ranvier_epoch::{Assignment, Command, Origin, RankEvent, WindowTracker};
 use ranvier_exchange::{Exchange, Transport, pace_neighbours};
-use ranvier_model::{Network, NeuronId, Seeds, Spike, Step};
+use ranvier_model::{ErrorKind, ModelError, Network, NeuronId, Seeds, Spike, Step};
 use ranvier_plan::Routes;
 use ranvier_store::SavedState;
 
@@ -231,7 +231,12 @@ impl Beginning<'_> {
     }
 
     fn failure(&self, error: BuildError) -> Interruption {
-        Interruption::Failed(format!("rank {} cannot be built: {error}", self.assignment.ranks.start))
+        let reason = format!("rank {} cannot be built: {error}", self.assignment.ranks.start);
+        match error {
+            // The store may be away with its lists. If so, the next epoch begins only when it is back.
+            BuildError::Model(ModelError { kind: ErrorKind::File, .. }) => Interruption::FileFailed(reason),
+            _ => Interruption::Failed(reason),
+        }
     }
 
     fn sit_out(&self, interruption: Interruption) -> Option<Command> {
@@ -242,6 +247,7 @@ impl Beginning<'_> {
             Interruption::Dismissed => return None,
             Interruption::LinkBroken(peer) => RankEvent::LinkBroken { epoch, peer },
             Interruption::DeadEnd(dead_end) => RankEvent::DeadEnd(dead_end),
+            Interruption::FileFailed(reason) => RankEvent::Lost { reason },
             Interruption::Failed(reason) => RankEvent::Fatal { reason },
         };
         context.send(Message::Event(event));

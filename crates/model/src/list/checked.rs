@@ -1,0 +1,80 @@
+//! Holds every row that is read to the list that entered the model. Ranks read a list again at each build, and its
+//! file may have been damaged or rewritten since.
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::{Arc, PoisonError};
+
+use super::reader::{ListFile, ListRow};
+use crate::error::{ErrorKind, ModelError, Result};
+use crate::list_id::RowGroup;
+use crate::{ConnectionList, Digest};
+
+impl ConnectionList {
+    /// Folds all rows, or those of the row groups that have some of `targets`. The result comes only from rows of this
+    /// very list. But `add` sees them before that is known, and gives `None` for one that cannot be the list's.
+    pub(super) fn fold_rows<T: Clone>(
+        &self,
+        targets: Option<&Range<u32>>,
+        start: T,
+        add: impl Fn(&mut T, ListRow) -> Option<()>,
+    ) -> Result<T> {
+        let groups = self.row_groups()?;
+        let is_wanted = |RowGroup { targets: its, .. }: &RowGroup| {
+            targets.is_none_or(|wanted| wanted.start <= *its.end() && *its.start() < wanted.end)
+        };
+        self.with_file(|file, path| {
+            let mut folded = start.clone();
+            for (index, group) in groups.iter().enumerate().filter(|(_, group)| is_wanted(group)) {
+                let visit = |row| add(&mut folded, row).ok_or_else(|| changed(path));
+                if index >= file.groups() || file.visit_group(index, visit)? != group.digest {
+                    return Err(changed(path));
+                }
+            }
+            Ok(folded)
+        })
+    }
+
+    /// The first call reads every row.
+    pub(super) fn row_groups(&self) -> Result<Arc<[RowGroup]>> {
+        let mut index = self.index.0.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(groups) = &*index {
+            return Ok(groups.clone());
+        }
+        let groups = self.with_file(|file, path| {
+            let groups =
+                (0..file.groups()).map(|index| scan_group(file, index)).collect::<Result<Arc<_>>>()?;
+            let digest: Digest = groups.iter().map(|group| group.digest).sum();
+            if digest == self.id.digest { Ok(groups) } else { Err(changed(path)) }
+        })?;
+        Ok(index.insert(groups).clone())
+    }
+
+    /// Tries the copy, and then the original. If both fail, the error is the copy's.
+    fn with_file<T>(&self, read: impl Fn(&ListFile, &Path) -> Result<T>) -> Result<T> {
+        let attempt = |path: &Path| {
+            // The list was sound when it entered the model, so whatever is wrong now is the file's fault.
+            let of_file =
+                |error: ModelError| if error.kind == ErrorKind::File { error } else { changed(path) };
+            ListFile::open(path).and_then(|file| read(&file, path)).map_err(of_file)
+        };
+        match &self.copy {
+            Some(copy) => attempt(copy).or_else(|error| attempt(&self.path).map_err(|_| error)),
+            None => attempt(&self.path),
+        }
+    }
+}
+
+fn scan_group(file: &ListFile, index: usize) -> Result<RowGroup> {
+    let (mut least, mut greatest) = (u32::MAX, 0);
+    let digest = file.visit_group(index, |row| {
+        (least, greatest) = (least.min(row.target), greatest.max(row.target));
+        Ok(())
+    })?;
+    Ok(RowGroup { targets: least..=greatest, digest })
+}
+
+fn changed(path: &Path) -> ModelError {
+    let problem = format!("the list {} has changed since the model was read", path.display());
+    ModelError::new(ErrorKind::File, problem, "put the old file back, or load the model again")
+}

@@ -1,0 +1,15 @@
+# A store that was away while ranks read a list ended their machine
+
+**How it showed.** A file system was unmounted for 3 s during a build. The machine exited with 1, where one without lists waits.
+
+**Found by.** A tester of the core.
+
+**Cause.** Ranks read the store's copy by its path, and any error of a build was fatal.
+
+**Fix.** A rank tries the original too. If it can read neither, it counts as lost, so the ranks start afresh, and their next epoch can only begin when the store is back. Six such losses without a commit end the machine, with the reason.
+
+**Test.** `a_build_that_fails_to_read_a_list_is_tried_again`.
+
+**Cost.** A file that is gone for good is reported after six tries.
+
+**What is left.** Under MPI no rank can be started afresh, so a job that can read neither file still ends, with the store intact.
