@@ -32,6 +32,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A sweep's task that had waited in the queue deleted later runs](a-queued-task-deleted-later-runs.md)
 - [A repeated launch or sweep replaced a note that was written by hand](a-repeated-launch-replaced-a-note.md)
 - [A requeued job overwrote its own run](a-requeued-job-overwrote-its-own-run.md)
+- [A store that had lost its oldest files was taken for empty](a-purged-store-was-taken-for-empty.md)
 - [A run that overwrote the store of its own model could lose that model](a-run-lost-its-own-model.md)
 - [A run on another host that could not write seemed dead](a-run-that-could-not-write-seemed-dead.md)
 - [A live run could be removed while it joined again](a-run-was-removed-between-two-machines.md)
@@ -68,6 +69,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [One sweep mixed warm-ups, models and git commits](a-sweep-read-its-inputs-again.md)
 - [An early stop reported an empty run](an-early-stop-reported-an-empty-run.md)
 - [An extension whose run was removed during its checks began another at time 0](an-extension-began-anew.md)
+- [A backup of format 2 that was unpacked over a later run was ignored](an-old-backup-was-ignored.md)
 - [A run resumed with another record of a union](another-record-of-a-union.md)
 - [An edited script or sweep got the results of the old one](another-runs-results.md)
 - [A variable that one simulation had set was set again in other runs](assignments-in-the-model.md)
@@ -208,6 +210,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A sweep did not resume after it was killed while it removed an old run](a-sweep-stuck-after-a-cut-removal.md)
 - [A handover that failed dropped a finished window](a-failed-handover-dropped-a-finished-window.md)
 - [A weight that was a formula could not become a number](a-formula-cannot-become-a-number.md)
+- [A full store refused the removal that would have made room](a-full-store-refused-a-removal.md)
 - [A handover took far more memory than a machine was given](a-handover-doubled-the-memory.md)
 - [A killed machine without links took the whole timeout](a-killed-machine-without-links.md)
 - [A part could not be set where the rest had a default](a-part-beside-a-default.md)

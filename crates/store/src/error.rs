@@ -81,7 +81,7 @@ pub enum StoreError {
 impl StoreError {
     /// Whether the same call may succeed later. A call that failed so may still have taken effect.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Self::Backend(BackendError::Transient(_)))
+        matches!(self, Self::Backend(BackendError::Transient(_) | BackendError::Full(_)))
     }
 }
 

@@ -34,6 +34,9 @@ pub const REMOVED: &str = "probes/run-removed";
 /// Begins the name of a kept model. It is hidden, so that a new run does not take it for a foreign file.
 pub const KEPT_MODEL: &str = ".kept-model-";
 
+/// The name of a mark in [`PROBES`], which says that a run's header is missing because a removal has taken it.
+pub const BEING_REMOVED: &str = "being-removed";
+
 /// Is in the name of a mark in [`PROBES`], by which a process says that it is deleting a run's drafts.
 const DISCARDED_BY: &str = "discarded-by-";
 
@@ -181,6 +184,10 @@ pub fn parse_part_name(name: &str) -> Option<Step> {
 }
 
 /// Only the `writer` itself deletes its mark, since nobody else can know that it has ended.
+pub fn removal_mark_key(run: RunId) -> String {
+    run.key(PROBES, BEING_REMOVED)
+}
+
 pub fn discard_mark_key(run: RunId, writer: u64) -> String {
     run.key(PROBES, &format!("{DISCARDED_BY}{writer:016x}"))
 }

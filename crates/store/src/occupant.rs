@@ -151,7 +151,9 @@ impl Store {
         let (begun, gone_on) =
             try_join(self.those_with_record(in_doubt, 1), self.those_with_record(in_doubt, 2)).await?;
         let rank = |run: &RunId| {
-            (gone_on.contains(run), begun.contains(run), copied.contains(run), first == Some(*run), *run)
+            // A run of format 1 or 2 makes no copy. It meets one of format 3 when its backup is put back over that.
+            let is_kept = copied.contains(run) || run.is_old() && gone_on.contains(run);
+            (gone_on.contains(run), begun.contains(run), is_kept, first == Some(*run), *run)
         };
         let (occupant, is_contested) =
             (rivals.into_iter().max_by_key(rank), copied.len() > 1 && begun.is_empty());

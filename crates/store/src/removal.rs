@@ -8,7 +8,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use bytes::Bytes;
-use futures::future::try_join;
+use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use ranvier_model::{Digest, ListId, Network};
 use serde::de::IgnoredAny;
@@ -16,12 +16,12 @@ use serde::de::IgnoredAny;
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::drafts::is_draft;
 use crate::layout::{
-    FIRST_RECORD, HEADERS, HEARTBEATS, LAUNCH_NOTE, LISTS, LOG, LOG_CHECKPOINTS, NOTE, PROBES, PROVENANCE,
-    REMOVED, SECRET, SILENT_MARK, SPIKES, STATE, TEMP_MARK, bare, header_key, is_copy_of, name_in, owner_of,
-    parse_part_name, parse_record_name, record_key, record_name,
+    BEING_REMOVED, FIRST_RECORD, HEADERS, HEARTBEATS, LAUNCH_NOTE, LISTS, LOG, LOG_CHECKPOINTS, NOTE, PROBES,
+    PROVENANCE, REMOVED, SECRET, SILENT_MARK, SPIKES, STATE, TEMP_MARK, bare, header_key, is_copy_of,
+    name_in, owner_of, parse_part_name, parse_record_name, record_key, record_name, removal_mark_key,
 };
 use crate::seal::unseal;
-use crate::{Author, Result, RunId, Store};
+use crate::{Author, BackendError, Result, RunId, Store};
 
 /// Whether a run could have given this name, after its identity, to an object in some folder.
 type IsOurs = fn(&str) -> bool;
@@ -92,9 +92,15 @@ impl Store {
         }
         // A new run is refused in a place that holds foreign files and no run. This marker makes an exception for a
         // place where a run has been.
-        if run.is_some() && self.first_foreign_name().await?.is_some() {
-            self.backend.put(REMOVED, Vec::new()).await?;
-        }
+        let needs_marker = run.is_some() && self.first_foreign_name().await?.is_some();
+        let records = keys.iter().filter(|key| key.starts_with(LOG));
+        let begun: HashSet<_> = records.filter_map(|key| owner_of(name_in(key))).collect();
+        let mut marks: BTreeSet<_> = begun.iter().map(|&run| removal_mark_key(run)).collect();
+        // A full store takes neither, and a removal is what makes room there. If it is then cut short, the next launch is
+        // refused until it has been repeated.
+        let lacks_marker = needs_marker && !self.mark_unless_full(REMOVED).await?;
+        try_join_all(marks.iter().map(|mark| self.mark_unless_full(mark))).await?;
+        marks.extend(keys.extract_if(.., |key| bare(name_in(key)) == BEING_REMOVED));
         for key in &headers {
             self.backend.delete(key).await?;
         }
@@ -104,19 +110,44 @@ impl Store {
         for key in copies.chain([FIRST_RECORD.into()]) {
             self.make_deletion_durable(&key).await?;
         }
+        // A machine that was taken for dead may have added records since they were listed.
+        if let Some(run) = run.filter(|run| begun.contains(run)) {
+            keys.retain(|key| !key.starts_with(&run.key(LOG, "")));
+            keys.extend(self.keys_where(LOG, |name| run.owns(name) && is_record(final_name(name))).await?);
+        }
+        let records: Vec<_> =
+            keys.iter().filter(|key| key.starts_with(&format!("{LOG}/"))).cloned().collect();
         // A run that has begun is never created again. Its records go after its drafts, since they show that it has ended.
-        let records = keys.iter().filter(|key| key.starts_with(LOG));
-        let begun: HashSet<_> = records.filter_map(|key| owner_of(name_in(key))).collect();
         let (drafts, others): (Vec<_>, _) = keys.into_iter().partition(|key| is_draft(key));
         let (spent, open) =
             drafts.into_iter().partition(|key| owner_of(name_in(key)).is_none_or(|it| begun.contains(&it)));
         self.delete_all(spent).await?;
         self.delete_all(others).await?;
         self.discard(open).await?;
+        self.take_down(marks, &records).await?;
+        if lacks_marker {
+            self.backend.put(REMOVED, Vec::new()).await?;
+        }
         for folder in folders {
             self.backend.remove_empty_folder(&folder).await;
         }
         Ok(())
+    }
+
+    /// Deletes the `marks` of a removal. Records that a power cut brought back without them would pass for a run that has
+    /// lost its header.
+    async fn take_down(&self, marks: BTreeSet<String>, records: &[String]) -> Result<()> {
+        let syncs: Vec<_> = records.iter().map(|key| self.make_deletion_durable(key)).collect();
+        stream::iter(syncs).buffered(CALLS_IN_FLIGHT).try_collect::<()>().await?;
+        self.delete_all(Vec::from_iter(marks)).await.map(drop)
+    }
+
+    /// Writes an empty object, and tells whether there was room for it.
+    async fn mark_unless_full(&self, key: &str) -> Result<bool> {
+        match self.backend.put(key, Vec::new()).await {
+            Err(BackendError::Full(_)) => Ok(false),
+            written => Ok(written.map(|()| true)?),
+        }
     }
 
     async fn make_deletion_durable(&self, key: &str) -> Result<()> {
@@ -172,7 +203,7 @@ impl Store {
             (PROVENANCE.into(), is_provenance as _),
             (LISTS.into(), is_list as _),
             (HEARTBEATS.into(), is_heartbeat as _),
-            (PROBES.into(), is_random_id as _),
+            (PROBES.into(), is_probe as _),
         ]);
 
         let listings: Vec<_> = folders
@@ -226,6 +257,10 @@ fn is_list(name: &str) -> bool {
 
 fn is_heartbeat(name: &str) -> bool {
     is_random_id(name.strip_suffix(SILENT_MARK).unwrap_or(name))
+}
+
+fn is_probe(name: &str) -> bool {
+    name == BEING_REMOVED || is_random_id(name)
 }
 
 fn is_random_id(name: &str) -> bool {

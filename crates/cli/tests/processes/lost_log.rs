@@ -46,6 +46,40 @@ fn a_store_without_its_log_is_not_taken_for_empty() {
     lab.finish_and_compare("store", "");
 }
 
+/// As when a scratch file system is purged by age.
+#[test]
+fn nor_is_a_store_that_has_lost_its_oldest_files() {
+    for lost_records in [1, 3] {
+        let lab = Lab::new();
+        lab.run("store", 100.0, "--window 20");
+        let before = contents(&lab);
+        let within = |folder| before.iter().filter(move |(path, _)| path.parent().unwrap().ends_with(folder));
+        let lost: Vec<_> = within("headers").chain(within("log").take(lost_records)).collect();
+        let lose = || lost.iter().for_each(|(path, _)| fs::remove_file(path).unwrap());
+        lose();
+        for line in ["run model --out store --duration 120", "status store", "verify store --repair"] {
+            let message = refusal_without_a_write(&lab, line);
+            assert!(message.contains("has lost the start of its log"), "{line}: {message}");
+        }
+        lost.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+        lab.finish_and_compare("store", "");
+
+        lose();
+        lab.stdout("remove store");
+        assert_eq!(contents(&lab), []);
+    }
+}
+
+#[test]
+fn a_run_is_removed_from_a_store_that_takes_no_new_file() {
+    let lab = Lab::new();
+    lab.run("store", 40.0, "--window 20");
+    let full = "strace -fqq -o /dev/null -e trace=fdatasync -e inject=fdatasync:error=ENOSPC";
+    fs::write(lab.path("store/report.html"), "").unwrap();
+    lab.wrapped(full, "remove store").output().unwrap();
+    assert_eq!(contents(&lab), [(lab.path("store/report.html"), Vec::new())]);
+}
+
 #[test]
 fn a_log_that_has_lost_its_last_epochs_is_not_written_on() {
     let lab = Lab::new();

@@ -147,9 +147,12 @@ pub enum Access {
 /// A failed call, which may all the same have taken effect, or do so later.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BackendError {
-    /// The medium is unreachable, slow or full: pause, and try again.
+    /// The medium is unreachable or slow: pause, and try again.
     #[error("{0}")]
     Transient(String),
+    /// It has no room. That may pass as well, and it still takes deletions.
+    #[error("{0}")]
+    Full(String),
     /// Trying again will not help.
     #[error("{0}")]
     Permanent(String),

@@ -31,7 +31,7 @@ impl Patient {
         let mut pause = FIRST_PAUSE;
         loop {
             match call().await {
-                Err(BackendError::Transient(why)) => {
+                Err(BackendError::Transient(why) | BackendError::Full(why)) => {
                     if !self.is_waiting.swap(true, Ordering::Relaxed) {
                         (self.on_wait)(&why);
                     }

@@ -161,7 +161,7 @@ impl Store {
     /// The header, once it is durable. It is an error if the log is lost.
     pub(crate) async fn durable_header(&self) -> Result<Option<RunHeader>> {
         let Some((header, key)) = self.header_and_key().await? else {
-            return self.check_no_old_log_is_lost().await.map(|()| None);
+            return self.check_no_header_is_lost().await.map(|()| None);
         };
         if self.expected.is_some_and(|run| run != header.id) {
             return Err(StoreError::OtherRun(self.to_string()));

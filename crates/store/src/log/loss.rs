@@ -1,17 +1,22 @@
-//! Noticing that records of the log are lost: some in the middle, its end, or all of it.
+//! Noticing that records of the log are lost: its start, some in the middle, its end, or all of it.
 //!
 //! A hole in the log shows as a gap in its numbers. A lost end does not, but the parts reveal it: an epoch writes parts
 //! only once its record is durable, and a state is deleted only once a later commit is durable. A launch that took the
 //! remaining records for the whole log would overwrite committed spikes, or collect them as garbage.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use futures::future::{try_join, try_join_all};
+use serde::Deserialize;
 
 use super::LogSummary;
 use super::access::damaged;
 use crate::backend::CALLS_IN_FLIGHT;
-use crate::layout::{LOG, SPIKES, STATE, parse_part_name, parse_record_name, record_name};
+use crate::layout::{
+    LOG, SPIKES, STATE, owner_of, parse_part_name, parse_record_name, record_key, record_name,
+    removal_mark_key,
+};
+use crate::seal::unseal;
 use crate::{Author, BackendError, Result, RunId, Store, StoreError};
 
 /// With more epochs than this, the folders in `spikes` are not listed, but only those of the next few are tried.
@@ -85,14 +90,55 @@ impl Store {
         Ok(listed > log.records())
     }
 
-    /// For a place without a header. What a run of format 3 has there is only leftovers, since the copy of its header
-    /// would have outlived its log.
-    pub(super) async fn check_no_old_log_is_lost(&self) -> Result<()> {
+    /// For a place without a header.
+    pub(super) async fn check_no_header_is_lost(&self) -> Result<()> {
+        let names = self.backend.list(LOG).await?;
+        let mut records = BTreeMap::<_, BTreeSet<u64>>::new();
+        for name in &names {
+            let number = parse_record_name(name).filter(|&number| number > 0);
+            records.entry(owner_of(name)).or_default().extend(number);
+        }
         let old_run = RunId::default();
-        if self.listed_records(old_run, 1).await? > 1 {
-            return Err(damaged(old_run, 0, "is missing"));
+        for (run, numbers) in records.iter().filter(|(_, numbers)| !numbers.is_empty()) {
+            self.check_run_was_removed(run.ok_or_else(|| damaged(old_run, 0, "is missing"))?, numbers)
+                .await?;
         }
         self.lost_log(old_run).await?.map_or(Ok(()), Err)
+    }
+
+    /// For a run whose records with these `numbers` have been listed, though no header was found before.
+    async fn check_run_was_removed(&self, run: RunId, numbers: &BTreeSet<u64>) -> Result<()> {
+        // The run may have been created since. A removal writes its mark before it takes the header, and deletes it
+        // after the records, so these are looked for in that order.
+        if self.headers().await?.has(run)
+            || self.backend.get_range(&removal_mark_key(run), 0..1).await?.is_some()
+        {
+            return Ok(());
+        }
+        // Each process of a removed run may have added one record late, but not a second.
+        for &number in numbers.iter().filter(|&number| numbers.contains(&(number - 1))) {
+            let (before, writer) =
+                try_join(self.writer_of(run, number - 1), self.writer_of(run, number)).await?;
+            if writer.is_some() && writer == before {
+                let why = format!(
+                    "has lost the start of its log, but still holds `{}`; restore what is missing from a backup, or \
+                     delete the rest with `ranvier remove`",
+                    record_key(run, number)
+                );
+                return Err(StoreError::LostLog { location: self.to_string(), why });
+            }
+        }
+        Ok(())
+    }
+
+    /// `None` if the record is missing or damaged.
+    async fn writer_of(&self, run: RunId, number: u64) -> Result<Option<String>> {
+        #[derive(Deserialize)]
+        struct AnyRecord {
+            writer: String,
+        }
+        let bytes = self.backend.get_text(&record_key(run, number)).await?;
+        Ok(bytes.and_then(|bytes| unseal(&bytes).ok()).map(|AnyRecord { writer }| writer))
     }
 
     /// For a run of which only the copy of the header was found.

@@ -413,6 +413,20 @@ async fn a_run_that_begins_late_does_not_hide_one_that_has_gone_on() {
 }
 
 #[tokio::test]
+async fn a_backup_that_is_unpacked_over_a_later_run_counts_in_any_format() {
+    for id in [RunId::default(), RunId::new(0xb2)] {
+        let (place, backup) = (directory(), directory());
+        let history = Script { id, ..Script::small() }.run(&Store::new(backup(), 1), 2).await;
+        let store = Store::new(place(), 2);
+        Script::small().run(&store, 2).await;
+        for (key, bytes) in objects(&*backup()).await {
+            place().put(&key, vec![bytes]).await.unwrap();
+        }
+        assert_eq!(store.existing_history().await, Ok(history));
+    }
+}
+
+#[tokio::test]
 async fn a_removal_that_saw_a_run_before_its_header_was_copied_leaves_none_of_it() {
     let (place, script) = (directory(), Script::small());
     let store = Store::new(place(), 1);

@@ -271,7 +271,7 @@ fn contents_that_could_not_be_synced_get_no_name() {
     for call in ["put log/0", "create log/0"] {
         for (error, expected) in [
             ("EIO", "Transient"),
-            ("ENOSPC", "Transient(\"the store is full"),
+            ("ENOSPC", "Full(\"the store is full"),
             ("ESHUTDOWN", "Transient(\"the file system has shut"),
         ] {
             let tracer = Tracer::new("run");

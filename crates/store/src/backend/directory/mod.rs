@@ -87,7 +87,7 @@ impl Directory {
         let failure = format!("cannot {verb} {}: {error}", self.root.join(key).display());
         match error.kind() {
             StorageFull | QuotaExceeded => {
-                BackendError::Transient(format!("the store is full; free some space ({failure})"))
+                BackendError::Full(format!("the store is full; free some space ({failure})"))
             }
             PermissionDenied | ReadOnlyFilesystem | NotADirectory | IsADirectory | AlreadyExists
             | InvalidFilename | InvalidInput | FileTooLarge | Unsupported => {

@@ -168,7 +168,7 @@ impl S3 {
                 "{self} cannot be listed, because of an object's key ({why}); rename or delete that object"
             )),
             Failure::Rejected(why) => BackendError::Permanent(format!("{self} rejects a request ({why})")),
-            Failure::Full => BackendError::Transient(format!("the store {self} is full; free some space")),
+            Failure::Full => BackendError::Full(format!("the store {self} is full; free some space")),
             Failure::NoUpload => {
                 BackendError::Transient(format!("an upload to {self} was discarded, and must begin again"))
             }

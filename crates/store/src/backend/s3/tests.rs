@@ -130,7 +130,7 @@ async fn an_error_ends_the_run_only_if_waiting_cannot_help_and_fails_over_only_i
     ] {
         let (service, s3) = Service::with(2, move |_, _| (0.0, status, code));
         let error = s3.overwrite("key", "notice".into()).await.unwrap_err();
-        assert_eq!(matches!(error, BackendError::Transient(_)), is_transient, "{code}: {error}");
+        assert_eq!(crate::StoreError::from(error.clone()).is_transient(), is_transient, "{code}: {error}");
         assert!(error.to_string().contains(words), "{code}: {error}");
         assert_eq!(service.take_requests().0.len(), tries, "{code}");
     }

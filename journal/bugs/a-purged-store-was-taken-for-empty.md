@@ -1,0 +1,20 @@
+# A store that had lost its oldest files was taken for empty
+
+**How it showed.** A scratch file system purged the files of a run's first launch, and so both of its headers. The same command began at 0 without a word, and deleted all later records and parts, which no backup had.
+e943d4d refused such a store, so this came with [format 3](one-run-ruined-the-next.md).
+
+**Found by.** A tester of the operator's tools.
+
+**Cause.** What had an identity and no header counted as the rest of a removal. A removal left no sign of itself.
+
+**Fix.** A removal writes the mark `probes/ID-being-removed` before it takes the headers, and deletes it last. Two records in a row by one writer, with neither a header nor a mark, are a lost log, which launches and readers refuse.
+`remove` and `--overwrite` delete them. Each process of a removed run may write one record late, so fewer prove nothing.
+
+**Test.** `nor_is_a_store_that_has_lost_its_oldest_files`. `a_removal_that_is_cut_short_leaves_the_whole_run_or_none` shows that the mark is there when it is needed.
+
+**Cost.** A removal makes one more write, listing and deletion, and in a directory a sync of the log's folder for each record, of which only the first has anything to write. If a full store takes no mark and the removal is cut short, it has to be repeated before the next launch.
+
+**Tried in vain.** At first any failure to write the mark was passed over, and the records were listed only once. In 14 of 2,000 schedules a reader then took a removal for a loss.
+Now only a full store excuses the mark, and the records are listed again once the header has gone. In one more schedule, late records formed a row.
+
+**What is left.** A purge that leaves no two such records is not noticed. The next launch then computes the run again.
