@@ -93,6 +93,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [exponential_euler gave noise Itô's meaning](exponential-euler-gives-ito.md)
 - [Most weights of a steep formula were 0](formula-weights-become-0.md)
 - [Neurons that were in a union twice got its stimulus twice](an-overlapping-union-was-stimulated-twice.md)
+- [A union recorded only its first member if the variables came from a generator](a-union-recorded-only-its-first-member.md)
 - [A formula that was built in Python meant something else](formulas-built-in-python.md)
 - [A wide lognormal in a formula lost both of its ends](a-wide-draw-in-a-formula.md)
 - [An irregular gamma source had the wrong rate at its start and after a change](gamma-source-misses-its-rate.md)

@@ -600,7 +600,8 @@ class Model:
         self._waiting = tuple(replace(it, is_latest=False) if is_given(it) else it for it in self._waiting)
 
     def _record(self, neurons: Neurons, variables: Recording, interval: float | None) -> None:
-        entries = dict(self._entries)
+        # An iterator would be used up by the first member of a union.
+        entries, variables = dict(self._entries), by_variable(variables)
         for part in select(self._populations, self._members(neurons)):
             indices = part.indices if part._whole else None
             entries[part.name] = with_recording(entries[part.name], variables, indices, interval)

@@ -86,6 +86,13 @@ def test_a_stimulus_reaches_each_neuron_of_a_union_once() -> None:
         model.stimulate(cells[:2] + cells[1:3], rv.Current([1, 2, 3, 4]))
 
 
+def test_all_members_of_a_union_record_the_variables_of_a_generator() -> None:
+    model = rv.Model()
+    union = model.add_population("A", 1) + model.add_population("B", 1)
+    union.record(name for name in ["V_m"])
+    assert set(rv.run(model, 1, progress=False).voltages().neurons) == {0, 1}
+
+
 def test_parts_are_recorded_and_read(tmp_path: Path) -> None:
     def run(name: str, recorded: bool | slice) -> rv.Run:
         model = rv.Model()
