@@ -12,7 +12,7 @@ not gone beyond the duration, and was never changed. This is in the launch, so i
 **Test.** `a_requeued_job_resumes_the_run_that_it_has_begun` and `a_requeued_job_still_overwrites_any_other_run` in `requeueing.rs`.
 
 **Cost.** An optional field in the record of a launch. A script whose first stage overwrites still begins afresh if it is requeued in a later stage. That cannot be told from a script
-that puts several simulations with one first stage into one store. The page on clusters says so.
+that puts several simulations with one first stage into one store. It is a known issue, with an expected failure in `test_requeueing.py`.
 
 **Tried in vain.** On paper: dropping `--overwrite` whenever `SLURM_RESTART_COUNT` is set. A job can be requeued before it has removed the old run, and would then fail, or resume a fork
 of an older state of its parent.
