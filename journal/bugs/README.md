@@ -209,6 +209,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 
 - [A current was refused because it had no effect on the first neuron](a-current-is-judged-by-the-first-neuron.md)
 - [A sweep did not resume after it was killed while it removed an old run](a-sweep-stuck-after-a-cut-removal.md)
+- [The summary left out all that came before a new secret](the-summary-forgot-an-earlier-machine.md)
 - [A handover that failed dropped a finished window](a-failed-handover-dropped-a-finished-window.md)
 - [A weight that was a formula could not become a number](a-formula-cannot-become-a-number.md)
 - [A full store refused the removal that would have made room](a-full-store-refused-a-removal.md)

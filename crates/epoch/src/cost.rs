@@ -1,9 +1,35 @@
 //! Adding up what the windows of a launch have cost.
 
-use ranvier_store::{Commit, LogSummary};
-use tokio::time::Instant;
+use ranvier_model::Step;
+use ranvier_store::{Commit, LogSummary, RunId, Store};
+use tokio::time::{Instant, timeout};
 
-use crate::{Cost, Epoch, Timing};
+use crate::{Cost, Epoch, Timeouts, Timing};
+
+/// What a launch had cost when its machine left a run. The launch may join again as a new machine.
+#[derive(Clone, Copy, Debug)]
+pub struct CostSoFar {
+    pub(crate) run: RunId,
+    /// The end of the last commit that is counted.
+    pub(crate) through: Step,
+    pub(crate) cost: Cost,
+}
+
+impl CostSoFar {
+    /// Adds what has been committed since, as far as the store tells in time. `None` if `log` is that of another run.
+    pub(crate) async fn catch_up(self, store: &Store, log: &LogSummary, launched: Instant) -> Option<Cost> {
+        if log.run() != self.run {
+            return None;
+        }
+        let missed =
+            timeout(Timeouts::default().store, store.commits(log, self.through..log.committed())).await;
+        let mut meter = CostMeter { cost: self.cost, ..CostMeter::new(log) };
+        for commit in missed.into_iter().flatten().flatten() {
+            meter.add(&commit, &Timing::of(&commit), launched);
+        }
+        Some(meter.cost)
+    }
+}
 
 pub(crate) struct CostMeter {
     pub cost: Cost,

@@ -20,6 +20,8 @@ pub struct Host<S> {
     pub secret: [u8; 32],
     /// Its [`HintSocket`](crate::HintSocket).
     pub hint_socket: S,
+    /// The machine notes this when it leaves, and one that is given such a note counts on from there.
+    pub cost_so_far: std::cell::Cell<Option<crate::CostSoFar>>,
 }
 
 impl<S> Host<S> {

@@ -39,6 +39,7 @@ mod status;
 mod timing;
 mod windows;
 
+pub use cost::CostSoFar;
 pub use driver::{PreparedFork, take_part};
 pub use epoch::{Epoch, EpochMetadata, Member};
 pub use heartbeat::sign_off;

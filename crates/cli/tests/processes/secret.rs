@@ -11,6 +11,7 @@ use ranvier_epoch::Epoch;
 use ranvier_exchange::Transport;
 use ranvier_exchange::tcp::{Listener, Peer, Tcp};
 use ranvier_store::Store;
+use serde_json::Value;
 
 use crate::lab::{Job, Lab, eventually};
 
@@ -112,6 +113,21 @@ fn a_live_run_renews_a_secret_that_is_opened_to_readers() {
     await_commit_with(&lab, &[&first, &second], &ids_before);
     drop([first, second]);
     lab.finish_and_compare("store", "");
+}
+
+#[test]
+fn the_summary_covers_the_time_before_a_new_secret() {
+    let lab = Lab::new();
+    let mut job = lab.start_run("store", "--window 10");
+    lab.await_commit("store");
+    let first = epoch_with_members(lab.path("store").to_str().unwrap()).unwrap().members[0].process.id;
+    fs::set_permissions(lab.path("store"), Permissions::from_mode(0o755)).unwrap();
+    fs::set_permissions(lab.of_run("store", "secret"), Permissions::from_mode(0o644)).unwrap();
+    await_commit_with(&lab, &[&job], &format!("{first:016x}"));
+    job.signal(Signal::SIGTERM);
+    assert_eq!(job.exit_code(), Some(75));
+    let summary: Value = serde_json::from_slice(&fs::read(lab.path("summary")).unwrap()).unwrap();
+    assert_eq!(summary["simulated_ms"], summary["committed_ms"]);
 }
 
 #[test]

@@ -13,6 +13,7 @@ mod requests;
 use std::pin::pin;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use futures::{FutureExt, Stream, StreamExt};
 use ranvier_store::{LogSummary, RunId, Store, StoreError};
 use tokio::sync::Mutex;
@@ -27,8 +28,8 @@ use crate::heartbeat::Heartbeat;
 use crate::planning::Planning;
 use crate::protocol::{Action, Knowledge, Protocol};
 use crate::{
-    Cost, DeadEnd, Ending, Error, Event, Experiment, HintSocket, Host, Interrupt, LocalRanks, Outcome,
-    RankEvent, Settings, Timeouts,
+    Cost, CostSoFar, DeadEnd, Ending, Error, Event, Experiment, HintSocket, Host, Interrupt, LocalRanks,
+    Outcome, RankEvent, Settings, Timeouts,
 };
 
 /// How long a machine that leaves may wait for the store.
@@ -53,6 +54,13 @@ pub async fn take_part(
     let opening = Opening::new(store, experiment, settings, host);
     // The protocol decides itself when to try again, and says meanwhile what is wrong.
     let store = &store.without_retries();
+    let earlier = host.cost_so_far.get();
+    let opening_and_counting = async {
+        let opened = opening.open(&mut heartbeat, &mut on_event).await?;
+        let cost = earlier.map(|earlier| earlier.catch_up(store, &opened.log, host.launched));
+        let cost = OptionFuture::from(cost).await.flatten();
+        Ok::<_, Error>((opened, cost))
+    };
     let opened = tokio::select! {
         biased;
         Some(interrupt) = interrupts.next() => {
@@ -61,16 +69,17 @@ pub async fn take_part(
             opening.withdraw().await;
             let Ok(Ok(log)) = known else { return Err(Error::Interrupted(ending)) };
             let log = log.unwrap_or_else(|| LogSummary::new(experiment.header(opening.new_run())));
-            return Ok(Outcome { ending, log, cost: Cost::default() });
+            return Ok(Outcome { ending, log, cost: earlier.map_or(Cost::default(), |it| it.cost) });
         }
-        opened = opening.open(&mut heartbeat, &mut on_event) => opened,
+        opened = opening_and_counting => opened,
     };
-    if !opened.as_ref().is_ok_and(|opened| opened.log.committed() < settings.until) {
+    if !opened.as_ref().is_ok_and(|(opened, _)| opened.log.committed() < settings.until) {
         opening.withdraw().await;
     }
-    let Opened { log, rate_limit, secret, is_tested, warnings, past } = opened?;
+    let (Opened { log, rate_limit, secret, is_tested, warnings, past }, cost) = opened?;
     warnings.into_iter().map(Event::Warning).for_each(&mut on_event);
-    let known = Knowledge::new(settings, &experiment.network, past, host.launched, &log, heartbeat);
+    let mut known = Knowledge::new(settings, &experiment.network, past, host.launched, &log, heartbeat);
+    known.log.meter.cost = cost.unwrap_or(known.log.meter.cost);
     if log.committed() >= settings.until {
         return Ok(Outcome { ending: Ending::Finished, log, cost: known.log.meter.cost });
     }
@@ -98,6 +107,7 @@ pub async fn take_part(
         () = driver.tell_of_dead_end() => {}
     }
     let cost = driver.protocol.known.log.meter.cost;
+    host.cost_so_far.set(Some(CostSoFar { run, through: driver.protocol.known.log.committed, cost }));
     let latest = driver.protocol.stop_deadline.map(|deadline| deadline.max(Instant::now()) + HASTY_FAREWELL);
     let at_most = |time| latest.into_iter().fold(Instant::now() + time, Ord::min);
     let time = if matches!(ending, Ok(Ending::Aborted)) { HASTY_FAREWELL } else { FAREWELL };

@@ -231,6 +231,7 @@ async fn live(mut local_ranks: Ranks, interrupts: UnboundedReceiver<Interrupt>) 
         launched: Instant::now(),
         wall_clock: Box::new(move || (clock.now() + sleeper.slept.get()).as_millis() as u64),
         secret: [machine.index as u8; 32],
+        cost_so_far: None.into(),
         hint_socket: machine
             .process
             .hint_address

@@ -84,12 +84,14 @@ impl CheckedLaunch {
         let can_rejoin = settings.carrier == Carrier::Tcp;
         let interrupted = Cell::new(None);
         let (mut interrupts, mut tried) = (pin!(interrupts.inspect(|&it| interrupted.set(Some(it)))), 0);
+        let cost_so_far = Cell::new(None);
         loop {
             let trace =
                 request.trace.as_deref().map(TraceFile::create).transpose().map_err(Error::Refused)?;
             // Under MPI the ranks have no address, so hints take the likeliest one.
             let hint_ip = if settings.carrier == Carrier::Mpi { request.addresses()?[0] } else { setup.ip };
             let host = request.host(&setup.resources, hint_ip, settings.timeouts, &addresses[..tried])?;
+            host.cost_so_far.set(cost_so_far.get());
             let mut local_ranks = RankProcesses::start(setup.clone(), externals.take(), trace)?;
             let taking_part = take_part(
                 &store,
@@ -102,6 +104,7 @@ impl CheckedLaunch {
             );
             let taking_part = taking_part.inspect_err(|error| {
                 former_ids.extend(error.asks_to_join_again().then_some(host.process.id));
+                cost_so_far.set(host.cost_so_far.get());
             });
             let shared = tokio::select! {
                 outcome = taking_part => match outcome {
@@ -177,6 +180,7 @@ impl Launch {
             launched: self.launched.into(),
             wall_clock: Box::new(host::unix_ms),
             secret,
+            cost_so_far: None.into(),
         })
     }
 }
