@@ -184,7 +184,7 @@ pub enum Error {
         rate_hz: f64,
         /// The limit.
         limit_hz: f64,
-        /// The length of the window, together with earlier ones if it was short.
+        /// The time over which the spikes were counted.
         span_ms: f64,
         /// The window's end.
         end_ms: f64,

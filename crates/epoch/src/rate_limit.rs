@@ -1,17 +1,44 @@
 //! The model's `rate_limit`: whether a population has run away.
+//!
+//! The clock, stops and failures decide where commits end, and must not decide whether a run fails. So rates are taken
+//! between multiples of the windows' fixed length, where a commit always ends. Any other commit can only bring a verdict
+//! forward: its interval has by then more spikes than the whole of it may have.
+
+use std::ops::Range;
 
 use ranvier_model::{Network, Step, TimeGrid};
 use ranvier_store::{Commit, LogSummary, Store, StoreError};
 
+use crate::windows::{multiple_after, rate_limit_window};
 use crate::{Error, Settings};
 
-/// Checks each commit of a launch.
+/// Checks each commit of a launch. Every machine reads the same commits, and so they all stop.
 pub(crate) struct RateLimit {
     limit_hz: f64,
-    /// The length of this launch's windows, or 0 if it is not fixed.
-    own_window: Step,
-    /// As far back as [`check`] looks.
+    /// From the run's start to the end of this launch.
+    run: Range<Step>,
+    /// The fixed length of this launch's windows.
+    own_window: Option<Step>,
+    /// As far back as a check looks.
     recent: Vec<Commit>,
+}
+
+/// Fails if a run that is to end at `until` ran away at its last commit, unless its model has been changed since. That
+/// window counts, so each new launch would otherwise take the run one window further, until it seemed to be finished.
+pub async fn check_rate_limit(
+    store: &Store,
+    log: &LogSummary,
+    network: &Network,
+    until: Step,
+) -> Result<(), Error> {
+    let Some(limit_hz) = network.rate_limit_hz.filter(|_| log.model_since() < log.committed()) else {
+        return Ok(());
+    };
+    RateLimit::resume(store, log, network, limit_hz, until, None).await?.check(network, fixed_window(log))
+}
+
+fn fixed_window(log: &LogSummary) -> Option<Step> {
+    log.epoch()?.window_steps
 }
 
 impl RateLimit {
@@ -23,70 +50,90 @@ impl RateLimit {
         settings: &Settings,
     ) -> Result<Option<Self>, StoreError> {
         let Some(limit_hz) = settings.max_rate_hz else { return Ok(None) };
-        let own_window = settings.window.steps.unwrap_or(0);
-        let window = log.epoch().and_then(|epoch| epoch.window_steps).unwrap_or(0).max(own_window);
-        let steps = log.committed().saturating_sub(span(network, limit_hz, window))..log.committed();
-        Ok(Some(Self { limit_hz, own_window, recent: store.commits(log, steps).await? }))
+        Self::resume(store, log, network, limit_hz, settings.until, settings.window.steps).await.map(Some)
+    }
+
+    async fn resume(
+        store: &Store,
+        log: &LogSummary,
+        network: &Network,
+        limit_hz: f64,
+        until: Step,
+        own_window: Option<Step>,
+    ) -> Result<Self, StoreError> {
+        let limit = Self { limit_hz, run: log.header().start()..until, own_window, recent: Vec::new() };
+        let steps = limit.first_needed(network, fixed_window(log), log.committed())..log.committed();
+        Ok(Self { recent: store.commits(log, steps).await?, ..limit })
     }
 
     /// `window` is the fixed length of a window in the commit's epoch.
     pub fn add(&mut self, network: &Network, commit: &Commit, window: Option<Step>) -> Result<(), Error> {
-        let window = window.unwrap_or(0);
-        let first_needed =
-            commit.end().saturating_sub(span(network, self.limit_hz, window.max(self.own_window)));
+        // Whether a machine sees what others do after its own end is a matter of timing.
+        if commit.end() > self.run.end {
+            return Ok(());
+        }
+        let first_needed = self.first_needed(network, window, commit.end());
         self.recent.retain(|old| old.end() > first_needed);
         self.recent.push(commit.clone());
-        check(network, self.limit_hz, window, &self.recent)
+        self.check(network, window)
     }
-}
 
-/// How many steps [`check`] looks back.
-fn span(network: &Network, limit_hz: f64, window: Step) -> Step {
-    window.max(network.ceil_to_steps(1e3 / limit_hz))
-}
+    fn first_needed(&self, network: &Network, window: Option<Step>, end: Step) -> Step {
+        self.interval(network, window, end).start.min(self.interval(network, self.own_window, end).start)
+    }
 
-/// Fails if a run ran away at its last commit, unless its model has been changed since. That window counts, so each new
-/// launch would otherwise take the run one window further, until it seemed to be finished.
-pub async fn check_rate_limit(store: &Store, log: &LogSummary, network: &Network) -> Result<(), Error> {
-    let Some(limit_hz) = network.rate_limit_hz.filter(|_| log.model_since() < log.committed()) else {
-        return Ok(());
-    };
-    let window = log.epoch().and_then(|epoch| epoch.window_steps).unwrap_or(0);
-    let recent = log.committed().saturating_sub(span(network, limit_hz, window))..log.committed();
-    check(network, limit_hz, window, &store.commits(log, recent).await?)
-}
+    /// Judges the interval that the last commit is in, and the end of the run if that has come.
+    fn check(&self, network: &Network, window: Option<Step>) -> Result<(), Error> {
+        let Some(last) = self.recent.last() else { return Ok(()) };
+        let due = multiple_after(last.end() - 1, length_of(network, window));
+        self.judge(network, self.interval(network, window, due))?;
+        if last.end() == self.run.end {
+            let interval = self.interval(network, window, last.end());
+            self.judge(network, interval.start.max(self.run.start)..interval.end)?;
+        }
+        Ok(())
+    }
 
-/// Fails if a population was too fast at the end of `commits`. Every machine reads the same commits, and so
-/// they all stop. Sources fire as they are told, and are exempt.
-///
-/// A rate over a very short time means nothing: one spike in one step of 0.1 ms is 10,000 Hz. So the rate is
-/// taken over as many of the latest windows as last a full window (a run's first and last can be shorter), and
-/// also the interval between the spikes of a neuron that fires at the limit. A run may not be that old yet,
-/// so the population must also have fired more than once a neuron.
-fn check(network: &Network, limit_hz: f64, window: Step, commits: &[Commit]) -> Result<(), Error> {
-    let Some(last) = commits.last() else { return Ok(()) };
-    let latest_start = last.end().saturating_sub(span(network, limit_hz, window));
-    let first = &commits[commits.partition_point(|commit| commit.start <= latest_start).saturating_sub(1)];
-    let grid = TimeGrid::new(network.dt_ms);
+    /// The steps over which the rate at `end` is taken. A rate over a very short time means nothing: one spike in one step
+    /// of 0.1 ms is 10,000 Hz. So they last a full window, and also the time between the spikes of a neuron at the limit.
+    fn interval(&self, network: &Network, window: Option<Step>, end: Step) -> Range<Step> {
+        let window = length_of(network, window);
+        let least = window.max(network.ceil_to_steps(1e3 / self.limit_hz));
+        end.saturating_sub(least) / window * window..end
+    }
 
-    let spikes_per_neuron = network.populations.iter().enumerate().map(|(index, population)| {
-        let spikes = last.totals.counts[index] - first.totals.counts[index] + first.activity.counts[index];
-        (population, spikes as f64 / population.neurons.len() as f64)
-    });
-    let fastest = spikes_per_neuron
-        .filter(|(population, _)| !population.dynamics.is_source())
-        .max_by(|(_, a), (_, b)| a.total_cmp(b));
-    let Some((population, spikes_per_neuron)) = fastest else { return Ok(()) };
-    let rate_hz = spikes_per_neuron / grid.seconds(last.end() - first.start);
-    if rate_hz > limit_hz && spikes_per_neuron > 1.0 {
-        let (span_ms, end_ms) = (grid.ms(last.end() - first.start), grid.ms(last.end()));
-        return Err(Error::Runaway {
-            population: population.name.clone(),
-            rate_hz,
-            limit_hz,
-            span_ms,
-            end_ms,
+    /// Fails if the commits within `interval` have too many spikes for the whole of it. A young run's interval is short, so
+    /// the population must also have fired more than once a neuron. Sources fire as they are told, and are exempt.
+    fn judge(&self, network: &Network, interval: Range<Step>) -> Result<(), Error> {
+        let within = &self.recent[self.recent.partition_point(|commit| commit.start < interval.start)..];
+        let (Some(first), Some(last)) = (within.first(), within.last()) else { return Ok(()) };
+        let spikes_per_neuron = network.populations.iter().enumerate().map(|(index, population)| {
+            let spikes =
+                last.totals.counts[index] - first.totals.counts[index] + first.activity.counts[index];
+            (population, spikes as f64 / population.neurons.len() as f64)
         });
+        let fastest = spikes_per_neuron
+            .filter(|(population, _)| !population.dynamics.is_source())
+            .max_by(|(_, a), (_, b)| a.total_cmp(b));
+        let Some((population, spikes_per_neuron)) = fastest else { return Ok(()) };
+
+        let grid = TimeGrid::new(network.dt_ms);
+        let rate_over = |steps| spikes_per_neuron / grid.seconds(steps);
+        if rate_over(interval.end - interval.start) > self.limit_hz && spikes_per_neuron > 1.0 {
+            let steps = last.end() - first.start;
+            return Err(Error::Runaway {
+                population: population.name.clone(),
+                rate_hz: rate_over(steps),
+                limit_hz: self.limit_hz,
+                span_ms: grid.ms(steps),
+                end_ms: grid.ms(last.end()),
+            });
+        }
+        Ok(())
     }
-    Ok(())
+}
+
+/// An epoch has no fixed windows if its leader was launched without a limit.
+fn length_of(network: &Network, window: Option<Step>) -> Step {
+    window.unwrap_or_else(|| rate_limit_window(network))
 }

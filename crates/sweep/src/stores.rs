@@ -66,7 +66,7 @@ impl Sweep {
         let Some((experiment, end)) = self.experiment(run) else { return Ok(None) };
         experiment.recognise(store, log, end).await?;
         if log.committed() <= end {
-            check_rate_limit(store, log, &experiment.network).await?;
+            check_rate_limit(store, log, &experiment.network, end).await?;
             return Ok(log.last_commit().filter(|commit| commit.end() == end).cloned());
         }
         match store.commits(log, end - 1..end).await?.pop().filter(|commit| commit.end() == end) {

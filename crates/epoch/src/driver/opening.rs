@@ -220,7 +220,7 @@ impl<'a, S> Opening<'a, S> {
             ));
         }
         if log.committed() <= settings.until {
-            check_rate_limit(store, &log, network).await?;
+            check_rate_limit(store, &log, network, settings.until).await?;
         }
         if log.committed() >= settings.until {
             return Ok(Opened {

@@ -53,11 +53,10 @@ pub struct WindowLength {
 impl WindowLength {
     /// Windows of `window_ms` if the user has chosen that, and otherwise the default.
     pub fn new(network: &Network, window_ms: Option<f64>) -> Self {
-        let on_grid = |ms| network.round_to_steps(ms).max(1);
         match window_ms {
-            Some(ms) => Self::fixed(on_grid(ms)),
+            Some(ms) => Self::fixed(network.round_to_steps(ms).max(1)),
             None => Self {
-                steps: network.rate_limit_hz.map(|_| on_grid(RATE_LIMIT_WINDOW_MS)),
+                steps: network.rate_limit_hz.map(|_| rate_limit_window(network)),
                 time: Some(WINDOW_TIME),
             },
         }
@@ -147,7 +146,12 @@ fn steps_in(time: Duration, steps_per_s: f64) -> Step {
     (time.as_secs_f64() * steps_per_s) as Step
 }
 
+/// The fixed length of a window where there is a rate limit and the user has chosen none.
+pub(crate) fn rate_limit_window(network: &Network) -> Step {
+    network.round_to_steps(RATE_LIMIT_WINDOW_MS).max(1)
+}
+
 /// The first multiple of `steps` after `step`.
-fn multiple_after(step: Step, steps: Step) -> Step {
+pub(crate) fn multiple_after(step: Step, steps: Step) -> Step {
     (step / steps + 1).saturating_mul(steps)
 }

@@ -15,6 +15,7 @@ mod medium;
 mod neurons;
 mod pace;
 mod presence;
+mod rate_limit;
 mod recovery;
 mod replacement;
 mod schedule;
