@@ -1,5 +1,6 @@
 //! The operators and the functions of the language, in terms of the machine's few operations.
 
+use super::rounding;
 use crate::error::{Result, TextLocation};
 use crate::graph::{Graph, Id};
 use crate::machine::HIGHEST_WHOLE_POWER;
@@ -10,11 +11,19 @@ use crate::syntax::NumberKind;
 pub struct TypedNode {
     pub id: Id,
     pub is_condition: bool,
+    /// If it is worked out from the time, how far [rounding] may have moved it.
+    pub margin: Option<Id>,
+}
+
+impl TypedNode {
+    pub fn condition(id: Id) -> Self {
+        Self { is_condition: true, ..id.into() }
+    }
 }
 
 impl From<Id> for TypedNode {
     fn from(id: Id) -> Self {
-        Self { id, is_condition: false }
+        Self { id, is_condition: false, margin: None }
     }
 }
 
@@ -57,21 +66,22 @@ pub fn call(
     function: &str,
     arguments: &[TypedNode],
 ) -> Result<TypedNode> {
-    let ids: Vec<_> = arguments.iter().map(|argument| argument.id).collect();
     if let Some(id) = condition(graph, function, arguments) {
-        return Ok(TypedNode { id, is_condition: true });
+        return Ok(TypedNode::condition(id));
     }
     if let ("if", [test, a, b]) = (function, arguments) {
         return Ok(TypedNode {
             id: graph.if_else(test.id, a.id, b.id),
             is_condition: a.is_condition && b.is_condition,
+            margin: None,
         });
     }
-    if let ("int", [TypedNode { id, is_condition: true }]) = (function, arguments) {
+    if let ("int", [TypedNode { id, is_condition: true, .. }]) = (function, arguments) {
         return Ok((*id).into());
     }
-    if let Some(id) = number(graph, function, &ids) {
-        return Ok(id.into());
+    let ids: Vec<_> = arguments.iter().map(|argument| argument.id).collect();
+    if let Some(id) = stepwise(graph, function, arguments).or_else(|| number(graph, function, &ids)) {
+        return Ok(TypedNode { margin: rounding::margin_of(graph, function, arguments), ..id.into() });
     }
     let names = FUNCTIONS.map(|usage| usage.split('(').next().unwrap_or(usage));
     match names.iter().position(|name| *name == function) {
@@ -87,8 +97,8 @@ pub fn call(
 pub fn converted(graph: &mut Graph, value: TypedNode, kind: NumberKind) -> TypedNode {
     match kind {
         NumberKind::Real => value,
-        NumberKind::Integer => graph.truncate(value.id).into(),
-        NumberKind::Boolean => TypedNode { id: truth(graph, value), is_condition: true },
+        NumberKind::Integer => rounding::truncate(graph, value).into(),
+        NumberKind::Boolean => TypedNode::condition(truth(graph, value)),
     }
 }
 
@@ -99,11 +109,11 @@ fn truth(graph: &mut Graph, value: TypedNode) -> Id {
 
 fn condition(graph: &mut Graph, operator: &str, arguments: &[TypedNode]) -> Option<Id> {
     Some(match (operator, arguments) {
-        ("<", &[a, b]) | (">", &[b, a]) => graph.less(a.id, b.id),
-        ("<=", &[a, b]) | (">=", &[b, a]) => graph.less_or_equal(a.id, b.id),
-        ("==", &[a, b]) => graph.equal(a.id, b.id),
+        ("<", &[a, b]) | (">", &[b, a]) => rounding::less(graph, a, b),
+        ("<=", &[a, b]) | (">=", &[b, a]) => rounding::less_or_equal(graph, a, b),
+        ("==", &[a, b]) => rounding::equal(graph, a, b),
         ("!=", &[a, b]) => {
-            let equal = graph.equal(a.id, b.id);
+            let equal = rounding::equal(graph, a, b);
             graph.equal(equal, 0.0)
         }
         ("not", &[a]) => graph.equal(a.id, 0.0),
@@ -119,6 +129,28 @@ fn condition(graph: &mut Graph, operator: &str, arguments: &[TypedNode]) -> Opti
     })
 }
 
+/// The functions that jump, so that the last bit of an argument can matter.
+fn stepwise(graph: &mut Graph, function: &str, arguments: &[TypedNode]) -> Option<Id> {
+    Some(match (function, arguments) {
+        ("floor", &[x]) => rounding::floor(graph, x),
+        ("ceil", &[x]) => rounding::ceil(graph, x),
+        ("int", &[x]) => rounding::truncate(graph, x),
+        ("%", &[a, b]) => rounding::remainder(graph, a, b),
+        ("//", &[a, b]) => {
+            let remainder = rounding::remainder(graph, a, b);
+            let multiple = graph.subtract(a.id, remainder);
+            let times = graph.divide(multiple, b.id);
+            graph.round(times)
+        }
+        ("sign", &[x]) => {
+            let zero = graph.constant(0.0).into();
+            let (positive, negative) = (rounding::less(graph, zero, x), rounding::less(graph, x, zero));
+            graph.subtract(positive, negative)
+        }
+        _ => return None,
+    })
+}
+
 fn number(graph: &mut Graph, function: &str, arguments: &[Id]) -> Option<Id> {
     Some(match (function, arguments) {
         ("+", &[x]) => x,
@@ -127,13 +159,6 @@ fn number(graph: &mut Graph, function: &str, arguments: &[Id]) -> Option<Id> {
         ("-", &[a, b]) => graph.subtract(a, b),
         ("*", &[a, b]) => graph.multiply(a, b),
         ("/", &[a, b]) => graph.divide(a, b),
-        ("%", &[a, b]) => graph.remainder(a, b),
-        ("//", &[a, b]) => {
-            let remainder = graph.remainder(a, b);
-            let multiple = graph.subtract(a, remainder);
-            let times = graph.divide(multiple, b);
-            graph.round(times)
-        }
         ("timestep", &[time, step]) => {
             // Brian's margin, for times that are a hair short of a whole number of steps.
             let steps = graph.divide(time, step);
@@ -150,8 +175,6 @@ fn number(graph: &mut Graph, function: &str, arguments: &[Id]) -> Option<Id> {
         ("cos", &[x]) => graph.cos(x),
         ("arctan", &[x]) => graph.arctan(x),
         ("abs", &[x]) => graph.abs(x),
-        ("floor", &[x]) => graph.floor(x),
-        ("ceil", &[x]) => graph.ceil(x),
         ("min", &[a, b]) => graph.min(a, b),
         ("max", &[a, b]) => graph.max(a, b),
         ("clip", &[x, low, high]) => graph.clip(x, low, high),
@@ -210,11 +233,6 @@ fn number(graph: &mut Graph, function: &str, arguments: &[Id]) -> Option<Id> {
             let divisor = graph.add(excess, 2.0);
             graph.divide(excess, divisor)
         }
-        ("sign", &[x]) => {
-            let (positive, negative) = (graph.less(0.0, x), graph.less(x, 0.0));
-            graph.subtract(positive, negative)
-        }
-        ("int", &[x]) => graph.truncate(x),
         _ => return None,
     })
 }

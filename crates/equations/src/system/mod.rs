@@ -2,6 +2,7 @@
 
 pub mod functions;
 mod receptors;
+mod rounding;
 mod sampled;
 mod scope;
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::f64::consts::{E, PI};
 
 use super::functions::{self, TypedNode, converted};
-use super::sampled;
+use super::{rounding, sampled};
 use crate::definition::Usage;
 use crate::error::{DefinitionPart, Result, TextLocation};
 use crate::graph::{Graph, Id, Substitution};
@@ -320,6 +320,7 @@ impl<'a, 'b> Scope<'a, 'b> {
             Meaning::Variable(variable) => Ok(TypedNode {
                 id: self.graph.slot(Slot::State(variable)),
                 is_condition: self.variables[variable].unit.kind == NumberKind::Boolean,
+                margin: None,
             }),
             Meaning::Known(value) => Ok(value),
             Meaning::Open => origin.refuse(
@@ -337,6 +338,7 @@ impl<'a, 'b> Scope<'a, 'b> {
                 let mut value = converted(self.graph, value, equation.unit.kind);
                 if equation.flags.constant_over_dt {
                     value.id = self.at_start_of_step(value.id);
+                    value.margin = value.margin.map(|margin| self.at_start_of_step(margin));
                 }
                 *self.meaning(origin, name, binding)? = Meaning::Known(value);
                 Ok(value)
@@ -386,9 +388,8 @@ impl<'a, 'b> Scope<'a, 'b> {
     }
 
     fn predefined(&mut self, origin: TextLocation, Name { name, index }: Name<'a>) -> Result<TypedNode> {
-        let condition = |id| TypedNode { id, is_condition: true };
         let value = match name {
-            "t" => self.graph.slot(Slot::Time).into(),
+            "t" => rounding::time(self.graph),
             "dt" => self.graph.constant(self.usage.dt_ms).into(),
             "i" => self.graph.slot(Slot::Index).into(),
             "N" => self.graph.constant(self.usage.size.into()).into(),
@@ -396,8 +397,8 @@ impl<'a, 'b> Scope<'a, 'b> {
             "I_stim" => self.graph.slot(Slot::Current).into(),
             "e" => self.graph.constant(E).into(),
             "pi" => self.graph.constant(PI).into(),
-            "True" | "False" => condition(self.graph.constant((name == "True").into())),
-            "not_refractory" => condition(self.not_refractory),
+            "True" | "False" => TypedNode::condition(self.graph.constant((name == "True").into())),
+            "not_refractory" => TypedNode::condition(self.not_refractory),
             "weight" => match self.weight.filter(|_| origin.part != self.equations.part) {
                 Some(weight) => weight.into(),
                 None => return origin.refuse("only a receptor has a weight", "add it to a variable there"),

@@ -6,6 +6,7 @@ mod generated;
 mod language;
 mod math;
 mod methods;
+mod time;
 mod units;
 
 use fearless_simd::Level;

@@ -1,0 +1,93 @@
+//! Comparing and rounding times as if they were exact.
+//!
+//! In binary, seven steps of 0.1 ms are a hair later than 0.7 ms, and 43 of them a hair fewer than 43 when divided by
+//! `dt`. So a number that is worked out from `t` carries a *margin*, which bounds what rounding has done to it. Within
+//! that margin it counts as equal to another. Without one, all of these are the plain operations.
+
+use super::TypedNode;
+use crate::graph::{Graph, Id};
+use crate::machine::Slot;
+
+/// Some hundred roundings. Even in the last step that a run can have, that is a 4,000th of a step.
+const RELATIVE_MARGIN: f64 = 1.0 / (1_u64 << 44) as f64;
+
+/// An early time may be added to a later one, and is then rounded like that.
+const LEAST_MARGIN_MS: f64 = 1e-10;
+
+/// What `t` stands for.
+pub fn time(graph: &mut Graph) -> TypedNode {
+    let time = graph.slot(Slot::Time);
+    TypedNode { margin: Some(graph.multiply_add(time, RELATIVE_MARGIN, LEAST_MARGIN_MS)), ..time.into() }
+}
+
+/// The margin of what a function gives, if that is still a time or a multiple of one.
+pub fn margin_of(graph: &mut Graph, function: &str, arguments: &[TypedNode]) -> Option<Id> {
+    let scaled = match (function, arguments) {
+        ("+" | "-" | "abs" | "min" | "max" | "clip", _) => return joint(graph, arguments),
+        ("%", [a, _]) => return a.margin,
+        ("*", [a, b] | [b, a]) if b.margin.is_none() => graph.multiply(a.margin?, b.id),
+        ("/", [a, b]) if b.margin.is_none() => graph.divide(a.margin?, b.id),
+        _ => return None,
+    };
+    // An infinite margin would make a NaN of an infinite number.
+    let size = graph.abs(scaled);
+    Some(graph.min(size, 1.0))
+}
+
+fn joint(graph: &mut Graph, values: &[TypedNode]) -> Option<Id> {
+    values.iter().filter_map(|value| value.margin).reduce(|a, b| graph.add(a, b))
+}
+
+fn raised(graph: &mut Graph, value: Id, margin: Option<Id>) -> Id {
+    margin.map_or(value, |margin| graph.add(value, margin))
+}
+
+fn lowered(graph: &mut Graph, value: Id, margin: Option<Id>) -> Id {
+    margin.map_or(value, |margin| graph.subtract(value, margin))
+}
+
+pub fn less(graph: &mut Graph, a: TypedNode, b: TypedNode) -> Id {
+    let margin = joint(graph, &[a, b]);
+    let a = raised(graph, a.id, margin);
+    graph.less(a, b.id)
+}
+
+pub fn less_or_equal(graph: &mut Graph, a: TypedNode, b: TypedNode) -> Id {
+    let margin = joint(graph, &[a, b]);
+    let a = lowered(graph, a.id, margin);
+    graph.less_or_equal(a, b.id)
+}
+
+pub fn equal(graph: &mut Graph, a: TypedNode, b: TypedNode) -> Id {
+    if a.margin.or(b.margin).is_none() {
+        return graph.equal(a.id, b.id);
+    }
+    let (up_to, from) = (less_or_equal(graph, a, b), less_or_equal(graph, b, a));
+    graph.min(up_to, from)
+}
+
+pub fn floor(graph: &mut Graph, x: TypedNode) -> Id {
+    let x = raised(graph, x.id, x.margin);
+    graph.floor(x)
+}
+
+pub fn ceil(graph: &mut Graph, x: TypedNode) -> Id {
+    let x = lowered(graph, x.id, x.margin);
+    graph.ceil(x)
+}
+
+/// Without the digits after the point.
+pub fn truncate(graph: &mut Graph, x: TypedNode) -> Id {
+    let (is_negative, up, down) = (graph.less(x.id, 0.0), ceil(graph, x), floor(graph, x));
+    graph.if_else(is_negative, up, down)
+}
+
+pub fn remainder(graph: &mut Graph, a: TypedNode, b: TypedNode) -> Id {
+    let remainder = graph.remainder(a.id, b.id);
+    let Some(margin) = a.margin else { return remainder };
+    let lacking = graph.subtract(b.id, remainder);
+    let (since, until) = (graph.abs(remainder), graph.abs(lacking));
+    let distance = graph.min(since, until);
+    let is_multiple = graph.less_or_equal(distance, margin);
+    graph.if_else(is_multiple, 0.0, remainder)
+}
