@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use anyhow::{Result, anyhow, bail, ensure};
-use ranvier_model::{ModelError, NeuronId, View};
+use ranvier_model::{ModelError, Network, NeuronId, View};
 use ranvier_store::{Query, RunHeader};
 
 use crate::args::SelectionArgs;
@@ -51,11 +51,31 @@ impl SelectionArgs {
             let has_trace = holds_any(&neurons(name, header, false)?, &traced);
             ensure!(has_trace, "the model did not record any {what} of {name:?}; {fix}");
         }
+        self.check_one_unit(header, &network, variable)?;
         // This is no error, so that a script can ask any run for all the voltages that it has.
         if !recorded.contains(&variable) {
             note(format_args!("note: the model did not record any {what}{others}; {fix}"));
         }
         Ok(number)
+    }
+
+    /// A table of samples has one column of values, and does not say their unit.
+    fn check_one_unit(&self, header: &RunHeader, network: &Network, variable: &str) -> Result<()> {
+        let chosen = self.query(header, false)?.neurons;
+        let mut units = network.populations.iter().filter_map(|population| {
+            let trace = population.trace(variable)?;
+            let is_chosen = chosen.as_ref().is_none_or(|ranges| holds_any(ranges, &trace.neurons));
+            is_chosen.then_some((&population.name, &trace.unit))
+        });
+        if let Some((first, unit)) = units.next()
+            && let Some((other, its_unit)) = units.find(|(_, its_unit)| *its_unit != unit)
+        {
+            bail!(
+                "{first:?} holds {variable} in {unit}, and {other:?} in {its_unit}; choose those of one unit with \
+                 --population"
+            );
+        }
+        Ok(())
     }
 }
 

@@ -95,3 +95,17 @@ fn a_nan_ends_every_machine_of_a_run_that_needs_them_all() {
     assert_eq!(launch(47.2), [Some(0); 3]);
     assert_eq!(results(&lab.run("store", 47.2, doomed)), results(&lab.run("reference", 47.2, doomed)));
 }
+
+#[test]
+fn a_variable_is_not_read_in_two_units_at_once() {
+    let lab = Lab::with_model(
+        r#"{"neuron_models": {"a": {"equations": "x : mV"}, "b": {"equations": "x : pA"}}, "populations": [
+            {"name": "A", "size": 1, "model": "a", "record": {"x": {"neurons": 1}}},
+            {"name": "B", "size": 1, "model": "b", "record": {"x": {"neurons": 1}}}]}"#,
+    );
+    lab.run("store", 0.1, "");
+    for line in ["samples store x", "export store x.parquet --variable x"] {
+        assert!(lab.refusal(line).contains("\"A\" holds x in mV, and \"B\" in pA"), "{line}");
+        lab.stdout(&format!("{line} --population B"));
+    }
+}
