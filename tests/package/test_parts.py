@@ -373,3 +373,10 @@ def test_a_part_can_be_set_where_the_rest_has_a_default() -> None:
     computed = rv.NeuronModel("computed", "v : mV", initial="v = -70; v += 1")
     with pytest.raises(rv.ModelError, match="the run works them out"):
         model.add_population("C", 2, computed)[0].set(v=0)
+
+
+def test_a_union_records_variables_that_can_be_iterated_only_once() -> None:
+    (model, exc, inh), (listed, *both) = two_populations(), two_populations()
+    (exc + inh).record(name for name in ["V_m"])
+    (both[0] + both[1]).record(["V_m"])
+    assert model.to_dict() == listed.to_dict()

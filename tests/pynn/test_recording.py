@@ -130,3 +130,14 @@ def test_a_stepped_current_that_is_held_is_recorded_and_ends_with_its_segment() 
     sim.reset()
     sim.run(3)
     assert np.ptp(cell.get_data().segments[1].analogsignals[0].magnitude) == 0
+
+
+def test_variables_that_can_be_iterated_only_once_are_recorded_and_written() -> None:
+    first, second, alone = (sim.Population(1, sim.IF_cond_exp()) for _ in range(3))
+    (first + second).record(iter(["v", "gsyn_exc"]))
+    alone.record(iter(["v", "gsyn_exc"]), to_file="alone.pkl")
+    sim.run(1)
+    block = (first + second).get_data(iter(["v", "gsyn_exc"]))
+    assert [it.shape[1] for it in block.segments[0].analogsignals] == [2, 2]
+    sim.end()
+    assert len(in_file("alone.pkl").segments[0].analogsignals) == 2
