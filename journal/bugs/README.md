@@ -246,6 +246,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A small machine read the parts of a large one whole](a-small-machine-read-large-parts-whole.md)
 - [The runs of a sweep that was killed went on](runs-outlived-their-sweep.md)
 - [Whether the rate limit ended a run depended on pauses and on the machine's speed](the-rate-limit-followed-the-clock.md)
+- [A PyNN script could not go on after Ctrl-C in the run that began to record its background](pynn-interrupted-while-making-room.md)
 - [`statistics` took memory for each window](statistics-kept-every-commit.md)
 - [The memory of plastic synapses grew with the duration](stdp-grew-with-the-duration.md)
 - [`plan` miscounted the synapses between two sheets that meet at a corner](synapses-between-two-corners.md)

@@ -1,5 +1,6 @@
 """Poisson sources that are connected one to one, and so become a drive until they are recorded."""
 
+from itertools import count
 from pathlib import Path
 from typing import Any
 
@@ -7,6 +8,7 @@ import numpy as np
 import pytest
 
 import ranvier.pynn
+from ranvier import Simulation
 
 sim: Any = ranvier.pynn
 
@@ -75,3 +77,29 @@ def test_learnt_weights_are_kept_when_they_come_to_be_recorded(tmp_path: Path) -
     expected = script(False)
     assert len({weight for *_, weight in expected}) > 1
     assert script(True) == script(True) == expected
+
+
+def test_a_run_that_begins_to_record_them_can_be_interrupted(monkeypatch: pytest.MonkeyPatch) -> None:
+    def script(interrupted_launch: int | None) -> Any:
+        sim.setup(threads=1)
+        sources, meters = driven(1.0)
+        sim.run(20)
+        sources.record("spikes")
+        if interrupted_launch is not None:
+            launches, run_until = count(), Simulation.run_until
+
+            def interrupted(simulation: Simulation, time: float) -> Any:
+                if next(launches) == interrupted_launch:
+                    raise KeyboardInterrupt
+                return run_until(simulation, time)
+
+            monkeypatch.setattr(Simulation, "run_until", interrupted)
+            with pytest.raises(KeyboardInterrupt):
+                sim.run(20)
+            monkeypatch.undo()
+        sim.run(20)
+        return voltages(meters)
+
+    calm = script(None)
+    assert np.array_equal(script(0), calm)
+    assert np.array_equal(script(1), calm)

@@ -77,9 +77,10 @@ class Segment:
         A run cannot gain neurons. So the time so far is simulated again with them, to the same state.
         """
         if len(added) > len(self._added):
-            self._added, self._again = added, None
             store = self._store and f"{self._store}-to-{self.time:.15g}ms"
-            self._with_room = self._repeated_in(Segment(store, self._options))
+            # Nothing is noted before that has succeeded, since a script may go on after Ctrl-C.
+            with_room = self._repeated_in(Segment(store, self._options), added)
+            self._added, self._with_room, self._again = added, with_room, None
 
     def make_room_for(self, model: Model) -> None:
         """Prepare a script's first run. With `overwrite` it also replaces the segments beyond its own."""
@@ -98,14 +99,14 @@ class Segment:
             # The machines of a launcher cannot see a temporary store.
             store = f"{self._store}-again" if self._options.get("launcher") else None
             self._again = Segment(store, self._options | {"overwrite": True})
-        return self._repeated_in(self._again)
+        return self._repeated_in(self._again, self._added)
 
-    def _repeated_in(self, other: Segment) -> Run:
-        """Take another segment to the present time, by the same models."""
+    def _repeated_in(self, other: Segment, sources: list[tuple[Tree, Tree]]) -> Run:
+        """Take another segment to the present time, by the same models with these further `sources`."""
         models = {since: model for run in self.runs for since, model in run.models().items()}
         for model, until in zip(models.values(), [*list(models)[1:], self.time], strict=True):
             if until > other.time:
-                other.run_until(until, _with_sources(model, self._added))
+                other.run_until(until, _with_sources(model, sources))
         return other.runs[-1]
 
     def spikes(
