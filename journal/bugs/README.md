@@ -247,6 +247,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [The runs of a sweep that was killed went on](runs-outlived-their-sweep.md)
 - [Whether the rate limit ended a run depended on pauses and on the machine's speed](the-rate-limit-followed-the-clock.md)
 - [A PyNN script could not go on after Ctrl-C in the run that began to record its background](pynn-interrupted-while-making-room.md)
+- [PyNN refused an endless source, an infinite threshold and normal weights under STDP](pynn-refused-what-nest-takes.md)
 - [`statistics` took memory for each window](statistics-kept-every-commit.md)
 - [The memory of plastic synapses grew with the duration](stdp-grew-with-the-duration.md)
 - [`plan` miscounted the synapses between two sheets that meet at a corner](synapses-between-two-corners.md)

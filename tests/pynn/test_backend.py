@@ -489,3 +489,51 @@ def cells_with_an_edited_type() -> object:
 def test_other_values_with_units_are_refused(make: Callable[[], object]) -> None:
     with pytest.raises(errors.InvalidParameterValueError, match="has a unit"):
         make()
+
+
+@pytest.mark.parametrize("is_recorded", [True, False], ids=["sources", "drive"])
+@pytest.mark.parametrize("other_ms", [np.inf, 10.0])
+def test_a_source_may_last_for_ever(is_recorded: bool, other_ms: float) -> None:
+    def script(endless_ms: float) -> Any:
+        sim.setup(threads=1)
+        durations = [endless_ms, min(other_ms, endless_ms)]
+        sources, cells = sim.Population(2, sim.SpikeSourcePoisson(rate=500, duration=durations)), meters(2)
+        sim.Projection(sources, cells, sim.OneToOneConnector(), sim.StaticSynapse(weight=1))
+        if is_recorded:
+            sources.record("spikes")
+        sim.run(50)
+        return signal(cells)
+
+    assert (endless := script(np.inf))[-1, 0] > 10
+    assert np.array_equal(endless, script(1e6))
+
+
+@pytest.mark.parametrize("cell_type", ["IF_curr_exp", "IF_cond_alpha", "IF_cond_exp_gsfa_grr"])
+@pytest.mark.parametrize("v_thresh", [np.inf, 1e99])
+def test_a_threshold_may_be_out_of_reach(cell_type: str, v_thresh: float) -> None:
+    cells = sim.Population(2, getattr(sim, cell_type)(v_thresh=[v_thresh, -50], i_offset=2))
+    cells.record("spikes")
+    sim.run(50)
+    assert [count > 0 for count in cells.get_spike_counts().values()] == [False, True]
+    assert cells.get("v_thresh")[0] == v_thresh
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+def test_normal_weights_may_learn_if_hardly_any_would_pass_w_max(sign: int) -> None:
+    def script(w_max: float) -> Any:
+        sim.setup(threads=1)
+        cells = sim.Population(30, sim.IF_curr_exp())
+        stdp = sim.STDPMechanism(
+            sim.SpikePairRule(),
+            sim.AdditiveWeightDependence(w_max=sign * w_max),
+            weight=drawn("normal", sign * 0.01, 0.002),
+        )
+        receptor = "excitatory" if sign > 0 else "inhibitory"
+        projection = sim.Projection(cells, cells, sim.AllToAllConnector(), stdp, receptor_type=receptor)
+        sim.run(1)
+        return sign * projection.get("weight", format="array")
+
+    weights = script(0.02)
+    assert (weights.mean(), weights.std()) == pytest.approx((0.01, 0.002), abs=3e-4)
+    with pytest.raises(ranvier.ModelError, match="between 0 and Wmax"):
+        script(0.012)

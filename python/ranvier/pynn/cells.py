@@ -56,6 +56,9 @@ NATIVE_NAMES = {
     "v_thresh": "V_th",
 }
 
+# Scripts give an infinite threshold to cells that are not to fire. This is the greatest number in a model.
+_UNREACHED_MV = 1e15
+
 # NEST keeps these cells at the reset potential while they are refractory, even if a script sets another.
 HELD_AT_RESET = "V_m = V_m if not_refractory else V_reset"
 
@@ -86,6 +89,8 @@ class Neuron(Untranslated):
             native_name, factor = self.native_variable(name)
             if name == "tau_m" and self.takes_g_L:
                 params["g_L"] = by_neuron(parameters["cm"] * native_factor("nF") / values)
+            elif name == "v_thresh":
+                params[native_name] = by_neuron(values.clip(max=_UNREACHED_MV))
             elif values.dtype == object:
                 params[native_name] = [by_neuron(item * factor) for item in as_matrix(name, values).T]
             else:

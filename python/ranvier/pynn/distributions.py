@@ -78,6 +78,15 @@ class Distribution:
             return Distribution("normal_clipped", {**p, "low": -math.inf, "high": math.inf, bound: 0.0})
         return Distribution(self.name, {**p, bound: tighter(p[bound], 0.0)}) if bound in p else self
 
+    def up_to(self, limit: float) -> Distribution:
+        """Return it without the draws beyond a positive or negative `limit`, if it is a normal one."""
+        p, bound, tighter = self.parameters, *(("high", min) if limit > 0 else ("low", max))
+        if not self.name.startswith("normal") or abs(limit - p["mu"]) >= _NORMAL_REACH * p["sigma"]:
+            return self
+        p = {"low": -math.inf, "high": math.inf, **p}
+        name = "normal_clipped" if self.name == "normal" else self.name
+        return Distribution(name, {**p, bound: tighter(p[bound], limit)})
+
     def native(self, factor: float = 1.0, least: float = -math.inf) -> Tree | float:
         """Spell it with each draw times `factor`. Results below `least` are drawn again."""
         p, size, negative = self.parameters, abs(factor), factor < 0 or None

@@ -306,9 +306,19 @@ class Projection(common.Projection):
                 self._table = None
             else:
                 self.table.columns.pop(name, None)
+        if drawn.get("weight"):
+            self._keep_weights_within_w_max()
         # Only now is it settled which synapses a rule draws.
         for name, lazy in columns.items():
             self.set_column(name, self.table.evaluate(lazy))
+
+    def _keep_weights_within_w_max(self) -> None:
+        """Draw a weight again if it passes the bound of learning, and that is too rare for the check."""
+        weight, w_max = self.shared.get("weight"), self.shared.get("w_max")
+        if isinstance(weight, Distribution) and isinstance(w_max, float):
+            typical = self._typical(weight)
+            if np.all(np.abs(typical) <= abs(w_max)) and np.all(typical * w_max > 0):
+                self.shared["weight"] = weight.up_to(w_max)
 
     def _drawn_parameters(self) -> list[str]:
         """Return those, besides the weight and the delay, that the ranks draw for each synapse."""

@@ -22,6 +22,8 @@ __all__ = [
 
 # A schedule has the rate of every source at each of its times, and each takes about 200 bytes on its way.
 _MOST_SWITCHED_RATES = 25_000_000
+# A model has no infinities. No run comes to this time.
+_NEVER_MS = 1e15
 
 
 class Source(Untranslated):
@@ -54,9 +56,7 @@ class RateHistory:
             del changes[0]
         ends = [time for time, _ in changes[1:]] + [np.inf]
         return [
-            RateSpan(
-                it["rate"], np.maximum(it["start"], since), np.minimum(it["start"] + it["duration"], end)
-            )
+            RateSpan(it["rate"], np.maximum(it["start"], since), np.minimum(_stop(it), end))
             for (since, it), end in zip(changes, ends, strict=True)
         ]
 
@@ -76,8 +76,13 @@ def switched_rate(span: RateSpan) -> Tree:
     return {"rate": {"times": times.tolist(), "values": values}}
 
 
+def _stop(parameters: Parameters) -> NDArray[np.float64]:
+    stop = parameters["start"] + parameters["duration"]
+    return np.where(np.isposinf(stop), _NEVER_MS, stop)
+
+
 def _while_on(rate: NDArray[np.float64], parameters: Parameters) -> Tree:
-    return switched_rate(RateSpan(rate, parameters["start"], parameters["start"] + parameters["duration"]))
+    return switched_rate(RateSpan(rate, parameters["start"], _stop(parameters)))
 
 
 class SpikeSourcePoisson(Source, cells.SpikeSourcePoisson):
@@ -115,7 +120,7 @@ class SpikeSourceInhGamma(Source, cells.SpikeSourceInhGamma):
     def native_entry(self, parameters: Parameters) -> Tree:
         """Return the `model` and the `params` of a population."""
         shapes, scales_s, times = (as_matrix(name, parameters[name]) for name in ("a", "b", "tbins"))
-        start, stop = parameters["start"], parameters["start"] + parameters["duration"]
+        start, stop = parameters["start"], _stop(parameters)
         if np.ptp(shapes, axis=1).any() or np.ptp(times, axis=0).any() or np.ptp(start) or np.ptp(stop):
             refuse(
                 "this SpikeSourceInhGamma",
