@@ -250,6 +250,10 @@ impl Store {
                 Err(StoreError::DamagedPart { key, why }) => {
                     damage.push(Damage { key, why, end: parts.end, content })
                 }
+                Err(error) if error.is_transient() && self.backend.has_bad_sector(&key).await => {
+                    let why = "cannot be read, for an input/output error".into();
+                    damage.push(Damage { key, why, end: parts.end, content })
+                }
                 outcome => outcome?,
             }
         }

@@ -1,5 +1,6 @@
 //! The command as its users meet it: real processes, sockets and files.
 
+mod bad_sectors;
 mod catalog;
 mod changes;
 mod clocks;

@@ -93,6 +93,11 @@ pub trait Backend: fmt::Display + Send + Sync {
     /// Reads a range that is not empty. Gives fewer bytes if the object ends sooner.
     async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Bytes>, BackendError>;
 
+    /// Whether the medium still finds an object, but says that it has lost some of its contents. That is no outage.
+    async fn has_bad_sector(&self, _key: &str) -> bool {
+        false
+    }
+
     /// The bare names of the objects and folders directly in `folder` (`""` is the root), in any order.
     /// An unfinished write may show as its name, `~` and a suffix.
     async fn list(&self, folder: &str) -> Result<Vec<String>, BackendError>;

@@ -97,6 +97,10 @@ impl Backend for Patient {
         self.insist(|| self.medium.get_range(key, range.clone())).await
     }
 
+    async fn has_bad_sector(&self, key: &str) -> bool {
+        self.medium.has_bad_sector(key).await
+    }
+
     async fn list(&self, folder: &str) -> Outcome<Vec<String>> {
         self.insist(|| self.medium.list(folder)).await
     }

@@ -23,6 +23,7 @@ use std::{fmt, path, slice};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use nix::errno::Errno;
 use nix::sys::stat::futimens;
 use nix::sys::time::TimeSpec;
 
@@ -336,6 +337,14 @@ impl Backend for Directory {
             if_found(this.open_file(names).and_then(|file| read(file, range)))
         })
         .await
+    }
+
+    async fn has_bad_sector(&self, key: &str) -> bool {
+        let read_all = |this: &Self, names: &[&str]| {
+            let outcome = io::copy(&mut this.open_file(names)?, &mut io::sink());
+            Ok(outcome.is_err_and(|error| error.raw_os_error() == Some(Errno::EIO as i32)))
+        };
+        self.at("read", key, read_all).await == Ok(true)
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<String>, BackendError> {
