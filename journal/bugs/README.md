@@ -249,6 +249,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A PyNN script could not go on after Ctrl-C in the run that began to record its background](pynn-interrupted-while-making-room.md)
 - [PyNN refused an endless source, an infinite threshold and normal weights under STDP](pynn-refused-what-nest-takes.md)
 - [A part with a bad sector could not be repaired](a-bad-sector-could-not-be-repaired.md)
+- [`prune` announced runs that it would keep](prune-announced-what-it-would-keep.md)
 - [`statistics` took memory for each window](statistics-kept-every-commit.md)
 - [The memory of plastic synapses grew with the duration](stdp-grew-with-the-duration.md)
 - [`plan` miscounted the synapses between two sheets that meet at a corner](synapses-between-two-corners.md)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use ranvier_catalog::{Catalog, CatalogEntry, Filter};
-use ranvier_run::remove_chosen_run;
+use ranvier_run::{SilentMachines, refuse_if_in_use, remove_chosen_run};
 use ranvier_store::Store;
 use serde_json::json;
 
@@ -36,7 +36,11 @@ pub async fn prune(PruneArgs { folder, delete, conditions }: PruneArgs) -> Resul
     let (place, chosen) = find(&folder, &filter).await?;
     let mut to_delete = Vec::new();
     for entry in chosen {
-        match reason_to_keep(&entry, &filter).await {
+        let reason = match reason_to_keep(&entry, &filter).await {
+            None => check_all_have_ended(&entry).await.err().map(|doubt| doubt.to_string()),
+            reason => reason,
+        };
+        match reason {
             Some(why) => note(format_args!("keeping {}: {why}", entry.store)),
             None => to_delete.push(entry),
         }
@@ -98,6 +102,11 @@ async fn reason_to_keep(entry: &CatalogEntry, filter: &Filter) -> Option<String>
             Err(error) => Some(format!("its age cannot be checked: {error}")),
         }
     }
+}
+
+/// The removal checks this too, but a run that it would keep must not be shown as one to delete.
+async fn check_all_have_ended(entry: &CatalogEntry) -> Result<()> {
+    Ok(refuse_if_in_use(&Store::open(&entry.store)?, entry.run, SilentMachines::MayReturn).await?)
 }
 
 /// Deleting many runs takes a while, in which someone may have extended or replaced this one, or given it a note.

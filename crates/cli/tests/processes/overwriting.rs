@@ -146,6 +146,20 @@ fn a_live_or_paused_run_is_not_removed_but_a_killed_one_is() {
 }
 
 #[test]
+fn prune_does_not_announce_a_paused_run_that_it_would_keep() {
+    let lab = Lab::new();
+    let job = lab.start_run("runs/paused", "--window 10");
+    lab.await_commit("runs/paused");
+    job.pause();
+    eventually("an overdue heartbeat", || {
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        let output = lab.command("prune runs --name *").output().unwrap();
+        assert_eq!(String::from_utf8_lossy(&output.stdout), "");
+        String::from_utf8_lossy(&output.stderr).contains("may only be paused")
+    });
+}
+
+#[test]
 fn a_run_whose_heartbeat_is_garbled_is_not_taken_for_stopped() {
     // The second is the name of one that has been set aside.
     for ending in ["", ".silent"] {

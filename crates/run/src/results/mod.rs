@@ -7,8 +7,9 @@ mod status;
 mod summary;
 mod wiring;
 
-pub(crate) use removal::refuse_if_in_use;
-pub use removal::{SilentMachines, clear_for, is_same_place, remove_chosen_run, remove_run};
+pub use removal::{
+    SilentMachines, clear_for, is_same_place, refuse_if_in_use, remove_chosen_run, remove_run,
+};
 pub use repair::repair;
 pub use source::{Downloads, ModelSource, other_numerics, other_wiring};
 pub use status::{MachineStatus, StatusReport, is_over};

@@ -74,7 +74,7 @@ async fn remove_run_except(
 }
 
 /// Fails unless all machines of the run are known to have ended.
-pub(crate) async fn refuse_if_in_use(store: &Store, run: RunId, silent: SilentMachines) -> Result<(), Error> {
+pub async fn refuse_if_in_use(store: &Store, run: RunId, silent: SilentMachines) -> Result<(), Error> {
     let is_live =
         |process| format!("the run in {store} is live on {process}; stop it first, or use another store");
     let is_garbled = has_garbled_heartbeat(store, run).await?;
