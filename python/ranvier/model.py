@@ -43,7 +43,7 @@ from ranvier.population import (
 from ranvier.rules import FromArrays, Matrix, Rule
 from ranvier.spatial import Formula, Mask, Points, Positions
 from ranvier.stimulus import Current, Poisson, Sampled, Signal, as_signal, share_of, with_signals
-from ranvier.values import NeuronValue, Value
+from ranvier.values import NeuronValue, Value, reusable
 
 _MOST_LIST_ITEMS = 64
 _ANY_POPULATION = {"name": "any", "size": 1, "model": "iaf_psc_exp"}
@@ -470,7 +470,7 @@ class Model:
         return NeuronValues(model._tree, model._entries[name], self._now)
 
     def _set_values(self, neurons: Neurons, values: Mapping[str, object]) -> None:
-        members = self._members(neurons)
+        members, values = self._members(neurons), reusable(dict(values))
         if self._now == 0 and self._waiting:
             self._make_way_for(members, values)
         if not (len(members) == 1 and self._set_in_arrays(members[0], values)):

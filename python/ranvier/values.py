@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Iterator
 from dataclasses import KW_ONLY, dataclass
 from typing import Any, ClassVar, TypeAlias
 
@@ -18,10 +19,20 @@ _CONVERSIONS = {
 }
 
 
+def reusable(value: Any) -> Any:
+    """List an iterator, also within a dictionary. It would give its items only to the first who asks."""
+    if type(value) is dict:
+        return {key: reusable(it) for key, it in value.items()}
+    return list(value) if isinstance(value, Iterator) else value
+
+
 class Part:
     """A piece of a model that knows how a model file spells it."""
 
     key: ClassVar[str | None] = None
+
+    def __post_init__(self) -> None:
+        vars(self).update(reusable(vars(self)))
 
     def to_tree(self) -> Any:
         """Return the piece as it stands in a model file."""

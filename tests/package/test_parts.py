@@ -380,3 +380,19 @@ def test_a_union_records_variables_that_can_be_iterated_only_once() -> None:
     (exc + inh).record(name for name in ["V_m"])
     (both[0] + both[1]).record(["V_m"])
     assert model.to_dict() == listed.to_dict()
+
+
+def test_an_iterator_in_a_stimulus_reaches_each_member_and_each_use() -> None:
+    def stimulated(numbers: Callable[[list[float]], Any]) -> Any:
+        model, exc, inh = two_populations()
+        current = rv.Current(rv.Schedule(numbers([1, 2]), numbers([100, 0])))
+        for target in exc + inh, inh:
+            model.stimulate(target, current)
+        spelt: Any = {"times": numbers([1, 2]), "values": numbers([100, 0])}
+        model.stimulate(exc + inh, rv.Poisson(spelt, 1))
+        sources = model.add_poisson_source("P", 2, 1) + model.add_poisson_source("Q", 2, 1)
+        spelt = {"times": numbers([1, 2]), "values": numbers([100, 0])}
+        sources.set(rate=spelt)
+        return model.to_dict()
+
+    assert stimulated(iter) == stimulated(list)

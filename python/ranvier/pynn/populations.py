@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from copy import deepcopy
 from itertools import accumulate
 from typing import Any
@@ -19,6 +19,7 @@ from ranvier.pynn.recording import Recorder
 from ranvier.pynn.units import in_pynn_units, in_unit, units_of
 from ranvier.pynn.unsupported import refuse
 from ranvier.pynn.values import by_neuron, part
+from ranvier.values import reusable
 
 
 class ID(int, common.IDMixin):
@@ -46,13 +47,13 @@ class Assembly(common.Assembly):
 
     def record(self, variables: Any, *arguments: Any, **keywords: Any) -> None:
         """Record variables of all members."""
-        super().record(_reusable(variables), *arguments, **keywords)
+        super().record(reusable(variables), *arguments, **keywords)
 
     def get_data(
         self, variables: Any = "all", gather: bool = True, clear: bool = False, annotations: Any = None
     ) -> Any:
         """Return the data of all members as one block. Views share a recorder, so clearing comes last."""
-        variables = _reusable(variables)
+        variables = reusable(variables)
         offsets = accumulate((it.size for it in self.populations), initial=0)
         block = blocks.joined(
             [blocks.shifted(it.get_data(variables), next(offsets)) for it in self.populations]
@@ -113,7 +114,7 @@ class Cells:
         self, variables: Any, to_file: Any = None, sampling_interval: Any = None, locations: Any = None
     ) -> None:
         """Record variables, or with `None` no more. `end()` writes them `to_file`, if that is given."""
-        variables = _reusable(variables)
+        variables = reusable(variables)
         super().record(variables, None, sampling_interval, locations)  # type: ignore[misc]
         if to_file and to_file is not True and variables is not None:
             self.whole.recorder.file = to_file
@@ -253,8 +254,3 @@ def _sequences(name: str, lazy: LazyArray, size: int) -> NDArray[Any]:
                 f"the spike_times of cell {index} are not in rising order"
             )
     return copies
-
-
-def _reusable(variables: Any) -> Any:
-    """An iterator would give its names only to the first who asks."""
-    return list(variables) if isinstance(variables, Iterator) else variables
