@@ -120,7 +120,6 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [Angles, time deltas and values for a part lost their unit](units-dropped-at-the-border.md)
 - [In equations, `t > 0.7*ms` held a step early](times-on-the-grid-in-equations.md)
 - [`ranvier samples` mixed the units of two populations](samples-in-two-units.md)
-- [A union recorded an iterator of variables for its first member only](an-iterator-of-variables-reached-one-member.md)
 - [A variable named `x` replaced the position in a data frame](variable-named-x.md)
 - [The learnt weights of a union came in another order than documented](weights-of-a-union-out-of-order.md)
 - [`voltages` gave another variable, or left a population out](which-variable-is-the-voltage.md)

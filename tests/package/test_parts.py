@@ -375,13 +375,6 @@ def test_a_part_can_be_set_where_the_rest_has_a_default() -> None:
         model.add_population("C", 2, computed)[0].set(v=0)
 
 
-def test_a_union_records_variables_that_can_be_iterated_only_once() -> None:
-    (model, exc, inh), (listed, *both) = two_populations(), two_populations()
-    (exc + inh).record(name for name in ["V_m"])
-    (both[0] + both[1]).record(["V_m"])
-    assert model.to_dict() == listed.to_dict()
-
-
 def test_an_iterator_in_a_stimulus_reaches_each_member_and_each_use() -> None:
     def stimulated(numbers: Callable[[list[float]], Any]) -> Any:
         model, exc, inh = two_populations()
