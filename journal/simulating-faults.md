@@ -55,6 +55,18 @@ and 33095). At e379734 all but two of 20,000 with a change of the model did (200
 need neurons on each of four or five machines. Five of them never get a first plan. The likely cause is an area of a few neurons that is cut among more ranks than that, which
 leaves a machine empty. No model that small lacks memory, so we left it at the time. The search by memory has since mended all six.
 
+**The last sweeps** took fresh seeds of all fifteen families with up to five machines, about half of them from the first, and of the one with over 200.
+
+| commit | `SKIP` | schedules | with over 200 machines | failed |
+|---|---|--:|--:|--:|
+| b76ca1a | 42 to 45 million | 65,000 | 12 | 0 |
+| 622eaad | 60 to 64 million | 99,500 | 24 | 1 |
+
+None gave a wrong result or failed to finish. The one failure is `STOP_SEED=6562000455`, which older commits fail too. A machine that could not read the log had been made a member that stands by, and `--min-machines` needed it. Asked to stop,
+it knew of no part that it had, and left at once. The leader took that for a loss and dropped the window, just before another machine was stopped. That costs 19 steps, and is a known issue for which no fix has been tried.
+One batch of 500 also missed one of the cases that a family must reach between its schedules, and broke no promise. Earlier sweeps had found [a lone machine that waited for itself](bugs/a-lone-machine-waited-for-itself.md) and
+[evictions for late hints](bugs/late-hints-evicted-the-living.md).
+
 **Blind spots.** The rank's loop, the process tree, TCP and the two real backends are replaced, and one bug lay exactly there
 (a rank that closed all its links when one broke). Computing takes no simulated time, except for planning in the schedules
 that ask for it. All clocks run at one speed. Random schedules start with at most five machines; 128 appear only in fixed scenarios.
