@@ -25,6 +25,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [One failed read deleted the only copy of a list](a-failed-read-deleted-a-list.md)
 - [A finished sweep dropped its note](a-finished-sweep-dropped-its-note.md)
 - [A run whose heartbeat was garbled could be removed](a-garbled-heartbeat-counted-as-none.md)
+- [A lost heartbeat passed for a farewell](a-lost-heartbeat-passed-for-a-farewell.md)
 - [A host that had slept wrote old dates](a-host-that-had-slept-wrote-old-dates.md)
 - [A removal that woke late took the copies of a later run](a-late-removal-took-a-runs-copies.md)
 - [A live run was removed because its clock was behind](a-live-run-was-removed-by-a-wrong-clock.md)

@@ -13,5 +13,4 @@ The first version of this overlooked the heartbeats that had been set aside.
 
 **Cost.** A removal reads the heartbeats once more, and waits 8 s if one stays garbled.
 
-**What is left.** A heartbeat that is lost altogether still looks like one that was withdrawn, until the next is written. No fix has been tried: a machine could leave a word that it has signed off.
-`test_a_run_whose_heartbeat_was_lost_is_not_removed` is expected to fail.
+**Found later.** [A heartbeat that was lost altogether](a-lost-heartbeat-passed-for-a-farewell.md) still looked like one that was withdrawn.

@@ -12,4 +12,4 @@
 
 **Cost.** One more write and deletion for each such join.
 
-**What is left.** `status` does not read what is set aside, so it says `stopped` for that moment.
+**Found later.** `status` does not read what is set aside, so it [said `stopped` for that moment](a-lost-heartbeat-passed-for-a-farewell.md).

@@ -41,25 +41,6 @@ def test_a_run_on_another_host_that_waits_for_its_store_is_not_called_stopped(la
         require("stopped" not in ranvier("status", lab.store), "a live run was called stopped")
 
 
-@mostly_fails
-def test_a_run_whose_heartbeat_was_lost_is_not_removed(lab: Lab) -> None:
-    """Until the next one is written, the store is just as if the machine had signed off."""
-    lab.launch(pair(20))
-    lab.wait_for(lab.committed)
-    for heartbeat in (lab.store / "notices").iterdir():
-        heartbeat.unlink(missing_ok=True)
-    require(call("remove", lab.store).returncode == 1, "a live run was removed")
-
-
-@mostly_fails
-def test_a_run_whose_heartbeat_is_garbled_is_not_called_stopped(lab: Lab) -> None:
-    lab.launch(pair(20))
-    lab.wait_for(lab.committed)
-    for heartbeat in (lab.store / "notices").iterdir():
-        heartbeat.write_text("{")
-    require("stopped" not in lab.status(), "a live run was called stopped")
-
-
 @pytest.mark.parametrize(
     "clients_date_files", [pytest.param(False, id="control"), pytest.param(True, marks=fails)]
 )

@@ -77,6 +77,9 @@ pub struct Member {
     /// How often its ranks had been restarted.
     #[serde(rename = "crew")]
     pub restarts: u32,
+    /// The last step of its own launch, or 0 where an old store does not say.
+    #[serde(default)]
+    pub until: Step,
     /// Whether the plan does without it. Nobody then waits for it, and losing it costs nothing.
     #[serde(skip)]
     pub stands_by: bool,
@@ -112,6 +115,7 @@ impl Member {
             capacity,
             listeners: heartbeat.listeners.clone()?,
             restarts: heartbeat.restarts,
+            until: heartbeat.until,
             stands_by: false,
             hands_over: false,
         })

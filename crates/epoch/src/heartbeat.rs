@@ -1,6 +1,6 @@
 //! What a machine says of itself.
 
-use futures::future::try_join;
+use futures::future::{join, try_join};
 use futures::{StreamExt, TryStreamExt, stream};
 use ranvier_model::Step;
 use ranvier_plan::{Machine, Rank};
@@ -192,9 +192,27 @@ pub(crate) async fn list_machines(store: &Store, run: RunId) -> Result<Vec<u64>,
     Ok(names.iter().filter_map(|name| u64::from_str_radix(name, 16).ok()).collect())
 }
 
-/// All their heartbeats.
-pub(crate) async fn read_heartbeats(store: &Store, run: RunId) -> Result<Vec<Heartbeat>, StoreError> {
-    read_all(store, run, list_machines(store, run).await?.into_iter().map(name_of).collect()).await
+/// The two kinds of name that a heartbeat can have.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Shelf {
+    Polled,
+    /// See [`set_aside`].
+    SetAside,
+}
+
+/// The heartbeats of one kind, and whether there was another that could not be read.
+pub(crate) async fn read_shelf(
+    store: &Store,
+    run: RunId,
+    shelf: Shelf,
+) -> Result<(Vec<Heartbeat>, bool), StoreError> {
+    let mark = if shelf == Shelf::SetAside { SILENT_MARK } else { "" };
+    let mut names = store.heartbeat_names(run).await?;
+    names.retain(|name| name.strip_suffix(mark).is_some_and(|id| u64::from_str_radix(id, 16).is_ok()));
+    let read = |name: String| async move { store.heartbeat(run, &name).await };
+    let found: Vec<_> = stream::iter(names).map(read).buffered(64).try_collect().await?;
+    let is_garbled = found.iter().any(Option::is_none);
+    Ok((found.into_iter().flatten().collect(), is_garbled))
 }
 
 /// Moves the heartbeat of a machine that has long been silent to a name that the run does not poll. The machine may only
@@ -211,35 +229,20 @@ pub(crate) async fn set_aside(
     store.remove_heartbeat(run, &name_of(id)).await
 }
 
-pub(crate) async fn read_heartbeats_set_aside(
-    store: &Store,
-    run: RunId,
-) -> Result<Vec<Heartbeat>, StoreError> {
-    let mut names = store.heartbeat_names(run).await?;
-    names.retain(|name| name.ends_with(SILENT_MARK));
-    read_all(store, run, names).await
-}
-
-/// Whether all heartbeats can be read, with those that were set aside.
-pub(crate) async fn are_all_readable(store: &Store, run: RunId) -> Result<bool, StoreError> {
-    let mut names = store.heartbeat_names(run).await?;
-    names.retain(|name| u64::from_str_radix(name.trim_end_matches(SILENT_MARK), 16).is_ok());
-    Ok(names.len() == read_all(store, run, names).await?.len())
-}
-
-/// Takes down this machine's heartbeat, and any that was set aside while it was away.
-pub async fn sign_off(store: &Store, run: RunId, id: u64) -> Result<(), StoreError> {
+/// Takes down this machine's heartbeat, and any that was set aside while it was away. That is enough if it has never
+/// taken part, or if the log shows that it has finished.
+pub(crate) async fn withdraw(store: &Store, run: RunId, id: u64) -> Result<(), StoreError> {
     try_join(store.remove_heartbeat(run, &name_of(id)), store.remove_heartbeat(run, &name_aside(id)))
         .await
         .map(drop)
 }
 
-fn name_aside(id: u64) -> String {
-    name_of(id) + SILENT_MARK
+/// Takes down the heartbeats of a machine that leaves before its last step, and leaves word that they were not lost.
+pub async fn sign_off(store: &Store, run: RunId, id: u64) -> Result<(), StoreError> {
+    let (withdrawn, written) = join(withdraw(store, run, id), store.write_farewell(run, &name_of(id))).await;
+    withdrawn.and(written)
 }
 
-async fn read_all(store: &Store, run: RunId, names: Vec<String>) -> Result<Vec<Heartbeat>, StoreError> {
-    let read = |name: String| async move { store.heartbeat(run, &name).await };
-    let found: Vec<_> = stream::iter(names).map(read).buffered(64).try_collect().await?;
-    Ok(found.into_iter().flatten().collect())
+fn name_aside(id: u64) -> String {
+    name_of(id) + SILENT_MARK
 }

@@ -8,9 +8,10 @@ use ranvier_plan::Rank;
 use ranvier_store::{LogSummary, RunId, Store, StoreError};
 
 use crate::epoch::names;
-use crate::heartbeat::{Heartbeat, name_of, read_heartbeats, run_size};
+use crate::heartbeat::{Heartbeat, Shelf, name_of, read_shelf, run_size};
 use crate::intervals::Intervals;
-use crate::presence::{SignOfLife, Watch, heartbeats_beyond};
+use crate::presence::{SignOfLife, Watch};
+use crate::roll::{RollCall, missing_machines};
 use crate::{Epoch, EpochMetadata, Process, ProcessState};
 
 /// What `ranvier status` shows.
@@ -22,6 +23,10 @@ pub struct Status {
     pub waited_for: Option<(Rank, Process)>,
     /// The members of the last epoch, then any other machines that are alive.
     pub machines: Vec<MachineState>,
+    /// The machines of a stopped run that have not signed off. They may only be paused, or cut off from the store.
+    pub unheard: Vec<Process>,
+    /// Whether one of those has no heartbeat that can be read, so that no clock can tell how long it has been silent.
+    pub lacks_heartbeat: bool,
     /// The last epoch that had members.
     pub epoch: Option<Epoch>,
     /// The commit point, spike counts and digest.
@@ -56,12 +61,10 @@ pub struct MachineState {
     pub step: Option<Step>,
 }
 
-/// All machines of a run in a directory seem silent. They may be alive and unable to write, or our clock may be ahead.
-/// So they are watched for three heartbeats, which count from when this is made: many runs can be watched at once.
+/// All machines of a run seem silent. Their heartbeats may have been lost. In a directory they may also be alive and unable
+/// to write, or our clock may be ahead. So they are watched for three heartbeats, which count from when this is made: many runs can be watched at once.
 pub struct Silence {
     watch: Watch,
-    run: RunId,
-    committed: Step,
     interval: Duration,
 }
 
@@ -72,21 +75,21 @@ impl Silence {
         seen: &Status,
         look_up: impl Fn(&Process) -> ProcessState,
     ) -> Result<Option<Self>, StoreError> {
-        if store.unix_ms().is_some() || seen.state == State::Running {
+        if store.unix_ms().is_some() && !seen.lacks_heartbeat || seen.state == State::Running {
             return Ok(None);
         }
-        let (run, committed) = (seen.log.run(), seen.log.committed());
-        let heartbeats = heartbeats_beyond(store, run, committed, &look_up).await?;
+        let mut call = RollCall::of_workers(&seen.log);
+        let roll = call.read(store, &look_up).await?;
         let timeouts = seen.epoch.as_ref().map(|epoch| epoch.metadata.timeouts()).unwrap_or_default();
-        let interval = Intervals::new(timeouts, run_size(&heartbeats)).heartbeat;
+        let interval = Intervals::new(timeouts, roll.run_size).heartbeat;
         let is_heard =
             seen.machines.iter().any(|it| it.silence.is_some_and(|silence| silence <= 3 * interval));
         if is_heard && matches!(seen.state, State::Waiting(_))
-            || heartbeats.iter().any(|it| look_up(&it.process) == ProcessState::Running)
+            || roll.processes().any(|it| look_up(it) == ProcessState::Running)
         {
             return Ok(None);
         }
-        Ok(Some(Self { watch: Watch::begin(store, run, heartbeats).await?, run, committed, interval }))
+        Ok(Some(Self { watch: Watch::begin(store, call, roll).await?, interval }))
     }
 
     /// Waits until it is broken, or has lasted long enough.
@@ -103,9 +106,7 @@ impl Silence {
         store: &Store,
         look_up: impl Fn(&Process) -> ProcessState,
     ) -> Result<Option<SignOfLife>, StoreError> {
-        let Self { watch, run, committed, interval } = self;
-        let read = async || heartbeats_beyond(store, run, committed, &look_up).await;
-        watch.for_a_sign(store, read, interval, 3 * interval).await
+        self.watch.for_a_sign(store, look_up, self.interval, 3 * self.interval).await
     }
 }
 
@@ -115,18 +116,22 @@ pub async fn watched_status(
     clock: impl Fn() -> u64,
     look_up: impl Fn(&Process) -> ProcessState,
 ) -> Result<Status, StoreError> {
-    let mut seen = status(store, clock(), &look_up).await?;
+    let seen = status(store, clock(), &look_up).await?;
     let Some(silence) = Silence::of(store, &seen, &look_up).await? else { return Ok(seen) };
     match silence.sign_of_life(store, &look_up).await? {
         Some(SignOfLife::Written(mut heartbeat)) => {
             date_by_file(store, seen.log.run(), &mut heartbeat).await?;
             status(store, heartbeat.unix_ms, &look_up).await
         }
-        Some(SignOfLife::Touched(Heartbeat { process, .. })) => {
+        Some(SignOfLife::Touched(process)) => {
             let why = format!("for the store, which may be full: {process} is alive, but cannot write to it");
-            seen.state = State::Waiting(why);
-            Ok(seen)
+            Ok(Status { state: State::Waiting(why), unheard: Vec::new(), ..seen })
         }
+        Some(SignOfLife::Logged(_)) => Ok(Status {
+            state: State::Running,
+            unheard: Vec::new(),
+            ..status(store, clock(), &look_up).await?
+        }),
         // A launch may have come and gone meanwhile, or signed off at the run's end.
         None if store.refresh(&mut seen.log.clone()).await? => status(store, clock(), &look_up).await,
         None => Ok(seen),
@@ -143,7 +148,7 @@ pub async fn status(
 ) -> Result<Status, StoreError> {
     let mut log = store.existing_summary().await?;
     // In this order, a run that ends meanwhile is seen as finished and not as stopped.
-    let mut heartbeats = read_heartbeats(store, log.run()).await?;
+    let (mut heartbeats, _) = read_shelf(store, log.run(), Shelf::Polled).await?;
     heartbeats.retain(|heartbeat| look_up(&heartbeat.process) != ProcessState::Ended);
     if store.unix_ms().is_none() {
         try_join_all(heartbeats.iter_mut().map(|heartbeat| date_by_file(store, log.run(), heartbeat)))
@@ -190,18 +195,27 @@ pub async fn status(
     let leading = alive.iter().find(|heartbeat| Some(heartbeat.id()) == leader);
     // An older heartbeat may be from before it led, and then says only what that machine waited for.
     let is_current = |heartbeat: &&&Heartbeat| log.epoch().is_some_and(|it| heartbeat.epoch >= it.number);
+    let (mut unheard, mut missing) = (Vec::new(), Vec::new());
     let state = if !alive.iter().any(|heartbeat| heartbeat.until > log.committed()) {
+        missing = missing_machines(store, &log, &heartbeats, &look_up).await?;
+        let is_running = |process: &&Process| look_up(process) == ProcessState::Running;
         // A store that is full or frozen takes no heartbeats.
-        let is_shut_out =
-            |it: &&Heartbeat| it.until > log.committed() && look_up(&it.process) == ProcessState::Running;
+        let is_shut_out = |it: &&Heartbeat| it.until > log.committed() && is_running(&&it.process);
         match heartbeats.iter().find(is_shut_out) {
             Some(heartbeat) => State::Waiting(format!(
                 "for the store, which may be full or frozen: {} is alive, but has written nothing to it for {} s",
                 heartbeat.process,
                 age(heartbeat).as_secs()
             )),
+            None if missing.iter().any(|it| is_running(&it)) => {
+                State::Waiting(format!("for a heartbeat from {}", names(missing.iter().filter(is_running))))
+            }
             None if log.is_finished() => State::Finished,
-            None => State::Stopped,
+            None => {
+                let silent = heartbeats.iter().filter(|it| it.until > log.committed());
+                unheard = silent.map(|it| &it.process).chain(&missing).cloned().collect();
+                State::Stopped
+            }
         }
     } else if let Some(why) = leading.filter(is_current).and_then(|heartbeat| heartbeat.waiting.clone()) {
         State::Waiting(why)
@@ -217,7 +231,8 @@ pub async fn status(
             let rank = first_silent.or_else(|| laggard(epoch, &alive))?;
             Some((rank, epoch.member_with(rank)?.process.clone()))
         });
-    Ok(Status { state, waited_for, machines, epoch: epoch.cloned(), log })
+    let lacks_heartbeat = !missing.is_empty();
+    Ok(Status { state, waited_for, machines, unheard, lacks_heartbeat, epoch: epoch.cloned(), log })
 }
 
 /// A machine whose clock is behind writes heartbeats that seem old, but its file server dates them anew.

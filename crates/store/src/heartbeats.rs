@@ -1,9 +1,10 @@
 //! The heartbeats that machines write to the store. No result depends on them: one may be old, lost or deleted at any
 //! time, so its machine must keep writing it.
 
+use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::layout::{HEARTBEATS, PROBES, TEMP_MARK, bare};
+use crate::layout::{HEARTBEATS, PROBES, TEMP_MARK, bare, farewell_key};
 use crate::seal::{seal, unseal};
 use crate::{Result, RunId, Store};
 
@@ -64,5 +65,16 @@ impl Store {
     /// Deletes a machine's heartbeat.
     pub async fn remove_heartbeat(&self, run: RunId, machine: &str) -> Result<()> {
         Ok(self.backend.delete(&run.key(HEARTBEATS, machine)).await?)
+    }
+
+    /// Leaves word that a machine has left the run, unless that is gone. An empty file takes no block of a full disk.
+    pub async fn write_farewell(&self, run: RunId, machine: &str) -> Result<()> {
+        self.confirm(run).await?;
+        Ok(self.backend.overwrite(&farewell_key(run, machine), Bytes::new()).await?)
+    }
+
+    /// Whether a machine would have left such word by leaving, and has not. Before format 3 none did.
+    pub async fn lacks_farewell(&self, run: RunId, machine: &str) -> Result<bool> {
+        Ok(!run.is_old() && self.backend.get_text(&farewell_key(run, machine)).await?.is_none())
     }
 }

@@ -28,6 +28,8 @@ pub const FIRST_RECORD: &str = "log/0000000000.json";
 pub const NOTE: &str = "note";
 /// The last note that came with a launch. If the run's note is another, it was written by hand.
 pub const LAUNCH_NOTE: &str = "launch-note";
+/// Begins the name of the word that a machine has left, in that folder too.
+pub const FAREWELL: &str = "left-";
 pub const SECRET: &str = "secret";
 /// Says that a run was removed from among other files, so that the next may begin there.
 pub const REMOVED: &str = "probes/run-removed";
@@ -194,6 +196,10 @@ pub fn discard_mark_key(run: RunId, writer: u64) -> String {
 
 pub fn is_discard_mark(name: &str) -> bool {
     bare(name).starts_with(DISCARDED_BY) && !name.contains(TEMP_MARK)
+}
+
+pub fn farewell_key(run: RunId, machine: &str) -> String {
+    run.key(PROVENANCE, &format!("{FAREWELL}{machine}"))
 }
 
 pub fn kept_model_key(run: RunId) -> String {

@@ -16,9 +16,10 @@ use serde::de::IgnoredAny;
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::drafts::is_draft;
 use crate::layout::{
-    BEING_REMOVED, FIRST_RECORD, HEADERS, HEARTBEATS, LAUNCH_NOTE, LISTS, LOG, LOG_CHECKPOINTS, NOTE, PROBES,
-    PROVENANCE, REMOVED, SECRET, SILENT_MARK, SPIKES, STATE, TEMP_MARK, bare, header_key, is_copy_of,
-    name_in, owner_of, parse_part_name, parse_record_name, record_key, record_name, removal_mark_key,
+    BEING_REMOVED, FAREWELL, FIRST_RECORD, HEADERS, HEARTBEATS, LAUNCH_NOTE, LISTS, LOG, LOG_CHECKPOINTS,
+    NOTE, PROBES, PROVENANCE, REMOVED, SECRET, SILENT_MARK, SPIKES, STATE, TEMP_MARK, bare, header_key,
+    is_copy_of, name_in, owner_of, parse_part_name, parse_record_name, record_key, record_name,
+    removal_mark_key,
 };
 use crate::seal::unseal;
 use crate::{Author, BackendError, Result, RunId, Store};
@@ -246,7 +247,10 @@ fn is_record(name: &str) -> bool {
 }
 
 fn is_provenance(name: &str) -> bool {
-    name == NOTE || name == LAUNCH_NOTE || is_record(name)
+    name == NOTE
+        || name == LAUNCH_NOTE
+        || is_record(name)
+        || name.strip_prefix(FAREWELL).is_some_and(is_random_id)
 }
 
 fn is_list(name: &str) -> bool {

@@ -18,14 +18,16 @@ pub async fn status(args: args::StatusArgs) -> Result<Exit> {
 }
 
 fn table(status: &StatusReport) -> Vec<(&'static str, String)> {
+    let is_certain = status.unheard_machines.is_empty();
+    let state =
+        if is_certain { status.state } else { "stopped, or else paused or unable to write to its store" };
     let state = match (&status.waiting, status.until_ms) {
         (Some(why), _) => format!("waiting {why}"),
-        (None, Some(until_ms)) if status.state != "finished" => {
-            format!("{}, on the way to {until_ms} ms", status.state)
-        }
-        _ => status.state.to_owned(),
+        (None, Some(until_ms)) if state != "finished" => format!("{state}, on the way to {until_ms} ms"),
+        _ => state.to_owned(),
     };
     let mut rows = vec![("state", state)];
+    rows.extend(status.unheard_machines.iter().map(|machine| ("not signed off", machine.clone())));
     if let Some((few, why)) =
         too_few(status.machines_used, status.machines_wanted).zip(status.epoch_reason.as_ref())
     {

@@ -8,10 +8,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use nix::sys::signal::Signal;
 
-use crate::lab::{Job, Lab, eventually};
-
-/// In a pid namespace of its own, a run is as good as on another host.
-const ELSEWHERE: &str = "unshare --map-root-user --pid --fork --mount-proc";
+use crate::lab::{ELSEWHERE, Job, Lab, eventually};
 
 /// A machine whose wall clock is off by `offset`. Its monotonic clock is sound, and files keep their own dates.
 /// The command `faketime` is avoided, since it fails on what an earlier one of the same pid left behind when it was killed.

@@ -18,6 +18,9 @@ use tempfile::TempDir;
 /// A duration that no test waits for, so that a run is live however fast the machine is.
 pub const FOR_EVER_MS: f64 = 1e8;
 
+/// In a pid namespace of its own, a run is as good as on another host.
+pub const ELSEWHERE: &str = "unshare --map-root-user --pid --fork --mount-proc";
+
 pub struct Lab {
     folder: Arc<TempDir>,
     /// The words that go before `ranvier run`.

@@ -5,13 +5,13 @@ use std::net::TcpListener;
 use std::path::Path;
 use std::process::Stdio;
 
-use nix::sys::signal::{Signal, killpg};
+use nix::sys::signal::{Signal, kill, killpg};
 use nix::sys::stat::Mode;
 use nix::unistd::mkfifo;
 use ranvier_run::{ModelSource, clear_for};
 use ranvier_store::Store;
 
-use crate::lab::{Job, Lab, eventually, results};
+use crate::lab::{ELSEWHERE, Job, Lab, eventually, results};
 
 /// The files below a folder, in order and relative to it.
 fn files(folder: &Path) -> Vec<String> {
@@ -176,6 +176,41 @@ fn a_run_whose_heartbeat_is_garbled_is_not_taken_for_stopped() {
         job.signal_group(Signal::SIGKILL);
         job.exit_code();
         lab.stdout("remove store --force");
+    }
+}
+
+#[test]
+fn a_run_on_another_host_whose_heartbeat_is_lost_is_removed_only_once_it_has_signed_off() {
+    let lab = Lab::new();
+    let mut job = lab.under(ELSEWHERE).start_run("store", "");
+    lab.await_commit("store");
+    job.pause();
+    fs::remove_dir_all(lab.path("store/notices")).unwrap();
+    assert!(lab.refusal("remove store").contains("has not signed off"));
+    assert!(lab.stdout("status store").contains("or else paused"));
+    job.signal_group(Signal::SIGCONT);
+    kill(job.workers()[0], Signal::SIGTERM).unwrap();
+    job.exit_code();
+    assert_eq!(lab.status("store")["unheard_machines"], serde_json::json!([]));
+    lab.stdout("remove store");
+    assert_eq!(files(&lab.path("store")), [""; 0]);
+}
+
+#[test]
+fn a_run_on_this_host_is_live_whatever_has_become_of_its_heartbeat() {
+    let lab = Lab::new();
+    let _job = lab.start_run("store", "");
+    lab.await_commit("store");
+    for is_deleted in [true, false] {
+        let spoil = || {
+            for path in fs::read_dir(lab.path("store/notices")).unwrap().map(|entry| entry.unwrap().path()) {
+                _ = if is_deleted { fs::remove_file(path) } else { fs::write(path, "{") };
+            }
+        };
+        spoil();
+        assert_ne!(lab.status("store")["state"], "stopped");
+        spoil();
+        assert!(lab.refusal("run model --out store --duration 10 --overwrite").contains("is live"));
     }
 }
 

@@ -264,8 +264,7 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
         let in_haste = matches!(ending, Ok(Ending::Aborted));
         let joins_again = ending.as_ref().is_err_and(Error::asks_to_join_again);
         let Self { protocol: Protocol { mut known, maintenance, .. }, requests, mut hints, .. } = self;
-        let store =
-            requests.withdraw_heartbeat(known.id(), joins_again.then(|| known.heartbeat.clone())).await;
+        let store = requests.withdraw_heartbeat(&known, joins_again).await;
         // Whoever watches this machine looks for a newer heartbeat, and finds that there is none.
         known.news.written = u64::MAX;
         hints.send(&known);

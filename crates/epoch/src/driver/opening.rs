@@ -12,7 +12,7 @@ use tokio::time::{Instant, timeout};
 
 use super::calls::{may_pass, test_store, too_slow};
 use super::forking::{Chase, Forking};
-use crate::heartbeat::{Heartbeat, name_of, sign_off};
+use crate::heartbeat::{Heartbeat, name_of, withdraw};
 use crate::intervals::Intervals;
 use crate::rate_limit::{RateLimit, check_rate_limit};
 use crate::{Error, Event, Experiment, Host, Settings};
@@ -112,7 +112,7 @@ impl<'a, S> Opening<'a, S> {
     /// Takes down the heartbeat that [`open`](Self::open) may have posted. Nothing depends on this getting done.
     pub async fn withdraw(&self) {
         if let Some(run) = self.announced_in.get() {
-            _ = timeout(Duration::from_secs(1), sign_off(&self.store, run, self.host.process.id)).await;
+            _ = timeout(Duration::from_secs(1), withdraw(&self.store, run, self.host.process.id)).await;
         }
     }
 

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use super::calls::{CallKind, PendingStoreCalls, test_store};
 use crate::Error;
-use crate::heartbeat::{Heartbeat, list_machines, name_of, set_aside, sign_off};
+use crate::heartbeat::{Heartbeat, list_machines, name_of, set_aside, sign_off, withdraw};
 use crate::protocol::{Knowledge, Maintenance, PARTS_IN_BATCH, Protocol};
 
 const MOST_READS_AT_ONCE: usize = 64;
@@ -251,14 +251,18 @@ impl<'a> Requests<'a> {
     }
 
     /// Ends all calls, and gives the store back.
-    pub async fn withdraw_heartbeat(self, id: u64, kept_aside: Option<Heartbeat>) -> &'a Store {
+    pub async fn withdraw_heartbeat(self, known: &Knowledge<'_>, joins_again: bool) -> &'a Store {
         // A heartbeat still on its way would undo the withdrawal.
         self.calls.finish(CallKind::WriteHeartbeat).await;
-        _ = match kept_aside {
-            Some(_) => set_aside(self.store, self.run, id, kept_aside).await,
-            None => sign_off(self.store, self.run, id).await,
+        let (store, run, id) = (self.store, self.run, known.id());
+        _ = if joins_again {
+            set_aside(store, run, id, Some(known.heartbeat.clone())).await
+        } else if known.log.committed >= known.settings.until {
+            withdraw(store, run, id).await
+        } else {
+            sign_off(store, run, id).await
         };
-        self.store
+        store
     }
 }
 

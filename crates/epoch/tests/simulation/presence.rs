@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use ranvier_epoch::{
-    Ending, Error, Interrupt, Process, ProcessState, Settings, Silence, State, Timing, live_machine,
-    machines_present, status, watched_status,
+    Ending, Error, Interrupt, Presence, Process, ProcessState, Settings, Silence, State, Timing,
+    live_machine, machines_present, status, watched_status,
 };
 use tokio::time::sleep;
 
@@ -20,7 +20,11 @@ fn elsewhere(_: &Process) -> ProcessState {
 
 async fn present(world: &World) -> Vec<Process> {
     let found = machines_present(&world.medium.store(0), world.run(), 0, elsewhere).await.unwrap();
-    found.into_iter().map(|machine| machine.process).collect()
+    let process = |machine| match machine {
+        Presence::Heard { process, .. } | Presence::Missing(process) => process,
+        Presence::Garbled => panic!("a heartbeat is garbled"),
+    };
+    found.into_iter().map(process).collect()
 }
 
 #[test]
@@ -85,6 +89,71 @@ fn a_machine_that_is_silent_for_long_stays_present_until_it_signs_off() {
         machines[1].interrupt(Interrupt::Abort);
         world.settle().await;
         assert_eq!(present(world).await, []);
+    });
+}
+
+fn lose_heartbeats(world: &World) {
+    world.medium.disk().visible.retain(|key, _| !key.starts_with("notices/"));
+}
+
+#[test]
+fn a_machine_whose_heartbeat_is_lost_stays_present_until_it_signs_off() {
+    scenario(CLUSTER, async |world| {
+        let (machine, store) = (running(world, &settings(1)).await.remove(0), world.medium.store(0));
+        let clock = || world.now().as_millis() as u64;
+        machine.set_paused(true);
+        sleep(SECOND).await;
+        lose_heartbeats(world);
+        assert_eq!(present(world).await, [machine.process.clone()]);
+        assert_eq!(live_machine(&store, world.run(), elsewhere).await.unwrap(), None);
+        assert_eq!(
+            watched_status(&store, clock, elsewhere).await.unwrap().unheard,
+            [machine.process.clone()]
+        );
+
+        machine.set_paused(false);
+        machine.interrupt(Interrupt::Stop);
+        world.settle().await;
+        let began = world.now();
+        let seen = watched_status(&store, clock, elsewhere).await.unwrap();
+        assert_eq!((seen.state, seen.unheard, present(world).await), (State::Stopped, vec![], vec![]));
+        assert!(world.now() - began < SECOND);
+    });
+}
+
+#[test]
+fn a_run_whose_heartbeats_are_lost_again_and_again_is_live() {
+    scenario(Physics { until: 20_000, ..CLUSTER }, async |world| {
+        let _machines = running(world, &Settings { until: 20_000, ..settings(1) }).await;
+        let (store, clock) = (world.medium.store(0), || world.now().as_millis() as u64);
+        let losing = async {
+            loop {
+                lose_heartbeats(world);
+                sleep(Duration::from_millis(1)).await;
+            }
+        };
+        let looking = async {
+            for _ in 0..5 {
+                assert!(live_machine(&store, world.run(), elsewhere).await.unwrap().is_some());
+                assert_ne!(watched_status(&store, clock, elsewhere).await.unwrap().state, State::Stopped);
+            }
+        };
+        tokio::select! { biased; () = losing => {}, () = looking => {} }
+    });
+}
+
+#[test]
+fn a_longer_launch_is_present_without_a_heartbeat_and_a_finished_one_is_not() {
+    scenario(CLUSTER, async |world| {
+        let both = Settings { min_machines: 2, ..settings(2) };
+        let (_shorter, longer) =
+            (world.launch(&Settings { until: 600, ..both.clone() }), world.launch(&both));
+        sleep(60 * SECOND).await;
+        longer.set_paused(true);
+        sleep(SECOND).await;
+        lose_heartbeats(world);
+        assert_eq!(present(world).await, [longer.process.clone()]);
+        longer.end(Fate::Vanished);
     });
 }
 

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use ranvier_epoch::{Presence, has_garbled_heartbeat, live_machine, machines_present};
+use ranvier_epoch::{Presence, live_machine, machines_present};
 use ranvier_model::{ListId, Network};
 use ranvier_store::{RunId, Store, StoreError};
 
@@ -75,38 +75,42 @@ async fn remove_run_except(
 
 /// Fails unless all machines of the run are known to have ended.
 pub async fn refuse_if_in_use(store: &Store, run: RunId, silent: SilentMachines) -> Result<(), Error> {
-    let is_live =
-        |process| format!("the run in {store} is live on {process}; stop it first, or use another store");
-    let is_garbled = has_garbled_heartbeat(store, run).await?;
-    let problem = match silent {
-        SilentMachines::MayReturn if is_garbled => Some(format!(
-            "a heartbeat of the run in {store} cannot be read, and its machine may only be paused; if all its \
-             processes have ended, give the command `ranvier remove {store} --force`"
-        )),
-        SilentMachines::HaveEnded => {
-            if !machines_present(store, run, host::unix_ms(), host::state_of).await?.is_empty() {
-                store.check_signs_of_life_pass().await.map_err(|error| {
-                    Error::Refused(format!(
-                        "cannot tell whether the run is live while no machine can write: {error}"
-                    ))
-                })?;
-            }
-            live_machine(store, run, host::state_of).await?.map(is_live)
-        }
-        SilentMachines::MayReturn => {
-            let present = machines_present(store, run, host::unix_ms(), host::state_of).await?;
-            let likeliest = present.into_iter().min_by_key(|machine| (machine.is_overdue, machine.silence));
-            likeliest.map(|machine| match machine {
-                Presence { process, is_overdue: false, .. } => is_live(process),
-                Presence { process, silence, .. } => format!(
-                    "the run in {store} was last heard from {process} {} s ago, and may only be paused; if that \
-                     process has ended, give the command `ranvier remove {store} --force`",
-                    silence.as_secs()
-                ),
-            })
-        }
+    let look = async || machines_present(store, run, host::unix_ms(), host::state_of).await;
+    let is_live = |process| {
+        Error::Refused(format!(
+            "the run in {store} is live on {process}; stop it first, or use another store"
+        ))
     };
-    problem.map_or(Ok(()), |problem| Err(Error::Refused(problem)))
+    let Some(mut likeliest) = look().await?.into_iter().next() else { return Ok(()) };
+    if silent == SilentMachines::HaveEnded {
+        store.check_signs_of_life_pass().await.map_err(|error| {
+            Error::Refused(format!("cannot tell whether the run is live while no machine can write: {error}"))
+        })?;
+        return live_machine(store, run, host::state_of).await?.map(is_live).map_or(Ok(()), Err);
+    }
+    // A machine without a heartbeat is about to write one or to sign off, unless it is paused or dead.
+    if !matches!(likeliest, Presence::Heard { .. }) {
+        if let Some(process) = live_machine(store, run, host::state_of).await? {
+            return Err(is_live(process));
+        }
+        let Some(still_there) = look().await?.into_iter().next() else { return Ok(()) };
+        likeliest = still_there;
+    }
+    let doubt = match likeliest {
+        Presence::Heard { process, is_overdue: false, .. } => return Err(is_live(process)),
+        Presence::Heard { process, silence, .. } => format!(
+            "the run in {store} was last heard from {process} {} s ago, and may only be paused; if that process has",
+            silence.as_secs()
+        ),
+        Presence::Garbled => format!(
+            "a heartbeat of the run in {store} cannot be read, and its machine may only be paused; if all its \
+             processes have"
+        ),
+        Presence::Missing(process) => format!(
+            "{process} has not signed off from the run in {store}, and may only be paused; if that process has"
+        ),
+    };
+    Err(Error::Refused(format!("{doubt} ended, give the command `ranvier remove {store} --force`")))
 }
 
 /// Whether two stores are one, however they were named.

@@ -18,6 +18,8 @@ pub struct StatusReport {
     pub state: &'static str,
     /// Why the run is waiting.
     pub waiting: Option<String>,
+    /// The machines of a stopped run that have not signed off. They may only be paused, or cut off from the store.
+    pub unheard_machines: Vec<String>,
     /// The rank that holds the others up.
     pub waiting_for_rank: Option<Rank>,
     /// The machine of that rank.
@@ -102,6 +104,7 @@ impl StatusReport {
             results: Results::of(&seen.log),
             state,
             waiting,
+            unheard_machines: seen.unheard.iter().map(ToString::to_string).collect(),
             waiting_for_rank,
             waiting_for_machine,
             until_ms: epoch.map(|epoch| ms(epoch.until)),
@@ -135,9 +138,7 @@ pub async fn is_over(store: &Store, log: &LogSummary) -> Result<bool, StoreError
     let epoch = seen.epoch.filter(|_| seen.state != State::Finished);
     let timeouts = epoch.map(|epoch| epoch.metadata.timeouts());
     let timeouts = timeouts.filter(|it| it.store > Timeouts::default().store).unwrap_or_default();
-    let longer =
-        ranvier_epoch::live_machine_beyond(store, log.run(), log.committed(), timeouts, host::state_of)
-            .await?;
+    let longer = ranvier_epoch::live_machine_beyond(store, log, timeouts, host::state_of).await?;
     // One that has left while we watched may have committed first.
     let mut latest = seen.log;
     store.refresh(&mut latest).await?;
