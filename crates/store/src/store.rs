@@ -6,8 +6,8 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 
 use crate::backend::{Directory, Patient, S3};
-use crate::layout::{FOLDERS, PROBES, REMOVED, is_secret, target_of};
-use crate::{Backend, BackendError, Creation, Result, RunId, StoreError};
+use crate::layout::{FOLDERS, PROBES, REMOVED, is_secret, record_key, target_of};
+use crate::{Backend, BackendError, Creation, History, Result, RunId, StoreError};
 
 const RACES_ON_SUSPICION: usize = 16;
 
@@ -51,6 +51,18 @@ impl Store {
     /// The same store, for a caller that decides itself when to try again.
     pub fn without_retries(&self) -> Self {
         Self { backend: self.backend.without_retries().unwrap_or_else(|| self.backend.clone()), ..*self }
+    }
+
+    /// The same store, for a caller that will change the run whose log it has read as `history`. Nothing is changed through
+    /// it in a copy that is put in the place of that run, and is older or has gone another way.
+    pub async fn tied_to(&self, history: &History) -> Result<Self> {
+        let tied =
+            Self { backend: self.backend.with_landmark().unwrap_or_else(|| self.backend.clone()), ..*self };
+        // The landmark is taken before the log is compared, so that both are of one place.
+        tied.sync_record(history.run(), &record_key(history.run(), history.records() - 1)).await?;
+        let mut found = History::new(history.header().clone());
+        tied.read_through(&mut found, history.records()).await?;
+        if found == *history { Ok(tied) } else { Err(self.gone()) }
     }
 
     /// The same store, for a caller that has too much to lose. Its calls wait for as long as the medium is away or full,

@@ -28,6 +28,7 @@ pub async fn verify(args: VerifyArgs) -> Result<Exit> {
     let mut repaired = Vec::new();
     if args.repair {
         // A repair may simulate for hours, and cannot go on from where another has ended.
+        let store = store.tied_to(&verification.history).await?;
         let store = store.with_patience(|why| note(format_args!("waiting for the store: {why}")));
         recompute(&store, &verification).await?;
         verification.unusable_checkpoints.clear();

@@ -3,7 +3,7 @@
 use std::fs;
 use std::net::TcpListener;
 use std::path::Path;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
 use nix::sys::signal::{Signal, kill, killpg};
 use nix::sys::stat::Mode;
@@ -225,6 +225,35 @@ fn a_launch_whose_store_was_moved_away_ends_and_leaves_the_next_run_alone() {
     job.signal_group(Signal::SIGCONT);
     assert_eq!(job.exit_code(), Some(1));
     assert_eq!(results(&lab.json("verify store")), results(&next));
+}
+
+#[test]
+fn a_paused_repair_deletes_nothing_of_a_backup_that_has_gone_another_way() {
+    let lab = Lab::new();
+    lab.run("store", 20.0, "--window 1");
+    assert!(
+        Command::new("cp")
+            .arg("-r")
+            .args(["store", "backup"].map(|it| lab.path(it)))
+            .status()
+            .unwrap()
+            .success()
+    );
+    lab.run("store", 40.0, "--window 10");
+    let expected = lab.run("backup", 40.0, "--window 7");
+    // It stops at its first deletion, which is of a checkpoint of the log.
+    let stopping = "strace -fqq -o trace -e trace=unlinkat -e inject=unlinkat:signal=STOP:when=1";
+    let repair = Job::of(lab.wrapped(stopping, "verify store --repair").stdout(Stdio::null()));
+    eventually("its stop", || {
+        fs::read_to_string(lab.path("trace")).is_ok_and(|it| it.contains("stopped by"))
+    });
+    fs::remove_dir_all(lab.path("store")).unwrap();
+    fs::rename(lab.path("backup"), lab.path("store")).unwrap();
+    eventually("its end", || {
+        _ = killpg(repair.pid(), Signal::SIGCONT);
+        repair.processes().is_empty()
+    });
+    assert_eq!(results(&lab.json("verify store")), results(&expected));
 }
 
 #[test]

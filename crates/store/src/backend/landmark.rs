@@ -10,8 +10,8 @@ use crate::layout::{LOG, name_in, owner_of};
 /// The first bytes of a record. They hold its checksum, which covers the random id of its writer.
 pub const HEAD: Range<u64> = 0..32;
 
-/// The last record that a launch has made durable. No record is deleted or changed while its run lasts, so a place
-/// without it is not the one that the launch has been working in.
+/// The last record that a launch or a repair has made durable. No record is deleted or changed while its run lasts, so a place
+/// without it is not the one that it has been working in.
 #[derive(Debug, Default)]
 pub struct Landmark(Mutex<Option<KnownRecord>>);
 

@@ -52,6 +52,12 @@ pub trait Backend: fmt::Display + Send + Sync {
         None
     }
 
+    /// A handle on the same medium that remembers the last record which it has made durable, and changes no place that
+    /// lacks it. `None` if the medium cannot.
+    fn with_landmark(&self) -> Option<Arc<dyn Backend>> {
+        None
+    }
+
     /// The time on the medium's own clock, if it tells. It is known once a call has been answered.
     fn unix_ms(&self) -> Option<u64> {
         None

@@ -194,7 +194,7 @@ impl Store {
         Err(StoreError::DamagedLog { key, why })
     }
 
-    async fn sync_record(&self, run: RunId, key: &str) -> Result<()> {
+    pub(crate) async fn sync_record(&self, run: RunId, key: &str) -> Result<()> {
         match self.backend.make_durable(key).await {
             Ok(()) => Ok(()),
             Err(error) => Err(self.unless_gone(run, error.into()).await),

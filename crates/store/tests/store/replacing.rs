@@ -126,7 +126,7 @@ fn directory() -> Place {
     Box::new(move || Arc::new(Directory::new(folder.path())))
 }
 
-async fn objects(medium: &dyn Backend) -> BTreeMap<String, Bytes> {
+pub async fn objects(medium: &dyn Backend) -> BTreeMap<String, Bytes> {
     let (mut found, mut folders) = (BTreeMap::new(), vec![String::new()]);
     while let Some(folder) = folders.pop() {
         for name in medium.list(&folder).await.unwrap() {
@@ -143,6 +143,13 @@ async fn objects(medium: &dyn Backend) -> BTreeMap<String, Bytes> {
 async fn remove(store: &Store) {
     if let Some(objects) = store.run_objects(&[]).await.unwrap() {
         store.remove_run(objects).await.unwrap();
+    }
+}
+
+pub async fn put_back(place: &Place, backup: BTreeMap<String, Bytes>) {
+    remove(&Store::new(place(), 9)).await;
+    for (key, bytes) in backup {
+        place().put(&key, vec![bytes]).await.unwrap();
     }
 }
 
@@ -534,10 +541,7 @@ pub async fn wake_in_a_copy_that_has_gone_another_way(place: Place) {
     let mut history = script.run(&launch, 1).await;
     let (backup, mut theirs) = (objects(&*place()).await, history.clone());
     begin(&launch, &mut history, 1).await;
-    remove(&next).await;
-    for (key, bytes) in backup {
-        place().put(&key, vec![bytes]).await.unwrap();
-    }
+    put_back(&place, backup).await;
     for has_gone_on in [false, true] {
         if has_gone_on {
             begin(&next, &mut theirs, 1).await;
@@ -557,16 +561,33 @@ async fn a_paused_launch_leaves_alone_a_backup_that_has_been_extended() {
 }
 
 #[tokio::test]
+async fn a_repair_leaves_alone_a_backup_that_has_been_extended() {
+    let (place, script) = (directory(), Script::small());
+    let (store, next) = (Store::new(place(), 1), Store::new(place(), 2));
+    let mut history = script.run(&store, 1).await;
+    let (backup, mut theirs) = (objects(&*place()).await, history.clone());
+    script.commit(&store, &mut history, 2, 1).await;
+    let repairing = store.tied_to(&history).await.unwrap();
+    put_back(&place, backup).await;
+    begin(&next, &mut theirs, 1).await;
+    script.commit(&next, &mut theirs, 1, 1).await;
+    assert_eq!(history.records(), theirs.records());
+
+    let before = objects(&*place()).await;
+    assert!(repairing.repair(&mut history.clone(), 3 * WINDOW, script.ranks(3 * WINDOW, 1)).await.is_err());
+    _ = repairing.collect(&history).await;
+    assert_eq!(store.tied_to(&history).await.err(), Some(StoreError::RunGone(store.to_string())));
+    assert!(objects(&*place()).await == before);
+}
+
+#[tokio::test]
 async fn a_paused_leader_leaves_alone_an_older_copy_of_its_run() {
     let (place, script) = (directory(), Script::small());
     let store = Store::new(place(), 1);
     let mut history = script.run(&store, 1).await;
     let (backup, earlier) = (objects(&*place()).await, history.clone());
     script.commit(&store, &mut history, 1, 1).await;
-    remove(&store).await;
-    for (key, bytes) in backup {
-        place().put(&key, vec![bytes]).await.unwrap();
-    }
+    put_back(&place, backup).await;
     let (commit, gone) =
         (script.save(&store, &history, 1).await.unwrap(), StoreError::RunGone(store.to_string()));
     assert_eq!(store.collect_state(&history).await, Err(gone.clone()));
@@ -655,10 +676,7 @@ async fn a_deletion_that_is_on_its_way_spares_a_backup_that_is_put_back() {
             _ = &mut collecting => break,
             () = gate.paused.notified() => {}
         }
-        remove(&store).await;
-        for (key, bytes) in backup {
-            place().put(&key, vec![bytes]).await.unwrap();
-        }
+        put_back(&place, backup).await;
         gate.woken.notify_one();
         _ = collecting.await;
         assert_eq!(store.verify().await.unwrap().damage, []);

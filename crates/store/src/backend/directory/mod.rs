@@ -54,7 +54,7 @@ pub struct Directory {
     anchored: Arc<Mutex<HashSet<PathBuf>>>,
     seen: Arc<Root>,
     way: Arc<Way>,
-    /// Only the handle of a launch has one.
+    /// Only the handle of a launch or a repair has one.
     landmark: Option<Arc<Landmark>>,
 }
 
@@ -252,6 +252,10 @@ impl Backend for Directory {
 
     /// That caller is a launch. It waits for a directory that is moved away and back, and leaves any copy of it alone.
     fn without_retries(&self) -> Option<Arc<dyn Backend>> {
+        self.with_landmark()
+    }
+
+    fn with_landmark(&self) -> Option<Arc<dyn Backend>> {
         Some(Arc::new(Self { landmark: Some(Arc::default()), ..self.clone() }))
     }
 

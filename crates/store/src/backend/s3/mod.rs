@@ -39,7 +39,7 @@ pub struct S3 {
     has_key: bool,
     /// For how long a call that no gateway has served is tried again.
     patience: Duration,
-    /// Only the handle of a launch has one.
+    /// Only the handle of a launch or a repair has one.
     landmark: Option<Arc<Landmark>>,
 }
 
@@ -247,6 +247,10 @@ impl Backend for S3 {
 
     fn without_retries(&self) -> Option<Arc<dyn Backend>> {
         Some(Arc::new(Self { patience: Duration::ZERO, landmark: Some(Arc::default()), ..self.clone() }))
+    }
+
+    fn with_landmark(&self) -> Option<Arc<dyn Backend>> {
+        Some(Arc::new(Self { landmark: Some(Arc::default()), ..self.clone() }))
     }
 
     fn unix_ms(&self) -> Option<u64> {
