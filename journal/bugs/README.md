@@ -161,6 +161,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A report replaced a private file with a readable one](a-report-replaced-a-private-file.md)
 - [A launch went on with a secret that mere readers had](a-secret-that-readers-have.md)
 - [A secret that had once been read stayed in use](a-secret-that-was-once-read.md)
+- [An opened secret stayed valid for some seconds](an-opened-secret-stayed-valid.md)
 - [A store's model could name a private connection list](a-store-named-a-private-list.md)
 - [Whoever could write to a sweep's folder chose its script, and could empty other files](a-sweep-trusted-its-folder.md)
 - [An absurd count of ranks in a log aborted `report`](absurd-count-of-ranks.md)

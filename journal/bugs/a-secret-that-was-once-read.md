@@ -18,4 +18,4 @@ The test of a machine that slept through a renewal now expects it to compute aga
 a secret that `chmod -R a+r` had opened stayed in force. Now a stamp that does not come out exact is dated up to 2 s ahead, within which a change of rights goes unnoticed if it is undone.
 And an open secret is replaced whatever the dates of its successor are. The tests are `secret::an_open_secret_is_renewed_where_its_stamp_does_not_hold`, and `test_a_secret_is_renewed_only_if_its_rights_were_changed` on CephFS.
 
-**What is left.** Up to 10 s pass until all machines have the new secret. `chmod` tells nobody on another host, so they can only look. A secret that is opened and closed between two looks lasts until the next launch.
+A live run [still committed for some seconds](an-opened-secret-stayed-valid.md) under a secret that was open.

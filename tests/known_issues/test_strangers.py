@@ -33,18 +33,6 @@ def test_a_rank_answers_its_peers_through_a_flood(lab: Lab, delay: str) -> None:
             require(False, "its peers would take its host for gone")
 
 
-@mostly_fails
-def test_a_live_run_has_a_new_secret_as_soon_as_the_old_one_is_open(lab: Lab) -> None:
-    """Nothing tells a machine of a `chmod`, so it has to look now and then."""
-    lab.launch(pair(20))
-    lab.wait_for(lab.committed)
-    [secret] = lab.store.glob("*-secret")
-    old = secret.read_bytes()
-    lab.store.chmod(0o755)
-    secret.chmod(0o644)
-    require(secret.read_bytes() != old, "readers have the secret that is in use")
-
-
 @fails
 def test_in_a_container_a_run_is_removed_through_root_s_link(lab: Lab) -> None:
     """There, root and all colleagues are one and the same user. Any user but ours stands for them."""

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use crate::layout::{SECRET, TEMP_MARK};
-use crate::{Access, Creation, Result, RunId, Store};
+use crate::{Access, BackendError, Creation, Result, RunId, Store};
 
 impl Store {
     /// The run's secret. The first caller's `fresh` value becomes the secret.
@@ -26,7 +26,10 @@ impl Store {
 
     /// Replaces the secret whose file has this `fault` and the number `old`. All who replace the same one agree on its
     /// successor by creating a file that is named after it, so it does not matter whose replacement comes last.
-    pub async fn renew_secret(&self, run: RunId, (fault, old): (Access, u64), fresh: [u8; 32]) -> Result<()> {
+    pub async fn renew_secret(&self, run: RunId, (fault, old): (Access, u64)) -> Result<()> {
+        let mut fresh = [0; 32];
+        getrandom::fill(&mut fresh)
+            .map_err(|error| BackendError::Permanent(format!("cannot make a secret: {error}")))?;
         let key = run.name(SECRET);
         let successor = format!("{key}{TEMP_MARK}{old:016x}");
         self.backend.create(&successor, fresh.to_vec().into()).await?;

@@ -131,6 +131,34 @@ fn the_summary_covers_the_time_before_a_new_secret() {
 }
 
 #[test]
+fn nothing_is_committed_that_was_computed_after_the_secret_could_be_read() {
+    for modes in [&[0o644][..], &[0o644, 0o600]] {
+        let lab = Lab::new();
+        fs::create_dir(lab.path("store")).unwrap();
+        fs::set_permissions(lab.path("store"), Permissions::from_mode(0o755)).unwrap();
+        let job = lab.start_run("store", "--window 1");
+        lab.await_commit("store");
+        let epoch = || epoch_with_members(lab.path("store").to_str().unwrap());
+        job.pause();
+        let (old, committed) =
+            (secret_of(&lab, "store"), lab.status("store")["committed_ms"].as_f64().unwrap());
+        let first = epoch().unwrap();
+        modes.iter().for_each(|&mode| set_mode_noticeably(&lab.of_run("store", "secret"), mode));
+        job.signal_group(Signal::SIGCONT);
+
+        let mut next = None;
+        eventually("an epoch of a new machine", || {
+            next = epoch().filter(|it| it.members[0].process.id != first.members[0].process.id);
+            next.is_some()
+        });
+        assert_ne!(secret_of(&lab, "store"), old);
+        // The ranks were no further ahead than this when they were paused.
+        let (window, windows_ahead) = (first.window.unwrap(), f64::from(ranvier_epoch::WINDOWS_AHEAD as u32));
+        assert!(f64::from(next.unwrap().start / window) <= committed + windows_ahead + 1.0, "{modes:?}");
+    }
+}
+
+#[test]
 fn a_run_is_not_removed_while_it_joins_again_with_a_new_secret() {
     let lab = Lab::new();
     let mut job = lab.start_run("store", "");

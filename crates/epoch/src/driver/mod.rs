@@ -9,27 +9,29 @@ mod hints;
 mod opening;
 mod replacing;
 mod requests;
+mod secret;
 
 use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
 use futures::{FutureExt, Stream, StreamExt};
-use ranvier_store::{LogSummary, RunId, Store, StoreError};
+use ranvier_store::{LogSummary, Store, StoreError};
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use self::calls::{CallKind, PendingStoreCalls};
 use self::hints::Hints;
 use self::opening::{Opened, Opening};
 pub use self::replacing::PreparedFork;
 use self::requests::{LogTail, Requests, Response};
+use self::secret::SecretGuard;
 use crate::heartbeat::Heartbeat;
 use crate::planning::Planning;
 use crate::protocol::{Action, Knowledge, Protocol};
 use crate::{
     Cost, CostSoFar, DeadEnd, Ending, Error, Event, Experiment, HintSocket, Host, Interrupt, LocalRanks,
-    Outcome, RankEvent, Settings, Timeouts,
+    Outcome, RankEvent, Settings,
 };
 
 /// How long a machine that leaves may wait for the store.
@@ -85,9 +87,17 @@ pub async fn take_part(
     }
     let run = log.run();
     let log = Mutex::new(LogTail { summary: log, unseen: Vec::new() });
+    let guard = SecretGuard::new(store, run, secret, settings).await;
     let mut driver = Driver {
         protocol: Protocol::new(known, secret, rate_limit),
-        requests: Requests { store, run, log: &log, is_tested, calls: PendingStoreCalls::new() },
+        requests: Requests {
+            store,
+            run,
+            log: &log,
+            secret: &guard,
+            is_tested,
+            calls: PendingStoreCalls::new(),
+        },
         hints: Hints::new(&host.hint_socket, &secret),
         planning: Planning::new(&experiment.network, settings),
         host,
@@ -98,7 +108,7 @@ pub async fn take_part(
     let ending = tokio::select! {
         biased;
         ending = driver.serve(&mut interrupts) => ending,
-        error = loss_of_secret(store, run, &secret, settings.timeouts.store), if store.is_directory() => Err(error),
+        error = guard.loss(), if store.is_directory() => Err(error),
     };
     driver.carry_out_actions();
     tokio::select! {
@@ -125,16 +135,6 @@ pub async fn take_part(
         _ = timeout_at(at_most(Duration::from_secs(1)), store.refresh(&mut log)).await;
     }
     Ok(Outcome { ending, log, cost })
-}
-
-/// Once the secret is renewed, nobody takes this machine's calls any more, and an epoch with it would never begin.
-async fn loss_of_secret(store: &Store, run: RunId, secret: &[u8; 32], interval: Duration) -> Error {
-    loop {
-        sleep(interval.min(Timeouts::default().store)).await;
-        if store.is_secret_renewed(run, secret).await == Ok(true) {
-            return Error::SecretRenewed;
-        }
-    }
 }
 
 struct Driver<'a, R, S> {
@@ -225,6 +225,7 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
                 calls.cancel(|kind| kind == CallKind::Write(number));
                 membership.saver.written(number, write);
             }
+            Response::SecretRenewed => return Err(Error::SecretRenewed),
             Response::Tried(time_taken) => known.handle_passed_trial(time_taken),
             Response::Collected(epochs, warning) => {
                 maintenance.collected = epochs;

@@ -120,7 +120,6 @@ impl CheckedLaunch {
                     }
                     outcome => return Ok(outcome?),
                 },
-                never = secret::renew_when_opened(&store), if can_rejoin && store.is_directory() => match never {},
                 error = missing_nodes_error(lack.clone(), settings.timeouts.store), if settings.carrier == Carrier::Mpi => return Err(error),
             };
             // The machine joins again as a new one, with its next address.

@@ -1,0 +1,71 @@
+//! Whether the run's secret is still one, in a directory, where a `chmod` can open it to readers at any moment.
+//!
+//! Nothing tells a machine of that. But whoever poses as a rank has read the secret before, and a part is written after
+//! its spikes have arrived. So a part counts only if the secret is found untouched when it is written.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use ranvier_plan::Carrier;
+use ranvier_store::{Access, RunId, Store, StoreError};
+
+use crate::{Error, Settings};
+
+const BETWEEN_LOOKS: Duration = Duration::from_secs(2);
+
+pub(super) struct SecretGuard<'a> {
+    store: &'a Store,
+    run: RunId,
+    held: [u8; 32],
+    /// No stranger can call the ranks of an MPI job.
+    takes_calls: bool,
+    /// A fault that no new secret cures, as on a file system that keeps no rights or no dates.
+    tolerated: Cell<Option<(Access, u64)>>,
+}
+
+impl<'a> SecretGuard<'a> {
+    pub async fn new(store: &'a Store, run: RunId, held: [u8; 32], settings: &Settings) -> Self {
+        // The launch has just tried to replace one that seems changed. A machine that joined again for that as well might
+        // do so for ever.
+        let at_first = tokio::time::timeout(settings.timeouts.store, store.secret_access(run)).await;
+        let changed = at_first.ok().and_then(Result::ok).flatten().filter(|(it, _)| *it == Access::Changed);
+        Self { store, run, held, takes_calls: settings.carrier == Carrier::Tcp, tolerated: changed.into() }
+    }
+
+    /// Whether all that the ranks have heard until now is from writers of the store.
+    pub async fn has_held(&self) -> Result<bool, StoreError> {
+        if !self.takes_calls || !self.store.is_directory() {
+            return Ok(true);
+        }
+        match self.is_lost().await {
+            // A secret that this user cannot read or replace is for its owner's machines to look after.
+            Err(error) if !error.is_transient() => Ok(true),
+            outcome => outcome.map(|is_lost| !is_lost),
+        }
+    }
+
+    /// Once the secret is renewed, nobody takes this machine's calls any more, and an epoch with it would never begin.
+    pub async fn loss(&self) -> Error {
+        loop {
+            tokio::time::sleep(BETWEEN_LOOKS).await;
+            if self.is_lost().await == Ok(true) {
+                return Error::SecretRenewed;
+            }
+        }
+    }
+
+    /// Renews the secret if others may have read it, and tells whether the run has another one now.
+    async fn is_lost(&self) -> Result<bool, StoreError> {
+        let Self { store, run, held, .. } = self;
+        let access = store.secret_access(*run).await?;
+        if let Some(fault @ (Access::OpenToReaders | Access::Changed, _)) = access
+            && self.takes_calls
+            && self.tolerated.get() != access
+            && !store.is_secret_renewed(*run, held).await?
+        {
+            store.renew_secret(*run, fault).await?;
+            self.tolerated.set(access);
+        }
+        store.is_secret_renewed(*run, held).await
+    }
+}

@@ -1,0 +1,17 @@
+# An opened secret stayed valid for some seconds
+
+**How it showed.** After `chmod a+r` of its secret, a live run went on committing for up to 10 s, in which a reader could pose as a rank. If the secret was closed again between two looks, it stayed in use until the next launch.
+
+**Found by.** The author of [the earlier fix](a-secret-that-was-once-read.md).
+
+**Cause.** Machines looked at the secret by the clock, and commits did not wait for that.
+
+**Fix.** `chmod` tells nobody, so no machine can have a new secret at once, and the expected failure that asked for this could never pass. But forged spikes only matter once they are committed. A poser reads the secret before it sends,
+and a part is written after its spikes have arrived. So each write of a part looks at the secret's rights and stamp, and the part counts only if they are untouched. Otherwise the machine renews the secret and joins again.
+A look by the leader before each commit would be cheaper, but a leader that has the new secret can plan an epoch for machines that still have the old one.
+
+**Test.** `secret::nothing_is_committed_that_was_computed_after_the_secret_could_be_read`, which replaces that expected failure.
+
+**Cost.** In a directory, about 20 system calls for each part, beside its write. A harmless `chmod` of a live store now costs one recovery too.
+
+**What is left.** Until a machine's next part, or for 2 s, a poser can still be heard, which costs that same recovery. Where the stamp is dated ahead, as on CephFS, a secret that is opened and closed within its first 2 s goes unnoticed.
