@@ -46,6 +46,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [`--overwrite` deleted the old run, and then refused the new one](overwrite-deleted-and-then-refused.md)
 - [`--overwrite` left neither run if the ranks could not start, or the parent vanished](overwrite-left-neither-run.md)
 - [`prune` took a new run for old](prune-took-a-new-run-for-old.md)
+- [`prune` trusted the clocks of a file system's clients](prune-trusted-the-clients-clocks.md)
 - [PyNN's data were cleared before they had been read or written](pynn-cleared-too-early.md)
 - [What PyNN recorded to one file replaced what was recorded to it before](pynn-files-replaced-each-other.md)
 - [Reading PyNN's data after a reset deleted or mixed up earlier segments](pynn-reading-deleted-earlier-segments.md)

@@ -18,6 +18,4 @@ A file system that lets each client date its own files has no clock of its own t
 A run whose files are all dated before 2024 is spared as well, since that is what a clock shows that has lost its time. This costs one call for each part of that state.
 The test is `clocks::where_clients_date_their_files_one_right_clock_or_an_absurd_date_spares_a_run`. The older test now dates all files of its old run, and not only the records.
 
-**What is left.** No fix is possible there if all the run's machines had a wrong clock that is not absurd. A run that a clock 100 days behind has just made there is, in every byte and every date, the run that a right clock made 100 days ago, and `prune` is to delete that one.
-Going by `ctime` would pass the expected failure in `tests/known_issues/test_live_runs.py`, which can only set `mtime`, but such a file system takes both from the client. The dates of the model file or the program
-would only be a lower bound, and old ones say nothing. A `prune` that counted from when it first saw a run would be safe, but would delete nothing for 90 days.
+That still [rested on one of those clocks](prune-trusted-the-clients-clocks.md).

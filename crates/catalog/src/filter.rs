@@ -39,10 +39,15 @@ impl Filter {
             && self.chooses_time(entry.written_unix_ms)
     }
 
+    /// Whether it chooses by time.
+    pub fn asks_for_age(&self) -> bool {
+        self.written_before_unix_ms.or(self.written_after_unix_ms).is_some()
+    }
+
     /// Whether a run also has the chosen age by its store's own clock. [`Self::chooses`] compares the clock of the run's
     /// leader with ours, which is not enough to delete it.
     pub async fn confirms_age(&self, entry: &CatalogEntry) -> Result<bool, StoreError> {
-        if self.written_before_unix_ms.or(self.written_after_unix_ms).is_none() {
+        if !self.asks_for_age() {
             return Ok(true);
         }
         let store = Store::open(&entry.store)?;

@@ -13,6 +13,11 @@ use crate::{BackendError, LogSummary, Result, Store};
 const BEFORE_ANY_RUN_UNIX_MS: u64 = 1_704_067_200_000;
 
 impl Store {
+    /// Whether one clock dates all its objects. If not, nothing in it tells an old run from one whose clocks were behind.
+    pub async fn has_own_clock(&self) -> Result<bool> {
+        Ok(self.backend.has_one_clock().await?)
+    }
+
     /// The time since the last record of `log` was written, or a part of its last state if that seems later. On a file
     /// system whose clients date their own files, one machine with a right clock is then enough.
     pub async fn time_since_last_record(&self, log: &LogSummary) -> Result<Duration> {

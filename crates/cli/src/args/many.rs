@@ -142,6 +142,9 @@ pub struct PruneArgs {
     // Turn it on once you have read that list (journal/provenance-and-sharing.md).
     #[arg(long)]
     pub delete: bool,
+    /// Go by a run's age even where its machines dated its files themselves, as on Lustre, GPFS or CephFS
+    #[arg(long)]
+    pub trust_clocks: bool,
     #[command(flatten)]
     pub conditions: FilterArgs,
 }

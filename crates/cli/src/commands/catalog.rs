@@ -27,7 +27,7 @@ pub async fn list(ListArgs { folder, json, conditions }: ListArgs) -> Result<Exi
     Ok(Exit::Done)
 }
 
-pub async fn prune(PruneArgs { folder, delete, conditions }: PruneArgs) -> Result<Exit> {
+pub async fn prune(PruneArgs { folder, delete, trust_clocks, conditions }: PruneArgs) -> Result<Exit> {
     let filter = Filter::from(conditions);
     ensure!(
         filter != Filter::default(),
@@ -36,7 +36,7 @@ pub async fn prune(PruneArgs { folder, delete, conditions }: PruneArgs) -> Resul
     let (place, chosen) = find(&folder, &filter).await?;
     let mut to_delete = Vec::new();
     for entry in chosen {
-        let reason = match reason_to_keep(&entry, &filter).await {
+        let reason = match reason_to_keep(&entry, &filter, trust_clocks).await {
             None => check_all_have_ended(&entry).await.err().map(|doubt| doubt.to_string()),
             reason => reason,
         };
@@ -62,7 +62,7 @@ pub async fn prune(PruneArgs { folder, delete, conditions }: PruneArgs) -> Resul
     // A store inside another goes first, so that the outer one's directory is empty in its turn.
     to_delete.sort_by(|a, b| b.store.cmp(&a.store));
     for CatalogEntry { store, .. } in &to_delete {
-        match delete_if_still_chosen(store, &filter).await {
+        match delete_if_still_chosen(store, &filter, trust_clocks).await {
             Ok(()) => deleted += 1,
             Err(error) => note(format_args!("keeping {store}: {error}")),
         }
@@ -86,7 +86,7 @@ pub async fn set_note(NoteArgs { store, text, run_id }: NoteArgs) -> Result<Exit
 
 /// Protects the runs that a slip could too easily delete. The filter has to ask for another user's run, or one with a
 /// note, explicitly.
-async fn reason_to_keep(entry: &CatalogEntry, filter: &Filter) -> Option<String> {
+async fn reason_to_keep(entry: &CatalogEntry, filter: &Filter, trust_clocks: bool) -> Option<String> {
     if entry.is_live() {
         Some("it is live".to_owned())
     } else if filter.user.is_none() && entry.user != ranvier_run::user() {
@@ -94,11 +94,8 @@ async fn reason_to_keep(entry: &CatalogEntry, filter: &Filter) -> Option<String>
     } else if filter.note.is_none() && entry.note.is_some() {
         Some("it has a note; to include it, give --note with a pattern".to_owned())
     } else {
-        match filter.confirms_age(entry).await {
-            Ok(true) => None,
-            Ok(false) => {
-                Some("it has another age by its store's clock; a clock was wrong, or it is a copy".to_owned())
-            }
+        match doubt_about_age(entry, filter, trust_clocks).await {
+            Ok(doubt) => doubt.map(str::to_owned),
             Err(error) => Some(format!("its age cannot be checked: {error}")),
         }
     }
@@ -109,11 +106,27 @@ async fn check_all_have_ended(entry: &CatalogEntry) -> Result<()> {
     Ok(refuse_if_in_use(&Store::open(&entry.store)?, entry.run, SilentMachines::MayReturn).await?)
 }
 
+async fn doubt_about_age(
+    entry: &CatalogEntry,
+    filter: &Filter,
+    trust_clocks: bool,
+) -> Result<Option<&'static str>> {
+    Ok(if !filter.confirms_age(entry).await? {
+        Some("it has another age by its store's clock; a clock was wrong, or it is a copy")
+    } else if filter.asks_for_age() && !trust_clocks && !Store::open(&entry.store)?.has_own_clock().await? {
+        Some(
+            "its file system has no clock of its own; if those of the run's machines were right, give --trust-clocks",
+        )
+    } else {
+        None
+    })
+}
+
 /// Deleting many runs takes a while, in which someone may have extended or replaced this one, or given it a note.
-async fn delete_if_still_chosen(location: &str, filter: &Filter) -> Result<()> {
+async fn delete_if_still_chosen(location: &str, filter: &Filter, trust_clocks: bool) -> Result<()> {
     let entry = CatalogEntry::at(location).await?;
     ensure!(
-        filter.chooses(&entry) && reason_to_keep(&entry, filter).await.is_none(),
+        filter.chooses(&entry) && reason_to_keep(&entry, filter, trust_clocks).await.is_none(),
         "it has changed meanwhile"
     );
     Ok(remove_chosen_run(&Store::open(location)?, entry.run).await?)

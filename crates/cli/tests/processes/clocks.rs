@@ -57,6 +57,22 @@ fn a_run_is_pruned_only_if_its_store_also_finds_it_old() {
     assert!(is_there("runs/new"));
 }
 
+#[test]
+fn where_clients_date_their_files_a_run_is_pruned_by_age_only_if_its_clocks_are_trusted() {
+    let lab = Lab::new();
+    lab.under(&with_clock("-100d")).run("runs/new", 10.0, "");
+    date_files(&lab.path("runs/new"), SystemTime::now() - Duration::from_secs(100 * 24 * 3600));
+    // The kind of a file system is the first field of the answer, and this is Lustre's.
+    let on_lustre =
+        "strace -fqq -o /dev/null -e trace=fstatfs -e inject=fstatfs:poke_exit=@arg2=d00bd00b00000000";
+    let prune = |options: &str| {
+        let line = format!("prune runs --older-than 90d --delete {options}");
+        String::from_utf8(lab.wrapped(on_lustre, &line).output().unwrap().stderr).unwrap()
+    };
+    assert!(prune("").contains("--trust-clocks") && lab.committed_ms("runs/new") == 10.0);
+    assert!(prune("--trust-clocks").contains("deleted the 1 above"));
+}
+
 /// Only the leader writes records, and all machines write state.
 #[test]
 fn where_clients_date_their_files_one_right_clock_or_an_absurd_date_spares_a_run() {

@@ -68,6 +68,11 @@ pub trait Backend: fmt::Display + Send + Sync {
         Ok(None)
     }
 
+    /// Whether one clock dates all objects. Otherwise each writer may date its own.
+    async fn has_one_clock(&self) -> Result<bool, BackendError> {
+        Ok(true)
+    }
+
     /// Shows others that the writer of an object lives, in a way that takes no room, if the medium has one.
     async fn touch(&self, _key: &str) {}
 

@@ -14,9 +14,15 @@ use nix::dir::{Dir, Type};
 use nix::errno::Errno;
 use nix::fcntl::{AtFlags, OFlag, openat, renameat};
 use nix::sys::stat::{Mode, SFlag, fstatat, mkdirat};
-use nix::sys::statfs::{BTRFS_SUPER_MAGIC, EXT4_SUPER_MAGIC, F2FS_SUPER_MAGIC, OCFS2_SUPER_MAGIC, fstatfs};
+use nix::sys::statfs::{
+    BTRFS_SUPER_MAGIC, EXT4_SUPER_MAGIC, F2FS_SUPER_MAGIC, FsType, NFS_SUPER_MAGIC, OCFS2_SUPER_MAGIC,
+    OVERLAYFS_SUPER_MAGIC, TMPFS_MAGIC, fstatfs,
+};
 use nix::sys::statvfs::FsFlags;
 use nix::unistd::{UnlinkatFlags, linkat, unlinkat};
+
+const XFS_SUPER_MAGIC: FsType = FsType(0x5846_5342);
+const ZFS_SUPER_MAGIC: FsType = FsType(0x2fc1_2fc1);
 
 pub struct Folder(File);
 
@@ -129,6 +135,14 @@ impl Folder {
                 && ![EXT4_SUPER_MAGIC, BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC, OCFS2_SUPER_MAGIC]
                     .contains(&it.filesystem_type())
         })
+    }
+
+    /// Whether it is on a disk of this host, or on a server that dates all files itself. The clients of Lustre, GPFS and
+    /// CephFS date their own, and so may those of a file system that is not known here.
+    pub fn has_one_clock(&self) -> bool {
+        let local = [EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, ZFS_SUPER_MAGIC, F2FS_SUPER_MAGIC];
+        let others = [TMPFS_MAGIC, OVERLAYFS_SUPER_MAGIC, NFS_SUPER_MAGIC];
+        fstatfs(&self.0).is_ok_and(|it| local.iter().chain(&others).any(|&kind| kind == it.filesystem_type()))
     }
 
     fn open_entry(&self, name: &str, flags: OFlag, mode: u32) -> io::Result<File> {

@@ -286,6 +286,10 @@ impl Backend for Directory {
         Ok(time.map(|time| time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64))
     }
 
+    async fn has_one_clock(&self) -> Result<bool, BackendError> {
+        self.at("read", "", |this, _| Ok(this.open_root()?.has_one_clock())).await
+    }
+
     /// Setting the time of the last access also moves the time of the last change, which no mere read does.
     async fn touch(&self, key: &str) {
         let touch = |this: &Self, names: &[&str]| {
