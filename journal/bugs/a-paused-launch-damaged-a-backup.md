@@ -18,5 +18,4 @@ Now a launch remembers the first bytes of its last record, which hold a checksum
 so a part is first offered only if absent, and the record is read again before it replaces anything. The tests are `replacing::a_paused_launch_leaves_alone_a_backup_that_has_been_extended` and its twin on Ceph.
 On S3 this costs one small read before each part, record and deletion, and two whenever a machine finds new records.
 
-**What is left.** A request to S3 that has passed its check still arrives. A deletion can so take the copy's last state, which a repair computes again, and a part of a later epoch makes its log look cut short.
-No condition on the request can prevent that: S3 has none that is about another object, and the state has the same bytes in the copy. A condition on the object's date could tell the two apart, but general buckets have none for a deletion, and it would not stop the part. `a_deletion_that_is_on_its_way_spares_a_backup_that_is_put_back` is expected to fail.
+A request to S3 that had passed its check [still arrived](a-late-request-damaged-a-backup.md).

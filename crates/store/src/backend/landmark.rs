@@ -12,8 +12,11 @@ pub const HEAD: Range<u64> = 0..32;
 
 /// The last record that a launch or a repair has made durable. No record is deleted or changed while its run lasts, so a place
 /// without it is not the one that it has been working in.
-#[derive(Debug, Default)]
-pub struct Landmark(Mutex<Option<KnownRecord>>);
+#[derive(Debug)]
+pub struct Landmark {
+    record: Mutex<Option<KnownRecord>>,
+    holder: u64,
+}
 
 #[derive(Clone, Debug)]
 pub struct KnownRecord {
@@ -21,7 +24,18 @@ pub struct KnownRecord {
     head: Bytes,
 }
 
+impl Default for Landmark {
+    fn default() -> Self {
+        Self { record: Mutex::default(), holder: fastrand::u64(..) }
+    }
+}
+
 impl Landmark {
+    /// A name that no other handle has.
+    pub fn holder(&self) -> String {
+        format!("{:016x}", self.holder)
+    }
+
     /// Whether an object with this key can be a landmark.
     pub fn can_be(key: &str) -> bool {
         key.split_once('/').is_some_and(|(folder, name)| folder == LOG && owner_of(name).is_some())
@@ -31,14 +45,14 @@ impl Landmark {
     pub fn note(&self, key: &str, bytes: &[u8]) {
         if Self::can_be(key) {
             let head = Bytes::copy_from_slice(&bytes[..bytes.len().min(HEAD.end as usize)]);
-            *self.0.lock().unwrap_or_else(PoisonError::into_inner) =
+            *self.record.lock().unwrap_or_else(PoisonError::into_inner) =
                 Some(KnownRecord { key: key.into(), head });
         }
     }
 
     /// The record that must be there if the object with this key is to be changed, or believed.
     pub fn guarding(&self, key: &str) -> Option<KnownRecord> {
-        let record = self.0.lock().unwrap_or_else(PoisonError::into_inner).clone();
+        let record = self.record.lock().unwrap_or_else(PoisonError::into_inner).clone();
         record.filter(|record| owner_of(name_in(&record.key)) == owner_of(name_in(key)))
     }
 }

@@ -6,6 +6,7 @@ mod checkpoints;
 mod collection;
 mod damage;
 mod fixture;
+mod late_requests;
 mod links;
 mod lists;
 mod log;

@@ -659,7 +659,8 @@ async fn records_that_a_removed_run_still_got_are_no_damage() {
     assert_eq!(store.read_through(&mut reader, 3).await, Err(gone));
 }
 
-/// A known issue. The gate lets a deletion through without another look at the place, as S3 does with one that is on its way.
+/// A known issue. The gate lets a deletion through without another look at the place, as any S3 service but Ceph does with one
+/// that is on its way.
 #[tokio::test]
 #[should_panic(expected = "LastState")]
 async fn a_deletion_that_is_on_its_way_spares_a_backup_that_is_put_back() {

@@ -11,6 +11,7 @@ use ranvier_store::*;
 use tokio::sync::RwLock;
 
 use crate::fixture::*;
+use crate::late_requests::{Request, arrive_in_a_backup};
 use crate::replacing::{Fate, Place, Process, pause_at_each_call, wake_in_a_copy_that_has_gone_another_way};
 
 /// A test that harms the cluster has it to itself.
@@ -61,6 +62,17 @@ async fn a_paused_launch_leaves_alone_a_backup_that_was_put_back() {
     let _shared = CLUSTER.read().await;
     let bucket = Arc::new(bucket_at(&fresh_location()).with_retries());
     wake_in_a_copy_that_has_gone_another_way(Box::new(move || bucket.clone())).await;
+}
+
+#[tokio::test]
+#[ignore = "needs Ceph"]
+async fn so_does_a_request_that_was_on_its_way() {
+    let _shared = CLUSTER.read().await;
+    let endpoints = variable("AWS_ENDPOINT_URL");
+    for request in [Request::Deletion, Request::Part, Request::Record] {
+        let gateway = endpoints.split(',').next().unwrap();
+        arrive_in_a_backup(request, &fresh_location()["s3://".len()..], gateway).await;
+    }
 }
 
 #[tokio::test]

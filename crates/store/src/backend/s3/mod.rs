@@ -1,6 +1,7 @@
 //! A store in an S3 bucket, behind one or more gateways.
 
 mod clock;
+mod copies;
 mod gateways;
 mod multipart;
 #[cfg(test)]
@@ -15,7 +16,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
-use object_store::{ClientConfigKey, Error, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig};
+use object_store::{
+    Attributes, ClientConfigKey, Error, ObjectStore, ObjectStoreExt, PutMode, PutOptions, PutPayload,
+    RetryConfig,
+};
 use tokio::time::{Instant, sleep};
 
 use self::clock::ServiceClock;
@@ -23,7 +27,6 @@ use self::gateways::{Failure, Gateways, root_cause};
 use super::landmark::{HEAD, Landmark};
 use super::{Backend, BackendError, Creation};
 use crate::backend::CALLS_IN_FLIGHT;
-use crate::layout::HEARTBEATS;
 
 /// A busy service refuses a request now and then, and expects another try. A command makes those for so long.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -107,20 +110,15 @@ impl S3 {
         Path::parse(&path).unwrap_or_else(|_| path.into())
     }
 
-    /// Fails if a copy has replaced the run to which the object belongs. Tells whether there was a landmark to go by.
-    /// Heartbeats can do no harm, and are too frequent.
-    async fn check_landmark(&self, key: &str) -> Result<bool, BackendError> {
-        let landmark = self.landmark.as_ref().filter(|_| !key.starts_with(HEARTBEATS));
-        let Some(record) = landmark.and_then(|it| it.guarding(key)) else { return Ok(false) };
-        let found = self.get_range(&record.key, HEAD).await?;
-        record.check(found).map_err(|why| BackendError::Permanent(format!("in {self}, {why}")))?;
-        Ok(true)
-    }
-
-    async fn put_if_absent(&self, key: &str, payload: &PutPayload) -> Result<Creation, BackendError> {
-        let path = &self.path(key);
+    async fn put_if_absent(
+        &self,
+        key: &str,
+        payload: &PutPayload,
+        attributes: Attributes,
+    ) -> Result<Creation, BackendError> {
+        let (path, options) = (&self.path(key), &PutOptions { attributes, ..PutMode::Create.into() });
         self.call(payload.content_length() as u64, |s3| async move {
-            match s3.put_opts(path, payload.clone(), PutMode::Create.into()).await {
+            match s3.put_opts(path, payload.clone(), options.clone()).await {
                 // Another creation of the key is under way, and may yet fail. Whoever can wait does.
                 Err(error) if !self.patience.is_zero() && error.to_string().contains("status code: 409") => {
                     Err(error)
@@ -214,23 +212,21 @@ impl S3 {
 impl Backend for S3 {
     async fn put(&self, key: &str, chunks: Vec<Bytes>) -> Result<(), BackendError> {
         let (path, payload) = (self.path(key), PutPayload::from_iter(chunks));
-        let is_guarded = self.check_landmark(key).await?;
         if payload.content_length() > multipart::PIECE_BYTES {
+            self.check_landmark(key).await?;
             return self.put_multipart(key, payload).await;
         }
-        // However long after that check it arrives, the write must not replace a part that a copy has committed since.
-        if is_guarded {
-            if self.put_if_absent(key, &payload).await? == Creation::Created {
-                return Ok(());
-            }
-            self.check_landmark(key).await?;
+        // However late it arrives, the write must not replace a part that a copy has committed since.
+        if self.record_guarding(key).is_some()
+            && self.create_by_landmark(key, &payload).await? == Creation::Created
+        {
+            return Ok(());
         }
         self.call(payload.content_length() as u64, |s3| s3.put(&path, payload.clone())).await.map(drop)
     }
 
     async fn create(&self, key: &str, bytes: Bytes) -> Result<Creation, BackendError> {
-        self.check_landmark(key).await?;
-        let creation = self.put_if_absent(key, &bytes.clone().into()).await?;
+        let creation = self.create_by_landmark(key, &bytes.clone().into()).await?;
         if creation == Creation::Created {
             self.landmark.iter().for_each(|landmark| landmark.note(key, &bytes));
         }
@@ -309,9 +305,7 @@ impl Backend for S3 {
     }
 
     async fn delete(&self, key: &str) -> Result<(), BackendError> {
-        self.check_landmark(key).await?;
-        self.abort_if_marker(key).await?;
-        self.delete_object(key).await
+        self.delete_by_landmark(key).await
     }
 }
 

@@ -1,0 +1,20 @@
+# A request that was on its way damaged a backup on S3
+
+**How it showed.** A launch was paused between the check of its landmark and its request, and a backup was put back. A deletion then took the copy's last state, and a part of a later epoch made its log look cut short.
+
+**Found by.** The author of [the earlier fix](a-paused-launch-damaged-a-backup.md).
+
+**Cause.** S3 has no condition that is about another object, so the check and the request are two steps.
+
+**Fix.** On Ceph a deletion reads the date of its object, then checks the landmark, and then sends that date in `x-amz-delete-if-unmodified-since`. What is put back after the check is newer, and stays.
+On any service, a new part or record bears a mark of its writer, and the landmark is checked after the write too. If it is gone, the writer deletes the object again, provided that this has its mark.
+
+**Test.** `s3::so_does_a_request_that_was_on_its_way`, which holds up each kind of request before a real Ceph.
+
+**Cost.** On S3 one more small read after each part and each record, so a commit takes two round trips longer. On Ceph also one before each deletion.
+
+**Tried in vain.** Our Ceph deletes in spite of `If-Match`, `If-Unmodified-Since` and `x-amz-if-match-last-modified-time`. Amazon documents the last for directory buckets only, and the first is no help, since the copy has the same bytes.
+A signature that expires would only shorten the time in which a backup can be hit.
+
+**What is left.** The deletion on other services, and in a directory whose files are replaced one by one: `a_deletion_that_is_on_its_way_spares_a_backup_that_is_put_back` is expected to fail.
+A write is not taken back if its process dies first, if it has over 64 MiB, or if it repeats one whose answer was lost and so replaces an object. Ceph compares whole seconds, so an object that is put back in the second in which it was first written is not spared.
