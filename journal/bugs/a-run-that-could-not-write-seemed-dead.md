@@ -17,4 +17,5 @@ A frozen file system and a full bucket take no touches either. So before it watc
 `prune` and `diff` do not watch a run again, since `prune` spares one with a silent machine anyway. The test is `presence::silences_are_watched_together_and_a_sign_of_life_is_not_missed_meanwhile`.
 
 **What is left.** A machine that is cut off from the store leaves it exactly as a dead one does, so no look at the store can tell them apart, and a machine that runs alone listens to no other host. That is the question which `--force` leaves to the user.
-For the same reason `status`, which writes nothing, says `stopped` from another host while a file system is frozen or a bucket is full. A lock could show life through a frozen file system, where its clients share their locks, and was not built. The expected failures are in `tests/known_issues/test_live_runs.py`.
+A lock does not help, since a server drops that of a client which it cannot reach, and keeps that of a paused one. Nor would a call to the machine's port, where the whole host is cut off.
+So `status` says of silent machines that they may be paused or unable to write. That goes for a full bucket too, but no longer for [a frozen file system](a-frozen-file-system-hid-a-live-run.md). The expected failures are in `tests/known_issues/test_live_runs.py`.

@@ -31,7 +31,7 @@ def test_a_run_on_another_host_that_cannot_reach_its_store_is_not_removed(lab: L
 
 @with_and_without_touches
 def test_a_run_on_another_host_that_waits_for_its_store_is_not_called_stopped(lab: Lab, calls: str) -> None:
-    """A frozen file system and a full bucket take no touches either."""
+    """A full bucket takes no touches either."""
     machine = lab.launch(pair(20), "--timeout", 2, prefix=on_host("elsewhere"))
     lab.wait_for(lab.committed)
     with calls_fail(machine, calls):

@@ -124,7 +124,9 @@ pub async fn watched_status(
             status(store, heartbeat.unix_ms, &look_up).await
         }
         Some(SignOfLife::Touched(process)) => {
-            let why = format!("for the store, which may be full: {process} is alive, but cannot write to it");
+            let why = format!(
+                "for the store, which may be full or frozen: {process} is alive, but cannot write to it"
+            );
             Ok(Status { state: State::Waiting(why), unheard: Vec::new(), ..seen })
         }
         Some(SignOfLife::Logged(_)) => Ok(Status {

@@ -197,6 +197,21 @@ fn a_run_on_another_host_whose_heartbeat_is_lost_is_removed_only_once_it_has_sig
 }
 
 #[test]
+fn a_run_on_another_host_whose_writes_hang_is_seen_to_wait() {
+    let lab = Lab::new();
+    let job = lab.under(ELSEWHERE).start_run("store", "");
+    lab.await_commit("store");
+    let freezing =
+        "-fqq -o /dev/null -e trace=/rename,utimensat -e inject=/rename,utimensat:delay_enter=1000s -p";
+    let tracer = Job::of(Command::new("strace").args(freezing.split(' ')).arg(job.workers()[0].to_string()));
+    // It ends at once where only a parent may trace a process.
+    eventually("the reason", || {
+        let why = lab.status("store")["waiting"].to_string();
+        why.contains("is alive, but cannot write") || tracer.processes().is_empty()
+    });
+}
+
+#[test]
 fn a_run_on_this_host_is_live_whatever_has_become_of_its_heartbeat() {
     let lab = Lab::new();
     let _job = lab.start_run("store", "");

@@ -76,7 +76,7 @@ pub trait Backend: fmt::Display + Send + Sync {
     /// Shows others that the writer of an object lives, in a way that takes no room, if the medium has one.
     async fn touch(&self, _key: &str) {}
 
-    /// A number that changes whenever an object is [touched](Self::touch). `None` if the medium does not tell.
+    /// A number that changes whenever an object is [touched](Self::touch), or while its replacement is held up. `None` if the medium does not tell.
     async fn touches(&self, _key: &str) -> Result<Option<u64>, BackendError> {
         Ok(None)
     }

@@ -4,6 +4,7 @@
 //! to create only if absent, by `link`, which is atomic on NFS and Lustre too. Below the root no link is followed.
 
 mod acl;
+mod beacon;
 mod folder;
 mod root;
 mod sharing;
@@ -17,12 +18,14 @@ use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, UNIX_EPOCH};
 use std::{fmt, path, slice};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::select;
 use nix::errno::Errno;
 use nix::sys::stat::futimens;
 use nix::sys::time::TimeSpec;
@@ -299,10 +302,13 @@ impl Backend for Directory {
     }
 
     async fn touches(&self, key: &str) -> Result<Option<u64>, BackendError> {
-        let status =
-            |this: &Self, names: &[&str]| if_found(this.open_file(names).and_then(|it| it.metadata()));
-        let found = self.at("read", key, status).await?;
-        Ok(found.map(|it| (it.ctime().cast_unsigned() << 32) ^ it.ctime_nsec().cast_unsigned()))
+        let count = |file: File| {
+            let status = file.metadata()?;
+            Ok((status.ctime().cast_unsigned() << 32)
+                ^ status.ctime_nsec().cast_unsigned()
+                ^ beacon::seen_in(&file))
+        };
+        self.at("read", key, move |this, names| if_found(this.open_file(names).and_then(count))).await
     }
 
     async fn check_removal(&self) -> Result<(), BackendError> {
@@ -314,7 +320,14 @@ impl Backend for Directory {
     }
 
     async fn overwrite(&self, key: &str, bytes: Bytes) -> Result<(), BackendError> {
-        self.at("write", key, move |this, names| this.temp_file(names)?.write(&[bytes])?.replace()).await
+        let writing =
+            self.at("write", key, move |this, names| this.temp_file(names)?.write(&[bytes])?.replace());
+        let flashing = async {
+            tokio::time::sleep(beacon::PERIOD).await;
+            while self.at("lock", key, |this, names| beacon::flash(this.open_file(names)?)).await.is_ok() {}
+            std::future::pending().await
+        };
+        select(pin!(writing), pin!(flashing)).await.factor_first().0
     }
 
     /// The contents were synced before the name appeared, so only the name is in doubt.
