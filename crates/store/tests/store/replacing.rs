@@ -148,7 +148,11 @@ async fn remove(store: &Store) {
 
 pub async fn put_back(place: &Place, backup: BTreeMap<String, Bytes>) {
     remove(&Store::new(place(), 9)).await;
-    for (key, bytes) in backup {
+    put_all(place, backup).await;
+}
+
+async fn put_all(place: &Place, objects: BTreeMap<String, Bytes>) {
+    for (key, bytes) in objects {
         place().put(&key, vec![bytes]).await.unwrap();
     }
 }
@@ -311,29 +315,22 @@ pub async fn pause_at_each_call(new_place: impl Fn() -> Place, process: Process,
 
 const FATES: [Fate; 3] = [Fate::Overwritten, Fate::Removed, Fate::Wiped];
 
-#[tokio::test]
-async fn a_paused_launch_leaves_the_next_run_alone() {
-    pause_at_each_call(directory, Process::Launch, RUN, &FATES).await;
+/// Gives each process a test of its own, so that they run side by side.
+macro_rules! paused_in_a_directory {
+    ($($test:ident: $process:ident,)*) => {$(
+        #[tokio::test]
+        async fn $test() {
+            pause_at_each_call(directory, Process::$process, RUN, &FATES).await;
+        }
+    )*};
 }
 
-#[tokio::test]
-async fn a_paused_leader_leaves_the_next_run_alone() {
-    pause_at_each_call(directory, Process::Leader, RUN, &FATES).await;
-}
-
-#[tokio::test]
-async fn a_paused_repair_leaves_the_next_run_alone() {
-    pause_at_each_call(directory, Process::Repair, RUN, &FATES).await;
-}
-
-#[tokio::test]
-async fn a_paused_removal_leaves_the_next_run_alone() {
-    pause_at_each_call(directory, Process::Removal, RUN, &FATES).await;
-}
-
-#[tokio::test]
-async fn a_paused_reader_gives_its_own_run_or_says_that_it_is_gone() {
-    pause_at_each_call(directory, Process::Reader, RUN, &FATES).await;
+paused_in_a_directory! {
+    a_paused_launch_leaves_the_next_run_alone: Launch,
+    a_paused_leader_leaves_the_next_run_alone: Leader,
+    a_paused_repair_leaves_the_next_run_alone: Repair,
+    a_paused_removal_leaves_the_next_run_alone: Removal,
+    a_paused_reader_gives_its_own_run_or_says_that_it_is_gone: Reader,
 }
 
 #[tokio::test]
@@ -396,9 +393,7 @@ async fn of_two_runs_that_were_both_created_the_first_to_begin_counts() {
     let mut history = store.create_run(script.header()).await.unwrap();
     assert_eq!(store.keep_header(RUN).await, Ok(false));
     Store::new(elsewhere(), 2).create_run(RunHeader { id: rival, ..script.header() }).await.unwrap();
-    for (key, bytes) in objects(&*elsewhere()).await {
-        place().put(&key, vec![bytes]).await.unwrap();
-    }
+    put_all(&place, objects(&*elsewhere()).await).await;
     assert_eq!([store.keep_header(RUN).await, store.keep_header(rival).await], [Ok(true), Ok(true)]);
     begin(&store, &mut history, 1).await;
     let gone = StoreError::RunGone(store.to_string());
@@ -411,9 +406,7 @@ async fn a_run_that_begins_late_does_not_hide_one_that_has_gone_on() {
     let (store, rival) = (Store::new(place(), 1), RunHeader { id: RunId::new(u64::MAX), ..script.header() });
     let mut late = Store::new(elsewhere(), 2).create_run(rival).await.unwrap();
     let history = script.run(&store, 1).await;
-    for (key, bytes) in objects(&*elsewhere()).await {
-        place().put(&key, vec![bytes]).await.unwrap();
-    }
+    put_all(&place, objects(&*elsewhere()).await).await;
     let claim = Record::Epoch(epoch(&late, 1));
     assert_eq!(store.append(&mut late, claim).await, Err(StoreError::RunGone(store.to_string())));
     assert_eq!(store.existing_history().await, Ok(history));
