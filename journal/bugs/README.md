@@ -77,6 +77,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A backup of format 2 that was unpacked over a later run was ignored](an-old-backup-was-ignored.md)
 - [A run resumed with another record of a union](another-record-of-a-union.md)
 - [An edited script or sweep got the results of the old one](another-runs-results.md)
+- [A reader spliced its run with a backup that had gone another way](a-reader-spliced-a-backup.md)
 - [A variable that one simulation had set was set again in other runs](assignments-in-the-model.md)
 - [A variable that was set between stages reached only one simulation of its model](a-variable-reached-one-simulation.md)
 - [A bit that flipped between two ranks was committed](damaged-frames.md)

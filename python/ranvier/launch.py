@@ -197,9 +197,9 @@ def _launch(
         options["trace"] = _command.location(trace)
     origin = {
         "from": parent,
-        "from_id": parent_run._log.identity if isinstance(parent_run, Run) else None,
+        "from_id": parent_run._identity() if isinstance(parent_run, Run) else None,
         "from_time": None if "change_at" in options else from_time,
-        "run_id": continued and continued._log.identity,
+        "run_id": continued and continued._identity(),
     }
     flags = _command.flags({"out": store, "duration": duration, **origin, **options, **_command.caller()})
     # Other machines must see the model file, and may not share this one's temporary folder.

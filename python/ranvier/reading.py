@@ -452,7 +452,7 @@ class Run:
 
     def __reduce__(self) -> tuple[object, ...]:
         kept = {"summary": self.summary, "_end": self._end}
-        return _reopened, (self.store, self._log.identity, self._temporary), kept
+        return _reopened, (self.store, self._log.identity, self._temporary, self._log.bookmark), kept
 
     def __repr__(self) -> str:
         results = self._log.results()
@@ -477,10 +477,15 @@ class Run:
         flags = [*_command.flags({**options, "to": stop}), *(f"--population={it.name}" for it in chosen)]
         self._call(verb, [self.store, _command.location(path), *flags])
 
+    def _identity(self) -> str:
+        """Return what tells the command which run is meant. A backup has that too, so it is refused here."""
+        self._log.refuse_copy(self._log.bookmark)
+        return self._log.identity
+
     def _call(self, verb: str, arguments: list[str], failure: type[StoreError] = StoreError) -> None:
         """Have the command work on this run, and on no other that may be in its store by then."""
         try:
-            _command.call([verb, f"--run-id={self._log.identity}", *arguments], failure)
+            _command.call([verb, f"--run-id={self._identity()}", *arguments], failure)
         except failure:
             # This raises the error of a run that is gone.
             self._log.refresh()
@@ -668,11 +673,12 @@ def open(store: str | os.PathLike[str], *, wait: bool = False) -> Run:
     return Run(store)
 
 
-def _reopened(store: str, identity: str, _temporary: object) -> Run:
+def _reopened(store: str, identity: str, _temporary: object, bookmark: tuple[int, int] = (0, 0)) -> Run:
     """Open a run that was pickled or copied. Pickling its `_temporary` store has kept that."""
     run = Run(store)
     if run._log.identity != identity:
         raise NoRunError(f"the run that was in {store} has been overwritten; give each run its own store")
+    run._log.refuse_copy(bookmark)
     return run
 
 

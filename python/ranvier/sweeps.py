@@ -104,7 +104,7 @@ def sweep(
         "from": start_from.store
         if isinstance(start_from, Run)
         else start_from and _command.location(start_from),
-        "from_id": start_from._log.identity if isinstance(start_from, Run) else None,
+        "from_id": start_from._identity() if isinstance(start_from, Run) else None,
         "from_time": from_time,
         "overwrite": overwrite,
         "note": note,

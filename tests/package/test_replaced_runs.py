@@ -1,5 +1,7 @@
 """A store that another process changes just as Python hands it to the command."""
 
+import pickle
+import shutil
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -101,3 +103,33 @@ def test_a_launch_does_not_return_the_run_that_has_replaced_its_own(monkeypatch:
     monkeypatch.setattr(job, "Run", opened_too_late)
     with pytest.raises(rv.NoRunError, match="overwritten"):
         rv.run(learning(), "run", 40, **QUIET)
+
+
+def test_a_run_gives_nothing_of_its_backup_that_has_gone_another_way() -> None:
+    def stages(*currents: float) -> rv.Run:
+        model = rv.Model()
+        neurons = model.add_population("E", 20, "iaf_psc_exp", I_e=400)
+        simulation = rv.Simulation(model, "store", progress=False, threads=1)
+        run = simulation.run(20)
+        for current in currents:
+            neurons.set(I_e=current)
+            run = simulation.run(20)
+        return run
+
+    stages()
+    shutil.copytree("store", "backup")
+    first = stages(500, 600)
+    model, pickled = first.model, pickle.dumps(first)
+    shutil.rmtree("store")
+    shutil.move("backup", "store")
+    stages(900, 600)
+    uses: list[Callable[[], object]] = [
+        lambda: first.spikes(stop=40),
+        lambda: first.save("saved"),
+        lambda: first.export("spikes.parquet"),
+        lambda: rv.run(model, "fork", 80, start_from=first, progress=False, threads=1),
+        lambda: pickle.loads(pickled),
+    ]
+    for use in uses:
+        with pytest.raises(rv.RanvierError, match="is gone"):
+            use()

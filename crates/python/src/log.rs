@@ -11,7 +11,7 @@ use ranvier_model::{Digest, Network, NeuronId, Sample, Spike, Step};
 use ranvier_run::{Results, StatusReport};
 use ranvier_statistics::{NeuronGroup, Statistics};
 use ranvier_store::{
-    Commit, History, LogSummary, PopulationInfo, Query, Reader, RecordedEvent, RunId, Store,
+    Bookmark, Commit, History, LogSummary, PopulationInfo, Query, Reader, RecordedEvent, RunId, Store,
 };
 use serde::Serialize;
 use tokio::sync::Mutex;
@@ -63,11 +63,28 @@ impl Log {
         self.identity.into()
     }
 
+    /// Tells the log that has been read from that of a copy which is older, or has gone another way.
+    #[getter]
+    fn bookmark(&self, py: Python) -> Bookmark {
+        self.summary(py).bookmark()
+    }
+
+    /// Fails if such a copy is in the store. Whether the run is there at all is for others to say.
+    fn refuse_copy(&self, py: Python, bookmark: Bookmark) -> Result<()> {
+        wait(py, async || {
+            let store = self.store()?;
+            let is_there = store.run_id().await? == Some(self.identity);
+            Ok(if is_there { store.confirm_bookmark(self.identity, bookmark).await } else { Ok(()) }?)
+        })
+    }
+
     /// Takes in new records. Gives the committed step, and whether that is the end.
     fn refresh(&self, py: Python) -> Result<(Step, bool)> {
         wait(py, async || {
-            let mut log = self.summary.lock().await;
-            self.store()?.refresh(&mut *log).await?;
+            let (mut log, store) = (self.summary.lock().await, self.store()?);
+            if !store.follow(&mut log).await? {
+                store.confirm_bookmark(self.identity, log.bookmark()).await?;
+            }
             Ok((log.committed(), log.is_finished()))
         })
     }
@@ -76,14 +93,15 @@ impl Log {
     fn is_over(&self, py: Python) -> Result<bool> {
         wait(py, async || {
             let (mut log, store) = (self.summary.lock().await, self.store()?);
-            store.refresh(&mut *log).await?;
+            store.follow(&mut log).await?;
             Ok(ranvier_run::is_over(&store, &log).await?)
         })
     }
 
     /// Copies the run into an empty folder. Says whether the copy is whole, which it is not if the run went on meanwhile.
     fn copy_to(&self, py: Python, folder: PathBuf) -> Result<bool> {
-        wait(py, async || Ok(self.store()?.copy_run(self.identity, &folder).await?))
+        let is_whole = wait(py, async || Ok(self.store()?.copy_run(self.identity, &folder).await?))?;
+        self.refuse_copy(py, self.bookmark(py)).map(|()| is_whole)
     }
 
     fn origin<'py>(&self, py: Python<'py>) -> Result<Bound<'py, PyAny>> {
@@ -192,6 +210,7 @@ impl Log {
             store.confirm(self.identity).await?;
             Ok(status?)
         })?;
+        self.refuse_copy(py, self.bookmark(py))?;
         plain(py, &status)
     }
 
@@ -305,10 +324,15 @@ impl Log {
     fn ask_history<T: Send>(&self, py: Python, question: impl FnOnce(&History) -> T + Send) -> Result<T> {
         let summary = self.summary(py);
         wait(py, async || {
-            let mut history = self.history.lock().await;
-            let history = history.get_or_insert_with(|| History::new(summary.header().clone()));
-            self.store()?.read_through(history, summary.records()).await?;
-            Ok(question(history))
+            let mut kept = self.history.lock().await;
+            // It is put back only once its new records are known to be of this log.
+            let mut history = kept.take().unwrap_or_else(|| History::new(summary.header().clone()));
+            if history.records() < summary.records() {
+                let store = self.store()?;
+                store.read_through(&mut history, summary.records()).await?;
+                store.confirm_bookmark(self.identity, summary.bookmark()).await?;
+            }
+            Ok(question(kept.insert(history)))
         })
     }
 

@@ -259,7 +259,7 @@ impl Store {
         Err(self.unless_gone(run, error).await)
     }
 
-    async fn record(&self, run: RunId, number: u64) -> Result<Option<Record>> {
+    pub(super) async fn record(&self, run: RunId, number: u64) -> Result<Option<Record>> {
         self.backend
             .get_text(&record_key(run, number))
             .await?

@@ -48,7 +48,7 @@ impl Store {
         let Some(number) = self.epoch(log, commit.epoch).await?.and_then(|epoch| epoch.change) else {
             return Ok(None);
         };
-        match self.existing_record(log.run(), number).await? {
+        match self.unless_replaced(log, self.existing_record(log.run(), number).await).await? {
             Record::Change(change) => Ok(Some(change)),
             _ => Err(damaged(log.run(), number, "is not a change")),
         }

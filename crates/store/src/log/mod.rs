@@ -1,6 +1,7 @@
 //! The commit log: its records, what they fold into, and how they are read, found and appended.
 
 mod access;
+mod bookmark;
 mod change;
 mod checkpoint;
 mod history;
@@ -13,6 +14,7 @@ mod search;
 mod summary;
 
 pub use access::Appended;
+pub use bookmark::Bookmark;
 pub use checkpoint::LOG_CHECKPOINT_INTERVAL;
 pub(crate) use checkpoint::Restored;
 pub use history::History;

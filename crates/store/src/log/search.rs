@@ -55,11 +55,14 @@ impl Store {
         if number == latest.content.number {
             return Ok(log.epoch().cloned());
         }
-        let record = self.search(log, latest.record, |_, epoch| epoch >= number).await?;
-        match self.existing_record(log.run(), record).await? {
-            Record::Epoch(epoch) if epoch.number == number => Ok(Some(epoch)),
-            _ => Err(damaged(log.run(), record, format!("should begin epoch {number}"))),
-        }
+        let reading = async {
+            let record = self.search(log, latest.record, |_, epoch| epoch >= number).await?;
+            match self.existing_record(log.run(), record).await? {
+                Record::Epoch(epoch) if epoch.number == number => Ok(Some(epoch)),
+                _ => Err(damaged(log.run(), record, format!("should begin epoch {number}"))),
+            }
+        };
+        self.unless_replaced(log, reading.await).await
     }
 
     /// Some commits from the cursor on, and at least one if `log` has any. The cursor moves only on success.
@@ -68,7 +71,7 @@ impl Store {
         log: &LogSummary,
         cursor: &mut CommitCursor,
     ) -> Result<Vec<Commit>> {
-        let CommitCursor { mut after, record, mut reach } = *cursor;
+        let CommitCursor { after, reach, .. } = *cursor;
         let Some(last) = log.commit.as_ref().filter(|last| last.content.end() > after) else {
             return Ok(Vec::new());
         };
@@ -76,19 +79,29 @@ impl Store {
             *cursor = CommitCursor { after: last.content.end(), record: Some(last.record + 1), reach };
             return Ok(vec![Commit::clone(&last.content)]);
         }
+        let earlier = self.earlier_commits(log, last.record, *cursor).await;
+        let commits;
+        (commits, *cursor) = self.unless_replaced(log, earlier).await?;
+        Ok(commits)
+    }
+
+    /// One or more commits from a cursor that is before the `last` record with a commit, and the cursor after them.
+    async fn earlier_commits(
+        &self,
+        log: &LogSummary,
+        last: u64,
+        CommitCursor { mut after, record, mut reach }: CommitCursor,
+    ) -> Result<(Vec<Commit>, CommitCursor)> {
         let mut next = match record {
             Some(record) => record,
-            None => {
-                self.search(log, last.record, |committed, _| committed > after.max(log.header.start()))
-                    .await?
-            }
+            None => self.search(log, last, |committed, _| committed > after.max(log.header.start())).await?,
         };
         let mut commits = Vec::new();
         while commits.is_empty() {
-            if next > last.record {
-                return Err(damaged(log.run(), last.record, format!("follows no window after step {after}")));
+            if next > last {
+                return Err(damaged(log.run(), last, format!("follows no window after step {after}")));
             }
-            let batch = next..(next + reach).min(last.record + 1);
+            let batch = next..(next + reach).min(last + 1);
             (next, reach) = (batch.end, (4 * reach).min(CALLS_IN_FLIGHT as u64));
             let numbers = batch.filter(|&number| !log.is_repair(number));
             let found =
@@ -107,8 +120,7 @@ impl Store {
             }
         }
         self.apply_repairs(log.run(), &log.repairs, &mut commits).await?;
-        *cursor = CommitCursor { after, record: Some(next), reach };
-        Ok(commits)
+        Ok((commits, CommitCursor { after, record: Some(next), reach }))
     }
 
     /// Reads those of `repairs` that concern `commits`, which are in order, and applies them.

@@ -164,7 +164,7 @@ impl<E: RecordedEvent> Reader<E> {
     async fn await_commit(&mut self) -> Result<bool> {
         let mut polls = 0u32;
         while self.follow && self.log.committed() <= self.through {
-            if self.store.refresh(&mut self.log).await? {
+            if self.store.follow(&mut self.log).await? {
                 continue;
             }
             if self.log.is_finished() {
@@ -173,7 +173,10 @@ impl<E: RecordedEvent> Reader<E> {
             polls += 1;
             if polls.is_multiple_of(POLLS_A_LISTING) {
                 let listed = self.store.listed_records(self.log.run(), self.log.records()).await?;
-                self.store.read_through(&mut self.log, listed).await?;
+                let mut longer = self.log.clone();
+                let outcome = self.store.read_through(&mut longer, listed).await;
+                self.store.unless_replaced(&self.log, outcome).await?;
+                self.log = longer;
             }
             tokio::time::sleep(POLL).await;
         }
@@ -219,7 +222,8 @@ impl<E: RecordedEvent> Reader<E> {
         if !matches!(error, StoreError::DamagedPart { .. }) {
             return Err(error);
         }
-        self.store.refresh(&mut self.log).await?;
+        self.store.confirm_bookmark(self.log.run(), self.log.bookmark()).await?;
+        self.store.follow(&mut self.log).await?;
         self.rewind();
         let now = self.store.commits(&self.log, self.through..self.through + 1).await?;
         if now.iter().any(|commit| commit.spikes == *parts) { Err(error) } else { Ok(()) }

@@ -574,6 +574,22 @@ async fn a_repair_leaves_alone_a_backup_that_has_been_extended() {
 }
 
 #[tokio::test]
+async fn a_reader_gives_nothing_of_a_backup_that_has_gone_another_way() {
+    let (place, script, other) = (directory(), Script::new(&[20], 8, 0.002), Script::new(&[20], 8, 0.003));
+    let store = Store::new(place(), 1);
+    let mut history = script.run(&store, 1).await;
+    let (backup, mut theirs) = (objects(&*place()).await, history.clone());
+    script.commit(&store, &mut history, 3, 1).await;
+    put_back(&place, backup).await;
+    other.commit(&store, &mut theirs, 4, 1).await;
+
+    let (mut log, gone) = (LogSummary::from(history), Some(StoreError::RunGone(store.to_string())));
+    let query = Query { steps: 0..=3 * WINDOW, ..Query::default() };
+    assert_eq!(store.read::<Spike>(log.clone(), &query).to_end().await.err(), gone);
+    assert_eq!(store.follow(&mut log).await.err(), gone);
+}
+
+#[tokio::test]
 async fn a_paused_leader_leaves_alone_an_older_copy_of_its_run() {
     let (place, script) = (directory(), Script::small());
     let store = Store::new(place(), 1);
