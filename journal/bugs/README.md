@@ -34,6 +34,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A repeated launch or sweep replaced a note that was written by hand](a-repeated-launch-replaced-a-note.md)
 - [A requeued job overwrote its own run](a-requeued-job-overwrote-its-own-run.md)
 - [A store that had lost its oldest files was taken for empty](a-purged-store-was-taken-for-empty.md)
+- [A removal wiped a backup that had been put back](a-removal-wiped-a-backup.md)
 - [A request that was on its way damaged a backup on S3](a-late-request-damaged-a-backup.md)
 - [A repair ruined a backup that had been put back](a-repair-ruined-a-backup.md)
 - [A run that overwrote the store of its own model could lose that model](a-run-lost-its-own-model.md)

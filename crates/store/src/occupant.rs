@@ -127,7 +127,7 @@ impl Store {
 
     /// The first record, if it is that of a `run` which keeps a copy. A removal takes it before the copy. So if it is
     /// still there, no removal took the copy.
-    async fn original_header(&self, run: RunId) -> Result<Option<Bytes>> {
+    pub(crate) async fn original_header(&self, run: RunId) -> Result<Option<Bytes>> {
         let first_record = self.backend.get_text(FIRST_RECORD).await?;
         Ok(first_record.filter(|bytes| !run.is_old() && run_of(bytes) == Some(run)))
     }

@@ -86,7 +86,13 @@ impl Store {
     ///
     /// The headers go first, so a removal that is cut short leaves the whole run or only leftovers. Without its header,
     /// nothing would show what belongs to a run of format 1 or 2. So there it goes last, and the run is damaged meanwhile.
-    pub async fn remove_run(&self, RunObjects { run, headers, mut keys, folders }: RunObjects) -> Result<()> {
+    pub async fn remove_run(&self, objects: RunObjects) -> Result<()> {
+        // A backup has the same names, and may be moved into the place as soon as that seems empty.
+        let backend = self.backend.pinned().await?.unwrap_or_else(|| self.backend.clone());
+        Self { backend, ..*self }.remove_objects(objects).await
+    }
+
+    async fn remove_objects(&self, RunObjects { run, headers, mut keys, folders }: RunObjects) -> Result<()> {
         self.backend.check_removal().await?;
         if run.is_some_and(|run| run.is_old()) {
             self.delete_all(std::mem::take(&mut keys)).await?;
@@ -122,8 +128,8 @@ impl Store {
         let (drafts, others): (Vec<_>, _) = keys.into_iter().partition(|key| is_draft(key));
         let (spent, open) =
             drafts.into_iter().partition(|key| owner_of(name_in(key)).is_none_or(|it| begun.contains(&it)));
-        self.delete_all(spent).await?;
-        self.delete_all(others).await?;
+        self.delete_unless_put_back(spent, run).await?;
+        self.delete_unless_put_back(others, run).await?;
         self.discard(open).await?;
         self.take_down(marks, &records).await?;
         if lacks_marker {
@@ -149,6 +155,22 @@ impl Store {
             Err(BackendError::Full(_)) => Ok(false),
             written => Ok(written.map(|()| true)?),
         }
+    }
+
+    /// Deletes the rest of a `run` whose headers have been deleted, and stops if both are back.
+    async fn delete_unless_put_back(&self, mut keys: Vec<String>, run: Option<RunId>) -> Result<()> {
+        keys.sort_unstable();
+        for batch in keys.chunks(CALLS_IN_FLIGHT) {
+            if let Some(run) = run
+                && self.backend.get_range(&header_key(run), 0..1).await?.is_some()
+                && self.original_header(run).await?.is_some()
+            {
+                let why = "its run was put back while it was being removed; if that was a backup, verify it";
+                return Err(self.unfit(why.into()));
+            }
+            self.delete_all(batch.to_vec()).await?;
+        }
+        Ok(())
     }
 
     async fn make_deletion_durable(&self, key: &str) -> Result<()> {

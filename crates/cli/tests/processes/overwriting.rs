@@ -242,33 +242,48 @@ fn a_launch_whose_store_was_moved_away_ends_and_leaves_the_next_run_alone() {
     assert_eq!(results(&lab.json("verify store")), results(&next));
 }
 
-#[test]
-fn a_paused_repair_deletes_nothing_of_a_backup_that_has_gone_another_way() {
-    let lab = Lab::new();
-    lab.run("store", 20.0, "--window 1");
-    assert!(
-        Command::new("cp")
-            .arg("-r")
-            .args(["store", "backup"].map(|it| lab.path(it)))
-            .status()
-            .unwrap()
-            .success()
+/// Pauses a command at its first deletion in the store's `folder`, and meanwhile moves `backup` into the store's place.
+fn put_back_during(lab: &Lab, line: &str, folder: &str) {
+    let folder = lab.path("store").join(folder).canonicalize().unwrap();
+    let stopping = format!(
+        "strace -fqq -o trace -P {} -e trace=unlinkat -e inject=unlinkat:signal=STOP:when=1",
+        folder.display()
     );
-    lab.run("store", 40.0, "--window 10");
-    let expected = lab.run("backup", 40.0, "--window 7");
-    // It stops at its first deletion, which is of a checkpoint of the log.
-    let stopping = "strace -fqq -o trace -e trace=unlinkat -e inject=unlinkat:signal=STOP:when=1";
-    let repair = Job::of(lab.wrapped(stopping, "verify store --repair").stdout(Stdio::null()));
+    let job = Job::of(lab.wrapped(&stopping, line).stdout(Stdio::null()));
     eventually("its stop", || {
         fs::read_to_string(lab.path("trace")).is_ok_and(|it| it.contains("stopped by"))
     });
-    fs::remove_dir_all(lab.path("store")).unwrap();
+    fs::rename(lab.path("store"), lab.path("replaced")).unwrap();
     fs::rename(lab.path("backup"), lab.path("store")).unwrap();
     eventually("its end", || {
-        _ = killpg(repair.pid(), Signal::SIGCONT);
-        repair.processes().is_empty()
+        _ = killpg(job.pid(), Signal::SIGCONT);
+        job.processes().is_empty()
     });
+}
+
+fn lab_with_a_backup() -> Lab {
+    let lab = Lab::new();
+    lab.run("store", 20.0, "--window 1");
+    let copied = Command::new("cp").arg("-r").args(["store", "backup"].map(|it| lab.path(it))).status();
+    assert!(copied.unwrap().success());
+    lab
+}
+
+#[test]
+fn a_paused_repair_deletes_nothing_of_a_backup_that_has_gone_another_way() {
+    let lab = lab_with_a_backup();
+    lab.run("store", 40.0, "--window 10");
+    let expected = lab.run("backup", 40.0, "--window 7");
+    put_back_during(&lab, "verify store --repair", "log-checkpoints");
     assert_eq!(results(&lab.json("verify store")), results(&expected));
+}
+
+#[test]
+fn a_paused_removal_deletes_nothing_of_a_backup() {
+    let lab = lab_with_a_backup();
+    let expected = files(&lab.path("backup"));
+    put_back_during(&lab, "remove store", "headers");
+    assert_eq!(files(&lab.path("store")), expected);
 }
 
 #[test]

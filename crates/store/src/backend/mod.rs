@@ -58,6 +58,11 @@ pub trait Backend: fmt::Display + Send + Sync {
         None
     }
 
+    /// A handle on the folder that is in this place now, whatever takes its name later. `None` if the medium has no such.
+    async fn pinned(&self) -> Result<Option<Arc<dyn Backend>>, BackendError> {
+        Ok(None)
+    }
+
     /// The time on the medium's own clock, if it tells. It is known once a call has been answered.
     fn unix_ms(&self) -> Option<u64> {
         None

@@ -590,6 +590,28 @@ async fn a_reader_gives_nothing_of_a_backup_that_has_gone_another_way() {
 }
 
 #[tokio::test]
+async fn a_paused_removal_stops_when_its_run_is_put_back() {
+    let script = Script::small();
+    for calls in 0.. {
+        let place = directory();
+        let (store, gate) = (Store::new(place(), 1), Gate::new(place(), calls));
+        script.run(&store, 2).await;
+        let (backup, gated) = (objects(&*place()).await, Store::new(gate.clone(), 2));
+        let mut removing = Box::pin(gated.remove_run(store.run_objects(&[]).await.unwrap().unwrap()));
+        tokio::select! {
+            _ = &mut removing => panic!("it was never paused between the headers and the rest"),
+            () = gate.paused.notified() => {}
+        }
+        if store.run_id().await.unwrap().is_none() {
+            put_all(&place, backup.clone()).await;
+            gate.woken.notify_one();
+            assert!(removing.await.is_err() && objects(&*place()).await == backup);
+            return;
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_paused_leader_leaves_alone_an_older_copy_of_its_run() {
     let (place, script) = (directory(), Script::small());
     let store = Store::new(place(), 1);

@@ -24,6 +24,7 @@ use nix::unistd::{UnlinkatFlags, linkat, unlinkat};
 const XFS_SUPER_MAGIC: FsType = FsType(0x5846_5342);
 const ZFS_SUPER_MAGIC: FsType = FsType(0x2fc1_2fc1);
 
+#[derive(Debug)]
 pub struct Folder(File);
 
 impl Folder {

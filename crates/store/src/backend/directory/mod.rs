@@ -59,6 +59,8 @@ pub struct Directory {
     way: Arc<Way>,
     /// Only the handle of a launch or a repair has one.
     landmark: Option<Arc<Landmark>>,
+    /// The root, if it is not to be looked up again.
+    pinned: Option<Arc<Folder>>,
 }
 
 impl Directory {
@@ -71,6 +73,7 @@ impl Directory {
             seen: Arc::default(),
             way: Arc::default(),
             landmark: None,
+            pinned: None,
         }
     }
 
@@ -106,6 +109,9 @@ impl Directory {
     }
 
     fn open_root(&self) -> io::Result<Folder> {
+        if let Some(root) = &self.pinned {
+            return root.open_folder(".");
+        }
         self.seen.open(&self.root, if self.landmark.is_some() { PATIENCE } else { Duration::ZERO })
     }
 
@@ -260,6 +266,11 @@ impl Backend for Directory {
 
     fn with_landmark(&self) -> Option<Arc<dyn Backend>> {
         Some(Arc::new(Self { landmark: Some(Arc::default()), ..self.clone() }))
+    }
+
+    async fn pinned(&self) -> Result<Option<Arc<dyn Backend>>, BackendError> {
+        let root = self.at("read", "", |this, _| if_found(this.open_root())).await?;
+        Ok(root.map(|root| Arc::new(Self { pinned: Some(root.into()), ..self.clone() }) as _))
     }
 
     async fn access(&self, key: &str) -> Result<Option<(Access, u64)>, BackendError> {
