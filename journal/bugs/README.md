@@ -39,6 +39,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A repair ruined a backup that had been put back](a-repair-ruined-a-backup.md)
 - [A run that overwrote the store of its own model could lose that model](a-run-lost-its-own-model.md)
 - [A run on another host that could not write seemed dead](a-run-that-could-not-write-seemed-dead.md)
+- [A copy of a live store counted as live](a-copy-of-a-live-store-counted-as-live.md)
 - [A frozen file system hid a live run](a-frozen-file-system-hid-a-live-run.md)
 - [A live run could be removed while it joined again](a-run-was-removed-between-two-machines.md)
 - [A silent machine lost its protection after 32 s](a-silent-machine-lost-its-protection.md)

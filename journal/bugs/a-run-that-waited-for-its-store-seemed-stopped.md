@@ -11,4 +11,4 @@ not removed. For another host, see [the later fix](a-run-that-could-not-write-se
 
 **Test.** `presence::a_run_that_waits_for_a_full_store_is_live_to_an_observer_on_its_host`.
 
-**Cost.** About 20 bytes for each machine in a heartbeat and in an epoch. A copy that `cp` made of a live store also counts as live on that host, until the original's process ends.
+**Cost.** About 20 bytes for each machine in a heartbeat and in an epoch. A copy that `cp` made of a live store [also counted as live](a-copy-of-a-live-store-counted-as-live.md) on that host.

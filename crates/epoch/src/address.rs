@@ -43,6 +43,7 @@ mod tests {
             pid_space: String::new(),
             pid: 0,
             start_ticks: None,
+            store: None,
             network,
             hint_address: None,
         }

@@ -44,6 +44,9 @@ pub struct Process {
     /// When it began, in ticks since the boot. This tells it from a later process with the same id.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub start_ticks: Option<u64>,
+    /// The store that it was launched on, as its host names that. A copy of the store names the process too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub store: Option<String>,
     /// The network stack that its addresses belong to.
     #[serde(default)]
     pub network: NetworkStack,

@@ -212,6 +212,20 @@ fn a_run_on_another_host_whose_writes_hang_is_seen_to_wait() {
 }
 
 #[test]
+fn a_copy_of_a_live_store_is_not_live() {
+    let lab = Lab::new();
+    let job = lab.start_run("store", "");
+    lab.await_commit("store");
+    job.pause();
+    let copied = Command::new("cp").arg("-r").args(["store", "copy"].map(|it| lab.path(it))).status();
+    assert!(copied.unwrap().success());
+    job.signal_group(Signal::SIGCONT);
+    eventually("its heartbeat to be old", || lab.status("copy")["state"] == "stopped");
+    lab.stdout("remove copy --force");
+    lab.await_commit("store");
+}
+
+#[test]
 fn a_run_on_this_host_is_live_whatever_has_become_of_its_heartbeat() {
     let lab = Lab::new();
     let _job = lab.start_run("store", "");

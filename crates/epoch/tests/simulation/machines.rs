@@ -101,6 +101,7 @@ impl Machine {
                 host,
                 pid: index as u32,
                 start_ticks: None,
+                store: None,
                 network: Default::default(),
                 hint_address: (settings.machines > 1 || settings.spare).then(|| address_of(index)),
             },

@@ -1,5 +1,6 @@
 //! Who this launch is, and what has become of another that ran here.
 
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use nix::errno::Errno;
@@ -8,18 +9,20 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::{Pid, User, getppid, getuid};
 use procfs::process::Process;
 use ranvier_epoch::ProcessState;
+use ranvier_store::Store;
 
 use super::address;
 use super::system::name;
 
 /// This launch, as other machines will know it.
-pub fn this_process(id: u64) -> ranvier_epoch::Process {
+pub fn this_process(id: u64, store: &Store) -> ranvier_epoch::Process {
     ranvier_epoch::Process {
         id,
         host: name(),
         pid_space: pid_space().unwrap_or_default(),
         pid: std::process::id(),
         start_ticks: Process::myself().and_then(|it| it.stat()).ok().map(|stat| stat.starttime),
+        store: Some(store.to_string()),
         network: address::network_stack(),
         hint_address: None,
     }
@@ -31,7 +34,7 @@ pub fn user() -> String {
 }
 
 /// What is certain of `other`, which is nothing unless it ran on this machine. A zombie process counts as ended.
-pub fn state_of(other: &ranvier_epoch::Process) -> ProcessState {
+fn state_of(other: &ranvier_epoch::Process) -> ProcessState {
     // Machines that were cloned from one snapshot share a boot id, so the name must match too.
     if other.host != name() || pid_space().is_none_or(|ours| ours != other.pid_space) {
         return ProcessState::Unknown;
@@ -47,6 +50,25 @@ pub fn state_of(other: &ranvier_epoch::Process) -> ProcessState {
         }
         _ => ProcessState::Unknown,
     }
+}
+
+/// The same for an observer of `store`. A process that runs on another store may be that of the original, if this is a copy.
+/// Or it may reach this very store by another way, so nothing is certain of it.
+pub fn state_in(store: &Store) -> impl Fn(&ranvier_epoch::Process) -> ProcessState {
+    let here = store.to_string();
+    move |other| match state_of(other) {
+        ProcessState::Running
+            if other.store.as_ref().is_some_and(|its| real_place(its) != real_place(&here)) =>
+        {
+            ProcessState::Unknown
+        }
+        state => state,
+    }
+}
+
+/// The location of a store, the same however it was named.
+pub fn real_place(location: &str) -> PathBuf {
+    Path::new(location).canonicalize().unwrap_or_else(|_| location.into())
 }
 
 /// Whether `other` certainly ran on this machine and has ended.

@@ -90,7 +90,8 @@ impl CheckedLaunch {
                 request.trace.as_deref().map(TraceFile::create).transpose().map_err(Error::Refused)?;
             // Under MPI the ranks have no address, so hints take the likeliest one.
             let hint_ip = if settings.carrier == Carrier::Mpi { request.addresses()?[0] } else { setup.ip };
-            let host = request.host(&setup.resources, hint_ip, settings.timeouts, &addresses[..tried])?;
+            let host =
+                request.host(&store, &setup.resources, hint_ip, settings.timeouts, &addresses[..tried])?;
             host.cost_so_far.set(cost_so_far.get());
             let mut local_ranks = RankProcesses::start(setup.clone(), externals.take(), trace)?;
             let taking_part = take_part(
@@ -159,6 +160,7 @@ impl CheckedLaunch {
 impl Launch {
     fn host(
         &self,
+        store: &Store,
         resources: &Resources,
         hint_ip: IpAddr,
         timeouts: Timeouts,
@@ -166,7 +168,7 @@ impl Launch {
     ) -> io::Result<Host<Option<UdpHintSocket>>> {
         let mut secret = [0; 32];
         getrandom::fill(&mut secret)?;
-        let mut process = host::this_process(getrandom::u64()?);
+        let mut process = host::this_process(getrandom::u64()?, store);
         process.network.shared_addresses = shared_addresses.to_vec();
         // A machine that finds no port for hints does without them.
         let bind = || UdpHintSocket::bind(hint_ip, self.cluster.ports.clone(), timeouts).ok();

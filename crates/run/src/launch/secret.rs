@@ -13,7 +13,7 @@ pub async fn renew_if_unfit(store: &Store) -> Result<(), Error> {
     if fault_of_secret(store, run).await.is_none() {
         return Ok(());
     }
-    let live = live_machine(store, run, host::state_of).await?;
+    let live = live_machine(store, run, host::state_in(store)).await?;
     // Check again, and only after reading the heartbeats: a machine that was launched together with this one renews the
     // secret before it writes its first heartbeat.
     match (fault_of_secret(store, run).await, live) {

@@ -1,7 +1,5 @@
 //! Removing a run from its store, unless one of its machines may still write there.
 
-use std::path::Path;
-
 use ranvier_epoch::{Presence, live_machine, machines_present};
 use ranvier_model::{ListId, Network};
 use ranvier_store::{RunId, Store, StoreError};
@@ -75,7 +73,7 @@ async fn remove_run_except(
 
 /// Fails unless all machines of the run are known to have ended.
 pub async fn refuse_if_in_use(store: &Store, run: RunId, silent: SilentMachines) -> Result<(), Error> {
-    let look = async || machines_present(store, run, host::unix_ms(), host::state_of).await;
+    let look = async || machines_present(store, run, host::unix_ms(), host::state_in(store)).await;
     let is_live = |process| {
         Error::Refused(format!(
             "the run in {store} is live on {process}; stop it first, or use another store"
@@ -86,11 +84,11 @@ pub async fn refuse_if_in_use(store: &Store, run: RunId, silent: SilentMachines)
         store.check_signs_of_life_pass().await.map_err(|error| {
             Error::Refused(format!("cannot tell whether the run is live while no machine can write: {error}"))
         })?;
-        return live_machine(store, run, host::state_of).await?.map(is_live).map_or(Ok(()), Err);
+        return live_machine(store, run, host::state_in(store)).await?.map(is_live).map_or(Ok(()), Err);
     }
     // A machine without a heartbeat is about to write one or to sign off, unless it is paused or dead.
     if !matches!(likeliest, Presence::Heard { .. }) {
-        if let Some(process) = live_machine(store, run, host::state_of).await? {
+        if let Some(process) = live_machine(store, run, host::state_in(store)).await? {
             return Err(is_live(process));
         }
         let Some(still_there) = look().await?.into_iter().next() else { return Ok(()) };
@@ -115,9 +113,5 @@ pub async fn refuse_if_in_use(store: &Store, run: RunId, silent: SilentMachines)
 
 /// Whether two stores are one, however they were named.
 pub fn is_same_place(a: &Store, b: &Store) -> bool {
-    let [a, b] = [a, b].map(|store| {
-        let location = store.to_string();
-        Path::new(&location).canonicalize().unwrap_or_else(|_| location.into())
-    });
-    a == b
+    host::real_place(&a.to_string()) == host::real_place(&b.to_string())
 }

@@ -65,19 +65,20 @@ pub struct MachineStatus {
 impl StatusReport {
     /// Reads the status of the run in `store`.
     pub async fn of(store: &Store) -> Result<Self, Error> {
-        Self::new(store, ranvier_epoch::watched_status(store, host::unix_ms, host::state_of).await?).await
+        Self::new(store, ranvier_epoch::watched_status(store, host::unix_ms, host::state_in(store)).await?)
+            .await
     }
 
     /// The same without waiting. If it also gives a silence, the report holds only if that [lasts](Self::is_confirmed_by).
     pub async fn at_a_glance(store: &Store) -> Result<(Self, Option<Silence>), Error> {
-        let seen = ranvier_epoch::status(store, host::unix_ms(), host::state_of).await?;
-        let silence = Silence::of(store, &seen, host::state_of).await?;
+        let seen = ranvier_epoch::status(store, host::unix_ms(), host::state_in(store)).await?;
+        let silence = Silence::of(store, &seen, host::state_in(store)).await?;
         Ok((Self::new(store, seen).await?, silence))
     }
 
     /// Whether the silence that came with a report lasts.
     pub async fn is_confirmed_by(silence: Silence, store: &Store) -> Result<bool, Error> {
-        Ok(silence.lasts(store, host::state_of).await?)
+        Ok(silence.lasts(store, host::state_in(store)).await?)
     }
 
     async fn new(store: &Store, seen: Status) -> Result<Self, Error> {
@@ -125,7 +126,7 @@ pub async fn is_over(store: &Store, log: &LogSummary) -> Result<bool, StoreError
     if !log.is_finished() {
         return Ok(false);
     }
-    let seen = ranvier_epoch::status(store, host::unix_ms(), host::state_of).await?;
+    let seen = ranvier_epoch::status(store, host::unix_ms(), host::state_in(store)).await?;
     if seen.log.run() != log.run() {
         return Err(StoreError::RunGone(store.to_string()));
     }
@@ -138,7 +139,7 @@ pub async fn is_over(store: &Store, log: &LogSummary) -> Result<bool, StoreError
     let epoch = seen.epoch.filter(|_| seen.state != State::Finished);
     let timeouts = epoch.map(|epoch| epoch.metadata.timeouts());
     let timeouts = timeouts.filter(|it| it.store > Timeouts::default().store).unwrap_or_default();
-    let longer = ranvier_epoch::live_machine_beyond(store, log, timeouts, host::state_of).await?;
+    let longer = ranvier_epoch::live_machine_beyond(store, log, timeouts, host::state_in(store)).await?;
     // One that has left while we watched may have committed first.
     let mut latest = seen.log;
     store.refresh(&mut latest).await?;
