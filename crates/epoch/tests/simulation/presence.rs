@@ -1,5 +1,6 @@
 //! What an outsider, such as `status` or `remove`, learns of the machines. All times are simulated.
 
+use std::slice::from_ref;
 use std::time::Duration;
 
 use ranvier_epoch::{
@@ -104,11 +105,11 @@ fn a_machine_whose_heartbeat_is_lost_stays_present_until_it_signs_off() {
         machine.set_paused(true);
         sleep(SECOND).await;
         lose_heartbeats(world);
-        assert_eq!(present(world).await, [machine.process.clone()]);
+        assert_eq!(present(world).await, from_ref(&machine.process));
         assert_eq!(live_machine(&store, world.run(), elsewhere).await.unwrap(), None);
         assert_eq!(
             watched_status(&store, clock, elsewhere).await.unwrap().unheard,
-            [machine.process.clone()]
+            from_ref(&machine.process)
         );
 
         machine.set_paused(false);
@@ -152,7 +153,7 @@ fn a_longer_launch_is_present_without_a_heartbeat_and_a_finished_one_is_not() {
         longer.set_paused(true);
         sleep(SECOND).await;
         lose_heartbeats(world);
-        assert_eq!(present(world).await, [longer.process.clone()]);
+        assert_eq!(present(world).await, from_ref(&longer.process));
         longer.end(Fate::Vanished);
     });
 }
