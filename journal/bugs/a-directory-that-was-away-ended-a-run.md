@@ -17,3 +17,6 @@ would hide it. A launch gives a root that is missing from the right device 8 s t
 **Found later.** A store that was deleted with the link that led to its file system looked unmounted, so its launch and followers waited for ever. The directory now also remembers its path without links.
 If that is on the same device as before and has no run, the store is gone (`absence::a_store_that_is_deleted_with_the_link_to_its_file_system_is_gone`). If only the link is gone, the store is waited for, as one that is away.
 And Python opened the store anew for each call, so `Run.follow` remembered no device, and said that the run was gone. It now keeps a directory's handle (`test_a_follower_waits_for_a_file_system_that_is_unmounted`).
+
+**What is left.** Some limit has to stay. Until it comes back, a directory that is moved for a while is just like one that is moved for good, and for that one a launch must end and say so.
+Keeping the directory open would follow it to its new name. But then a run would go on writing to what its user has set aside, and its file system could not be unmounted. Ending loses nothing that was committed, and the same command resumes.

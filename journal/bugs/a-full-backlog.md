@@ -13,4 +13,7 @@ life, and calls again. Accepting and closing all callers would be simpler, but p
 
 **Cost.** One sleeping thread and three descriptors for each rank. A flood that is faster than one thread can accept still gets through.
 
-**What is left.** That flood, which `tests/known_issues/test_strangers.py` shows. The kernel drops a call to a full backlog before anything can tell a peer from a stranger. A filter by address or a TCP signature could, and neither was built.
+**What is left.** That flood, which `tests/known_issues/test_strangers.py` shows. The kernel drops a call to a full backlog before anything can tell a peer from a stranger.
+
+**Tried in vain.** With a bare listener whose backlog was 16, and 40 strangers: `TCP_DEFER_ACCEPT` did not let a peer through, whether the strangers sent a byte or nothing. A TCP signature (`TCP_MD5SIG`) did, since the kernel drops unsigned calls before the backlog.
+It was not built into Ranvier. It takes a kernel option and `unsafe` code, a rank listens before its machine has the secret, and probes would need the key too. A filter by address cannot tell a peer from a colleague on the same node.
