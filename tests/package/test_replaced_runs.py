@@ -108,7 +108,7 @@ def test_a_launch_does_not_return_the_run_that_has_replaced_its_own(monkeypatch:
 def test_a_run_gives_nothing_of_its_backup_that_has_gone_another_way() -> None:
     def stages(*currents: float) -> rv.Run:
         model = rv.Model()
-        neurons = model.add_population("E", 20, "iaf_psc_exp", I_e=400)
+        neurons = model.add_population("E", 20, "iaf_psc_exp", params={"I_e": 400})
         simulation = rv.Simulation(model, "store", progress=False, threads=1)
         run = simulation.run(20)
         for current in currents:

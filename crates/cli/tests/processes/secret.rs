@@ -153,7 +153,7 @@ fn nothing_is_committed_that_was_computed_after_the_secret_could_be_read() {
         });
         assert_ne!(secret_of(&lab, "store"), old);
         // The ranks were no further ahead than this when they were paused.
-        let (window, windows_ahead) = (first.window.unwrap(), f64::from(ranvier_epoch::WINDOWS_AHEAD as u32));
+        let (window, windows_ahead) = (first.window.unwrap(), f64::from(ranvier_epoch::WINDOWS_AHEAD));
         assert!(f64::from(next.unwrap().start / window) <= committed + windows_ahead + 1.0, "{modes:?}");
     }
 }

@@ -27,7 +27,7 @@ impl<'a> SecretGuard<'a> {
     pub async fn new(store: &'a Store, run: RunId, held: [u8; 32], settings: &Settings) -> Self {
         // The launch has just tried to replace one that seems changed. A machine that joined again for that as well might
         // do so for ever.
-        let at_first = tokio::time::timeout(settings.timeouts.store, store.secret_access(run)).await;
+        let at_first = tokio::time::timeout(BETWEEN_LOOKS, store.secret_access(run)).await;
         let changed = at_first.ok().and_then(Result::ok).flatten().filter(|(it, _)| *it == Access::Changed);
         Self { store, run, held, takes_calls: settings.carrier == Carrier::Tcp, tolerated: changed.into() }
     }
