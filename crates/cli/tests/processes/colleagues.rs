@@ -145,7 +145,8 @@ fn the_secret_of_a_live_run_is_not_replaced() {
     let Some(lab) = lab_with_store(0o755) else { return };
     let _live = Job::of(&mut run_as(&lab, OWNER, "022", FOR_EVER_MS));
     lab.await_commit("store");
-    let_the_group_write(&lab);
+    // If the secret's own rights were changed too, the live run would renew it, and the colleague could then join.
+    fs::set_permissions(lab.path("store"), Permissions::from_mode(0o775)).unwrap();
     assert!(refusal(&lab, COLLEAGUE).contains("is live"));
     lab.await_commit("store");
 }
