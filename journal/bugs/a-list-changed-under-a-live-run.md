@@ -14,4 +14,4 @@ Flipping each bit of two files also showed that the Parquet library panics on so
 **Test.** `no_flipped_bit_in_a_list_gives_other_synapses`, `ranks_rebuild_from_the_original_if_the_copy_was_damaged_meanwhile` and `a_run_ends_if_no_sound_file_is_left_for_its_ranks`.
 `a_rank_reads_only_its_row_groups` now makes the index before it damages the file, as a launch does.
 
-**Cost.** One more pass over each list in a launch and in any command that reads synapses, and a hash of each row in a build. On S3 a machine whose file has changed ends with an error, though the store has a copy.
+**Cost.** One more pass over each list in a launch and in any command that reads synapses, and a hash of each row in a build.

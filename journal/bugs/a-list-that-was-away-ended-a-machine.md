@@ -12,4 +12,7 @@
 
 **Cost.** A file that is gone for good is reported after six tries.
 
+**Found later,** by a tester of this fix. On S3 ranks read the user's file, and nothing waited between their tries, so a file that was away for a second still ended the machine. After the six losses it now downloads the
+store's copy of each list whose file is gone or has changed, and joins again (`test_ranks_go_on_with_the_copy_of_a_list_whose_file_has_changed`, on Ceph).
+
 **What is left.** Under MPI no rank can be started afresh, so a job that can read neither file still ends, with the store intact.

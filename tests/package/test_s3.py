@@ -8,6 +8,7 @@ import uuid
 from pathlib import Path
 
 import numpy as np
+import pyarrow.parquet
 import pytest
 
 import ranvier as rv
@@ -34,6 +35,28 @@ def test_a_run_on_s3_is_followed_read_and_continued(model: rv.Model) -> None:
     np.testing.assert_array_equal(child.spikes().neurons, here.spikes(start=200).neurons)
     assert rv.run(rv.open(url).model, url, 300, threads=1).digest == here.digest
     rv.open(url).verify()
+
+
+def test_ranks_go_on_with_the_copy_of_a_list_whose_file_has_changed(model: rv.Model) -> None:
+    def write_list(weights: list[float]) -> None:
+        pyarrow.parquet.write_table(
+            pyarrow.table({"source": [0, 1, 2], "target": [5, 6, 7], "weight": weights}), "list.parquet"
+        )
+
+    write_list([1.0, 5000.0, 9000.0])
+    model.connect("V1/E", "V2/E", rv.FromParquet("list.parquet"), delay=1)
+    url = f"{os.environ['RANVIER_TEST_S3']}/{uuid.uuid4()}"
+    with rv.start(model, url, 1e8, window=50, threads=1) as job:
+        next(job.follow())
+        write_list([9000.0, 5000.0, 1.0])
+        os.kill(int(subprocess.check_output(["pgrep", "--parent", str(job.pid)])), signal.SIGKILL)
+        # More commits than the killed rank can have prepared.
+        end_ms = rv.open(url).committed + 2000
+        next(window for window in job.follow() if window.stop >= end_ms)
+        job.stop()
+    write_list([1.0, 5000.0, 9000.0])
+    here = rv.run(model, "here", end_ms, threads=1)
+    np.testing.assert_array_equal(rv.open(url).spikes(stop=end_ms).neurons, here.spikes().neurons)
 
 
 def test_overwriting_on_s3_spares_a_live_run_and_a_neighbour(model: rv.Model) -> None:

@@ -4,8 +4,10 @@ use std::cell::Cell;
 use std::io;
 use std::net::IpAddr;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{Either, select};
 use futures::{Stream, StreamExt, TryFutureExt, stream};
 use ranvier_engine::NUMERICS_VERSION;
 use ranvier_epoch::{
@@ -18,7 +20,7 @@ use tokio::time::timeout;
 
 use super::hint_socket::UdpHintSocket;
 use super::mpi_node::missing_nodes_error;
-use super::{Launch, secret};
+use super::{Launch, list_copies, secret};
 use crate::Error;
 use crate::control::{Setup, TraceFile};
 use crate::host::{self, address};
@@ -84,7 +86,7 @@ impl CheckedLaunch {
         let can_rejoin = settings.carrier == Carrier::Tcp;
         let interrupted = Cell::new(None);
         let (mut interrupts, mut tried) = (pin!(interrupts.inspect(|&it| interrupted.set(Some(it)))), 0);
-        let cost_so_far = Cell::new(None);
+        let (cost_so_far, mut downloads) = (Cell::new(None), Vec::new());
         loop {
             let trace =
                 request.trace.as_deref().map(TraceFile::create).transpose().map_err(Error::Refused)?;
@@ -112,6 +114,18 @@ impl CheckedLaunch {
                     Err(shared @ ranvier_epoch::Error::SharedAddress { .. }) => shared,
                     Err(ranvier_epoch::Error::SecretRenewed) if can_rejoin => {
                         on_event(Event::Warning("the run has got a new secret, so this machine joins it again".into()));
+                        continue;
+                    }
+                    Err(failure @ ranvier_epoch::Error::LocalRanks(_)) if can_rejoin => {
+                        let download = list_copies::download_for(&store, &setup.network);
+                        let copies = match select(pin!(download), interrupts.next()).await {
+                            Either::Left((copies, _)) => copies,
+                            Either::Right(_) => None,
+                        };
+                        let Some((network, folder)) = copies else { return Err(failure.into()) };
+                        on_event(Event::Warning(format!("{failure}; going on with the store's copy")));
+                        setup.network = Arc::new(network);
+                        downloads.push(folder);
                         continue;
                     }
                     Ok(outcome) if relies_on_store && outcome.ending == Ending::Finished => {
