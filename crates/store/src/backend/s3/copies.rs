@@ -3,7 +3,7 @@
 //! The landmark is checked before each change, but the request can arrive any time after that. So a new object is taken
 //! back if the landmark is gone afterwards, and a deletion names the date of its object, which Ceph heeds.
 
-use object_store::{Attribute, Attributes, Error, GetOptions, ObjectStore, ObjectStoreExt, PutPayload};
+use object_store::{Attribute, Attributes, Error, ObjectStoreExt, PutPayload};
 
 use super::clock::UNMODIFIED_SINCE_UNIX_S;
 use super::{S3, if_found};
@@ -56,8 +56,7 @@ impl S3 {
     }
 
     async fn take_back(&self, key: &str, writer: &str) -> Result<(), BackendError> {
-        let (path, head) = (&self.path(key), &GetOptions { head: true, ..GetOptions::default() });
-        match self.call(0, |s3| async move { if_found(s3.get_opts(path, head.clone()).await) }).await? {
+        match self.head(key).await? {
             Some(found) if found.attributes.get(&WRITER).is_some_and(|it| it.as_ref() == writer) => {
                 self.delete_object(key).await
             }

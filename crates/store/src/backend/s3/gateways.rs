@@ -37,6 +37,7 @@ pub struct Gateways {
 /// Why a call failed.
 pub enum Failure {
     NoBucket,
+    NoKey,
     Denied(String),
     /// Even though the request was signed by the service's clock, as far as that was known.
     WrongTime,
@@ -63,12 +64,15 @@ impl Failure {
         let why = || code.map_or_else(|| root_cause(error), String::from);
         match (status, code) {
             (_, Some("NoSuchBucket")) => Self::NoBucket,
+            (_, Some("NoSuchKey")) => Self::NoKey,
             (_, Some("RequestTimeTooSkewed")) => Self::WrongTime,
             (_, Some("NoSuchUpload" | "InvalidPart")) => Self::NoUpload,
             (Some(507), _) | (_, Some("QuotaExceeded")) => Self::Full,
             (Some(408 | 409 | 429), _) | (_, Some("RequestTimeout" | "IncompleteBody")) => {
                 Self::Unanswered(why())
             }
+            // A proxy or a load balancer says that when it has no route, whatever the store holds.
+            (Some(404), _) => Self::Unanswered("a 404 that is not from S3".into()),
             (Some(401 | 403), _) => Self::Denied(why()),
             (Some(300..=499 | 501), _) => Self::Rejected(why()),
             _ => Self::Unanswered(why()),
@@ -152,6 +156,7 @@ impl Gateways {
     /// "Not found" is an answer.
     async fn ping(&self, index: usize) -> Result<(), Error> {
         match self.clients[index].1.head(&self.ping).await {
+            Err(Error::NotFound { .. }) => Ok(()),
             Err(error) if matches!(Failure::of(&error), Failure::Unanswered(_)) => Err(error),
             _ => Ok(()),
         }

@@ -17,8 +17,8 @@ use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{
-    Attributes, ClientConfigKey, Error, ObjectStore, ObjectStoreExt, PutMode, PutOptions, PutPayload,
-    RetryConfig,
+    Attributes, ClientConfigKey, Error, GetOptions, GetResult, ObjectStore, ObjectStoreExt, PutMode,
+    PutOptions, PutPayload, RetryConfig,
 };
 use tokio::time::{Instant, sleep};
 
@@ -135,6 +135,18 @@ impl S3 {
         self.call(0, |s3| async move { if_found(s3.delete(path).await) }).await.map(drop)
     }
 
+    /// All about an object but its bytes. The answer to a HEAD has no body, so it takes a read to show that there is none.
+    async fn head(&self, key: &str) -> Result<Option<GetResult>, BackendError> {
+        let (path, head) = (&self.path(key), &GetOptions { head: true, ..GetOptions::default() });
+        self.call(0, |s3| async move {
+            match s3.get_opts(path, head.clone()).await {
+                Err(Error::NotFound { .. }) => if_found(s3.get(path).await),
+                outcome => outcome.map(Some),
+            }
+        })
+        .await
+    }
+
     /// Makes a call that moves about `bytes`, and says what went wrong in the user's terms.
     async fn call<'a, T, F: Future<Output = Result<T, Error>>>(
         &'a self,
@@ -155,6 +167,7 @@ impl S3 {
                 "the bucket `{}` does not exist; create it, or check AWS_ENDPOINT_URL",
                 self.bucket
             )),
+            Failure::NoKey => BackendError::Permanent(format!("{self} rejects a request (NoSuchKey)")),
             Failure::Denied(why) => BackendError::Permanent(format!(
                 "access to {self} is denied ({why}); check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"
             )),
@@ -254,9 +267,10 @@ impl Backend for S3 {
     }
 
     async fn modified_unix_ms(&self, key: &str) -> Result<Option<u64>, BackendError> {
-        let path = &self.path(key);
-        let found = self.call(0, |s3| async move { if_found(s3.head(path).await) }).await?;
-        Ok(found.map(|object| object.last_modified.timestamp_millis().max(0).cast_unsigned()))
+        Ok(self
+            .head(key)
+            .await?
+            .map(|found| found.meta.last_modified.timestamp_millis().max(0).cast_unsigned()))
     }
 
     /// S3 shows an object only once it is durable. So there is only the landmark to move.
@@ -324,10 +338,11 @@ fn for_failover(settings: AmazonS3Builder) -> AmazonS3Builder {
         .with_config(Key::DisableBulkDelete, "true")
 }
 
-/// A missing bucket has the same status as a missing object, and must not pass for an empty store.
+/// A missing bucket and a proxy without a route give the same status as a missing object, and must not pass for an empty
+/// store. Only the body tells them apart.
 fn if_found<T>(outcome: Result<T, Error>) -> Result<Option<T>, Error> {
     match outcome {
-        Err(error @ Error::NotFound { .. }) if !matches!(Failure::of(&error), Failure::NoBucket) => Ok(None),
+        Err(error) if matches!(Failure::of(&error), Failure::NoKey | Failure::NoUpload) => Ok(None),
         outcome => outcome.map(Some),
     }
 }

@@ -18,6 +18,8 @@ type Reply = (f64, u16, &'static str);
 
 const ODD_LISTING: &str = "a listing with two slashes";
 
+const FOREIGN_PAGE: &str = "a page of some web server";
+
 const OK: Reply = (0.0, 200, "");
 const SILENT: Reply = (NEVER_S, 200, "");
 
@@ -87,6 +89,7 @@ impl HttpService for Service {
             ODD_LISTING => {
                 "<Result><CommonPrefixes><Prefix>run//</Prefix></CommonPrefixes></Result>".to_owned()
             }
+            FOREIGN_PAGE => "<html><body>default backend - 404</body></html>".to_owned(),
             code => format!("<Error><Code>{code}</Code></Error>"),
         };
         let mut response = HttpResponse::new(body.into());
@@ -150,6 +153,37 @@ async fn a_read_that_fails_is_neither_a_missing_nor_a_short_object() {
     let (_, s3) = Service::with(1, |_, _| (0.0, 503, "SlowDown"));
     assert!(matches!(s3.get("key").await, Err(BackendError::Transient(_))));
     assert!(matches!(s3.get_range("key", 0..1).await, Err(BackendError::Transient(_))));
+}
+
+/// A proxy without a route says that too. A launch would take its own last record for lost, and delete the next.
+#[tokio::test(start_paused = true)]
+async fn only_s3_itself_can_say_that_an_object_is_absent() {
+    for words in [FOREIGN_PAGE, "NoSuchRoute"] {
+        let (_, s3) = Service::with(1, move |_, _| (0.0, 404, words));
+        let outcomes = [
+            s3.get("key").await.map(drop),
+            s3.get_range("key", 0..1).await.map(drop),
+            s3.modified_unix_ms("key").await.map(drop),
+            s3.delete("key").await,
+            s3.list("folder").await.map(drop),
+            s3.create("key", Bytes::new()).await.map(drop),
+            s3.overwrite("key", Bytes::new()).await,
+        ];
+        assert!(outcomes.iter().all(|it| matches!(it, Err(BackendError::Transient(_)))), "{outcomes:#?}");
+    }
+    // The answer to a HEAD has no body.
+    let reply = |request: &str| (0.0, 404, if request == "ping" { "" } else { "NoSuchKey" });
+    let (_, s3) = Service::with(1, move |_, request| reply(request));
+    assert_eq!((s3.get("key").await, s3.modified_unix_ms("key").await), (Ok(None), Ok(None)));
+    assert_eq!(s3.delete("key").await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_gets_past_a_proxy_that_has_lost_its_route() {
+    for sound in 0..2 {
+        let (_, s3) = Service::with(2, move |at, _| if at == sound { OK } else { (0.0, 404, FOREIGN_PAGE) });
+        assert_eq!(s3.create("key", Bytes::new()).await, Ok(Creation::Created));
+    }
 }
 
 #[tokio::test(start_paused = true)]
