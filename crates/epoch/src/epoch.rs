@@ -179,6 +179,14 @@ impl Epoch {
         })
     }
 
+    /// What its ranks know each other by. A copy of the store has the same secret and counts its epochs alike, and may
+    /// have another model. But it has other launches, and each launch has a random id.
+    pub fn secret(&self, secret_of_run: &[u8; 32]) -> [u8; 32] {
+        let mut hasher = blake3::Hasher::new_keyed(secret_of_run);
+        self.ids().chain([self.metadata.leader.id]).for_each(|id| _ = hasher.update(&id.to_le_bytes()));
+        hasher.finalize().into()
+    }
+
     /// How many ranks the members have, including those that stand by.
     pub fn ranks(&self) -> u32 {
         self.ranks_of(self.members.len()).start

@@ -4,6 +4,7 @@ use std::fs::{self, Permissions};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
+use std::process::Command;
 use std::time::Duration;
 
 use nix::sys::signal::{Signal, kill};
@@ -205,6 +206,22 @@ fn epoch_with_members(store: &str) -> Option<Epoch> {
     Some(Epoch::of(history.epoch()?).unwrap()).filter(|epoch| !epoch.members.is_empty())
 }
 
+/// Copies have the same secret and count their epochs alike. Their ranks may meet on fixed ports.
+#[test]
+fn the_ranks_of_a_copy_are_strangers() {
+    let lab = Lab::new();
+    lab.run("store", 1.0, "");
+    let secret = secret_of(&lab, "store");
+    assert!(
+        Command::new("cp").arg("-a").args([lab.path("store"), lab.path("copy")]).status().unwrap().success()
+    );
+    let [first, second] = ["store", "copy"].map(|store| {
+        lab.run(store, 2.0, "");
+        epoch_with_members(lab.path(store).to_str().unwrap()).unwrap()
+    });
+    assert_ne!(first.secret(&secret), second.secret(&secret));
+}
+
 /// The transport's own tests show that no other secret gets a rank to talk. This one shows which secret does.
 #[test]
 fn a_rank_talks_to_whoever_has_the_secret_in_the_store() {
@@ -233,7 +250,7 @@ fn a_rank_talks_to_whoever_has_the_secret_in_the_store() {
     let (rank, listeners) = (epoch.ranks_of(place).start, &epoch.members[place].listeners);
     let peers = [Peer { rank, address: SocketAddr::new(listeners.ip, listeners.ports[0]), is_local: false }];
     let mut listener = Listener::bind(Ipv4Addr::LOCALHOST.into(), None).unwrap();
-    let (secret, timeout) = (secret_of(&lab, "store"), Duration::from_secs(1000));
+    let (secret, timeout) = (epoch.secret(&secret_of(&lab, "store")), Duration::from_secs(1000));
     let mut tcp =
         Tcp::connect(&mut listener, rank + 1, epoch.number, secret, &peers, timeout, Duration::ZERO);
     eventually("a frame from the rank", || {

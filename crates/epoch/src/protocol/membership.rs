@@ -116,7 +116,7 @@ impl Membership {
             ranks,
             working: epoch.workers_with_ranks().map(|(_, ranks)| ranks).collect(),
             addresses,
-            secret: self.secret,
+            secret: epoch.secret(&self.secret),
             start,
             until,
             committed,

@@ -1,4 +1,4 @@
-//! Three messages of fixed size, by which two ranks prove to each other that they know the run's secret.
+//! Three messages of fixed size, by which two ranks prove to each other that they know their epoch's secret.
 //!
 //! The answerer sends a nonce. The caller signs it, with a nonce of its own, the epoch and both ranks.
 //! The answerer signs the same in return.
