@@ -310,7 +310,8 @@ impl Leader {
             && view.since_launch() < gathering
             && selection.regulars() < machines
         {
-            return Decision::Wait(Some(format!("for machines to start: {present} of {machines} are here")));
+            let started = selection.regulars();
+            return Decision::Wait(Some(format!("for machines to start: {started} of {machines} are here")));
         }
         let missing = missing(view, &selection);
         if present < min_machines.max(1) {

@@ -66,7 +66,9 @@ impl<'a> MemberSelection<'a> {
     /// Chooses the machines with these `ids` and no others, and tells whether it did. Their silence is no obstacle, since
     /// the epoch will show whether it lasts. Only what they say themselves is.
     pub fn hold_to(&mut self, view: &LeaderView<'a>, ids: &[u64]) -> bool {
-        let is_willing = |heartbeat: &&Heartbeat| !heartbeat.leaving && heartbeat.listeners.is_some();
+        let is_willing = |heartbeat: &&Heartbeat| {
+            !heartbeat.leaving && heartbeat.listeners.is_some() && heartbeat.until > view.committed
+        };
         let Some(held) = ids.iter().map(|&id| view.heartbeat(id).filter(is_willing)).collect() else {
             return false;
         };

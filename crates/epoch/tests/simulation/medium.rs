@@ -52,6 +52,8 @@ pub struct Weather {
     pub part_time: Duration,
     /// An attempt to append an epoch with a handover times out, and takes effect this much later.
     pub handover_late_ms: Option<u64>,
+    /// An attempt to append a commit times out, and takes effect this much later.
+    pub commit_late_ms: Option<u64>,
     pub is_full: bool,
     /// It is full for any further part of state.
     pub most_state_parts: Option<usize>,
@@ -311,6 +313,9 @@ impl Client {
         {
             medium.disk().handover_attempts += 1;
             late_ms = late_ms.or(medium.disk().weather.handover_late_ms);
+        }
+        if matches!(&write, Write::Create(record) if String::from_utf8_lossy(record).contains("\"commit\"")) {
+            late_ms = late_ms.or(medium.disk().weather.commit_late_ms);
         }
         let landing = tokio::spawn(async move {
             if let Some(ms) = late_ms {

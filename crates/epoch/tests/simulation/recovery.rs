@@ -279,6 +279,34 @@ fn a_new_run_waits_a_minute_for_its_machines_and_a_latecomer_joins() {
 }
 
 #[test]
+fn a_spare_is_not_counted_among_the_machines_that_have_started() {
+    scenario(CLUSTER, async |world| {
+        let spare = world.launch(&Settings { spare: true, ..settings(1) });
+        world.settle().await;
+        assert!(spare.has_waited("0 of 1 are here"));
+    });
+}
+
+#[test]
+fn a_plan_is_dropped_if_a_late_commit_finishes_one_of_its_machines() {
+    scenario(CLUSTER, async |world| {
+        let machines = running(world, &settings(2)).await;
+        world.medium.disk().weather.commit_late_ms = Some(10_000);
+        world.planning_time.set(12 * SECOND);
+        assert!(world.within(60 * SECOND, || machines[1].finished.get() == 40).await);
+        let short = world.launch(&Settings { until: 30, ..settings(2) });
+        sleep(3 * SECOND).await;
+        machines[1].interrupt(Interrupt::Abort);
+        sleep(6 * SECOND).await;
+        // It does not get to see its last commit, and so does not sign off.
+        short.end(Fate::Vanished);
+        world.medium.disk().weather.commit_late_ms = None;
+        world.settle().await;
+        assert_eq!(machines[0].outcome().ending, Ending::Finished);
+    });
+}
+
+#[test]
 fn a_spare_takes_part_only_while_it_is_needed() {
     scenario(CLUSTER, async |world| {
         let machines = running(world, &settings(2)).await;
