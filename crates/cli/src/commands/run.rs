@@ -238,8 +238,7 @@ async fn load(args: &RunArgs) -> Result<(ModelSource, Arc<Network>, Downloads)> 
 
 async fn take_part(machine: Machine, interrupts: impl Stream<Item = Interrupt>) -> Result<Exit> {
     let Machine { launch, store, is_reporter, mut progress, invocation, how_to_resume, json, .. } = machine;
-    let mut provenance =
-        Store::open(&store).ok().filter(|_| is_reporter).map(|it| ProvenanceWriter::new(it, invocation));
+    let mut provenance = is_reporter.then(|| ProvenanceWriter::new(&launch, invocation));
     let on_event = |event| {
         provenance.iter_mut().for_each(|writer| writer.see(&event));
         progress.show(event);

@@ -311,6 +311,24 @@ fn a_launch_whose_store_is_deleted_says_that_its_run_is_gone() {
     assert!(fs::read_to_string(lab.path("said")).unwrap().contains("this run is gone"));
 }
 
+/// A pipe among the repository's files holds the record of the launch back.
+#[test]
+fn the_record_of_a_launch_is_not_written_where_its_store_has_been() {
+    let lab = Lab::new();
+    for folder in [".git/objects", ".git/refs"] {
+        fs::create_dir_all(lab.path(folder)).unwrap();
+    }
+    fs::write(lab.path(".git/HEAD"), "ref: refs/heads/main\n").unwrap();
+    mkfifo(&lab.path(".git/config"), Mode::S_IRWXU).unwrap();
+    let mut job = lab.start_run("store", "");
+    lab.await_commit("store");
+    fs::rename(lab.path("store"), lab.path("away")).unwrap();
+    fs::rename(lab.path(".git/config"), lab.path("pipe")).unwrap();
+    let _open = fs::File::options().read(true).write(true).open(lab.path("pipe")).unwrap();
+    assert_eq!(job.exit_code(), Some(1));
+    assert!(!lab.path("store").exists());
+}
+
 #[test]
 fn a_run_without_a_store_gets_a_new_one() {
     let lab = Lab::new();

@@ -8,6 +8,7 @@ use ranvier_epoch::{Ending, Event, Outcome};
 use ranvier_store::{GitState, LaunchRecord, RunId, Store, StoreError};
 use tokio::task::JoinHandle;
 
+use super::CheckedLaunch;
 use super::git::git_state;
 use super::requeueing::this_job;
 use crate::host;
@@ -39,11 +40,11 @@ pub struct ProvenanceWriter {
 }
 
 impl ProvenanceWriter {
-    /// Writes nothing yet.
-    pub fn new(store: Store, invocation: Invocation) -> Self {
+    /// Writes nothing yet. It shares the launch's handle, which knows a directory that is away from one that is yet to be made.
+    pub fn new(launch: &CheckedLaunch, invocation: Invocation) -> Self {
         let described = invocation.clone();
         let record = Some(tokio::task::spawn_blocking(move || described.record()));
-        Self { store, invocation, record, writing: None }
+        Self { store: launch.store.clone(), invocation, record, writing: None }
     }
 
     /// Call this with every event of the launch. The first epoch starts the writing.
