@@ -132,12 +132,12 @@ class Run:
     @property
     def committed(self) -> float:
         """The time through which all is saved."""
-        return self._clock.ms(self._log.refresh()[0])
+        return self._clock.ms(self._log.refresh())
 
     @property
     def finished(self) -> bool:
-        """Whether the end that the last launch asked for is committed."""
-        return self._log.refresh()[1]
+        """Whether the end that the last launch asked for is committed, and no longer launch is alive."""
+        return self._log.is_finished()
 
     @property
     def digest(self) -> str:
@@ -504,7 +504,7 @@ class Run:
 
     def _last_step(self) -> int:
         """Return the last step that these results have now."""
-        return min(self._log.refresh()[0], self._step_limit)
+        return min(self._log.refresh(), self._step_limit)
 
     def _end_time(self) -> float:
         """Return the time at which that step ends."""
@@ -512,7 +512,7 @@ class Run:
 
     def _is_passed(self) -> bool:
         """Return whether these results have an end, and the store has gone further."""
-        return self._log.refresh()[0] > self._step_limit
+        return self._log.refresh() > self._step_limit
 
     def _totals(self) -> dict[str, Any]:
         """Return what a summary says of the spikes, as far as these results go. `None` is what is unknown."""

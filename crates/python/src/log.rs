@@ -78,14 +78,23 @@ impl Log {
         })
     }
 
-    /// Takes in new records. Gives the committed step, and whether that is the end.
-    fn refresh(&self, py: Python) -> Result<(Step, bool)> {
+    /// Takes in new records. Gives the committed step.
+    fn refresh(&self, py: Python) -> Result<Step> {
         wait(py, async || {
             let (mut log, store) = (self.summary.lock().await, self.store()?);
             if !store.follow(&mut log).await? {
                 store.confirm_bookmark(self.identity, log.bookmark()).await?;
             }
-            Ok((log.committed(), log.is_finished()))
+            Ok(log.committed())
+        })
+    }
+
+    /// Takes in new records, and says whether `status` would call the run finished.
+    fn is_finished(&self, py: Python) -> Result<bool> {
+        self.refresh(py)?;
+        wait(py, async || {
+            let log = self.summary.lock().await;
+            Ok(ranvier_run::is_finished(&self.store()?, &log).await?)
         })
     }
 

@@ -4,7 +4,7 @@ use numpy::IntoPyArray;
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
 use ranvier_model::{NeuronId, Step, Synapse, TimeGrid};
-use ranvier_run::ModelSource;
+use ranvier_run::{ModelSource, is_finished};
 use ranvier_store::{LogSummary, Store};
 use ranvier_weights::{Histograms, SynapseFilter, WeightReader};
 
@@ -76,7 +76,10 @@ impl ChosenWeights {
             self.append(&mut columns, synapses);
             Ok::<_, PythonError>(crate::waiting::check_signals()?)
         };
-        self.ask(py, async |weights| weights.for_each(keep).await)?;
+        self.ask(py, async |weights| {
+            let is_finished = is_finished(&Store::open(&self.location)?, &self.log).await?;
+            weights.for_each(is_finished, keep).await
+        })?;
         arrays(py, columns)
     }
 

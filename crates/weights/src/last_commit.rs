@@ -22,13 +22,14 @@ impl WeightReader<'_> {
     /// projection, target, source and delay, so their order does not depend on how the run was computed.
     ///
     /// All weights are those of one commit, whose last step it returns. If the run is live, that may be a later one
-    /// than the log had.
+    /// than the log had. Only of a run that `is_finished`, with no longer launch to go on, is a large state read in place.
     pub async fn for_each<E: From<WeightsError>>(
         &self,
+        is_finished: bool,
         mut emit: impl FnMut(usize, Vec<Synapse>) -> Result<(), E>,
     ) -> Result<Step, E> {
         let state_bytes = self.log.state().map_or(0, |parts| parts.bytes());
-        let is_copied = !self.log.is_finished() || state_bytes < ALWAYS_COPIED_BYTES;
+        let is_copied = !is_finished || state_bytes < ALWAYS_COPIED_BYTES;
         let snapshot = if is_copied { Some(self.snapshot().await?) } else { None };
         for pairs in self.pairs_by_target() {
             for batches in self.batches(pairs).chunks(BATCHES_AT_ONCE) {

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use ranvier_engine::synapse_digest;
 use ranvier_export::{AtomicFile, FileFormat, SynapseWriter};
 use ranvier_model::{Digest, Step, Synapse, TimeGrid};
-use ranvier_run::ModelSource;
+use ranvier_run::{ModelSource, is_finished};
 use ranvier_store::Store;
 use ranvier_weights::{Histograms, SynapseFilter, WeightReader};
 
@@ -35,16 +35,19 @@ pub async fn weights(args: args::WeightsArgs) -> Result<Exit> {
     let steps =
         grid.last_step_by(args.from.unwrap_or(0.0))..args.to.map_or(Step::MAX, |ms| grid.last_step_by(ms));
 
+    let is_finished = !args.traces && !args.histogram && is_finished(&store, &log).await?;
     let tell_commit = |step| {
-        if !log.is_finished() || step != log.committed() {
+        if !is_finished || step != log.committed() {
             note(format_args!("the run is not finished; these are its weights at {} ms", grid.ms(step)));
         }
     };
 
     if let Some(file) = &args.out {
         let latest = args.no_later_than.map_or(Step::MAX, |ms| grid.last_step_by(ms));
-        return unless_interrupted(async { export(&weights, grid, latest, file).await.map(tell_commit) })
-            .await;
+        return unless_interrupted(async {
+            export(&weights, is_finished, grid, latest, file).await.map(tell_commit)
+        })
+        .await;
     } else if args.traces {
         let (synapses, traces) = weights.traces(steps).await?;
         let mut csv = Csv::new("step,source,target,weight")?;
@@ -71,13 +74,14 @@ pub async fn weights(args: args::WeightsArgs) -> Result<Exit> {
             digest = digest + synapses.iter().map(synapse_digest).sum();
             anyhow::Ok(())
         };
-        tell_commit(weights.for_each(add).await?);
+        tell_commit(weights.for_each(is_finished, add).await?);
         writeln!(io::stdout(), "{digest}")?;
     } else {
         let mut csv = Csv::new("source,target,weight,delay")?;
         let mut row = |it: Synapse| csv.row([it.source, it.target], &[it.weight, grid.ms(it.delay_steps)]);
-        let step =
-            weights.for_each(|_, synapses| anyhow::Ok(synapses.into_iter().try_for_each(&mut row)?)).await?;
+        let step = weights
+            .for_each(is_finished, |_, synapses| anyhow::Ok(synapses.into_iter().try_for_each(&mut row)?))
+            .await?;
         csv.flush()?;
         tell_commit(step);
     }
@@ -85,15 +89,22 @@ pub async fn weights(args: args::WeightsArgs) -> Result<Exit> {
 }
 
 /// Gives the step whose weights it wrote.
-async fn export(weights: &WeightReader<'_>, grid: TimeGrid, latest: Step, file: &Path) -> Result<Step> {
+async fn export(
+    weights: &WeightReader<'_>,
+    is_finished: bool,
+    grid: TimeGrid,
+    latest: Step,
+    file: &Path,
+) -> Result<Step> {
     ensure!(
         matches!(FileFormat::of(file), Ok(FileFormat::Parquet)),
         "weights are written as Parquet; end the name in .parquet"
     );
     let output = AtomicFile::of(file)?;
     let mut writer = SynapseWriter::new(&output, grid)?;
-    let step =
-        weights.for_each(|projection, synapses| anyhow::Ok(writer.write(projection, &synapses)?)).await?;
+    let step = weights
+        .for_each(is_finished, |projection, synapses| anyhow::Ok(writer.write(projection, &synapses)?))
+        .await?;
     ensure!(step <= latest, "the run has gone on to {} ms, and no longer has those weights", grid.ms(step));
     let rows = writer.finish()?;
     output.publish().await?;

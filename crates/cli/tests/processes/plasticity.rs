@@ -3,7 +3,7 @@
 use std::io::Read;
 use std::process::{Output, Stdio};
 
-use crate::lab::{Lab, results};
+use crate::lab::{Lab, eventually, results};
 
 pub fn lab() -> Lab {
     Lab::with_model(include_str!("plastic.toml"))
@@ -81,6 +81,31 @@ fn a_live_run_gives_the_weights_of_one_commit() {
     let time_ms = note.split_whitespace().find_map(|word| word.parse().ok()).expect("it names the commit");
     lab.run("reference", time_ms, "");
     assert!(lab.stdout("weights reference").as_bytes() == [&first_byte[..], &stdout].concat());
+}
+
+#[test]
+fn weights_come_with_their_time_while_a_longer_launch_has_yet_to_go_on() {
+    let lab = lab();
+    let await_machines = |count| {
+        eventually("a launch", || {
+            lab.status("store")["machines"].as_array().is_some_and(|it| it.len() == count)
+        })
+    };
+    // The long launch can only run alone, so it waits for the short one, which still lacks its second machine.
+    let short = "run model --out store --threads 1 --timeout 1000 --duration 40 \
+                 --machines 2 --min-machines 2 --address 127.0.0.1";
+    let mut first = lab.start(short, "first");
+    eventually("a leader", || lab.status("store")["epochs"].as_u64() > Some(0));
+    await_machines(1);
+    let long = lab.start_run("store", "--timeout 1000");
+    await_machines(2);
+    long.pause();
+    assert_eq!((lab.start(short, "second").exit_code(), first.exit_code()), (Some(0), Some(0)));
+
+    let note = || String::from_utf8(lab.command("weights store --digest").output().unwrap().stderr).unwrap();
+    assert!(note().contains("its weights at 40 ms"));
+    drop(long);
+    assert_eq!(note(), "");
 }
 
 #[test]

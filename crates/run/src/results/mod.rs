@@ -12,7 +12,7 @@ pub use removal::{
 };
 pub use repair::repair;
 pub use source::{Downloads, ModelSource, other_numerics, other_wiring};
-pub use status::{MachineStatus, StatusReport, is_over};
+pub use status::{MachineStatus, StatusReport, is_finished, is_over};
 pub(crate) use summary::mib;
 pub use summary::{Results, RunSummary};
 pub use wiring::Connectivity;

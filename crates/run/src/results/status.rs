@@ -120,6 +120,19 @@ impl StatusReport {
     }
 }
 
+/// Whether the run ends where `log` does, as `status` would say at a glance. Unlike [`is_over`] it never waits, so a longer
+/// launch counts only while its heartbeat seems recent or its process runs on this host.
+pub async fn is_finished(store: &Store, log: &LogSummary) -> Result<bool, StoreError> {
+    if !log.is_finished() {
+        return Ok(false);
+    }
+    let seen = ranvier_epoch::status(store, host::unix_ms(), host::state_in(store)).await?;
+    if seen.log.run() != log.run() {
+        return Err(StoreError::RunGone(store.to_string()));
+    }
+    Ok(seen.state == State::Finished && seen.log.committed() == log.committed())
+}
+
 /// Whether a follower that has read all of `log` has seen the run's end. An epoch ends where its shortest launch does,
 /// so a longer launch may be about to go on from there.
 pub async fn is_over(store: &Store, log: &LogSummary) -> Result<bool, StoreError> {
