@@ -30,6 +30,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A removal that woke late took the copies of a later run](a-late-removal-took-a-runs-copies.md)
 - [A live run was removed because its clock was behind](a-live-run-was-removed-by-a-wrong-clock.md)
 - [A paused launch damaged a backup that was put in the place of its store](a-paused-launch-damaged-a-backup.md)
+- [A proxy's 404 passed for an absent object](a-proxys-404-passed-for-absence.md)
 - [A sweep's task that had waited in the queue deleted later runs](a-queued-task-deleted-later-runs.md)
 - [A repeated launch or sweep replaced a note that was written by hand](a-repeated-launch-replaced-a-note.md)
 - [A requeued job overwrote its own run](a-requeued-job-overwrote-its-own-run.md)
@@ -86,6 +87,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [`diff` left out the differences that followed another](diff-left-out-later-differences.md)
 - [PyNN's `overwrite` left segments of the old network in the store](pynn-overwrite-left-old-segments.md)
 - [A `Run`, a `Job` or a `Simulation` stood for whatever was in its store](python-objects-and-their-runs.md)
+- [The weights of a live run came without their time](weights-came-without-their-time.md)
 - [The last window of shorter results counted spikes after their end](windows-beyond-the-end.md)
 
 ## Wrong numbers
@@ -174,6 +176,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [Access control lists gave the secret to readers, and locked the owner out](access-control-lists.md)
 - [An exported macro could run instructions that the CPU lacks](an-unsound-macro.md)
 - [The report held command lines that it did not show](command-lines-in-the-report.md)
+- [The ranks of two copies of a store had the same key](copies-of-a-store-shared-their-key.md)
 - [Text from a store could command the terminal](escapes-from-a-store.md)
 - [Running a model ran a program that came with it](git-runs-a-colleagues-programs.md)
 - [A link in a store led commands to files outside it](links-in-a-store.md)
@@ -184,6 +187,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [One connection that lost its packets halted the run](a-connection-that-loses-its-packets.md)
 - [A directory that was away ended a run, and one that was deleted hung a launch](a-directory-that-was-away-ended-a-run.md)
 - [A fork might never begin](a-fork-might-never-begin.md)
+- [A commit that landed late ended the leader](a-late-commit-ended-the-leader.md)
 - [A leader that planned was taken for dead](a-leader-that-plans-is-taken-for-dead.md)
 - [A limit on threads gave a panic](a-limit-on-threads-gave-a-panic.md)
 - [A launch for one machine waited for itself](a-lone-machine-waited-for-itself.md)
@@ -219,6 +223,9 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 ## Other broken promises
 
 - [A current was refused because it had no effect on the first neuron](a-current-is-judged-by-the-first-neuron.md)
+- [A follower ends with a shorter launch if the longer one is down (open)](a-follower-forgets-a-launch-that-is-down.md)
+- [The record of a launch was written where its store had been](a-launchs-record-made-a-second-store.md)
+- [A spare waited for machines, with "1 of 1" there](a-spare-waited-for-one-of-one.md)
 - [A sweep did not resume after it was killed while it removed an old run](a-sweep-stuck-after-a-cut-removal.md)
 - [The summary left out all that came before a new secret](the-summary-forgot-an-earlier-machine.md)
 - [A handover that failed dropped a finished window](a-failed-handover-dropped-a-finished-window.md)
