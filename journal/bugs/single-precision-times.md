@@ -36,6 +36,12 @@ The author of that fix found two siblings. `(single * pq.ms).rescale("s")` conve
 And whole numbers always fit it, so `10_000_001 * pq.us` was put at 10,000 ms, a step early. Whole numbers below 2²⁴ no longer count as widened
 (`test_times_in_single_precision_fall_on_their_steps_after_a_change_of_unit` and `test_a_time_that_is_just_after_the_end_of_a_step_comes_in_the_next`).
 
+A tester of that fix found that it put times in *double* precision a step early: a fifth of the spikes of a recording at 32 kHz over 300 s. Its samples are multiples of 1/32 ms, which fit single precision whatever they were.
+The earlier fixes had done the same to fewer times, and to recordings at 1,024 or 32,768 Hz. Double precision now comes first. Multiples of 1/128 ms, of 1/128 of their own unit or of 2⁻¹⁷ s are taken for the ticks of a clock, and keep their value
+(`test_the_samples_of_a_recording_are_not_taken_for_single_precision` and `test_many_whole_microseconds_are_not_taken_for_single_precision`). From 64 s on, single precision has no other numbers. Such an array still counts as widened if all its times
+lie so close to their steps that chance would do that for one train in a million. The cost: a few late times, or a regular train, that a unit has widened are rounded up by their bits, as they cannot be told from a recording's.
+An array whose type is still `float32` is not affected.
+
 More roundings cannot be allowed for: four would put 5000.001 ms, which is meant to be later, at 5000 ms. Nor can single precision in µs be found again in Brian's seconds, since any whole number of µs looks the same.
 
 **No fix is possible** for what `tolist()` or `astype` has widened, and it is no bug. 10.100000381 is then a number in double precision, which is rounded up as the

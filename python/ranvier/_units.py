@@ -17,6 +17,10 @@ from ranvier.errors import ModelError
 
 # Time steps that are powers of two are multiples of this, in ms. Times on their grids are exact in binary.
 _FINEST_BINARY_STEP = 2**-7
+# The same in seconds, for recordings at rates such as 32,768 Hz.
+_FINEST_BINARY_TICK = 2**-17
+# Times are not taken to lie by chance as close to their steps as they would once in a million trains.
+_NO_CHANCE = 1e-6
 # In ms. A coarser last bit may be all that tells a time from that of the step before.
 _COARSEST_LAST_BIT = 2**-9
 # By this share a time in single precision may be off after a change of its unit, whose factor is rounded too.
@@ -68,12 +72,11 @@ def held(value: Any) -> tuple[NDArray[np.float64], str]:
             raise ModelError(f"the time delta {value} has no unit; give it one, or give a number of ms")
         return np.asarray(deltas / np.timedelta64(1, "ms")), "ms"
     if hasattr(value, "simplified"):
-        in_si = (_before_widening(value.magnitude) * value.units).simplified
-        powers = {it.symbol: power for it, power in in_si.dimensionality.items()}
-        return _in_held_unit(in_si.magnitude, _product(powers))
+        magnitude = value.magnitude if _is_of_a_clock(value) else _before_widening(value.magnitude)
+        return _held_of_quantities(magnitude * value.units)
     if hasattr(value, "dim"):
         numbers, unit = _in_held_unit(as_written(np.asarray(value)), _si_unit_of_brian(value.dim))
-        if unit == "ms" and (ms := _single_ms_of_brian(value)) is not None:
+        if unit == "ms" and not _is_of_a_clock(value) and (ms := _single_ms_of_brian(value)) is not None:
             return np.asarray(_before_widening(ms)), unit
         return numbers, unit
     raise ModelError(f'{value} has a unit of an unknown library; give it as a string, as in "10*ms"')
@@ -147,31 +150,56 @@ def on_grid(value: Any, dt: float) -> Any:
         written_out = as_written(value)
         is_single = getattr(getattr(value, "dtype", None), "itemsize", 0) == 4 and written_out is not value
         return _snapped(np.asarray(value, np.float64), written_out, dt)[()] if is_single else written_out
-    ms = _ms_if_once_single(value)
-    return value if ms is None else written(_snapped(ms, held(value)[0], dt), "ms")
+    ms = _ms_of(value)
+    if ms is None or not _was_single(value, ms, dt):
+        return value
+    return written(_snapped(ms, held(value)[0], dt), "ms")
 
 
-def _ms_if_once_single(value: Any) -> NDArray[np.float64] | None:
-    """Return the ms of a time with a unit, if it had single precision in that unit, in ms or in seconds.
-
-    Multiplying by a unit may widen it, and a later change of the unit then fills the other bits.
-    """
+def _ms_of(value: Any) -> NDArray[np.float64] | None:
+    """Return the ms of a time of Brian 2 or `quantities` by its bits, and `None` for anything else."""
     if hasattr(value, "simplified"):
-        factor, unit = held(value.units)
+        factor, unit = _held_of_quantities(value.units)
     elif hasattr(value, "dim") and not is_timed_array(value):
         factor, unit = _in_held_unit(1, _si_unit_of_brian(value.dim))
     else:
         return None
-    own = np.asarray(value)
-    if unit != "ms":
-        return None
-    ms = own.astype(np.float64) * factor
+    return np.asarray(value).astype(np.float64) * factor if unit == "ms" else None
+
+
+def _was_single(time: Any, ms: NDArray[np.float64], dt: float) -> bool:
+    """Whether a time with a unit had single precision in that unit, in ms or in seconds.
+
+    Multiplying by a unit may widen it, and a later change of the unit then fills the other bits.
+    The ticks of a clock fit single precision whatever they were, so those count only if they follow the grid.
+    """
     with np.errstate(invalid="ignore", over="ignore"):
-        # Small whole numbers fit single precision whatever they were, as the ticks of a clock in µs do.
-        is_counted = own.dtype != np.float32 and np.all((own % 1 == 0) & (own < 2**24))
-        forms = [ms, ms / 1000] if is_counted else [ms, ms / 1000, own]
-        was_single = any(np.allclose(it, it.astype(np.float32), rtol=1e-15, atol=0) for it in forms)
-    return ms if was_single else None
+        fits = any(_is_same(it, it.astype(np.float32)) for it in (ms, ms / 1000, np.asarray(time)))
+    return fits and (not _is_of_a_clock(time) or _follows_grid(ms, dt))
+
+
+def _is_of_a_clock(value: Any) -> bool:
+    """Whether it is a time in double precision that counts binary ticks, as a recording at 32 kHz does."""
+    own = np.asarray(value)
+    if (own.dtype.kind == "f" and own.dtype.itemsize < 8) or (ms := _ms_of(value)) is None:
+        return False
+    counts = own / _FINEST_BINARY_STEP, ms / _FINEST_BINARY_STEP, ms / 1000 / _FINEST_BINARY_TICK
+    return any(_is_same(it, np.round(it)) for it in counts)
+
+
+def _follows_grid(ms: NDArray[np.float64], dt: float) -> bool:
+    """Whether rounding explains how far each time is from the end of a step, and chance does not."""
+    ms = ms[np.isfinite(ms)]
+    distances = abs(np.round(ms / dt) * dt - ms)
+    # A regular train is as close to its steps as its first spike, so each place within a ms counts once.
+    places = len(np.unique(np.round(ms % 1, 6)))
+    chance = (2 * distances.max(initial=0) / dt) ** places
+    return bool(np.all(distances <= _THREE_ROUNDINGS * ms) and chance <= _NO_CHANCE)
+
+
+def _is_same(numbers: NDArray[Any], others: NDArray[Any]) -> bool:
+    """Whether they differ by no more than a change of unit in double precision explains."""
+    return bool(np.allclose(numbers, others, rtol=1e-15, atol=0))
 
 
 def _snapped(ms: NDArray[np.float64], otherwise: NDArray[np.float64], dt: float) -> NDArray[np.float64]:
@@ -236,6 +264,12 @@ def _power_of_radian(value: Any) -> float:
 
 def _degrees(angle: Any) -> float:
     return float(np.degrees(float(angle.units.simplified.magnitude)))
+
+
+def _held_of_quantities(value: Any) -> tuple[NDArray[np.float64], str]:
+    in_si = value.simplified
+    powers = {it.symbol: power for it, power in in_si.dimensionality.items()}
+    return _in_held_unit(in_si.magnitude, _product(powers))
 
 
 def _si_unit_of_brian(dimension: Any) -> str:

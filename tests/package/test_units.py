@@ -271,6 +271,32 @@ def test_a_time_that_is_just_after_the_end_of_a_step_comes_in_the_next() -> None
     assert rv.run(model, 10_001, progress=False).spikes().times.tolist() == [10_000.1] * len(trains)
 
 
+@pytest.mark.parametrize("hz", [1024, 4000, 8000, 30_000, 32_000, 32_768, 64_000])
+@pytest.mark.parametrize(("start", "end"), [(0, 4), (100, 110), (0, 250), (290, 300)])
+def test_the_samples_of_a_recording_are_not_taken_for_single_precision(hz: int, start: int, end: int) -> None:
+    drawn = np.unique(np.random.default_rng(1).integers(start * hz + 1, end * hz, 200))
+    regular = np.arange(start * hz + 1, end * hz, hz)
+    samples = [drawn, regular, *drawn[-30:].reshape(10, 3), *drawn[-30:].reshape(30, 1)]
+    forms: list[Any] = [
+        lambda it: it / hz * pq.s,
+        lambda it: 1000 * it / hz * pq.ms,
+        lambda it: 1e6 * it / hz * pq.us,
+        lambda it: TimeOfBrian.in_ms(1000 * it / hz),
+    ]
+    for form in forms:
+        model = rv.Model()
+        model.add_spike_source("source", [form(it) for it in samples])
+        [source] = model.to_dict()["populations"]
+        ms = [float(it.removesuffix("*ms")) for train in source["params"]["times"] for it in train]
+        assert ms == pytest.approx(1000 * np.concatenate(samples) / hz, rel=1e-14, abs=0)
+
+
+def test_many_whole_microseconds_are_not_taken_for_single_precision() -> None:
+    model = rv.Model()
+    model.add_spike_source("source", [pq.Quantity([20_000_002], "us"), [20_000_002.0] * pq.us])
+    assert rv.run(model, 20_001, threads=1, progress=False).spikes().times.tolist() == [20_000.1] * 2
+
+
 def test_a_model_file_gives_its_grid_to_times_in_single_precision() -> None:
     steps = np.arange(41_001, 41_200, 3)
     times = steps.astype(np.float32) * np.float32(0.025)
