@@ -6,8 +6,11 @@
 
 **Cause.** `stimulate` added an entry for each member. The neurons of a union count once each, as they do for `connect` and `record`.
 
-**Fix.** Members that overlap are joined first. An array is then for the joined neurons, in the model's order, and one of another length is refused.
+**Fix.** Members that overlap are joined first.
 
 **Test.** `test_a_stimulus_reaches_each_neuron_of_a_union_once` in `tests/package/test_parts.py`.
 
-**Cost.** None.
+**Cost.** A union with repeats takes no array.
+
+**Found later.** At first an array was for the joined neurons, in the model's order. A tester of that fix found that `B + A + A[:1]` so gave `A` the numbers that `B + A` gives `B`. Such an array is now
+refused (`test_an_array_is_refused_for_a_union_with_repeats`).

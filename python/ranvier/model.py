@@ -349,8 +349,13 @@ class Model:
         members, key = self._members(target), "poisson" if isinstance(stimulus, Poisson) else "currents"
         # The neurons of a union count once each.
         joined = select(self._populations, members)
-        if sum(map(len, joined)) < sum(map(len, members)):
+        if (size := sum(map(len, joined))) < sum(map(len, members)):
             members = joined
+            # Only arrays are cut.
+            if to_json(share_of(stimulus, slice(0), size)) != to_json(share_of(stimulus, slice(None), size)):
+                raise ModelError(
+                    "an array has no clear order for a union with repeats; name each neuron once"
+                )
         size, before, added = sum(it.size for it in members), 0, []
         for member in members:
             share = share_of(stimulus, slice(before, before := before + member.size), size)

@@ -93,6 +93,14 @@ def test_all_members_of_a_union_record_the_variables_of_a_generator() -> None:
     assert set(rv.run(model, 1, progress=False).voltages().neurons) == {0, 1}
 
 
+def test_an_array_is_refused_for_a_union_with_repeats() -> None:
+    model = rv.Model()
+    a, b = model.add_population("A", 3), model.add_population("B", 2)
+    with pytest.raises(rv.ModelError, match="name each neuron once"):
+        model.stimulate(b + a + a[:1], rv.Current([10, 20, 30, 40, 50]))
+    model.stimulate(b + a + a[:1], rv.Current(rv.Schedule([1, 2], [10, 0])))
+
+
 def test_parts_are_recorded_and_read(tmp_path: Path) -> None:
     def run(name: str, recorded: bool | slice) -> rv.Run:
         model = rv.Model()

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pytest
@@ -71,6 +72,7 @@ def test_synapses_follow_their_formulas() -> None:
         (lambda: Formula("1 + distance") * 2, "2 + 2 * distance"),
         (lambda: -Formula("(1) + (distance)"), "-1 - distance"),
         (lambda: Formula("-exp(dx)") ** 2, "exp(dx) ** 2"),
+        (lambda: Formula("not(dx > 0)") * 5, "0 if dx > 0 else 5"),
         (lambda: 9 - Formula("1 if dx > 0 else 2"), "8 if dx > 0 else 7"),
     ],
 )
@@ -82,6 +84,15 @@ def test_a_formula_that_is_built_means_what_it_says(built: Callable[[], Formula]
         return list(model.synapses().weight)
 
     assert weights(built()) == pytest.approx(weights(text), rel=1e-4)
+
+
+def test_a_formula_differs_from_none() -> None:
+    others: list[Any] = [None]
+    assert distance not in others
+    assert all((distance != it) is True for it in others)
+    # A plain `False` would pass for the number 0.
+    with pytest.raises(rv.ModelError, match="cannot be part of a formula"):
+        _ = distance == "dx"
 
 
 def test_a_formula_gets_no_brackets_that_it_does_not_need() -> None:

@@ -69,11 +69,11 @@ class Formula(Part):
     def __rpow__(self, other: Term) -> Formula:
         return _formula("({} ** {})", other, self)
 
-    def __eq__(self, other: Term) -> Formula:  # type: ignore[override]
-        return _formula("({} == {})", self, other)
+    def __eq__(self, other: Term | None) -> Formula:  # type: ignore[override]
+        return NotImplemented if other is None else _formula("({} == {})", self, other)
 
-    def __ne__(self, other: Term) -> Formula:  # type: ignore[override]
-        return _formula("({} != {})", self, other)
+    def __ne__(self, other: Term | None) -> Formula:  # type: ignore[override]
+        return NotImplemented if other is None else _formula("({} != {})", self, other)
 
     __hash__ = object.__hash__
 
@@ -191,7 +191,7 @@ def _enclosed(text: str) -> str:
     """Put brackets round a text that a script has written, unless it is one name, number, call or bracket."""
     depths = accumulate((it == "(") - (it == ")") for it in text)
     outside = "".join(it for it, depth in zip(text, depths, strict=True) if depth == 0)
-    return text if re.fullmatch(r"\w*\)?|[\d.]+(e[+-]\d+)?", outside) else f"({text})"
+    return text if re.fullmatch(r"(?!not\b)\w*\)?|[\d.]+(e[+-]\d+)?", outside) else f"({text})"
 
 
 def _as_formula(term: object) -> Formula:
