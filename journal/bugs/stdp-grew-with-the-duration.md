@@ -24,7 +24,8 @@ In `crates/cli/tests/processes/memory.rs`: `the_plan_counts_the_spikes_that_are_
 With 1,000 synapses a target and lognormal rates, a run took 11.0 s of processor time, and 11.6 before. With a sweep of all targets twice a second, a larger one took twice as long as before.
 
 **Found later.** Scripts for NEST put parrots between a generator and plastic synapses. Parrots whose only input is one to one now count as what they repeat
-(`parrots_are_foretold_to_be_as_silent_as_the_sources_that_they_repeat`).
+(`parrots_are_foretold_to_be_as_silent_as_the_sources_that_they_repeat`). A tester of that fix found that it refused a run whose parrots also had a Poisson drive, and so were not silent at all.
+A drive now counts as an input (`parrots_with_a_drive_are_not_foretold_to_be_as_silent_as_their_source`).
 
 **Still open.** Nothing tells the plan how rarely the slowest of other neurons will fire, so for those sources it only allows 64 spikes a target and one for every 64 synapses.
 `tests/known_issues/test_memory.py` shows a run that takes more.

@@ -138,6 +138,20 @@ fn parrots_are_foretold_to_be_as_silent_as_the_sources_that_they_repeat() {
     assert!(awaited_ms[2] > 1000.0 && awaited_ms[3] == awaited_ms[2], "{awaited_ms:?}");
 }
 
+#[test]
+fn parrots_with_a_drive_are_not_foretold_to_be_as_silent_as_their_source() {
+    let network = network(json!({
+        "populations": [
+            {"name": "in", "size": 1000, "model": "poisson_source", "params": {"rate": 0.02}},
+            {"name": "parrots", "size": 1000, "model": "parrot_neuron", "poisson": [{"rate": 20, "weight": 1}]},
+            {"name": "relayed", "size": 20, "model": "iaf_psc_exp"}],
+        "projections": [
+            {"source": "in", "target": "parrots", "rule": "one_to_one", "weight": 1, "delay": 1},
+            {"source": "parrots", "target": "relayed", "rule": {"fixed_indegree": 50}, "weight": 1e-4, "delay": 1,
+                "synapse_model": "stdp_synapse"}]}));
+    assert_eq!(awaited_ms_each(&network, 400_000)[2], 0.0);
+}
+
 /// However many spikes its target holds back meanwhile, and however many other targets there are.
 #[test]
 fn a_weight_waits_for_its_silent_source_and_then_is_what_the_rule_gives() {

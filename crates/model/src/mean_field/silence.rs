@@ -32,10 +32,11 @@ pub fn last_spike_ages(network: &Network, population: usize, end: Step) -> Vec<(
     successors(Some(0.0..end_ms.min(YOUNGEST_MS)), next).map_while(with_share).collect()
 }
 
-/// The population whose spikes some parrots repeat one to one, if they have no other synapses. Scripts for NEST put those
+/// The population whose spikes some parrots repeat one to one, if they have no other input. Scripts for NEST put those
 /// between a generator and plastic synapses.
 fn repeated_by(network: &Network, parrots: usize) -> Option<usize> {
-    let Dynamics::Equations(model) = &network.populations[parrots].dynamics else { return None };
+    let dynamics = &network.populations[parrots].dynamics;
+    let (Dynamics::Equations(model), ([], _)) = (dynamics, dynamics.stimulus()) else { return None };
     let mut inputs = network.projections.iter().filter(|projection| projection.target == parrots);
     let only = inputs.next().filter(|only| only.rule == Rule::OneToOne && inputs.next().is_none())?;
     (model.name == "parrot_neuron").then_some(only.source)
