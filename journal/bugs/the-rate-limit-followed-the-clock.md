@@ -17,3 +17,10 @@ interval has by then more spikes than the whole of it may have. Counts only grow
 
 **Tried in vain.** On paper: judging only at the multiples, which lets a large network that has run away crawl through up to 500 ms. And intervals of 500 ms whatever `--window` says, for which every rank
 would have to split its counts within a window.
+
+**Found later.** A tester of that fix found that a run which had been stopped within an interval failed again, and for good, after a change of its model: the old model's spikes alone were too many.
+If the run would have failed with its end at the latest change, the count now begins there (`the_spikes_that_stopped_a_run_do_not_count_against_its_changed_model`). That costs a launch a few reads after a change.
+Beginning at every change was rejected on paper, since each short stage of a script would then be judged alone, and fail for a burst.
+
+**Still open.** The commit that reaches into the first interval, when a launch adds the limit or changes `--window`. It has one count for both sides of the border, and its spikes may not be recorded. Counting it whole would stop
+sound runs by the clock. `tests/known_issues/test_rate_limit.py` shows it.

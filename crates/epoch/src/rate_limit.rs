@@ -15,7 +15,7 @@ use crate::{Error, Settings};
 /// Checks each commit of a launch. Every machine reads the same commits, and so they all stop.
 pub(crate) struct RateLimit {
     limit_hz: f64,
-    /// From the run's start to the end of this launch.
+    /// From the run's start, or from the change of a model that ran away, to the end of this launch.
     run: Range<Step>,
     /// The fixed length of this launch's windows.
     own_window: Option<Step>,
@@ -61,9 +61,30 @@ impl RateLimit {
         until: Step,
         own_window: Option<Step>,
     ) -> Result<Self, StoreError> {
-        let limit = Self { limit_hz, run: log.header().start()..until, own_window, recent: Vec::new() };
+        let mut limit = Self { limit_hz, run: log.header().start()..until, own_window, recent: Vec::new() };
         let steps = limit.first_needed(network, fixed_window(log), log.committed())..log.committed();
+        // The spikes that have stopped a run would stop it again, whatever its new model does.
+        if log.model_since() > steps.start.max(limit.run.start)
+            && Self::ran_away_before_change(store, log, network, limit_hz).await?
+        {
+            limit.run.start = log.model_since();
+        }
         Ok(Self { recent: store.commits(log, steps).await?, ..limit })
+    }
+
+    /// Whether a run that ended at the latest change of the model would have failed there.
+    async fn ran_away_before_change(
+        store: &Store,
+        log: &LogSummary,
+        network: &Network,
+        limit_hz: f64,
+    ) -> Result<bool, StoreError> {
+        let run = log.header().start()..log.model_since();
+        let Some(last) = store.commits(log, run.end - 1..run.end).await?.pop() else { return Ok(false) };
+        let window = store.epoch(log, last.epoch).await?.and_then(|epoch| epoch.window_steps);
+        let mut then = Self { limit_hz, run, own_window: window, recent: Vec::new() };
+        then.recent = store.commits(log, then.first_needed(network, window, last.end())..last.end()).await?;
+        Ok(then.check(network, window).is_err())
     }
 
     /// `window` is the fixed length of a window in the commit's epoch.
@@ -105,7 +126,8 @@ impl RateLimit {
     /// Fails if the commits within `interval` have too many spikes for the whole of it. A young run's interval is short, so
     /// the population must also have fired more than once a neuron. Sources fire as they are told, and are exempt.
     fn judge(&self, network: &Network, interval: Range<Step>) -> Result<(), Error> {
-        let within = &self.recent[self.recent.partition_point(|commit| commit.start < interval.start)..];
+        let start = interval.start.max(self.run.start);
+        let within = &self.recent[self.recent.partition_point(|commit| commit.start < start)..];
         let (Some(first), Some(last)) = (within.first(), within.last()) else { return Ok(()) };
         let spikes_per_neuron = network.populations.iter().enumerate().map(|(index, population)| {
             let spikes =

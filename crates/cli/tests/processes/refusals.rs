@@ -143,6 +143,27 @@ fn a_run_that_ran_away_stays_failed_until_its_limit_or_its_model_is_changed() {
 }
 
 #[test]
+fn the_spikes_that_stopped_a_run_do_not_count_against_its_changed_model() {
+    // It fires at 135 Hz.
+    let lab = Lab::with_model(
+        r#"{"rate_limit": 20, "populations": [{"name": "A", "size": 3, "model": "iaf_psc_exp", "params": {"I_e": 900}}]}"#,
+    );
+    // The changed model begins within a window, or ends with a short one that is taken together with the last.
+    for (stop_ms, end_ms) in [(80, 400), (200, 250)] {
+        let line = |store, ms| format!("run model --out {store}{stop_ms} --duration {ms} --window 200");
+        let change = |current| format!("--change-at {stop_ms} --set populations.A.params.I_e={current}");
+        for store in ["calm", "wild"] {
+            assert!(lab.refusal(&line(store, stop_ms)).contains("above the limit"));
+        }
+        for _ in 0..2 {
+            lab.stdout(&format!("{} {}", line("calm", end_ms), change(0)));
+            let said = lab.refusal(&format!("{} {}", line("wild", end_ms), change(800)));
+            assert!(said.contains("above the limit"), "{said}");
+        }
+    }
+}
+
+#[test]
 fn a_finished_run_is_judged_over_the_same_time_when_it_is_launched_again() {
     let lab = Lab::with_model(
         r#"{"rate_limit": 50, "populations": [{"name": "A", "size": 3, "model": "iaf_psc_exp",
