@@ -77,6 +77,8 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [One sweep mixed warm-ups, models and git commits](a-sweep-read-its-inputs-again.md)
 - [An early stop reported an empty run](an-early-stop-reported-an-empty-run.md)
 - [An extension whose run was removed during its checks began another at time 0](an-extension-began-anew.md)
+- [A fork joined its parent's older model to a later state](a-fork-took-an-older-model.md)
+- [A launch that joined again made a new run in the place of its removed one](a-launch-that-joined-again-began-anew.md)
 - [A backup of format 2 that was unpacked over a later run was ignored](an-old-backup-was-ignored.md)
 - [A run resumed with another record of a union](another-record-of-a-union.md)
 - [An edited script or sweep got the results of the old one](another-runs-results.md)

@@ -18,3 +18,7 @@ e943d4d refused such a store, so this came with [format 3](one-run-ruined-the-ne
 Now only a full store excuses the mark, and the records are listed again once the header has gone. In one more schedule, late records formed a row.
 
 **What is left.** A purge that leaves no two such records is not noticed. The next launch then computes the run again.
+
+**Found later,** by a tester of that fix. A fork, or a sweep of forks, no longer resumed once its parent had been purged so. A parent whose log is lost or damaged now counts as deleted
+(`a_fork_resumes_though_its_parent_has_lost_records` and `a_sweep_goes_on_after_its_warm_up_has_lost_its_oldest_files`). And `sweep --overwrite` failed for such a store, which `list` and `prune` passed over in silence.
+The sweep now replaces it, and the others warn of it (`a_run_that_has_lost_its_oldest_files_is_replaced_only_with_overwrite`). `prune` still leaves it to `remove`, since no filter can judge a run without its header.

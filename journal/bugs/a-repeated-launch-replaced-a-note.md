@@ -14,3 +14,6 @@ turned down gets a warning, once.
 
 **Cost.** One more small file in format 3, and two reads for a launch with a note. A note by hand takes `ranvier note` to replace. One that is written in the very moment in which
 a launch replaces an earlier launch's note by a new one can still be lost, since a store has no compare-and-swap.
+
+**Found later.** A tester of that fix found that a note which was removed by hand came back, and that a launch which repeated a note by hand made it its own. In both cases a launch now writes nothing
+(`a_note_that_was_removed_by_hand_stays_away_and_one_that_a_launch_repeats_stays`). So the note of a launch that is killed between its two writes counts as one by hand.

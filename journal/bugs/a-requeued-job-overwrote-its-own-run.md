@@ -16,3 +16,9 @@ that puts several simulations with one first stage into one store. It is a known
 
 **Tried in vain.** On paper: dropping `--overwrite` whenever `SLURM_RESTART_COUNT` is set. A job can be requeued before it has removed the old run, and would then fail, or resume a fork
 of an older state of its parent.
+
+**Found later.** A tester of that fix found that a requeued `run Q --out Q --overwrite --scale 2` took the model of its own new run, scaled it again, and so replaced that run by a larger one. If an earlier start of the job
+created the run with the same command, its model is now taken as it is (`a_requeued_job_does_not_scale_the_model_of_its_own_run_again`). Both rest on the record of the launch, which is written as the first epoch begins.
+
+**Still open.** A requeued job replaces another run that was made in its store while it waited, as any job with `--overwrite` does at its first start. Nothing in the store tells that run from the one that it was to replace,
+and Slurm's variables do not say when the job first started. `test_requeueing.py` shows it.

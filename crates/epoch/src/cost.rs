@@ -9,7 +9,8 @@ use crate::{Cost, Epoch, Timeouts, Timing};
 /// What a launch had cost when its machine left a run. The launch may join again as a new machine.
 #[derive(Clone, Copy, Debug)]
 pub struct CostSoFar {
-    pub(crate) run: RunId,
+    /// The run in which the machine took part.
+    pub run: RunId,
     /// The end of the last commit that is counted.
     pub(crate) through: Step,
     pub(crate) cost: Cost,

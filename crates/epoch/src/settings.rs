@@ -49,6 +49,8 @@ pub struct ParentPin {
     pub step: Option<Step>,
     /// The parent's [fingerprint](Store::fingerprint) through that step.
     pub fingerprint: Option<Digest>,
+    /// If the model was taken from the parent, the fingerprint of the changes that it had by then.
+    pub changes: Option<Digest>,
 }
 
 /// How to run. None of it changes the spikes.

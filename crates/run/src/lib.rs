@@ -30,7 +30,9 @@ pub use control::WORKER_COMMAND;
 pub use error::Error;
 pub use forecast::*;
 pub use host::{command_runtime, cores, ignores_signal, memory_bytes, stop_with_parent, unix_ms, user};
-pub use launch::{CheckedLaunch, ClusterOptions, Invocation, Launch, Launcher, Overwrite, ProvenanceWriter};
+pub use launch::{
+    CheckedLaunch, ClusterOptions, Invocation, Launch, Launcher, Overwrite, ProvenanceWriter, has_begun_with,
+};
 pub use local_ranks::{MpiNode, work};
 pub use mpi::MpiJob;
 pub use resources::LayoutRequest;

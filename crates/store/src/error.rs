@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use ranvier_model::Step;
 
-use crate::BackendError;
+use crate::{BackendError, RunId};
 
 /// The result of a call on a store.
 pub type Result<T, E = StoreError> = std::result::Result<T, E>;
@@ -43,6 +43,8 @@ pub enum StoreError {
     /// The store holds parts that only a longer log can have named, so the end of the log is lost.
     #[error("{location} {why}")]
     LostLog {
+        /// Whose log it was.
+        run: RunId,
         /// The directory or URL.
         location: String,
         /// The evidence, and what to do.

@@ -78,15 +78,15 @@ impl Store {
         let (present, last) =
             try_join(self.backend.get_text(&key), self.backend.get_text(&key_of_last)).await?;
         let offered = text_of(note);
+        // A repeated note may have been removed by hand since, and one that is there already may have been written so.
+        if offered == last || offered == present {
+            return Ok(None);
+        }
         let is_taken = match (&present, &offered) {
-            _ if present == offered => true,
             (None, Some(text)) => self.backend.create(&key, text.clone()).await? == Creation::Created,
             _ if present == last => self.write_note(&key, note).await.map(|()| true)?,
             _ => false,
         };
-        if last == offered {
-            return Ok(None);
-        }
         self.write_note(&key_of_last, note).await?;
         // Several machines may offer one note at once.
         let is_turned_down = !is_taken && self.backend.get_text(&key).await? != offered;

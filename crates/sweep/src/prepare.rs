@@ -118,10 +118,12 @@ impl SweepRequest {
     ) -> Result<Option<(Parent, Vec<String>)>, Error> {
         let Some(location) = self.parent.as_deref().map(absolute).transpose()? else { return Ok(None) };
         let store = source.open_to_continue(&location, self.parent_id)?;
-        let mut parent = Parent { store, location, pin: ParentPin::default() };
+        let pin = ParentPin { changes: source.changes_of(&store), ..ParentPin::default() };
+        let mut parent = Parent { store, location, pin };
         let asked = |grid: TimeGrid| self.parent_time_ms.map(|ms| grid.last_step_by(ms));
-        let (grid, step, fingerprint) = match parent.store.summary().await? {
+        let (grid, step, fingerprint) = match parent.remaining_log().await? {
             Some(log) => {
+                parent.refuse_if_changed(&log)?;
                 let grid = log.header().time_grid();
                 let step = asked(grid).unwrap_or(log.committed());
                 (grid, step, Some(parent.store.fingerprint(&log, step).await?))
@@ -134,7 +136,7 @@ impl SweepRequest {
         };
         // From here on the pin stands for it, which a warm-up that is made again also matches.
         (parent.store, parent.pin) =
-            (parent.store.expecting(None), ParentPin { step: Some(step), fingerprint });
+            (parent.store.expecting(None), ParentPin { step: Some(step), fingerprint, changes: None });
         let mut arguments =
             vec![format!("--from={}", parent.location), format!("--from-time={}", grid.ms(step))];
         arguments.extend(fingerprint.map(|fingerprint| format!("--from-fingerprint={fingerprint}")));
@@ -153,6 +155,8 @@ impl SweepRequest {
                 return Ok(header);
             }
         }
+        // A loss of records is the better reason to give.
+        parent.store.summary().await?;
         Err(StoreError::NoRun(parent.store.to_string()).into())
     }
 

@@ -26,6 +26,11 @@ impl Sweep {
         {
             return mark_to_overwrite(run, other, &store, sources);
         }
+        if self.request.overwrite
+            && let Ok(Some(headless)) = store.headless_run().await
+        {
+            return mark_to_overwrite(run, headless, &store, sources);
+        }
         // `ranvier run` waits for a store that is away, and says what is wrong with any other.
         let Ok(Some(log)) = store.summary().await else { return Ok(RunState::Unfinished) };
         match self.last_commit_of(run, &store, &log).await {

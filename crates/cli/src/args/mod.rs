@@ -230,7 +230,7 @@ pub struct CallerArgs {
     pub stop_with: Option<i32>,
 }
 
-#[derive(Debug, Args)]
+#[derive(Clone, Debug, Args)]
 pub struct ProvenanceArgs {
     /// What the run is for. It is kept in the store, with who made the run, the command and the git commit
     #[arg(long, value_name = "TEXT")]

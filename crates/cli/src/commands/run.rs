@@ -11,7 +11,7 @@ use ranvier_epoch::{Ending, Event, Interrupt};
 use ranvier_model::{Network, Seeds};
 use ranvier_run::{
     CheckedLaunch, Downloads, Invocation, Launch, Launcher, LayoutRequest, ModelSource, MpiJob, MpiNode,
-    Overwrite, ProvenanceWriter, RunSummary,
+    Overwrite, ProvenanceWriter, RunSummary, has_begun_with,
 };
 use ranvier_store::{RunId, Store};
 use serde::Serialize;
@@ -111,9 +111,10 @@ async fn prepare(
     typed: &[OsString],
     launched: Instant,
 ) -> Result<Option<Machine>> {
-    let (args, loaded) = aside(async move || {
-        let loaded = load(&args).await;
-        (args, loaded)
+    let invocation = args.provenance.clone().invocation(typed, &args.model.path);
+    let (args, invocation, loaded) = aside(async move || {
+        let loaded = load(&args, &invocation).await;
+        (args, invocation, loaded)
     })
     .await;
     let (source, network, _downloads) = loaded?;
@@ -202,7 +203,6 @@ async fn prepare(
         launch.clear_store().await.map(|()| launch)
     };
     let launch = cleared.await.inspect_err(|error| progress.fail(error))?;
-    let (invocation, json) = (args.provenance.invocation(typed, &args.model.path), args.json);
     Ok((!args.caller.check_overwrite).then_some(Machine {
         launch,
         store,
@@ -210,13 +210,13 @@ async fn prepare(
         progress,
         invocation,
         how_to_resume,
-        json,
+        json: args.json,
         _downloads,
         _new_store,
     }))
 }
 
-async fn load(args: &RunArgs) -> Result<(ModelSource, Arc<Network>, Downloads)> {
+async fn load(args: &RunArgs, invocation: &Invocation) -> Result<(ModelSource, Arc<Network>, Downloads)> {
     let source = match &args.caller.copy_with_lists_in {
         Some(store) => {
             let model = ranvier_sweep::read_copy(&args.model.path)?;
@@ -224,7 +224,15 @@ async fn load(args: &RunArgs) -> Result<(ModelSource, Arc<Network>, Downloads)> 
         }
         None => {
             let stores = Vec::from_iter(args.out.iter().chain(&args.from).map(String::as_str));
-            match args.out.as_ref().filter(|_| !args.overwrite && !args.caller.check_overwrite) {
+            match &args.out {
+                Some(out) if args.overwrite || args.caller.check_overwrite => {
+                    let (source, store) =
+                        (ModelSource::open(&args.model.path, &stores).await?, Store::open(out)?);
+                    // A requeued job finds its own new run in the place of the old one, and must not scale that again.
+                    let is_applied =
+                        source.is_run_in(&store) && has_begun_with(&store, &invocation.command).await?;
+                    if is_applied { source } else { args.model.apply_to(source)? }
+                }
                 Some(out) => {
                     args.model.apply_to(ModelSource::open_to_resume(&args.model.path, out, &stores).await?)?
                 }
@@ -243,9 +251,11 @@ async fn take_part(machine: Machine, interrupts: impl Stream<Item = Interrupt>) 
         provenance.iter_mut().for_each(|writer| writer.see(&event));
         progress.show(event);
     };
+    let mut stopped = None;
+    let interrupts = interrupts.inspect(|_| _ = stopped.get_or_insert_with(tokio::time::Instant::now));
     let outcome = launch.run(interrupts, on_event).await;
     if let Some(writer) = provenance
-        && let Err(warning) = writer.finish(outcome.as_ref().ok()).await
+        && let Err(warning) = writer.finish(outcome.as_ref().ok(), stopped).await
     {
         progress.show(Event::Warning(warning));
     }

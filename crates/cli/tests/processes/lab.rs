@@ -34,6 +34,12 @@ impl Lab {
         paths.find(|path| path.to_string_lossy().ends_with(&format!("-{name}"))).unwrap()
     }
 
+    /// Deletes the first files that a store got, as a scratch file system does.
+    pub fn purge(&self, store: &str) {
+        fs::remove_dir_all(self.path(store).join("headers")).unwrap();
+        fs::remove_file(self.path(store).join("log/0000000000.json")).unwrap();
+    }
+
     /// The model is in the file `model`.
     pub fn new() -> Self {
         Self::with_model(include_str!("two-areas.toml"))

@@ -125,6 +125,16 @@ fn a_fork_says_where_it_began_unless_the_command_does() {
 }
 
 #[test]
+fn a_fork_resumes_though_its_parent_has_lost_records() {
+    let lab = with_child();
+    fs::remove_file(lab.of_run("warm/log", "0000000001.json")).unwrap();
+    assert!(warnings(&lab, "--from warm").contains("no longer there"));
+    lab.purge("warm");
+    assert!(warnings(&lab, "--from warm").contains("no longer there"));
+    assert!(lab.refusal("run model --out other --duration 60 --from warm").contains("has lost the start"));
+}
+
+#[test]
 fn a_machine_with_another_parent_does_not_join() {
     let lab = with_child();
     lab.run("other", 40.0, OTHER_STIMULUS);

@@ -46,3 +46,17 @@ fn a_requeued_job_still_overwrites_any_other_run() {
         before = after;
     }
 }
+
+#[test]
+fn a_requeued_job_does_not_scale_the_model_of_its_own_run_again() {
+    let lab = Lab::new();
+    for restarts in [0, 1] {
+        // The first time, this job has not made the run. The second time it has, but by another command.
+        in_job(&lab, 7 + restarts, 0).run("store", 10.0, "--overwrite --scale 0.25");
+        let small = lab.status("store")["neurons"].as_u64().unwrap();
+        let line = "run store --out store --duration 10 --threads 1 --overwrite --scale 2";
+        let [first, second] = [restarts, restarts + 1].map(|it| in_job(&lab, 8, it).json(line));
+        assert_eq!(first["neurons"], 2 * small);
+        assert_eq!(second["run_id"], first["run_id"]);
+    }
+}

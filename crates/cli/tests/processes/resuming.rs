@@ -178,3 +178,15 @@ fn a_launch_that_takes_its_model_from_a_run_goes_on_from_that_very_run_or_not_at
         assert!(lab.committed_ms("store") <= 20.0 && lab.status("fork").is_null());
     }
 }
+
+#[test]
+fn a_fork_with_its_parents_model_does_not_take_the_state_of_a_later_model() {
+    let lab = Lab::new();
+    lab.run("store", 10.0, "");
+    let fork = "run store --from store --out fork --duration 30 --threads 1";
+    let change =
+        "run model --out store --duration 20 --threads 1 --change-at 10 --set populations.A/E.params.I_e=300";
+    let said = refusal_after(&lab, fork, change);
+    assert!(said.contains("its model has been changed") && lab.status("fork").is_null(), "{said}");
+    assert_eq!(lab.json(fork)["committed_ms"], 30.0);
+}

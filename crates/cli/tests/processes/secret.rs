@@ -7,14 +7,14 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
-use nix::sys::signal::{Signal, kill};
+use nix::sys::signal::{Signal, kill, killpg};
 use ranvier_epoch::Epoch;
 use ranvier_exchange::Transport;
 use ranvier_exchange::tcp::{Listener, Peer, Tcp};
 use ranvier_store::Store;
 use serde_json::Value;
 
-use crate::lab::{Job, Lab, eventually};
+use crate::lab::{FOR_EVER_MS, Job, Lab, eventually};
 
 fn secret_of(lab: &Lab, store: &str) -> [u8; 32] {
     fs::read(lab.of_run(store, "secret")).unwrap().try_into().unwrap()
@@ -177,6 +177,32 @@ fn a_run_is_not_removed_while_it_joins_again_with_a_new_secret() {
     job.signal(Signal::SIGTERM);
     assert_eq!(job.exit_code(), Some(75));
     assert!(!ids_of_machines(&lab).contains(&old_name));
+}
+
+#[test]
+fn a_launch_that_joins_again_makes_no_new_run_if_its_own_is_gone() {
+    let lab = Lab::new();
+    // Each time that it joins, it begins by deleting its old timeline.
+    let stopping = "strace -qq -o calls -e trace=/^unlink -e inject=/^unlink:signal=STOP:when=2";
+    let line = format!(
+        "run model --out store --duration {FOR_EVER_MS} --threads 1 --progress none --trace timeline"
+    );
+    let mut job = Job::of(lab.wrapped(stopping, &line).stderr(fs::File::create(lab.path("said")).unwrap()));
+    lab.await_commit("store");
+    fs::set_permissions(lab.path("store"), Permissions::from_mode(0o755)).unwrap();
+    fs::set_permissions(lab.of_run("store", "secret"), Permissions::from_mode(0o644)).unwrap();
+    eventually("its return", || fs::read_to_string(lab.path("calls")).unwrap().contains("stopped by"));
+    fs::create_dir(lab.path("bin")).unwrap();
+    for entry in lab.path("store").read_dir().unwrap().map(Result::unwrap) {
+        fs::rename(entry.path(), lab.path("bin").join(entry.file_name())).unwrap();
+    }
+    eventually("its end", || {
+        _ = killpg(job.pid(), Signal::SIGCONT);
+        assert!(lab.status("store").is_null(), "it has made a new run");
+        job.processes().is_empty()
+    });
+    let said = fs::read_to_string(lab.path("said")).unwrap();
+    assert!(job.exit_code() == Some(1) && said.contains("this run is gone"), "{said}");
 }
 
 /// A launch takes a new one whenever it joins.

@@ -363,6 +363,50 @@ fn a_sweep_goes_on_after_its_warm_up_was_deleted() {
 }
 
 #[test]
+fn a_sweep_goes_on_after_its_warm_up_has_lost_its_oldest_files() {
+    let lab = Lab::with_model(MODEL);
+    lab.run("warm", 50.0, "");
+    let expected = lab.run("alone", 200.0, "--from warm");
+    lab.json(&sweep("--duration 100 --from warm"));
+    lab.purge("warm");
+    let table = lab.json(&sweep("--duration 200 --from warm"));
+    assert_eq!(table["runs"][0]["spike_digest"], expected["spike_digest"]);
+    assert!(
+        lab.refusal("sweep model --out others --duration 200 --from warm").contains("has lost the start")
+    );
+}
+
+#[test]
+fn a_run_that_has_lost_its_oldest_files_is_replaced_only_with_overwrite() {
+    let lab = Lab::with_model(MODEL);
+    let before = lab.json(&sweep("--duration 50"));
+    lab.purge("runs/seed=1");
+    let listed = lab.command("list runs").output().unwrap();
+    assert!(String::from_utf8_lossy(&listed.stderr).contains("has lost the start"), "{listed:?}");
+    let (table, _) = with_failures(&lab, "--duration 50");
+    assert!(table["runs"][0]["error"].as_str().unwrap().contains("has lost the start"), "{table}");
+    let after = lab.json(&sweep("--duration 50 --overwrite"));
+    assert_eq!(after["runs"][0]["spike_digest"], before["runs"][0]["spike_digest"]);
+}
+
+#[test]
+fn a_note_that_was_removed_by_hand_stays_away_and_one_that_a_launch_repeats_stays() {
+    let lab = Lab::with_model(MODEL);
+    let note_after = |options: &str| {
+        lab.stdout(&sweep(options));
+        lab.status("runs/seed=1")["note"].clone()
+    };
+    assert_eq!(note_after("--duration 10 --note scan"), "scan");
+    assert!(lab.command("note runs/seed=1").arg("").status().unwrap().success());
+    assert_eq!(note_after("--duration 10 --note scan"), Value::Null);
+    assert_eq!(note_after("--duration 20 --note scan"), Value::Null);
+    assert_eq!(note_after("--duration 20 --note second"), "second");
+    lab.stdout("note runs/seed=1 keep");
+    assert_eq!(note_after("--duration 20 --note keep"), "keep");
+    assert_eq!(note_after("--duration 20 --note third"), "keep");
+}
+
+#[test]
 fn a_value_for_each_neuron_can_be_swept_over_a_store() {
     let lab = Lab::with_model("[[populations]]\nname = 'E'\nsize = 20000\nmodel = 'iaf_psc_exp'");
     lab.run("first", 1.0, "");

@@ -150,11 +150,13 @@ impl Experiment {
         if pin.fingerprint.is_some() && pin.fingerprint == recorded.fingerprint {
             return Ok(None);
         }
-        let Some(log) = store.summary().await? else {
+        let Some(log) = parent.remaining_log().await? else {
             // A fork has its own copy of the state, so the same command resumes it after the parent is deleted.
             if pin.fingerprint.is_none() && parent.is_where(recorded) {
                 return warn("and that run is no longer there to compare with");
             }
+            // A loss of records is the better reason to give.
+            store.summary().await?;
             let reason = StoreError::NoRun(store.to_string()).to_string();
             return Err(Error::Parent { location: location.clone(), reason });
         };
@@ -180,6 +182,24 @@ impl Parent {
     /// Whether this is the place from which a fork began.
     pub fn is_where(&self, recorded: &ParentRun) -> bool {
         Path::new(&self.store.to_string()) == Path::new(&recorded.location)
+    }
+
+    /// Its log, unless it has been deleted in whole or in part. A scratch file system purges a warm-up first.
+    pub async fn remaining_log(&self) -> Result<Option<LogSummary>, StoreError> {
+        match self.store.summary().await {
+            Err(StoreError::LostLog { .. } | StoreError::DamagedLog { .. }) => Ok(None),
+            log => log,
+        }
+    }
+
+    /// Refuses the run with this `log` if the model that was taken from it is no longer its latest.
+    pub fn refuse_if_changed(&self, log: &LogSummary) -> Result<(), Error> {
+        if self.pin.changes.is_none_or(|pinned| pinned == ModelChange::fingerprint_of(log.change())) {
+            return Ok(());
+        }
+        let reason =
+            "its model has been changed since this launch read it; the same command takes the new one";
+        Err(Error::Parent { location: self.location.clone(), reason: reason.into() })
     }
 
     /// Refuses the run with this `log`, unless it is the pinned one through `step`.

@@ -22,6 +22,7 @@ impl Experiment {
             ));
         }
         parent.refuse_if_replaced(&log, log.committed()).await?;
+        parent.refuse_if_changed(&log)?;
         let mut obstacles = self.other_numbers(log.header());
         if obstacles.is_empty() {
             obstacles.extend(self.obstacle(&parent.store, &log, Continuation::Fork).await?);

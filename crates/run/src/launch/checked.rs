@@ -11,12 +11,12 @@ use futures::future::{Either, select};
 use futures::{Stream, StreamExt, TryFutureExt, stream};
 use ranvier_engine::NUMERICS_VERSION;
 use ranvier_epoch::{
-    Ending, Event, Experiment, Host, Interrupt, Outcome, Settings, Timeouts, sign_off, take_part,
+    CostSoFar, Ending, Event, Experiment, Host, Interrupt, Outcome, Settings, Timeouts, sign_off, take_part,
 };
 use ranvier_plan::Carrier;
 use ranvier_store::Store;
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 
 use super::hint_socket::UdpHintSocket;
 use super::mpi_node::missing_nodes_error;
@@ -53,10 +53,13 @@ impl CheckedLaunch {
         on_event: impl FnMut(Event),
     ) -> Result<Outcome, Error> {
         let (store, mut former_ids) = (self.store.clone(), Vec::new());
+        let (grace, mut stop_deadline) = (self.settings.grace, None);
+        let interrupts = interrupts.inspect(|_| _ = stop_deadline.get_or_insert(Instant::now() + grace));
         let outcome = self.join_until_the_end(interrupts, on_event, &mut former_ids).await;
+        let deadline = stop_deadline.into_iter().fold(Instant::now() + Duration::from_secs(3), Ord::min);
         for id in former_ids {
             let signing_off = async { sign_off(&store, store.run_id().await.ok()??, id).await.ok() };
-            _ = timeout(Duration::from_secs(3), signing_off).await;
+            _ = timeout_at(deadline, signing_off).await;
         }
         outcome
     }
@@ -86,7 +89,7 @@ impl CheckedLaunch {
         let can_rejoin = settings.carrier == Carrier::Tcp;
         let interrupted = Cell::new(None);
         let (mut interrupts, mut tried) = (pin!(interrupts.inspect(|&it| interrupted.set(Some(it)))), 0);
-        let (cost_so_far, mut downloads) = (Cell::new(None), Vec::new());
+        let (cost_so_far, mut downloads) = (Cell::new(None::<CostSoFar>), Vec::new());
         loop {
             let trace =
                 request.trace.as_deref().map(TraceFile::create).transpose().map_err(Error::Refused)?;
@@ -95,6 +98,9 @@ impl CheckedLaunch {
             let host =
                 request.host(&store, &setup.resources, hint_ip, settings.timeouts, &addresses[..tried])?;
             host.cost_so_far.set(cost_so_far.get());
+            // A launch that joins again means the run that it has left, and makes no other if that is gone.
+            let store =
+                cost_so_far.get().map_or_else(|| store.clone(), |it| store.clone().expecting(Some(it.run)));
             let mut local_ranks = RankProcesses::start(setup.clone(), externals.take(), trace)?;
             let taking_part = take_part(
                 &store,

@@ -29,6 +29,7 @@ pub use self::cluster::ClusterOptions;
 pub use self::launcher::Launcher;
 pub use self::overwrite::Overwrite;
 pub use self::provenance::{Invocation, ProvenanceWriter};
+pub use self::requeueing::has_begun_with;
 use crate::control::TraceFile;
 use crate::host::address;
 use crate::local_ranks::MpiNode;
@@ -167,11 +168,13 @@ impl Launch {
             ));
         }
         let step = self.parent_time_ms.map(|ms| network.whole_steps("--from-time", ms)).transpose()?;
-        let pin = ParentPin { step, fingerprint: self.parent_fingerprint };
-        let open = |location: &str| source.open_to_continue(location, self.parent_id);
-        let parent = self.parent.clone();
-        let parent = parent.map(|location| open(&location).map(|store| Parent { store, location, pin }));
-        let parent = parent.transpose()?;
+        let open = |location: String| {
+            let store = source.open_to_continue(&location, self.parent_id)?;
+            let pin =
+                ParentPin { step, fingerprint: self.parent_fingerprint, changes: source.changes_of(&store) };
+            Ok::<_, Error>(Parent { store, location, pin })
+        };
+        let parent = self.parent.clone().map(open).transpose()?;
         let Seeds { seed, trial } = self.seeds;
         let takes_any_past = source.is_run_in(store) && self.overwrite == Overwrite::Never;
         let (model, numerics) = (source.model, NUMERICS_VERSION);

@@ -44,7 +44,7 @@ impl Overwrite {
     ) -> Result<bool, Error> {
         let is_spared = match self {
             Self::Never => true,
-            Self::Only(run) => store.run_id().await? != Some(run),
+            Self::Only(run) => store.run_id().await? != Some(run) && store.headless_run().await? != Some(run),
             Self::Always | Self::ByCaller => has_begun_before(store, experiment, until).await?,
         };
         if is_spared {

@@ -7,13 +7,15 @@ use std::time::Duration;
 use ranvier_epoch::{Ending, Event, Outcome};
 use ranvier_store::{GitState, LaunchRecord, RunId, Store, StoreError};
 use tokio::task::JoinHandle;
+use tokio::time::{Instant, timeout_at};
 
 use super::CheckedLaunch;
 use super::git::git_state;
 use super::requeueing::this_job;
 use crate::host;
 
-/// A short run waits this long at its end for the repository and the store.
+/// A short run waits this long at its end for the repository and the store. A stop has a deadline of its own, so there
+/// the time counts from the signal.
 const TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What the user did to launch a run.
@@ -63,8 +65,9 @@ impl ProvenanceWriter {
         }
     }
 
-    /// Waits for the writing to end. There is no `outcome` if the launch failed. The error is a warning for the user.
-    pub async fn finish(self, outcome: Option<&Outcome>) -> Result<(), String> {
+    /// Waits for the writing to end. There is no `outcome` if the launch failed, and `stopped` is when it was told to
+    /// stop. The error is a warning for the user.
+    pub async fn finish(self, outcome: Option<&Outcome>, stopped: Option<Instant>) -> Result<(), String> {
         let written = async {
             match (self.writing, outcome.map(|it| (it.ending, it.log.run()))) {
                 (_, Some((Ending::Aborted, _))) => Ok(None),
@@ -76,7 +79,7 @@ impl ProvenanceWriter {
                 (None, _) => Ok(None),
             }
         };
-        let why = match tokio::time::timeout(TIMEOUT, written).await {
+        let why = match timeout_at(stopped.unwrap_or_else(Instant::now) + TIMEOUT, written).await {
             Ok(Ok(warning)) => return warning.map_or(Ok(()), Err),
             Ok(Err(error)) => error.to_string(),
             Err(_) => "the git repository or the store did not answer".to_owned(),
@@ -112,6 +115,26 @@ impl Invocation {
             directory: directory.display().to_string(),
             version: env!("CARGO_PKG_VERSION").into(),
             job: this_job(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_write_that_hangs_does_not_prolong_a_slow_stop() {
+        for (stop_s, total_s) in [(1, 10), (24, 24)] {
+            let invocation =
+                Invocation { command: String::new(), source: PathBuf::new(), git: None, note: None };
+            let writing = Some(tokio::spawn(std::future::pending()));
+            let writer =
+                ProvenanceWriter { store: Store::open("unused").unwrap(), invocation, record: None, writing };
+            let stopped = Instant::now();
+            tokio::time::sleep(Duration::from_secs(stop_s)).await;
+            assert!(writer.finish(None, Some(stopped)).await.is_err());
+            assert_eq!(stopped.elapsed().as_secs(), total_s);
         }
     }
 }

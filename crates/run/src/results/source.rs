@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use ranvier_engine::{NUMERICS_VERSION, SAME_WIRING, has_long_tail};
-use ranvier_model::{ErrorKind, Model, Network, Seeds};
+use ranvier_model::{Digest, ErrorKind, Model, Network, Seeds};
 use ranvier_store::{LatestModel, ModelChange, RunHeader, RunId, Store};
 use serde::Deserialize;
 use serde_json::Value;
@@ -25,8 +25,8 @@ pub struct ModelSource {
     pub changed_at_ms: Option<f64>,
     /// The store to take the lists from, unless all were read from their own files.
     pub lists_in: Option<Store>,
-    /// The run that was in that store, if this is its latest model.
-    run: Option<RunId>,
+    /// The run that was in that store and the fingerprint of its changes, if this is its latest model.
+    run: Option<(RunId, Digest)>,
 }
 
 /// Connection lists that were fetched from S3. Dropping this deletes them.
@@ -121,7 +121,8 @@ impl ModelSource {
     }
 
     fn of_latest(store: &Store, latest: &LatestModel) -> Result<Self, Error> {
-        Ok(Self { run: latest.run(), ..Self::of_run(store, &latest.header, latest.change.as_ref())? })
+        let run = latest.run().map(|run| (run, ModelChange::fingerprint_of(latest.change.as_ref())));
+        Ok(Self { run, ..Self::of_run(store, &latest.header, latest.change.as_ref())? })
     }
 
     /// The model of a `change`, or else the first one of the run.
@@ -148,8 +149,13 @@ impl ModelSource {
     /// from there, it must be the run that was there then.
     pub fn open_to_continue(&self, location: &str, expected: Option<RunId>) -> Result<Store, Error> {
         let store = Store::open(location)?;
-        let own = self.run.filter(|_| self.is_run_in(&store));
+        let own = self.run.filter(|_| self.is_run_in(&store)).map(|(run, _)| run);
         Ok(store.expecting(expected.or(own)))
+    }
+
+    /// The [`changes`](ranvier_epoch::ParentPin::changes) of the run in `store`, if the model was taken from there.
+    pub fn changes_of(&self, store: &Store) -> Option<Digest> {
+        self.run.filter(|_| self.is_run_in(store)).map(|(_, changes)| changes)
     }
 
     /// Whether the model or its connection lists were looked for in `store`.

@@ -1,12 +1,19 @@
 //! Changes of the model in the course of a run, and finding the model that a step was computed with.
 
-use ranvier_model::{Network, Step};
+use ranvier_model::{Digest, Network, Step};
 use serde_json::{Value, json};
 
 use super::access::damaged;
 use super::lineage::{digest_of_text, without_list_files};
 use super::{LogSummary, ModelChange, PastRates, Record};
 use crate::{Result, Store};
+
+impl ModelChange {
+    /// What tells a run's changes through this one from any others, and from none.
+    pub fn fingerprint_of(change: Option<&Self>) -> Digest {
+        change.map(|change| change.fingerprint).unwrap_or_default()
+    }
+}
 
 impl LogSummary {
     /// The step after which the latest model holds.

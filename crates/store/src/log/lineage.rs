@@ -4,7 +4,7 @@ use ranvier_model::{Digest, Model, Step};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::{Commit, LogSummary, ParentRun, Parts, RunHeader};
+use super::{Commit, LogSummary, ModelChange, ParentRun, Parts, RunHeader};
 use crate::{Result, Store};
 
 /// How a run compares with the one that a fork began from.
@@ -93,7 +93,7 @@ impl Store {
     /// A digest of all that has decided the results through `step`.
     pub async fn fingerprint(&self, log: &LogSummary, step: Step) -> Result<Digest> {
         let change = self.change_in_force(log, step).await?;
-        Ok(log.header().fingerprint() + change.map(|change| change.fingerprint).unwrap_or_default())
+        Ok(log.header().fingerprint() + ModelChange::fingerprint_of(change.as_ref()))
     }
 
     /// As the fingerprint, but it is the same however the models are spelt. `None` if this release cannot read one.

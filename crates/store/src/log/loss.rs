@@ -77,7 +77,7 @@ impl Store {
                      backup, or delete the folders of that epoch and later ones from `{SPIKES}` and `{STATE}` to \
                      compute their windows again"
                 );
-                Err(StoreError::LostLog { location: self.to_string(), why })
+                Err(StoreError::LostLog { run: log.run(), location: self.to_string(), why })
             }
             _ => Ok(()),
         }
@@ -90,8 +90,19 @@ impl Store {
         Ok(listed > log.records())
     }
 
+    /// The run of which this place still holds records, though it has lost its header.
+    pub async fn headless_run(&self) -> Result<Option<RunId>> {
+        if self.run_id().await?.is_some() {
+            return Ok(None);
+        }
+        match self.check_no_header_is_lost().await {
+            Err(StoreError::LostLog { run, .. }) => Ok(Some(run)),
+            checked => checked.map(|()| None),
+        }
+    }
+
     /// For a place without a header.
-    pub(super) async fn check_no_header_is_lost(&self) -> Result<()> {
+    pub(crate) async fn check_no_header_is_lost(&self) -> Result<()> {
         let names = self.backend.list(LOG).await?;
         let mut records = BTreeMap::<_, BTreeSet<u64>>::new();
         for name in &names {
@@ -125,7 +136,7 @@ impl Store {
                      delete the rest with `ranvier remove`",
                     record_key(run, number)
                 );
-                return Err(StoreError::LostLog { location: self.to_string(), why });
+                return Err(StoreError::LostLog { run, location: self.to_string(), why });
             }
         }
         Ok(())
@@ -154,6 +165,7 @@ impl Store {
         let Some(folder) = self.folder_of_epoch_after(run, 0).await? else { return Ok(None) };
         // The log is listed last, since the run may have begun just now.
         Ok((self.listed_records(run, 1).await? == 1).then(|| StoreError::LostLog {
+            run,
             location: self.to_string(),
             why: format!(
                 "has lost its log, but still holds results in `{folder}`; restore `log` from a backup, or use \
