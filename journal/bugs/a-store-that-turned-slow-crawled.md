@@ -21,3 +21,7 @@ which a heartbeat is given up. All machines have the same steps, so one that mea
 `a_queue_that_the_smallest_parts_of_many_machines_make_is_not_taken_for_a_slow_store` is the other side. Both use the model, whose calls are all alike. No real store was tried.
 
 That costs one pause of 36 s or more. Where a call takes just under a step of the bound, the limit grows by only a few percent with each round of parts.
+
+**Still open.** A tester of that fix tried it on Ceph, with a save of 160 MB, once for each case. Three machines took 221 s at 5 s a call, where they had not committed in 482 s before, and 674 s at 7 s a call. One machine at 9 s a call had written 124 MiB
+after 690 s, against 9 MiB before, and needed 264 s for all if the store was slow from the start. A round of parts takes two or three calls there, and one in the model. No remedy has been tried.
+`a_store_that_turns_very_slow_takes_at_most_twice_as_long_as_one_that_always_was` is the expected failure.

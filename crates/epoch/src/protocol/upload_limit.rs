@@ -297,6 +297,37 @@ mod tests {
         }
     }
 
+    /// The calls that it takes to write 160 MiB, where a call takes 9 s and a round of parts three calls, as on S3.
+    fn calls_for_a_save_on_s3(idle_delay: Duration) -> u32 {
+        let mut limit = UploadLimit { is_alone: true, ..UploadLimit::new(16 << 20, TIMEOUT) };
+        let (mut now, mut written, mut calls) = (Instant::now(), 0, 0);
+        limit.observe(now..now + idle_delay);
+        now += idle_delay;
+        while written < 160 << 20 {
+            let (began, bytes) = (now, if limit.is_paused() { 0 } else { limit.bytes() });
+            for _ in 0..if bytes > 0 { 3 } else { 1 } {
+                let call = now..now + Duration::from_secs(9);
+                (now, calls) = (call.end + Duration::from_millis(1), calls + 1);
+                if bytes > 0 {
+                    limit.set_busy(call.end);
+                }
+                limit.observe(call);
+            }
+            limit.written(bytes, began..now);
+            written += bytes;
+        }
+        calls
+    }
+
+    /// A known issue.
+    #[test]
+    #[should_panic(expected = "it crawls")]
+    fn a_store_that_turns_very_slow_takes_at_most_twice_as_long_as_one_that_always_was() {
+        let [turned, always] =
+            [Duration::from_millis(10), Duration::from_secs(9)].map(calls_for_a_save_on_s3);
+        assert!(turned <= 2 * always, "it crawls: {turned} calls, and not {always}");
+    }
+
     #[test]
     fn a_queue_that_the_smallest_parts_of_many_machines_make_is_not_taken_for_a_slow_store() {
         for (machines, mib_per_s) in [(8, 0.4), (32, 1.0), (64, 1.5)] {
