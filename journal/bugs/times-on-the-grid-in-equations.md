@@ -14,4 +14,7 @@ and remainders. Comparisons, `sign`, `floor`, `ceil`, `int`, `%` and `//` take w
 **Cost.** A few instructions for each such operation. Only models that have one can change. The margin does not pass through other functions, a conditional or a variable, so `sin(t) > 0` and
 a comparison of two stored times are as exact as before.
 
+**Found later,** by a tester of that fix. `clip((t - start)/rise, 0, 1)` with a rise of 0 or nearly had a margin of 1 also where it gave a bound, so that `1 > 0.5` was false.
+Now `clip`, `min` and `max` hand on the margin of what they choose, and magnifying a time widens its margin to 1/16 at most. `a_clipped_ramp_has_its_bounds_however_steep_it_is` shows it.
+
 **Tried in vain.** On paper: making `t` the nearest number to its decimal value. That changes the last bit of every model that reads the time, and mends neither `%`, nor `t/dt`, nor a difference.

@@ -81,7 +81,7 @@ pub fn call(
     }
     let ids: Vec<_> = arguments.iter().map(|argument| argument.id).collect();
     if let Some(id) = stepwise(graph, function, arguments).or_else(|| number(graph, function, &ids)) {
-        return Ok(TypedNode { margin: rounding::margin_of(graph, function, arguments), ..id.into() });
+        return Ok(TypedNode { margin: rounding::margin_of(graph, function, arguments, id), ..id.into() });
     }
     let names = FUNCTIONS.map(|usage| usage.split('(').next().unwrap_or(usage));
     match names.iter().position(|name| *name == function) {

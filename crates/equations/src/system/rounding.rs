@@ -14,24 +14,40 @@ const RELATIVE_MARGIN: f64 = 1.0 / (1_u64 << 44) as f64;
 /// An early time may be added to a later one, and is then rounded like that.
 const LEAST_MARGIN_MS: f64 = 1e-10;
 
+/// However much a time is magnified, whole numbers and their halves stay apart.
+const WIDEST_MARGIN: f64 = 1.0 / 16.0;
+
 /// What `t` stands for.
 pub fn time(graph: &mut Graph) -> TypedNode {
     let time = graph.slot(Slot::Time);
     TypedNode { margin: Some(graph.multiply_add(time, RELATIVE_MARGIN, LEAST_MARGIN_MS)), ..time.into() }
 }
 
-/// The margin of what a function gives, if that is still a time or a multiple of one.
-pub fn margin_of(graph: &mut Graph, function: &str, arguments: &[TypedNode]) -> Option<Id> {
+/// The margin of the `result` of a function, if that is still a time or a multiple of one.
+pub fn margin_of(graph: &mut Graph, function: &str, arguments: &[TypedNode], result: Id) -> Option<Id> {
     let scaled = match (function, arguments) {
-        ("+" | "-" | "abs" | "min" | "max" | "clip", _) => return joint(graph, arguments),
+        ("+" | "-" | "abs", _) => return joint(graph, arguments),
+        ("min" | "max" | "clip", _) => of_chosen(graph, arguments, result)?,
         ("%", [a, _]) => return a.margin,
         ("*", [a, b] | [b, a]) if b.margin.is_none() => graph.multiply(a.margin?, b.id),
         ("/", [a, b]) if b.margin.is_none() => graph.divide(a.margin?, b.id),
         _ => return None,
     };
-    // An infinite margin would make a NaN of an infinite number.
+    // Unlike `min`, this also replaces a NaN, as of a margin of 0 that is divided by 0.
     let size = graph.abs(scaled);
-    Some(graph.min(size, 1.0))
+    let is_narrow = graph.less(size, WIDEST_MARGIN);
+    Some(graph.select(is_narrow, size, WIDEST_MARGIN))
+}
+
+/// The margin of the one among the `candidates` that is the `result`. A bound has only its own rounding.
+fn of_chosen(graph: &mut Graph, candidates: &[TypedNode], result: Id) -> Option<Id> {
+    let mut margin = None;
+    for (candidate, own) in candidates.iter().filter_map(|it| Some((it.id, it.margin?))) {
+        let otherwise = margin.unwrap_or_else(|| graph.multiply(result, RELATIVE_MARGIN));
+        let is_chosen = graph.equal(candidate, result);
+        margin = Some(graph.select(is_chosen, own, otherwise));
+    }
+    margin
 }
 
 fn joint(graph: &mut Graph, values: &[TypedNode]) -> Option<Id> {

@@ -59,3 +59,24 @@ fn so_has_the_time_since_a_spike() {
     };
     assert_eq!(Neuron::new(&definition, &[]).run(STEPS), steps_that(|step| step % 7 == 0));
 }
+
+#[test]
+fn a_clipped_ramp_has_its_bounds_however_steep_it_is() {
+    for (start, rise) in [(0.25, 0.0), (0.25, 1e-12), (0.3, 1e-12), (0.2, 1e-12), (0.3, 1e-3)] {
+        let line = format!("(t - {start}*ms)/({rise:e}*ms)");
+        let has_risen = |step| f64::from(step) / 10.0 > start;
+        for ramp in [format!("clip({line}, 0, 1)"), format!("max(0, min({line}, 1))")] {
+            for test in ["R > 0.5", "R > 0", "R == 1", "not R < 1", "int(R) == 1", "(R + 1)/0 > 0 and R != 0"]
+            {
+                let condition = test.replace('R', &ramp);
+                assert_eq!(steps_when(&condition), steps_that(has_risen), "{condition}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_time_that_stops_at_a_bound_stays_on_the_grid() {
+    assert_eq!(steps_when("int(min(t, 4.3*ms)/dt) == 43"), steps_that(|step| step >= 43));
+    assert_eq!(steps_when("clip(t - 1*ms, 0, 0.7*ms) > 0.3*ms"), steps_that(|step| step > 13));
+}
