@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::backend::CALLS_IN_FLIGHT;
-use crate::layout::{PROBES, STATE, record_key};
+use crate::layout::{LOG, PROBES, STATE, record_key};
 use crate::{BackendError, LogSummary, Result, Store};
 
 /// The start of 2024, which is before any run. A clock that has lost its time begins again at some such date.
@@ -33,13 +33,19 @@ impl Store {
         Ok(Duration::from_millis(self.now_unix_ms().await?.saturating_sub(written)))
     }
 
-    /// A file system tells its time only by dating a file. An empty one takes no block of a full disk.
+    /// A file system tells its time only by dating a file. An empty one takes no block of a full disk. Where no inode
+    /// is left for it, the log's folder has to do.
     async fn now_unix_ms(&self) -> Result<u64> {
         if let Some(now) = self.backend.unix_ms() {
             return Ok(now);
         }
         let key = format!("{PROBES}/{:016x}", self.writer);
-        self.backend.overwrite(&key, Bytes::new()).await?;
+        match self.backend.overwrite(&key, Bytes::new()).await {
+            Err(full @ BackendError::Full(_)) => {
+                return Ok(self.backend.date_folder(LOG).await?.ok_or(full)?);
+            }
+            written => written?,
+        }
         let now = self.time_of(&key).await;
         self.backend.delete(&key).await?;
         now

@@ -133,7 +133,8 @@ impl Store {
         self.discard(open).await?;
         self.take_down(marks, &records).await?;
         if lacks_marker {
-            self.backend.put(REMOVED, Vec::new()).await?;
+            // The run is gone, even if the store is still too full for this.
+            self.mark_unless_full(REMOVED).await?;
         }
         for folder in folders {
             self.backend.remove_empty_folder(&folder).await;

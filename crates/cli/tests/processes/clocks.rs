@@ -58,6 +58,22 @@ fn a_run_is_pruned_only_if_its_store_also_finds_it_old() {
 }
 
 #[test]
+fn a_file_system_with_no_inode_left_still_tells_a_runs_age() {
+    let lab = Lab::new();
+    for store in ["runs/new", "runs/old"] {
+        lab.under(&with_clock("-100d")).run(store, 10.0, "");
+    }
+    date_files(&lab.path("runs/old"), SystemTime::now() - Duration::from_secs(100 * 24 * 3600));
+    let script = r#"mkdir full && mount -t tmpfs -o nr_inodes=200 none full && cp -a runs full && cd full || exit
+        for name in $(seq 200); do touch $name 2>/dev/null; done
+        "$@" >&2 && ls runs"#;
+    fs::write(lab.path("fill.sh"), script).unwrap();
+    let mut prune = lab.wrapped(&format!("{ELSEWHERE} sh fill.sh"), "prune runs --older-than 90d --delete");
+    let output = prune.output().unwrap();
+    assert_eq!(output.stdout, b"new\n", "{output:?}");
+}
+
+#[test]
 fn where_clients_date_their_files_a_run_is_pruned_by_age_only_if_its_clocks_are_trusted() {
     let lab = Lab::new();
     lab.under(&with_clock("-100d")).run("runs/new", 10.0, "");

@@ -70,14 +70,28 @@ fn nor_is_a_store_that_has_lost_its_oldest_files() {
     }
 }
 
-#[test]
-fn a_run_is_removed_from_a_store_that_takes_no_new_file() {
-    let lab = Lab::new();
+fn remove_from_full_store(lab: &Lab) {
     lab.run("store", 40.0, "--window 20");
     let full = "strace -fqq -o /dev/null -e trace=fdatasync -e inject=fdatasync:error=ENOSPC";
     fs::write(lab.path("store/report.html"), "").unwrap();
-    lab.wrapped(full, "remove store").output().unwrap();
+    let output = lab.wrapped(full, "remove store").output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
+
+#[test]
+fn a_run_is_removed_from_a_store_that_takes_no_new_file() {
+    let lab = Lab::new();
+    remove_from_full_store(&lab);
     assert_eq!(contents(&lab), [(lab.path("store/report.html"), Vec::new())]);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "it holds `report.html` and no run")]
+fn the_next_run_begins_there_once_there_is_room() {
+    let lab = Lab::new();
+    remove_from_full_store(&lab);
+    lab.run("store", 10.0, "");
 }
 
 #[test]

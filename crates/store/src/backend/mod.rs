@@ -73,6 +73,11 @@ pub trait Backend: fmt::Display + Send + Sync {
         Ok(None)
     }
 
+    /// Has the medium give a folder the present date, which takes no room, and returns that. `None` if it cannot.
+    async fn date_folder(&self, _folder: &str) -> Result<Option<u64>, BackendError> {
+        Ok(None)
+    }
+
     /// Whether one clock dates all objects. Otherwise each writer may date its own.
     async fn has_one_clock(&self) -> Result<bool, BackendError> {
         Ok(true)

@@ -69,6 +69,10 @@ impl Backend for Patient {
         self.insist(|| self.medium.modified_unix_ms(key)).await
     }
 
+    async fn date_folder(&self, folder: &str) -> Outcome<Option<u64>> {
+        self.insist(|| self.medium.date_folder(folder)).await
+    }
+
     async fn has_one_clock(&self) -> Outcome<bool> {
         self.insist(|| self.medium.has_one_clock()).await
     }

@@ -20,7 +20,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use std::{fmt, path, slice};
 
 use async_trait::async_trait;
@@ -296,8 +296,16 @@ impl Backend for Directory {
         let modified = |this: &Self, names: &[&str]| {
             if_found(this.open_file(names).and_then(|file| file.metadata()?.modified()))
         };
-        let time = self.at("read", key, modified).await?;
-        Ok(time.map(|time| time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64))
+        Ok(self.at("read", key, modified).await?.map(unix_ms))
+    }
+
+    async fn date_folder(&self, folder: &str) -> Result<Option<u64>, BackendError> {
+        let date = |this: &Self, names: &[&str]| {
+            let folder = this.open_folder(names)?;
+            futimens(folder.as_file(), &TimeSpec::UTIME_NOW, &TimeSpec::UTIME_NOW)?;
+            folder.as_file().metadata()?.modified()
+        };
+        Ok(Some(unix_ms(self.at("touch", folder, date).await?)))
     }
 
     async fn has_one_clock(&self) -> Result<bool, BackendError> {
@@ -420,6 +428,10 @@ fn names_in(key: &str) -> io::Result<Vec<&str>> {
         true => Err(io::Error::new(ErrorKind::InvalidData, "that is no name of an object in the store")),
         false => Ok(names),
     }
+}
+
+fn unix_ms(time: SystemTime) -> u64 {
+    time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }
 
 fn read(mut file: File, range: Range<u64>) -> io::Result<Bytes> {
