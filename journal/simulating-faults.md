@@ -63,7 +63,7 @@ leaves a machine empty. No model that small lacks memory, so we left it at the t
 | 622eaad | 60 to 64 million | 99,500 | 24 | 1 |
 
 None gave a wrong result or failed to finish. The one failure is `STOP_SEED=6562000455`, which older commits fail too. A machine that could not read the log had been made a member that stands by, and `--min-machines` needed it. Asked to stop,
-it knew of no part that it had, and left at once. The leader took that for a loss and dropped the window, just before another machine was stopped. That costs 19 steps, and is a known issue for which no fix has been tried.
+it knew of no part that it had, and left at once. The leader took that for a loss and dropped the window, just before another machine was stopped. That costs 19 steps, and [is mended](bugs/a-machine-behind-the-log-left-too-soon.md).
 One batch of 500 also missed one of the cases that a family must reach between its schedules, and broke no promise. Earlier sweeps had found [a lone machine that waited for itself](bugs/a-lone-machine-waited-for-itself.md) and
 [evictions for late hints](bugs/late-hints-evicted-the-living.md).
 

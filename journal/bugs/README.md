@@ -242,6 +242,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A model that was only spelt otherwise counted as another](a-respelt-model-counted-as-another.md)
 - [A run that waited for a full store seemed stopped](a-run-that-waited-for-its-store-seemed-stopped.md)
 - [A stop dropped the window in progress](a-stop-dropped-its-window.md)
+- [A machine that could not read the log left too soon](a-machine-behind-the-log-left-too-soon.md)
 - [A stop took 29 s while the store was away](a-stop-outlasted-its-25-s.md)
 - [A store that turned slow during a save was written at a crawl](a-store-that-turned-slow-crawled.md)
 - [Building plastic synapses took a table of all sources](a-table-of-all-sources.md)

@@ -255,9 +255,7 @@ fn so_do_stops_beside_slow_plans_unfit_machines_and_dead_ends() {
     play_all(seeds(TWISTED_STOPS, 500));
 }
 
-/// The schedule fails. Any change of the timing can hide that, so it is no strict expected failure.
 #[test]
-#[ignore = "a known issue"]
 fn so_does_the_stop_of_a_machine_that_has_not_learnt_that_it_is_needed() {
     assert_eq!(play(6_562_000_455).breaches, []);
 }
