@@ -12,4 +12,8 @@
 
 **Cost.** One small read for each 32 objects.
 
+**Found later,** by a tester of that fix. The removal that stopped left its mark in the restored run. If that later lost its headers, it passed for removed, and the next launch deleted it.
+The second test had shown the mark and had been loosened; it is strict again. Now the removal takes its mark down, and a launch or a repair deletes one that a killed removal has left:
+`the_mark_of_an_old_removal_does_not_make_a_run_pass_for_removed`. That costs a launch a few small reads. On S3 it gives them 2 s, so on a very slow one the mark waits for a repair.
+
 **What is left.** On S3, or in a directory that is filled file by file, a removal still takes what is put back before the headers are, and up to 32 objects after that.

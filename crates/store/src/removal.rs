@@ -150,6 +150,17 @@ impl Store {
         self.delete_all(Vec::from_iter(marks)).await.map(drop)
     }
 
+    /// Deletes the mark of a removal that has not ended the run in this place. With it, a later loss of the run's headers
+    /// would pass for that removal. One that is under way can do without: if it is cut short, it has to be repeated.
+    pub async fn forget_failed_removal(&self) -> Result<()> {
+        let Some(run) = self.run_id().await? else { return Ok(()) };
+        let mark = removal_mark_key(run);
+        if self.backend.get_range(&mark, 0..1).await?.is_some() && self.run_id().await? == Some(run) {
+            self.backend.delete(&mark).await?;
+        }
+        Ok(())
+    }
+
     /// Writes an empty object, and tells whether there was room for it.
     async fn mark_unless_full(&self, key: &str) -> Result<bool> {
         match self.backend.put(key, Vec::new()).await {
@@ -166,6 +177,7 @@ impl Store {
                 && self.backend.get_range(&header_key(run), 0..1).await?.is_some()
                 && self.original_header(run).await?.is_some()
             {
+                self.backend.delete(&removal_mark_key(run)).await?;
                 let why = "its run was put back while it was being removed; if that was a backup, verify it";
                 return Err(self.unfit(why.into()));
             }

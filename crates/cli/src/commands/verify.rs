@@ -39,6 +39,7 @@ pub async fn verify(args: VerifyArgs) -> Result<Exit> {
             repaired = std::mem::replace(&mut verification, again?).damage;
         }
         store.collect(&verification.history).await?;
+        store.forget_failed_removal().await?;
     }
     for remark in &verification.unusable_checkpoints {
         note(format_args!("note: {remark}; that only costs time, and `--repair` replaces it"));

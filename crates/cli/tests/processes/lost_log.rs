@@ -70,6 +70,22 @@ fn nor_is_a_store_that_has_lost_its_oldest_files() {
     }
 }
 
+/// A removal was killed, and the run was still whole or was restored.
+#[test]
+fn the_mark_of_an_old_removal_does_not_make_a_run_pass_for_removed() {
+    for line in ["run model --out store --duration 60 --window 20", "verify store --repair"] {
+        let lab = Lab::new();
+        lab.run("store", 40.0, "--window 20");
+        let mark = lab.of_run("store", "secret").to_str().unwrap().replace("-secret", "-being-removed");
+        fs::write(mark.replace("/store/", "/store/probes/"), "").unwrap();
+        lab.stdout(line);
+        fs::remove_dir_all(lab.path("store/headers")).unwrap();
+        fs::remove_file(lab.path("store/log/0000000000.json")).unwrap();
+        let message = refusal_without_a_write(&lab, "run model --out store --duration 20");
+        assert!(message.contains("has lost the start of its log"), "{line}: {message}");
+    }
+}
+
 fn remove_from_full_store(lab: &Lab) {
     lab.run("store", 40.0, "--window 20");
     let full = "strace -fqq -o /dev/null -e trace=fdatasync -e inject=fdatasync:error=ENOSPC";

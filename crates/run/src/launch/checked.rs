@@ -76,6 +76,9 @@ impl CheckedLaunch {
             self;
         warnings.into_iter().map(Event::Warning).for_each(&mut on_event);
         secret::renew_if_unfit(&store).await?;
+        // An outage of S3 is for the protocol to report, which can be stopped meanwhile.
+        let patience = if store.is_directory() { Duration::MAX } else { Duration::from_secs(2) };
+        _ = tokio::time::timeout(patience, store.forget_failed_removal()).await;
 
         let mut externals = node.map(|node| node.externals);
         let (lacking, lack) = watch::channel(None);

@@ -605,9 +605,7 @@ async fn a_paused_removal_stops_when_its_run_is_put_back() {
         if store.run_id().await.unwrap().is_none() {
             put_all(&place, backup.clone()).await;
             gate.woken.notify_one();
-            assert!(removing.await.is_err());
-            let left = objects(&*place()).await;
-            assert!(backup.iter().all(|(key, bytes)| left.get(key) == Some(bytes)));
+            assert!(removing.await.is_err() && objects(&*place()).await == backup);
             return;
         }
     }
