@@ -14,4 +14,10 @@ A look by the leader before each commit would be cheaper, but a leader that has 
 
 **Cost.** In a directory, about 20 system calls for each part, beside its write. A harmless `chmod` of a live store now costs one recovery too.
 
-**What is left.** Until a machine's next part, or for 2 s, a poser can still be heard, which costs that same recovery. Where the stamp is dated ahead, as on CephFS, a secret that is opened and closed within its first 2 s goes unnoticed.
+**Found later,** by a tester of that fix. Each renewal leaves a twin of the secret, by which the machines agreed on it, and nobody looked at that. Now a twin's rights count as the secret's own.
+That costs a listing of the store's top folder and a look at each twin, for each part: `a_secret_is_open_if_the_file_is_by_which_it_was_agreed`.
+
+And a second `chmod` could open the successor while it was written. That was taken for a file system without rights, and the open secret stayed for the rest of the launch. Now it takes eight such successors over 0.6 s,
+and an open secret is tried again every 30 s. On a file system without rights, each of those tries holds up the commits for that 0.6 s: `a_successor_that_is_opened_too_is_not_the_last_unless_all_are`.
+
+**What is left.** A `chmod` in a loop that hits all eight successors still passes for such a file system until the next try. A secret that is opened and closed again just while a machine joins goes unnoticed. Until a machine's next part, or for 2 s, a poser can still be heard, which costs that same recovery. Where the stamp is dated ahead, as on CephFS, a secret that is opened and closed within its first 2 s goes unnoticed.

@@ -1,9 +1,17 @@
 //! The secret by which a run's processes know each other. Whoever has it can pose as a rank, so it is for writers only.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 
-use crate::layout::{SECRET, TEMP_MARK};
+use crate::layout::{SECRET, TEMP_MARK, target_of};
 use crate::{Access, BackendError, Creation, Result, RunId, Store};
+
+/// Ends the name of the file by which the machines agree on the next secret.
+const SUCCESSOR_MARK: &str = ".next";
+
+/// Before each try at a successor. The `chmod` that opened a secret may be one of several, and open that too.
+const PAUSES_MS: [u64; 8] = [0, 0, 10, 20, 40, 80, 160, 320];
 
 impl Store {
     /// The run's secret. The first caller's `fresh` value becomes the secret.
@@ -21,25 +29,53 @@ impl Store {
     /// Who may read the secret, and a number that tells its file from any before it. `None` if there is none, or the
     /// medium does not tell.
     pub async fn secret_access(&self, run: RunId) -> Result<Option<(Access, u64)>> {
-        Ok(self.backend.access(&run.name(SECRET)).await?)
+        let key = run.name(SECRET);
+        Ok(match self.backend.access(&key).await? {
+            Some((Access::ForWriters, version)) => Some((self.access_to_twins(&key).await?, version)),
+            other => other,
+        })
+    }
+
+    /// Who may read the other files that hold the secret under `key`. Each renewal leaves one.
+    async fn access_to_twins(&self, key: &str) -> Result<Access> {
+        for name in self.backend.list("").await?.iter().filter(|name| *name != key && target_of(name) == key)
+        {
+            let fault = match self.backend.access(name).await {
+                Ok(Some((open @ Access::OpenToReaders, _))) => open,
+                // An unfinished write has no stamp yet.
+                Ok(Some((changed @ Access::Changed, _))) if name.ends_with(SUCCESSOR_MARK) => changed,
+                Ok(_) | Err(BackendError::Permanent(_)) => continue,
+                Err(error) => return Err(error.into()),
+            };
+            if self.read_secret(name).await? == self.read_secret(key).await? {
+                return Ok(fault);
+            }
+        }
+        Ok(Access::ForWriters)
     }
 
     /// Replaces the secret whose file has this `fault` and the number `old`. All who replace the same one agree on its
     /// successor by creating a file that is named after it, so it does not matter whose replacement comes last.
+    ///
+    /// A file system that keeps no rights, or no dates, makes none that is better. The secret stays then, or machines
+    /// that start together would replace each other's for nothing.
     pub async fn renew_secret(&self, run: RunId, (fault, old): (Access, u64)) -> Result<()> {
-        let mut fresh = [0; 32];
-        getrandom::fill(&mut fresh)
-            .map_err(|error| BackendError::Permanent(format!("cannot make a secret: {error}")))?;
         let key = run.name(SECRET);
-        let successor = format!("{key}{TEMP_MARK}{old:016x}");
-        self.backend.create(&successor, fresh.to_vec().into()).await?;
-        // A file system that keeps no rights, or no dates, makes none that is better. Machines that start together would
-        // replace each other's secrets, for nothing.
-        let access = self.backend.access(&successor).await?;
-        if access.is_some_and(|(it, _)| it == Access::OpenToReaders || [it, fault] == [Access::Changed; 2]) {
-            return Ok(self.backend.delete(&successor).await?);
+        let successor = format!("{key}{TEMP_MARK}{old:016x}{SUCCESSOR_MARK}");
+        for pause_ms in PAUSES_MS {
+            tokio::time::sleep(Duration::from_millis(pause_ms)).await;
+            let mut fresh = [0; 32];
+            getrandom::fill(&mut fresh)
+                .map_err(|error| BackendError::Permanent(format!("cannot make a secret: {error}")))?;
+            self.backend.create(&successor, fresh.to_vec().into()).await?;
+            // Another machine may have found it unfit already.
+            let Some((access, _)) = self.backend.access(&successor).await? else { continue };
+            if access != Access::OpenToReaders && [access, fault] != [Access::Changed; 2] {
+                return Ok(self.backend.put(&key, vec![self.durable_secret(&successor).await?]).await?);
+            }
+            self.backend.delete(&successor).await?;
         }
-        Ok(self.backend.put(&key, vec![self.durable_secret(&successor).await?]).await?)
+        Ok(())
     }
 
     /// Whether another secret has taken the place of the one that is `held`.

@@ -13,6 +13,9 @@ use crate::{Error, Settings};
 
 const BETWEEN_LOOKS: Duration = Duration::from_secs(2);
 
+/// What seemed a file system without rights may have been a long run of `chmod`. So renewal is tried again after this many.
+const LOOKS_OF_TOLERANCE: u32 = 15;
+
 pub(super) struct SecretGuard<'a> {
     store: &'a Store,
     run: RunId,
@@ -47,10 +50,13 @@ impl<'a> SecretGuard<'a> {
     /// Once the secret is renewed, nobody takes this machine's calls any more, and an epoch with it would never begin.
     pub async fn loss(&self) -> Error {
         loop {
-            tokio::time::sleep(BETWEEN_LOOKS).await;
-            if self.is_lost().await == Ok(true) {
-                return Error::SecretRenewed;
+            for _ in 0..LOOKS_OF_TOLERANCE {
+                tokio::time::sleep(BETWEEN_LOOKS).await;
+                if self.is_lost().await == Ok(true) {
+                    return Error::SecretRenewed;
+                }
             }
+            self.tolerated.update(|fault| fault.filter(|(access, _)| *access == Access::Changed));
         }
     }
 

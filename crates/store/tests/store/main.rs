@@ -14,6 +14,7 @@ mod reading;
 mod replacing;
 mod rules;
 mod s3;
+mod secret;
 mod state;
 mod streaming;
 mod suitability;
