@@ -12,7 +12,10 @@
 
 **Cost.** A file that is gone for good is reported after six tries.
 
-**Found later,** by a tester of this fix. On S3 ranks read the user's file, and nothing waited between their tries, so a file that was away for a second still ended the machine. After the six losses it now downloads the
-store's copy of each list whose file is gone or has changed, and joins again (`test_ranks_go_on_with_the_copy_of_a_list_whose_file_has_changed`, on Ceph).
+**Found later,** by a tester of this fix. On S3 ranks read the user's file, and nothing waited between their tries, so a file that was away for a second still ended the machine. After a second loss without a commit it now downloads the
+store's copy of each list whose file is gone or has changed, before it starts its ranks again (`test_ranks_go_on_with_the_copy_of_a_list_whose_file_has_changed`, on Ceph).
+
+**Tried in vain.** At first the machine left the run after the six losses, downloaded the copy, and joined again. Another tester showed that it had no heartbeat meanwhile, so that a plain `remove` deleted
+the run, and that a stop or an outage of S3 then ended it with 1.
 
 **What is left.** Under MPI no rank can be started afresh, so a job that can read neither file still ends, with the store intact.

@@ -4,10 +4,8 @@ use std::cell::Cell;
 use std::io;
 use std::net::IpAddr;
 use std::pin::pin;
-use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{Either, select};
 use futures::{Stream, StreamExt, TryFutureExt, stream};
 use ranvier_engine::NUMERICS_VERSION;
 use ranvier_epoch::{
@@ -20,11 +18,11 @@ use tokio::time::{Instant, timeout_at};
 
 use super::hint_socket::UdpHintSocket;
 use super::mpi_node::missing_nodes_error;
-use super::{Launch, list_copies, secret};
+use super::{Launch, secret};
 use crate::Error;
 use crate::control::{Setup, TraceFile};
 use crate::host::{self, address};
-use crate::local_ranks::{MpiNode, RankProcesses};
+use crate::local_ranks::{ListCopies, MpiNode, RankProcesses};
 use crate::resources::Resources;
 
 /// What [`Launch::check`] gives. Only after those checks is a run removed to make room for another.
@@ -92,7 +90,7 @@ impl CheckedLaunch {
         let can_rejoin = settings.carrier == Carrier::Tcp;
         let interrupted = Cell::new(None);
         let (mut interrupts, mut tried) = (pin!(interrupts.inspect(|&it| interrupted.set(Some(it)))), 0);
-        let (cost_so_far, mut downloads) = (Cell::new(None::<CostSoFar>), Vec::new());
+        let cost_so_far = Cell::new(None::<CostSoFar>);
         loop {
             let trace =
                 request.trace.as_deref().map(TraceFile::create).transpose().map_err(Error::Refused)?;
@@ -104,7 +102,8 @@ impl CheckedLaunch {
             // A launch that joins again means the run that it has left, and makes no other if that is gone.
             let store =
                 cost_so_far.get().map_or_else(|| store.clone(), |it| store.clone().expecting(Some(it.run)));
-            let mut local_ranks = RankProcesses::start(setup.clone(), externals.take(), trace)?;
+            let lists = ListCopies::new(&store, &setup.network);
+            let mut local_ranks = RankProcesses::start(setup.clone(), externals.take(), trace, lists)?;
             let taking_part = take_part(
                 &store,
                 &experiment,
@@ -123,18 +122,6 @@ impl CheckedLaunch {
                     Err(shared @ ranvier_epoch::Error::SharedAddress { .. }) => shared,
                     Err(ranvier_epoch::Error::SecretRenewed) if can_rejoin => {
                         on_event(Event::Warning("the run has got a new secret, so this machine joins it again".into()));
-                        continue;
-                    }
-                    Err(failure @ ranvier_epoch::Error::LocalRanks(_)) if can_rejoin => {
-                        let download = list_copies::download_for(&store, &setup.network);
-                        let copies = match select(pin!(download), interrupts.next()).await {
-                            Either::Left((copies, _)) => copies,
-                            Either::Right(_) => None,
-                        };
-                        let Some((network, folder)) = copies else { return Err(failure.into()) };
-                        on_event(Event::Warning(format!("{failure}; going on with the store's copy")));
-                        setup.network = Arc::new(network);
-                        downloads.push(folder);
                         continue;
                     }
                     Ok(outcome) if relies_on_store && outcome.ending == Ending::Finished => {

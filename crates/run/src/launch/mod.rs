@@ -5,7 +5,6 @@ mod cluster;
 mod git;
 mod hint_socket;
 mod launcher;
-mod list_copies;
 mod mpi_node;
 mod overwrite;
 mod provenance;

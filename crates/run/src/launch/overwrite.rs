@@ -108,7 +108,7 @@ impl CheckedLaunch {
             return Ok(());
         }
         self.check_links_fit().map_err(Error::Refused)?;
-        let (mut ranks, mut losses) = (RankProcesses::start(self.setup(), None, None)?, 0);
+        let (mut ranks, mut losses) = (RankProcesses::start(self.setup(), None, None, None)?, 0);
         loop {
             match ranks.next_event(false).await {
                 // The store needs threads and files too, beside theirs.

@@ -6,6 +6,7 @@ mod child;
 mod external;
 mod hangs;
 mod latency;
+mod list_copies;
 mod node;
 mod planning;
 mod probe;
@@ -26,6 +27,7 @@ use tokio::sync::mpsc::{Receiver, Sender, UnboundedReceiver, UnboundedSender, ch
 #[cfg(feature = "mpi")]
 pub use self::external::serve_as_external_rank;
 pub use self::hangs::HangDetector;
+pub use self::list_copies::ListCopies;
 pub use self::node::{ExternalRank, MpiNode};
 use self::planning::MachineSurvey;
 use self::tree::ProcessTree;
@@ -62,6 +64,7 @@ impl RankProcesses {
         setup: Setup,
         externals: Option<Vec<ExternalRank>>,
         trace: Option<TraceFile>,
+        lists: Option<ListCopies>,
     ) -> io::Result<Self> {
         if externals.is_none() {
             host::keep_no_freed_output();
@@ -82,6 +85,7 @@ impl RankProcesses {
                         setup,
                         externals,
                         trace,
+                        lists,
                         command_queue,
                         &event_queue,
                         &piece_queue,
@@ -108,6 +112,7 @@ async fn supervise(
     mut setup: Setup,
     mut externals: Option<Vec<ExternalRank>>,
     mut trace: Option<TraceFile>,
+    mut lists: Option<ListCopies>,
     mut commands: UnboundedReceiver<Command>,
     events: &UnboundedSender<RankEvent>,
     pieces: &Sender<RankEvent>,
@@ -175,8 +180,20 @@ async fn supervise(
                 break;
             }
         }
+        drop(tree);
         setup.restarts += 1;
         hangs.note_restart();
+        // One loss is ordinary. A second without a commit may come of a list that the new ranks could not read.
+        if let Some(lists) = lists.as_mut().filter(|_| setup.restarts > 1) {
+            let network = tokio::select! {
+                network = lists.stand_in(&setup.network) => network,
+                () = async { while commands.recv().await.is_some() {} } => return None,
+            };
+            match network {
+                Ok(network) => setup.network = network,
+                Err(error) => return events.send(RankEvent::Fatal { reason: error.to_string() }).ok(),
+            }
+        }
     }
 }
 
