@@ -13,8 +13,12 @@ On any service, a new part or record bears a mark of its writer, and the landmar
 
 **Cost.** On S3 one more small read after each part and each record, so a commit takes two round trips longer. On Ceph also one before each deletion.
 
+**Found later,** by a tester of this fix. A real launch ended at the first call that missed the landmark, and dropped the call that would have taken its write back, in 14 of 14 trials. A handle now remembers its
+writes until it has seen the landmark after them, and whichever call misses that takes them all back. The test has a case whose call is dropped.
+In 14 more trials, 13 backups stayed sound. In one, a part that left after the launch had woken was left behind.
+
 **Tried in vain.** Our Ceph deletes in spite of `If-Match`, `If-Unmodified-Since` and `x-amz-if-match-last-modified-time`. Amazon documents the last for directory buckets only, and the first is no help, since the copy has the same bytes.
 A signature that expires would only shorten the time in which a backup can be hit.
 
 **What is left.** The deletion on other services, and in a directory whose files are replaced one by one: `a_deletion_that_is_on_its_way_spares_a_backup_that_is_put_back` is expected to fail.
-A write is not taken back if its process dies first, if it has over 64 MiB, or if it repeats one whose answer was lost and so replaces an object. Ceph compares whole seconds, so an object that is put back in the second in which it was first written is not spared.
+A write is not taken back if its process ends before it arrives, if it has over 64 MiB, or if it repeats one whose answer was lost and so replaces an object. Ceph compares whole seconds, so an object that is put back in the second in which it was first written is not spared.

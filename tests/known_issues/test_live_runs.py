@@ -1,11 +1,12 @@
 """Runs that are taken for stopped."""
 
+import os
 import time
 
 import pytest
 
-from .expecting import mostly_fails, mostly_passes, require
-from .faults import calls_fail, on_host
+from .expecting import fails, mostly_fails, mostly_passes, require
+from .faults import calls_fail, on_host, with_clock
 from .lab import Lab, call, ranvier
 from .models import pair
 
@@ -38,3 +39,18 @@ def test_a_run_on_another_host_that_waits_for_its_store_is_not_called_stopped(la
         lab.wait_for(lambda: machine.says("for the store"))
         time.sleep(3)
         require("stopped" not in ranvier("status", lab.store), "a live run was called stopped")
+
+
+@pytest.mark.parametrize("dates_files", [pytest.param(False, id="control"), pytest.param(True, marks=fails)])
+def test_prune_does_not_take_a_new_run_for_old_by_a_clock_that_was_behind(
+    lab: Lab, dates_files: bool
+) -> None:
+    """`prune` checks the dates in the log against those of the files, which may have the same clock."""
+    lab.store = lab.folder / "runs/new"
+    assert lab.launch(pair(20), duration_ms=100, prefix=with_clock("-100d")).wait() == 0
+    if dates_files:
+        then = time.time() - 100 * 24 * 3600
+        for file in lab.store.rglob("*"):
+            os.utime(file, (then, then))
+    call("prune", "runs", "--older-than", "90d", "--delete")
+    require(lab.committed(), "a run of a moment ago was deleted")

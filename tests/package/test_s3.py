@@ -54,6 +54,8 @@ def test_ranks_go_on_with_the_copy_of_a_list_whose_file_has_changed(model: rv.Mo
         end_ms = rv.open(url).committed + 2000
         next(window for window in job.follow() if window.stop >= end_ms)
         job.stop()
+    # A machine that left the run to download would have let `remove` take it meanwhile.
+    assert not any("resumed" in epoch.reason for epoch in rv.open(url).epochs())
     write_list([1.0, 5000.0, 9000.0])
     here = rv.run(model, "here", end_ms, threads=1)
     np.testing.assert_array_equal(rv.open(url).spikes(stop=end_ms).neurons, here.spikes().neurons)

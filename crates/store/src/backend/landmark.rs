@@ -1,7 +1,8 @@
 //! Telling a run from a copy of it, which has the same identity, but may be older or have gone another way.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
 
@@ -16,6 +17,8 @@ pub const HEAD: Range<u64> = 0..32;
 pub struct Landmark {
     record: Mutex<Option<KnownRecord>>,
     holder: u64,
+    /// The keys of its holder's writes after which it has not been seen. Their calls may have been given up.
+    unconfirmed: Mutex<BTreeSet<String>>,
 }
 
 #[derive(Clone, Debug)]
@@ -26,7 +29,7 @@ pub struct KnownRecord {
 
 impl Default for Landmark {
     fn default() -> Self {
-        Self { record: Mutex::default(), holder: fastrand::u64(..) }
+        Self { record: Mutex::default(), holder: fastrand::u64(..), unconfirmed: Mutex::default() }
     }
 }
 
@@ -47,7 +50,13 @@ impl Landmark {
             let head = Bytes::copy_from_slice(&bytes[..bytes.len().min(HEAD.end as usize)]);
             *self.record.lock().unwrap_or_else(PoisonError::into_inner) =
                 Some(KnownRecord { key: key.into(), head });
+            // A record whose answer was lost may have turned out to be part of the run, and so of its backups.
+            self.unconfirmed().retain(|key| !Self::can_be(key));
         }
+    }
+
+    pub fn unconfirmed(&self) -> MutexGuard<'_, BTreeSet<String>> {
+        self.unconfirmed.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// The record that must be there if the object with this key is to be changed, or believed.

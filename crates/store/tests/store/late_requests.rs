@@ -18,6 +18,8 @@ pub enum Request {
     Deletion,
     Part,
     Record,
+    /// Its call is dropped while it is on its way, and another call finds the copy.
+    AbandonedPart,
 }
 
 /// Holds up the next request that has this method.
@@ -79,7 +81,7 @@ pub async fn arrive_in_a_backup(request: Request, location: &str, gateway: &str)
     let late = Store::new(Arc::new(relayed), 2).tied_to(&history).await.unwrap();
     let act = async || match request {
         Request::Deletion => late.collect_state(&history).await.map(drop),
-        Request::Part => script.save(&late, &history, 1).await.map(drop),
+        Request::Part | Request::AbandonedPart => script.save(&late, &history, 1).await.map(drop),
         Request::Record => {
             late.append(&mut history.clone(), Record::Epoch(epoch(&history, 1))).await.map(drop)
         }
@@ -89,6 +91,7 @@ pub async fn arrive_in_a_backup(request: Request, location: &str, gateway: &str)
     let (release, released) = mpsc::channel();
     let method = if request == Request::Deletion { "DELETE" } else { "PUT" };
     *next_hold.lock().unwrap() = Some(Hold { method, caught, released, answered });
+    let (has_restored, is_restored) = oneshot::channel();
     let restoring = async {
         _ = is_caught.await;
         // Objects are dated in whole seconds.
@@ -96,10 +99,23 @@ pub async fn arrive_in_a_backup(request: Request, location: &str, gateway: &str)
         put_back(&place, backup.clone()).await;
         drop(release);
         _ = is_answered.await;
+        drop(has_restored);
     };
-    _ = tokio::join!(act(), restoring);
-    // The call may have given up meanwhile. It would then be made again.
-    _ = act().await;
+    if request == Request::AbandonedPart {
+        let abandoned = async {
+            tokio::select! {
+                biased;
+                _ = is_restored => {}
+                _ = act() => {}
+            }
+        };
+        tokio::join!(abandoned, restoring);
+        _ = late.append(&mut history.clone(), Record::Epoch(epoch(&history, 1))).await;
+    } else {
+        _ = tokio::join!(act(), restoring);
+        // The call may have given up meanwhile. It would then be made again.
+        _ = act().await;
+    }
     let names = |objects: std::collections::BTreeMap<String, _>| Vec::from_iter(objects.into_keys());
     assert_eq!(names(objects(&*place()).await), names(backup), "{request:?}");
 }

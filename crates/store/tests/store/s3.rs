@@ -69,7 +69,7 @@ async fn a_paused_launch_leaves_alone_a_backup_that_was_put_back() {
 async fn so_does_a_request_that_was_on_its_way() {
     let _shared = CLUSTER.read().await;
     let endpoints = variable("AWS_ENDPOINT_URL");
-    for request in [Request::Deletion, Request::Part, Request::Record] {
+    for request in [Request::Deletion, Request::Part, Request::Record, Request::AbandonedPart] {
         let gateway = endpoints.split(',').next().unwrap();
         arrive_in_a_backup(request, &fresh_location()["s3://".len()..], gateway).await;
     }

@@ -3,6 +3,7 @@
 //! The landmark is checked before each change, but the request can arrive any time after that. So a new object is taken
 //! back if the landmark is gone afterwards, and a deletion names the date of its object, which Ceph heeds.
 
+use futures::future::join_all;
 use object_store::{Attribute, Attributes, Error, ObjectStoreExt, PutPayload};
 
 use super::clock::UNMODIFIED_SINCE_UNIX_S;
@@ -20,11 +21,16 @@ impl S3 {
         self.landmark.as_ref().filter(|_| !key.starts_with(HEARTBEATS))?.guarding(key)
     }
 
-    /// Fails if a copy has replaced the run to which the object belongs.
+    /// Fails if a copy has replaced the run to which the object belongs. A launch ends at that error and drops its other
+    /// calls, so their writes are taken back first.
     pub(super) async fn check_landmark(&self, key: &str) -> Result<(), BackendError> {
-        let Some(record) = self.record_guarding(key) else { return Ok(()) };
-        let found = self.get_range(&record.key, HEAD).await?;
-        record.check(found).map_err(|why| BackendError::Permanent(format!("in {self}, {why}")))
+        let Some((landmark, record)) = self.landmark.as_ref().zip(self.record_guarding(key)) else {
+            return Ok(());
+        };
+        let Err(why) = record.check(self.get_range(&record.key, HEAD).await?) else { return Ok(()) };
+        let (keys, writer) = (landmark.unconfirmed().clone(), landmark.holder());
+        join_all(keys.iter().map(|key| self.take_back(key, &writer))).await;
+        Err(BackendError::Permanent(format!("in {self}, {why}")))
     }
 
     /// Creates an object unless its key is taken, and leaves none in a copy.
@@ -36,23 +42,13 @@ impl S3 {
         let Some(landmark) = self.landmark.as_ref().filter(|_| self.record_guarding(key).is_some()) else {
             return self.put_if_absent(key, payload, Attributes::new()).await;
         };
-        let outcome = async {
-            self.check_landmark(key).await?;
-            let creation =
-                self.put_if_absent(key, payload, [(WRITER, landmark.holder())].into_iter().collect()).await?;
-            self.check_landmark(key).await.map(|()| creation)
-        };
-        let outcome = outcome.await;
-        // The object may also be from an earlier try, whose answer never came.
-        if matches!(outcome, Err(BackendError::Permanent(_))) && self.is_in_a_copy(key).await {
-            _ = self.take_back(key, &landmark.holder()).await;
-        }
-        outcome
-    }
-
-    async fn is_in_a_copy(&self, key: &str) -> bool {
-        let Some(record) = self.record_guarding(key) else { return false };
-        self.get_range(&record.key, HEAD).await.is_ok_and(|found| record.check(found).is_err())
+        self.check_landmark(key).await?;
+        landmark.unconfirmed().insert(key.into());
+        let creation =
+            self.put_if_absent(key, payload, [(WRITER, landmark.holder())].into_iter().collect()).await?;
+        self.check_landmark(key).await?;
+        landmark.unconfirmed().remove(key);
+        Ok(creation)
     }
 
     async fn take_back(&self, key: &str, writer: &str) -> Result<(), BackendError> {
