@@ -2,6 +2,11 @@
 
 import json
 
+import numpy as np
+import quantities as pq
+
+import ranvier as rv
+
 from .expecting import fails, require
 from .lab import Lab, call, ranvier
 from .models import cells, network
@@ -31,3 +36,22 @@ def test_a_fork_whose_parent_has_gone_further_is_refused_or_begins_at_its_end(la
         again.returncode != 0 or json.loads(again.stdout)["spike_digest"] == fresh["spike_digest"],
         again.stderr,
     )
+
+
+@fails
+def test_a_store_of_which_a_purge_has_left_one_record_is_not_taken_for_empty(lab: Lab) -> None:
+    """A process of a removed run may have written that record late."""
+    launch = ["run", lab.file_of(network([cells("E", 1)], [])), "--out", lab.store, "--duration", 5]
+    ranvier(*launch)
+    for file in [*lab.store.glob("headers/*"), *sorted(lab.store.glob("log/*"))[:-1]]:
+        file.unlink()
+    require(call(*launch).returncode == 1, "the rest of the run was deleted")
+
+
+@fails
+def test_a_lone_late_time_in_single_precision_falls_on_its_step_although_a_unit_has_widened_it() -> None:
+    """It is a multiple of 1/128 ms, as the samples of a recording are."""
+    model = rv.Model()
+    model.add_spike_source("source", [np.array([70_000.1], np.float32) * pq.ms])
+    times = rv.run(model, 70_001, threads=1, progress=False).spikes().times
+    require(times.tolist() == [70_000.1], f"it came at {times}")

@@ -143,6 +143,9 @@ pub struct PruneArgs {
     #[arg(long)]
     pub delete: bool,
     /// Go by a run's age even where its machines dated its files themselves, as on Lustre, GPFS or CephFS
+    // Lets `prune` go by age there at all, so there is no gain to measure. It is off because a new run looks
+    // old there if its machines' clocks were behind. Turn it on if you know that they were right
+    // (journal/bugs/prune-trusted-the-clients-clocks.md).
     #[arg(long)]
     pub trust_clocks: bool,
     #[command(flatten)]
