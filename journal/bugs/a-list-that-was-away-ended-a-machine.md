@@ -16,6 +16,7 @@
 store's copy of each list whose file is gone or has changed, before it starts its ranks again (`test_ranks_go_on_with_the_copy_of_a_list_whose_file_has_changed`, on Ceph).
 
 **Tried in vain.** At first the machine left the run after the six losses, downloaded the copy, and joined again. Another tester showed that it had no heartbeat meanwhile, so that a plain `remove` deleted
-the run, and that a stop or an outage of S3 then ended it with 1.
+the run, and that a stop or an outage of S3 then ended it with 1. A third found that the next version made its folder before it knew that it needed one, so that a missing `TMPDIR` ended a healthy
+machine (`test_ranks_whose_list_is_sound_need_no_folder_for_downloads`), and that a stop during the download could print a panic.
 
 **What is left.** Under MPI no rank can be started afresh, so a job that can read neither file still ends, with the store intact.

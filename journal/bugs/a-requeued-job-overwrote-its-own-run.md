@@ -19,6 +19,7 @@ of an older state of its parent.
 
 **Found later.** A tester of that fix found that a requeued `run Q --out Q --overwrite --scale 2` took the model of its own new run, scaled it again, and so replaced that run by a larger one. If an earlier start of the job
 created the run with the same command, its model is now taken as it is (`a_requeued_job_does_not_scale_the_model_of_its_own_run_again`). Both rest on the record of the launch, which is written as the first epoch begins.
+Another tester found that this took the run's latest model, so that a first stage was computed again with the second's values. It now takes the first (`nor_does_it_take_the_model_of_a_later_stage_for_that_of_its_first`).
 
 **Still open.** A requeued job replaces another run that was made in its store while it waited, as any job with `--overwrite` does at its first start. Nothing in the store tells that run from the one that it was to replace,
 and Slurm's variables do not say when the job first started. `test_requeueing.py` shows it.

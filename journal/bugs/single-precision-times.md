@@ -40,7 +40,8 @@ A tester of that fix found that it put times in *double* precision a step early:
 The earlier fixes had done the same to fewer times, and to recordings at 1,024 or 32,768 Hz. Double precision now comes first. Multiples of 1/128 ms, of 1/128 of their own unit or of 2⁻¹⁷ s are taken for the ticks of a clock, and keep their value
 (`test_the_samples_of_a_recording_are_not_taken_for_single_precision` and `test_many_whole_microseconds_are_not_taken_for_single_precision`). From 64 s on, single precision has no other numbers. Such an array still counts as widened if all its times
 lie so close to their steps that chance would do that for one train in a million. The cost: a few late times, or a regular train, that a unit has widened are rounded up by their bits, as they cannot be told from a recording's.
-An array whose type is still `float32` is not affected.
+An array whose type is still `float32` is not affected. Another tester measured that cost, which begins before 64 s where times are judged alone: 21 of 300 trains of one spike within 30 s were late, 37 of 500 items of a list within 60 s,
+and about 40% of such times from 64 s on. None was before. Judging a list, or the trains of a source, together has not been tried.
 
 More roundings cannot be allowed for: four would put 5000.001 ms, which is meant to be later, at 5000 ms. Nor can single precision in µs be found again in Brian's seconds, since any whole number of µs looks the same.
 

@@ -24,3 +24,6 @@ Beginning at every change was rejected on paper, since each short stage of a scr
 
 **Still open.** The commit that reaches into the first interval, when a launch adds the limit or changes `--window`. It has one count for both sides of the border, and its spikes may not be recorded. Counting it whole would stop
 sound runs by the clock. `tests/known_issues/test_rate_limit.py` shows it.
+
+A tester of that mend found that the count begins anew at *every* later change, so that stages of 5 ms ran on at 135 Hz under a limit of 20. The mend stays, since without it no change could free such a run. The count
+would have to begin at the first of those changes only, which has not been tried. `tests/known_issues/test_rate_limit.py` shows it.

@@ -1,4 +1,4 @@
-"""The first window that a launch judges by the rate limit."""
+"""Where the count of the rate limit begins."""
 
 from pathlib import Path
 
@@ -7,6 +7,8 @@ import pytest
 import ranvier as rv
 
 from .expecting import fails, require
+from .lab import Lab, call
+from .models import cells, network
 
 
 @pytest.mark.parametrize("earlier_window", [pytest.param(100, id="control"), pytest.param(300, marks=fails)])
@@ -25,3 +27,23 @@ def test_a_new_limit_counts_all_spikes_of_its_first_window(tmp_path: Path, earli
     except rv.RanvierError as error:
         said = str(error)
     require("above the limit" in said, "the run passed its limit and finished")
+
+
+@pytest.mark.parametrize("stage_ms", [pytest.param(20, id="control"), pytest.param(5, marks=fails)])
+def test_short_stages_do_not_take_a_run_that_ran_away_any_further(lab: Lab, stage_ms: int) -> None:
+    """Each change begins the count anew, and one spike a neuron is never too many."""
+    model = {**network([cells("E", 3, I_e=900)], []), "rate_limit": 20}
+    launch = ["run", lab.file_of(model), "--out", lab.store, "--threads", 1]
+    assert call(*launch, "--duration", 80).returncode == 1
+    codes = (
+        call(
+            *launch,
+            "--change-at",
+            ms,
+            f"--set=populations.E.params.I_e={820 + ms}",
+            "--duration",
+            ms + stage_ms,
+        ).returncode
+        for ms in range(80, 200, stage_ms)
+    )
+    require(any(codes), "it went on at far above its limit")

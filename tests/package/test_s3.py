@@ -61,6 +61,25 @@ def test_ranks_go_on_with_the_copy_of_a_list_whose_file_has_changed(model: rv.Mo
     np.testing.assert_array_equal(rv.open(url).spikes(stop=end_ms).neurons, here.spikes().neurons)
 
 
+def test_ranks_whose_list_is_sound_need_no_folder_for_downloads(model: rv.Model) -> None:
+    model.connect("cue", "V2/E", rv.FromArrays([0, 2], [5, 6]), weight=5000, delay=1)
+    model.save("model.json")
+    url = f"{os.environ['RANVIER_TEST_S3']}/{uuid.uuid4()}"
+    # No window ends, so no commit comes between the losses.
+    line = ["run", "model.json", "--out", url, "--duration=1e8", "--window=1e6", "--threads=1"]
+    environment, killed = {**os.environ, "TMPDIR": "missing"}, set[int]()
+    with subprocess.Popen([sys.executable, "-m", "ranvier", *line], env=environment) as launch:
+        try:
+            while len(killed) < 3:
+                assert launch.poll() is None
+                ranks = subprocess.run(["pgrep", "--parent", str(launch.pid)], capture_output=True).stdout
+                for rank in set(map(int, ranks.split())) - killed:
+                    os.kill(rank, signal.SIGKILL)
+                    killed.add(rank)
+        finally:
+            launch.kill()
+
+
 def test_overwriting_on_s3_spares_a_live_run_and_a_neighbour(model: rv.Model) -> None:
     url = f"{os.environ['RANVIER_TEST_S3']}/{uuid.uuid4()}"
     with rv.start(model, url, 1e8, window=1000, threads=1) as job:

@@ -231,7 +231,11 @@ async fn load(args: &RunArgs, invocation: &Invocation) -> Result<(ModelSource, A
                     // A requeued job finds its own new run in the place of the old one, and must not scale that again.
                     let is_applied =
                         source.is_run_in(&store) && has_begun_with(&store, &invocation.command).await?;
-                    if is_applied { source } else { args.model.apply_to(source)? }
+                    if is_applied {
+                        source.before_changes(&store).await?
+                    } else {
+                        args.model.apply_to(source)?
+                    }
                 }
                 Some(out) => {
                     args.model.apply_to(ModelSource::open_to_resume(&args.model.path, out, &stores).await?)?

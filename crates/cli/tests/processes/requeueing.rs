@@ -60,3 +60,16 @@ fn a_requeued_job_does_not_scale_the_model_of_its_own_run_again() {
         assert_eq!(second["run_id"], first["run_id"]);
     }
 }
+
+#[test]
+fn nor_does_it_take_the_model_of_a_later_stage_for_that_of_its_first() {
+    let lab = Lab::new();
+    lab.run("store", 10.0, "");
+    let stage = |restarts, options: &str| {
+        in_job(&lab, 7, restarts).json(&format!("run store --out store --threads 1 {options}"))
+    };
+    let first = "--overwrite --duration 50 --set populations.*/E.params.I_e=900";
+    let expected = stage(0, first);
+    stage(0, "--change-at 50 --duration 60 --set populations.*/E.params.I_e=0");
+    assert_eq!(stage(1, first)["spike_digest"], expected["spike_digest"]);
+}

@@ -1,8 +1,10 @@
 //! Ranks cannot read S3, so they read the user's own files of connection lists. If one of those fails them, the
 //! machine downloads the store's copy. It does not do so beforehand, since that may not fit.
 
+use std::io;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use ranvier_model::Network;
 use ranvier_store::{Store, StoreError};
 use tempfile::TempDir;
@@ -31,20 +33,30 @@ impl ListCopies {
 
     /// Gives `network` with copies in the place of the files that are gone or have changed. It waits for a store that is
     /// away, and holds up no thread of the machine while it reads every row.
-    pub async fn stand_in(&mut self, network: &Network) -> Result<Arc<Network>, Error> {
-        let folder = self.folder.take().map_or_else(|| TempDir::with_prefix("ranvier-lists-"), Ok)?;
+    pub async fn stand_in(&mut self, network: &Arc<Network>) -> Result<Arc<Network>, Error> {
+        let checked = network.clone();
+        let check = move || checked.lists().all(|list| list.id.is_in(&list.path));
+        if self.runtime.spawn_blocking(check).await.map_err(io::Error::from)? {
+            return Ok(network.clone());
+        }
+        let folder = self.folder.take().map_or_else(|| TempDir::with_prefix("ranvier-lists-"), Ok);
+        let folder = folder.map_err(|error| {
+            Error::Refused(format!(
+                "cannot download a connection list: {error}; set TMPDIR to a folder with room for it"
+            ))
+        })?;
         let folder = self.folder.insert(folder).path().to_owned();
-        let (store, runtime, mut network) = (self.store.clone(), self.runtime.clone(), network.clone());
+        let (store, runtime, mut network) =
+            (self.store.clone(), self.runtime.clone(), Network::clone(network));
         let fetch = async move {
             for list in network.lists_mut() {
                 list.path = store.fetch_list(list, &folder).await?;
             }
             Ok::<_, StoreError>(Arc::new(network))
         };
-        Ok(self
-            .runtime
-            .spawn_blocking(move || runtime.block_on(fetch))
-            .await
-            .map_err(std::io::Error::from)??)
+        // It ends if this call is dropped, since it must not outlive the runtime.
+        let (fetch, fetched) = fetch.remote_handle();
+        self.runtime.spawn_blocking(move || runtime.block_on(fetch));
+        Ok(fetched.await?)
     }
 }

@@ -140,6 +140,11 @@ impl ModelSource {
         })
     }
 
+    /// The model with which this run in `store` began, whatever later stages have changed.
+    pub async fn before_changes(self, store: &Store) -> Result<Self, Error> {
+        Ok(Self { run: self.run, ..Self::of_run(store, &store.latest_model().await?.header, None)? })
+    }
+
     /// Whether this is the model of the run in `store`, which was named in the place of a file.
     pub fn is_run_in(&self, store: &Store) -> bool {
         self.seeds.is_some() && self.relies_on(store)

@@ -91,7 +91,7 @@ pub async fn arrive_in_a_backup(request: Request, location: &str, gateway: &str)
     let (release, released) = mpsc::channel();
     let method = if request == Request::Deletion { "DELETE" } else { "PUT" };
     *next_hold.lock().unwrap() = Some(Hold { method, caught, released, answered });
-    let (has_restored, is_restored) = oneshot::channel();
+    let (has_restored, is_restored) = oneshot::channel::<()>();
     let restoring = async {
         _ = is_caught.await;
         // Objects are dated in whole seconds.
