@@ -32,9 +32,9 @@ def test_a_new_limit_counts_all_spikes_of_its_first_window(tmp_path: Path, earli
 @pytest.mark.parametrize("stage_ms", [pytest.param(20, id="control"), pytest.param(5, marks=fails)])
 def test_short_stages_do_not_take_a_run_that_ran_away_any_further(lab: Lab, stage_ms: int) -> None:
     """Each change begins the count anew, and one spike a neuron is never too many."""
-    model = {**network([cells("E", 3, I_e=900)], []), "rate_limit": 20}
+    model = {**network([cells("E", 3, params={"I_e": 900})], []), "rate_limit": 20}
     launch = ["run", lab.file_of(model), "--out", lab.store, "--threads", 1]
-    assert call(*launch, "--duration", 80).returncode == 1
+    assert "above the limit" in call(*launch, "--duration", 80).stderr
     codes = (
         call(
             *launch,
