@@ -15,7 +15,8 @@ On any service, a new part or record bears a mark of its writer, and the landmar
 
 **Found later,** by a tester of this fix. A real launch ended at the first call that missed the landmark, and dropped the call that would have taken its write back, in 14 of 14 trials. A handle now remembers its
 writes until it has seen the landmark after them, and whichever call misses that takes them all back. The test has a case whose call is dropped.
-In 14 more trials, 13 backups stayed sound. In one, a part that left after the launch had woken was left behind.
+In 14 more trials, 13 backups stayed sound. In one, a part that left after the launch had woken was left behind. But for another tester, behind a slower proxy and with some 20 parts under way, 13 of 16 backups were still refused, while
+records were taken back in 7 of 7. Calls that passed their first check before the pause send their parts after the others have been taken back. Stopping those calls and waiting for them has not been tried.
 
 **Tried in vain.** Our Ceph deletes in spite of `If-Match`, `If-Unmodified-Since` and `x-amz-if-match-last-modified-time`. Amazon documents the last for directory buckets only, and the first is no help, since the copy has the same bytes.
 A signature that expires would only shorten the time in which a backup can be hit.

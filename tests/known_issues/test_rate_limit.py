@@ -40,7 +40,7 @@ def test_short_stages_do_not_take_a_run_that_ran_away_any_further(lab: Lab, stag
             *launch,
             "--change-at",
             ms,
-            f"--set=populations.E.params.I_e={820 + ms}",
+            f"--set=populations.E.params.I_e={821 + ms}",
             "--duration",
             ms + stage_ms,
         ).returncode
