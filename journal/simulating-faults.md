@@ -67,6 +67,9 @@ it knew of no part that it had, and left at once. The leader took that for a los
 One batch of 500 also missed one of the cases that a family must reach between its schedules, and broke no promise. Earlier sweeps had found [a lone machine that waited for itself](bugs/a-lone-machine-waited-for-itself.md) and
 [evictions for late hints](bugs/late-hints-evicted-the-living.md).
 
+With a `SKIP` of 70 million, 96,000 more were played after the last change of the protocol: 60,000 of the first family, and 3,000 of each of twelve others. None gave a wrong result.
+One was [refused after a removal](bugs/a-purged-store-was-taken-for-empty.md).
+
 **Blind spots.** The rank's loop, the process tree, TCP and the two real backends are replaced, and one bug lay exactly there
 (a rank that closed all its links when one broke). Computing takes no simulated time, except for planning in the schedules
 that ask for it. All clocks run at one speed. Random schedules start with at most five machines; 128 appear only in fixed scenarios.

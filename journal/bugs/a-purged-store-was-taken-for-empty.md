@@ -18,6 +18,8 @@ e943d4d refused such a store, so this came with [format 3](one-run-ruined-the-ne
 Now only a full store excuses the mark, and the records are listed again once the header has gone. In one more schedule, late records formed a row.
 
 **What is left.** A purge that leaves no two such records is not noticed. The next launch then computes the run again.
+And in 1 of 3,000 later schedules, `SEED=3070000523`, a power cut just after a removal left records without their mark, so that the next launch was refused. The cause has not been traced. A removal that is repeated does not sync
+the records that its first try deleted, which matters in the simulation, where each name is synced alone.
 
 **Found later,** by a tester of that fix. A fork, or a sweep of forks, no longer resumed once its parent had been purged so. A parent whose log is lost or damaged now counts as deleted
 (`a_fork_resumes_though_its_parent_has_lost_records` and `a_sweep_goes_on_after_its_warm_up_has_lost_its_oldest_files`). And `sweep --overwrite` failed for such a store, which `list` and `prune` passed over in silence.
