@@ -63,6 +63,16 @@ class PairwiseBernoulli(Rule):
     key = "pairwise_bernoulli"
     p: float | Formula | str
 
+    # The `==` of two formulas is another formula, so their texts are compared.
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, PairwiseBernoulli) and self._spelt_p() == other._spelt_p()
+
+    def __hash__(self) -> int:
+        return hash(self._spelt_p())
+
+    def _spelt_p(self) -> object:
+        return (self.p.formula, self.p.draw) if isinstance(self.p, Formula) else self.p
+
 
 @dataclass(frozen=True)
 class OneToOne(Rule):

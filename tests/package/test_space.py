@@ -86,6 +86,12 @@ def test_a_formula_that_is_built_means_what_it_says(built: Callable[[], Formula]
     assert weights(built()) == pytest.approx(weights(text), rel=1e-4)
 
 
+def test_rules_with_the_same_formula_are_equal() -> None:
+    near, again, far = (rv.PairwiseBernoulli(distance < radius) for radius in (1, 1, 2))
+    assert near == again != far != rv.PairwiseBernoulli(0.5) == rv.PairwiseBernoulli(0.5)
+    assert len({near, again, far}) == 2
+
+
 def test_a_formula_differs_from_none() -> None:
     others: list[Any] = [None]
     assert distance not in others
