@@ -579,7 +579,7 @@ class Run:
         chosen, (after, through) = self._with_traces(variable, traces, selection), self._span(start, stop)
         traces = [trace for trace in traces if hold_any(chosen, trace[2])]
         names, units = {name for name, _, _ in traces}, {unit for _, unit, _ in traces}
-        if len(units) > 1:
+        if len(units) > 1 and len({_native.held_unit(unit or "1") for unit in units}) > 1:
             raise UsageError(f"these populations hold {variable} in different units; read them one at a time")
 
         def read(name: str) -> tuple[NDArray[Any], ...]:

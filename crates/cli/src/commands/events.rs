@@ -52,7 +52,7 @@ fn voltage(header: &RunHeader, query: &Query) -> Result<String> {
     let is_chosen =
         |trace: &&Trace| query.neurons.as_ref().is_none_or(|ranges| holds_any(ranges, &trace.neurons));
     let voltages = network.populations.iter().map(|it| (it, it.voltage_trace().filter(is_chosen)));
-    let Some((first, Some(Trace { variable, unit, .. }))) =
+    let Some((first, Some(trace @ Trace { variable, .. }))) =
         voltages.clone().find(|(_, trace)| trace.is_some())
     else {
         return Ok("V_m".to_owned());
@@ -60,7 +60,7 @@ fn voltage(header: &RunHeader, query: &Query) -> Result<String> {
     // One variable is read at a time, of all the chosen neurons.
     for (population, voltage) in voltages {
         let namesake = population.trace(variable).filter(is_chosen);
-        if voltage != namesake || voltage.is_some_and(|it| it.unit != *unit) {
+        if voltage != namesake || voltage.is_some_and(|it| !it.has_unit_of(trace)) {
             bail!(
                 "{:?} and {:?} do not hold their membrane potential as the same variable; choose those of one kind \
                  with --population",

@@ -62,14 +62,15 @@ impl SelectionArgs {
     /// A table of samples has one column of values, and does not say their unit.
     fn check_one_unit(&self, header: &RunHeader, network: &Network, variable: &str) -> Result<()> {
         let chosen = self.query(header, false)?.neurons;
-        let mut units = network.populations.iter().filter_map(|population| {
+        let mut traces = network.populations.iter().filter_map(|population| {
             let trace = population.trace(variable)?;
             let is_chosen = chosen.as_ref().is_none_or(|ranges| holds_any(ranges, &trace.neurons));
-            is_chosen.then_some((&population.name, &trace.unit))
+            is_chosen.then_some((&population.name, trace))
         });
-        if let Some((first, unit)) = units.next()
-            && let Some((other, its_unit)) = units.find(|(_, its_unit)| *its_unit != unit)
+        if let Some((first, trace)) = traces.next()
+            && let Some((other, its_trace)) = traces.find(|(_, it)| !it.has_unit_of(trace))
         {
+            let (unit, its_unit) = (&trace.unit, &its_trace.unit);
             bail!(
                 "{first:?} holds {variable} in {unit}, and {other:?} in {its_unit}; choose those of one unit with \
                  --population"

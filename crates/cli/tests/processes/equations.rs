@@ -109,3 +109,16 @@ fn a_variable_is_not_read_in_two_units_at_once() {
         lab.stdout(&format!("{line} --population B"));
     }
 }
+
+#[test]
+fn two_spellings_of_a_unit_are_one_unit() {
+    let lab = Lab::with_model(
+        r#"{"neuron_models": {"a": {"equations": "v : mV"}, "b": {"equations": "v : mvolt"}}, "populations": [
+            {"name": "A", "size": 1, "model": "a", "record": {"v": {"neurons": 1, "interval": 0.1}}},
+            {"name": "B", "size": 1, "model": "b", "record": {"v": {"neurons": 1, "interval": 0.1}}}]}"#,
+    );
+    lab.run("store", 0.1, "");
+    for line in ["samples store v", "voltages store"] {
+        assert!(lab.stdout(line).ends_with("\n1,0,0.0\n1,1,0.0\n"), "{line}");
+    }
+}

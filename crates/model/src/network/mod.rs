@@ -72,6 +72,14 @@ pub struct Trace {
     pub interval_steps: Step,
 }
 
+impl Trace {
+    /// Whether both have one unit, however it is spelt: `mV` and `mvolt`, or `nS/ms` and `nS*kHz`.
+    pub fn has_unit_of(&self, other: &Self) -> bool {
+        let held = |trace: &Self| crate::units::in_held_unit(&trace.unit).ok();
+        self.unit == other.unit || held(self).is_some_and(|unit| Some(unit) == held(other))
+    }
+}
+
 /// What makes a population fire.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Dynamics {
