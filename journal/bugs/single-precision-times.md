@@ -23,7 +23,7 @@ do SONATA's spike times, since NEST takes those so.
 (`test_times_that_were_computed_in_single_precision_fall_on_their_steps`).
 
 Times with more digits still came late, as beyond 1 s with a `dt` of 0.025 ms, or beyond 32 s on any grid. No rule about digits can mend that, since 40000.094 is
-the end of a step on one grid and not on another. So `_units.on_grid` is given the model's `dt`, and takes a number for the end of a step if two roundings can explain
+the end of a step on one grid and not on another. So `_time_grid.on_grid` is given the model's `dt`, and takes a number for the end of a step if two roundings can explain
 the difference. That holds for models, `set`, durations, spans and PyNN (`test_late_times_in_single_precision_fall_on_their_steps`). A time that really lies less than
 one part in 8 million after a step's end is now put at that end.
 
@@ -41,7 +41,12 @@ The earlier fixes had done the same to fewer times, and to recordings at 1,024 o
 (`test_the_samples_of_a_recording_are_not_taken_for_single_precision` and `test_many_whole_microseconds_are_not_taken_for_single_precision`). From 64 s on, single precision has no other numbers. Such an array still counts as widened if all its times
 lie so close to their steps that chance would do that for one train in a million. The cost: a few late times, or a regular train, that a unit has widened are rounded up by their bits, as they cannot be told from a recording's.
 An array whose type is still `float32` is not affected. Another tester measured that cost, which begins before 64 s where times are judged alone: 21 of 300 trains of one spike within 30 s were late, 37 of 500 items of a list within 60 s,
-and about 40% of such times from 64 s on. None was before. Judging a list, or the trains of a source, together has not been tried.
+and about 40% of such times from 64 s on. None was before.
+
+So `_time_grid.judged_together` now judges all times of a list, or of a source's trains, as it would one array of them
+(`test_times_that_a_unit_has_widened_one_by_one_fall_on_their_steps`, and `test_late_spike_times_that_a_unit_has_widened_one_by_one_stay_on_their_steps` for PyNN). That costs a pass over each list of a model.
+What is left is a source whose times are all ticks, and too few or too regular to rule out chance, as `np.float32([70_000.1]) * pq.ms`. That is bit for bit the same object as `[70_000.1015625] * pq.ms`, a sample
+at 128 kHz, so no rule can get both right. Refusing it would refuse a recording's spike as well. It is taken for what it is, a time in double precision.
 
 More roundings cannot be allowed for: four would put 5000.001 ms, which is meant to be later, at 5000 ms. Nor can single precision in µs be found again in Brian's seconds, since any whole number of µs looks the same.
 

@@ -8,7 +8,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ranvier import _native
-from ranvier._units import on_grid, plain
+from ranvier._time_grid import on_grid
+from ranvier._units import plain
 from ranvier.errors import UsageError
 
 

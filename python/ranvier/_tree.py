@@ -8,6 +8,7 @@ from typing import Any, TypeAlias
 import numpy as np
 
 from ranvier import _native, _units
+from ranvier._time_grid import judged_together, on_grid
 from ranvier.errors import ModelError
 from ranvier.values import Part
 
@@ -19,7 +20,7 @@ DEFAULT_DT = 0.1
 def to_json(value: object, dt: float | None = None) -> str:
     """Spell out distributions, rules and NumPy's types. Times in single precision need the model's `dt`."""
     try:
-        return json.dumps(value, default=partial(_plain, dt=dt))
+        return json.dumps(_judged(value, dt), default=partial(_plain, dt=dt))
     except TypeError as error:
         raise ModelError(str(error)) from None
 
@@ -41,21 +42,25 @@ def given(**entries: object) -> Tree:
     return {key: value for key, value in entries.items() if value is not None}
 
 
+def _judged(value: object, dt: float | None) -> object:
+    return judged_together(value, dt) if dt else value
+
+
 def _plain(value: object, dt: float | None) -> object:
     if isinstance(value, Part):
-        return value.to_tree()
+        return _judged(value.to_tree(), dt)
     if _units.has_unit(value):
-        timed = _units.on_grid(value, dt) if dt else value
+        timed = on_grid(value, dt) if dt else value
         return _units.spelt(value) if timed is value else timed
     if isinstance(value, np.ndarray | np.generic):
         if value.dtype.kind == "M":
             raise TypeError("a date cannot be part of a model; give the time since the start of the run")
-        return (_units.on_grid(value, dt) if dt else _units.as_written(value)).tolist()
+        return (on_grid(value, dt) if dt else _units.as_written(value)).tolist()
     # Iterating over a data frame would give the names of its columns.
     if hasattr(value, "to_numpy"):
         return value.to_numpy()
     if isinstance(value, Mapping):
-        return dict(value)
+        return _judged(dict(value), dt)
     if isinstance(value, Iterable):
-        return list(value)
+        return _judged(list(value), dt)
     raise TypeError(f"{value!r} cannot be part of a model; give a number, a list or a distribution")

@@ -19,12 +19,8 @@ from ranvier.errors import ModelError
 _FINEST_BINARY_STEP = 2**-7
 # The same in seconds, for recordings at rates such as 32,768 Hz.
 _FINEST_BINARY_TICK = 2**-17
-# Times are not taken to lie by chance as close to their steps as they would once in a million trains.
-_NO_CHANCE = 1e-6
 # In ms. A coarser last bit may be all that tells a time from that of the step before.
 _COARSEST_LAST_BIT = 2**-9
-# By this share a time in single precision may be off after a change of its unit, whose factor is rounded too.
-_THREE_ROUNDINGS = 3 * 2**-24
 
 
 def has_unit(value: object) -> bool:
@@ -72,11 +68,11 @@ def held(value: Any) -> tuple[NDArray[np.float64], str]:
             raise ModelError(f"the time delta {value} has no unit; give it one, or give a number of ms")
         return np.asarray(deltas / np.timedelta64(1, "ms")), "ms"
     if hasattr(value, "simplified"):
-        magnitude = value.magnitude if _is_of_a_clock(value) else _before_widening(value.magnitude)
+        magnitude = value.magnitude if is_of_a_clock(value) else _before_widening(value.magnitude)
         return _held_of_quantities(magnitude * value.units)
     if hasattr(value, "dim"):
         numbers, unit = _in_held_unit(as_written(np.asarray(value)), _si_unit_of_brian(value.dim))
-        if unit == "ms" and not _is_of_a_clock(value) and (ms := _single_ms_of_brian(value)) is not None:
+        if unit == "ms" and not is_of_a_clock(value) and (ms := _single_ms_of_brian(value)) is not None:
             return np.asarray(_before_widening(ms)), unit
         return numbers, unit
     raise ModelError(f'{value} has a unit of an unknown library; give it as a string, as in "10*ms"')
@@ -137,26 +133,7 @@ def as_written(value: Any) -> Any:
     return np.where(is_exact, short, _digits_of(short))[()]
 
 
-def on_grid(value: Any, dt: float) -> Any:
-    """Put what single precision cannot tell from the end of a step at that end. The rest is `as_written`.
-
-    From seven digits on, only `dt` says which time a number means. Numbers that are no times lose nothing
-    by this but their last bit.
-    """
-    if isinstance(value, list | tuple):
-        is_plain = set(map(type, value)) <= {int, float}
-        return value if is_plain else [on_grid(it, dt) for it in value]
-    if not has_unit(value):
-        written_out = as_written(value)
-        is_single = getattr(getattr(value, "dtype", None), "itemsize", 0) == 4 and written_out is not value
-        return _snapped(np.asarray(value, np.float64), written_out, dt)[()] if is_single else written_out
-    ms = _ms_of(value)
-    if ms is None or not _was_single(value, ms, dt):
-        return value
-    return written(_snapped(ms, held(value)[0], dt), "ms")
-
-
-def _ms_of(value: Any) -> NDArray[np.float64] | None:
+def ms_of(value: Any) -> NDArray[np.float64] | None:
     """Return the ms of a time of Brian 2 or `quantities` by its bits, and `None` for anything else."""
     if hasattr(value, "simplified"):
         factor, unit = _held_of_quantities(value.units)
@@ -167,47 +144,18 @@ def _ms_of(value: Any) -> NDArray[np.float64] | None:
     return np.asarray(value).astype(np.float64) * factor if unit == "ms" else None
 
 
-def _was_single(time: Any, ms: NDArray[np.float64], dt: float) -> bool:
-    """Whether a time with a unit had single precision in that unit, in ms or in seconds.
-
-    Multiplying by a unit may widen it, and a later change of the unit then fills the other bits.
-    The ticks of a clock fit single precision whatever they were, so those count only if they follow the grid.
-    """
-    with np.errstate(invalid="ignore", over="ignore"):
-        fits = any(_is_same(it, it.astype(np.float32)) for it in (ms, ms / 1000, np.asarray(time)))
-    return fits and (not _is_of_a_clock(time) or _follows_grid(ms, dt))
-
-
-def _is_of_a_clock(value: Any) -> bool:
+def is_of_a_clock(value: Any) -> bool:
     """Whether it is a time in double precision that counts binary ticks, as a recording at 32 kHz does."""
     own = np.asarray(value)
-    if (own.dtype.kind == "f" and own.dtype.itemsize < 8) or (ms := _ms_of(value)) is None:
+    if (own.dtype.kind == "f" and own.dtype.itemsize < 8) or (ms := ms_of(value)) is None:
         return False
     counts = own / _FINEST_BINARY_STEP, ms / _FINEST_BINARY_STEP, ms / 1000 / _FINEST_BINARY_TICK
-    return any(_is_same(it, np.round(it)) for it in counts)
+    return any(is_same(it, np.round(it)) for it in counts)
 
 
-def _follows_grid(ms: NDArray[np.float64], dt: float) -> bool:
-    """Whether rounding explains how far each time is from the end of a step, and chance does not."""
-    ms = ms[np.isfinite(ms)]
-    distances = abs(np.round(ms / dt) * dt - ms)
-    # A regular train is as close to its steps as its first spike, so each place within a ms counts once.
-    places = len(np.unique(np.round(ms % 1, 6)))
-    chance = (2 * distances.max(initial=0) / dt) ** places
-    return bool(np.all(distances <= _THREE_ROUNDINGS * ms) and chance <= _NO_CHANCE)
-
-
-def _is_same(numbers: NDArray[Any], others: NDArray[Any]) -> bool:
+def is_same(numbers: NDArray[Any], others: NDArray[Any]) -> bool:
     """Whether they differ by no more than a change of unit in double precision explains."""
     return bool(np.allclose(numbers, others, rtol=1e-15, atol=0))
-
-
-def _snapped(ms: NDArray[np.float64], otherwise: NDArray[np.float64], dt: float) -> NDArray[np.float64]:
-    with np.errstate(invalid="ignore", over="ignore"):
-        steps = np.round(ms / dt)
-        is_near = (abs(steps * dt - ms) <= _THREE_ROUNDINGS * ms) & (steps < 2**32) & (ms % 1 != 0)
-    nearest = _native.times_ms(dt, np.where(is_near, steps, 0).astype(np.uint32).ravel())
-    return np.where(is_near, nearest.reshape(ms.shape), otherwise)
 
 
 def _digits_of(short: NDArray[Any]) -> NDArray[np.float64]:

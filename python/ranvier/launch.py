@@ -14,8 +14,9 @@ from ranvier import _command, _native
 from ranvier._parents import began_at, check_parent, start_of, time_meant
 from ranvier._process import Spare
 from ranvier._temporary import TemporaryStore
+from ranvier._time_grid import on_grid
 from ranvier._tree import parse
-from ranvier._units import on_grid, plain
+from ranvier._units import plain
 from ranvier.errors import NoRunError, RunError, StoreError, UsageError
 from ranvier.job import Job
 from ranvier.model import Model

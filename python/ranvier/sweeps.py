@@ -16,8 +16,8 @@ from ranvier import _command, _native, _progress
 from ranvier._lists import Lists
 from ranvier._parents import check_parent, start_of, time_meant
 from ranvier._table import Table
+from ranvier._time_grid import on_grid
 from ranvier._tree import Tree, parse, to_json
-from ranvier._units import on_grid
 from ranvier.catalog import list_runs
 from ranvier.errors import RanvierError, StoppedError, StoreError, UsageError
 from ranvier.model import Model

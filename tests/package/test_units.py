@@ -258,6 +258,24 @@ def test_times_in_single_precision_fall_on_their_steps_after_a_change_of_unit(
     assert late == [0] * len(trains)
 
 
+@pytest.mark.parametrize("start", [0, 8_000, 70_000])
+@pytest.mark.parametrize(("unit", "ms"), [(pq.ms, 1), (pq.s, 1000)])
+def test_times_that_a_unit_has_widened_one_by_one_fall_on_their_steps(start: int, unit: Any, ms: int) -> None:
+    steps = np.sort(np.random.default_rng(1).choice(300_000, 300, replace=False)) + 10 * start + 1
+    single = (steps / 10 / ms).astype(np.float32)
+    forms: dict[str, Any] = {
+        "items": [[time * unit for time in single]],
+        "short trains": [train * unit for train in single.reshape(-1, 1)],
+        "short lists": [[time * unit for time in train] for train in single.reshape(-1, 2)],
+    }
+    model = rv.Model()
+    for name, trains in forms.items():
+        model.add_spike_source(name, trains)
+        model.add_spike_source(f"{name}, set", [[1.0]] * len(trains)).set(times=trains)
+    spikes = rv.run(model, start + 30_001, threads=1, progress=False).spikes()
+    assert np.array_equal(np.sort(spikes.steps), np.repeat(steps, 2 * len(forms)))
+
+
 def test_a_time_that_is_just_after_the_end_of_a_step_comes_in_the_next() -> None:
     model = rv.Model()
     trains: list[Any] = [
@@ -355,3 +373,13 @@ def test_an_angular_frequency_counts_turns() -> None:
     model.add_population("E", 1, currents=rv.Current(rv.Sine(1, 600 * pq.rpm)))
     [current] = model.to_dict()["populations"][0]["currents"]
     assert current["amplitude"]["sine"]["frequency"] == "10*Hz"
+
+
+def test_two_spellings_of_a_unit_are_read_together_and_two_units_are_not() -> None:
+    model = rv.Model()
+    for unit in ("mV", "mvolt", "pA"):
+        model.add_population(unit, 1, rv.NeuronModel(f"in_{unit}", f"x : {unit}")).record("x")
+    run = rv.run(model, 1, threads=1, progress=False)
+    assert run.samples("x", ["mV", "mvolt"]).unit == "mV"
+    with pytest.raises(rv.UsageError, match="different units"):
+        run.samples("x")

@@ -314,6 +314,26 @@ def test_spike_times_of_single_precision_stay_on_their_steps(spell: Any) -> None
     assert source.get_data().segments[0].spiketrains[0].magnitude.tolist() == [10.1, 10.3]
 
 
+@pytest.mark.parametrize(
+    ("size", "spell"),
+    [
+        (1, lambda times: [time * pq.ms for time in times]),
+        (1, lambda times: Sequence([time * pq.ms for time in times])),
+        (20, lambda times: [train * pq.ms for train in times.reshape(-1, 1)]),
+        (20, lambda times: [Sequence(train * pq.ms) for train in times.reshape(-1, 1)]),
+    ],
+)
+def test_late_spike_times_that_a_unit_has_widened_one_by_one_stay_on_their_steps(
+    size: int, spell: Any
+) -> None:
+    times = np.arange(700_001, 700_061, 3) / 10
+    sources = sim.Population(size, sim.SpikeSourceArray(spike_times=spell(times.astype(np.float32))))
+    sources.record("spikes")
+    sim.run(70_010)
+    fired = [train.magnitude for train in sources.get_data().segments[0].spiketrains]
+    assert np.concatenate(fired).tolist() == times.tolist()
+
+
 def test_other_times_of_single_precision_stay_on_their_steps() -> None:
     assert sim.Population(1, sim.IF_curr_exp(tau_refrac=np.float32(2.2))).get("tau_refrac") == 2.2
 
