@@ -24,7 +24,7 @@ pub use domain::{BINS, Fault, VARIABLES};
 pub use geometry::{Bounds, Metric, Point};
 pub use mask::{Mask, Shape};
 pub use offsets::Offsets;
-pub use partners::{PartnerSample, Partners, neighbourhood};
+pub use partners::{Chosen, PartnerSample, Partners, neighbourhood};
 pub use positions::{Arrangement, Positions};
 pub use profile::{NEGLIGIBLE, Profile};
 pub use ranvier_equations::{Formula, Interval};

@@ -1,5 +1,6 @@
 //! How many partners a profile finds: an estimate of the mean, and an exact search for a neuron that has too few.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use fearless_simd::Level;
@@ -20,6 +21,44 @@ const SPLITS: u32 = 24;
 const SAMPLES: usize = 8;
 /// So many connections stand for all where each is looked at closely.
 const TYPICAL: u32 = 32;
+/// The bounds of a part of a population are found from about so many cells.
+const BOUNDING_CELLS: usize = 256;
+
+/// The neurons of a population that take part in a rule.
+#[derive(Clone, Copy)]
+pub struct Chosen<'a> {
+    /// Of the whole population.
+    pub positions: &'a Positions,
+    /// How many of the neurons with some indices are chosen.
+    pub count: &'a dyn Fn(&Range<u32>) -> u32,
+}
+
+impl<'a> Chosen<'a> {
+    /// A whole population.
+    pub fn all(positions: &'a Positions) -> Self {
+        Self { positions, count: &|indices| indices.len() as u32 }
+    }
+
+    /// A box that holds them all, and not much else.
+    pub fn bounds(&self) -> Bounds {
+        let (mut open, mut whole) = (VecDeque::from([self.positions.root()]), Vec::new());
+        while open.len() + whole.len() < BOUNDING_CELLS
+            && let Some(cell) = open.pop_front()
+        {
+            match (self.count)(&cell.neurons) as usize == cell.neurons.len() {
+                true => whole.push(cell),
+                false => open.extend(self.parts(&cell)),
+            }
+        }
+        whole.iter().chain(&open).map(|cell| cell.bounds).reduce(Bounds::hull).expect("some are chosen")
+    }
+
+    /// The parts of a cell that hold any of them.
+    fn parts(&self, cell: &Cell) -> impl Iterator<Item = Cell> + use<'a> {
+        let count = self.count;
+        self.positions.parts(cell).into_iter().filter(move |part| count(&part.neurons) > 0)
+    }
+}
 
 /// A sample of the pairs between some centers and all partners. It is good to about a tenth, and serves for estimates.
 pub struct PartnerSample {
@@ -35,14 +74,14 @@ pub struct PartnerSample {
 
 impl PartnerSample {
     /// Looks at the neighbourhood of each of some `centers`. `flipped` says that they are in truth the partners.
-    pub fn new(profile: &Profile, centers: &[Point], partners: &Positions, flipped: bool) -> Self {
+    pub fn new(profile: &Profile, centers: &[Point], partners: Chosen, flipped: bool) -> Self {
         let (mut pairs, mut shares, mut random) = (Vec::new(), Vec::new(), Key::root(0).stream());
         for (nth, &center) in centers.iter().enumerate() {
             for cell in neighbourhood(profile, &Bounds::point(center), partners) {
                 let Bounds { center: middle, half } = cell.bounds;
                 let points: Vec<Point> = match cell.is_leaf() {
                     true => {
-                        let neurons = partners.parts(&cell).into_iter().map(|neuron| neuron.bounds.center);
+                        let neurons = partners.parts(&cell).map(|neuron| neuron.bounds.center);
                         let neurons: Vec<_> = if half == [0.0; 3] { vec![middle] } else { neurons.collect() };
                         let count = neurons.len().min(SAMPLES);
                         let shift = random.uniform();
@@ -54,7 +93,8 @@ impl PartnerSample {
                         middle[axis] + half[axis] * (2.0 * random.uniform() - 1.0)
                     })],
                 };
-                shares.extend(points.iter().map(|_| (nth, cell.neurons.len() as f64 / points.len() as f64)));
+                let chosen = f64::from((partners.count)(&cell.neurons));
+                shares.extend(points.iter().map(|_| (nth, chosen / points.len() as f64)));
                 pairs.extend(
                     points.into_iter().map(|point| if flipped { [point, center] } else { [center, point] }),
                 );
@@ -136,19 +176,21 @@ impl PartnerSample {
 }
 
 /// Cells that cover all partners within reach of some `centers`, the smaller the more they matter.
-pub fn neighbourhood(profile: &Profile, centers: &Bounds, partners: &Positions) -> Vec<Cell> {
+pub fn neighbourhood(profile: &Profile, centers: &Bounds, partners: Chosen) -> Vec<Cell> {
     let promising = |cell: Cell| {
         let bound = profile.envelope().get(profile.bin(centers, &cell.bounds) as usize)?;
-        Some((f64::from(*bound) * (cell.neurons.len() - 1) as f64, cell))
+        // A cell of one neuron has no parts.
+        let neurons = (partners.count)(&cell.neurons).min(cell.neurons.len() as u32 - 1);
+        Some((f64::from(*bound) * f64::from(neurons), cell))
     };
-    let root = partners.root();
+    let root = partners.positions.root();
     let splits = SPLITS + root.neurons.len().ilog2();
     let mut cells = Vec::from_iter(promising(root));
     for _ in 0..splits {
         let best = (0..cells.len()).max_by(|&a, &b| cells[a].0.total_cmp(&cells[b].0));
         let Some(best) = best.filter(|&best| cells[best].0 > 0.0) else { break };
         let parts = partners.parts(&cells.swap_remove(best).1);
-        cells.extend(parts.into_iter().filter_map(promising));
+        cells.extend(parts.filter_map(promising));
     }
     cells.into_iter().map(|(_, cell)| cell).collect()
 }

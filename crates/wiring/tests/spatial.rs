@@ -303,6 +303,34 @@ fn the_estimate_holds_between_a_large_sheet_and_a_small_patch() {
 }
 
 #[test]
+fn the_estimate_holds_between_parts_of_a_sheet() {
+    let square =
+        |[x, y]: [f64; 2]| json!({"rectangular": {"lower_left": [x, y], "upper_right": [x + 1.0, y + 1.0]}});
+    let (middle, spot) = (square([-0.5, -0.5]), json!({"circular": {"radius": 0.2}}));
+    let (all, first) = (json!({"start": 0}), json!({"stop": 1000}));
+    let parts = [
+        [&middle, &middle],
+        [&spot, &spot],
+        [&first, &first],
+        [&all, &spot],
+        [&spot, &all],
+        [&spot, &json!({"step": 7})],
+        [&all, &json!([4321])],
+        // These share only an edge, and these are out of reach.
+        [&middle, &square([0.5, -0.5])],
+        [&middle, &square([1.0, 1.0])],
+    ];
+    for [source, target] in parts {
+        let [source, target] = [source, target].map(|it| json!({"population": "0", "neurons": it}));
+        let rule = json!({"source": source, "target": target, "rule": {"pairwise_bernoulli": 1}, "mask": {"circular": {"radius": 0.15}}});
+        let network = model(&[(40_000, &json!({"extent": [4, 4]}))], rule.clone()).check().unwrap();
+        let estimate = network.expected_synapses(&network.projections[0]);
+        let drawn = synapses(&network, 1).len() as f64;
+        assert!((estimate - drawn).abs() < 0.3 * drawn + 0.1, "{rule}: {estimate} for {drawn}");
+    }
+}
+
+#[test]
 fn the_estimate_holds_between_two_large_sheets_that_meet_at_a_corner() {
     let rule = json!({"rule": {"pairwise_bernoulli": 1}, "mask": {"circular": {"radius": 0.3}}});
     for overlap in [0.5, 1.0, 1.7, 3.0, 5.0, 8.0, 20.0] {

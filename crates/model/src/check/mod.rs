@@ -14,6 +14,7 @@ mod rule_name;
 mod short_term;
 mod signal;
 mod space;
+mod spatial_estimate;
 mod spatial_rule;
 mod stimulus;
 mod stream;

@@ -1,22 +1,14 @@
 //! Projections that have a mask, or whose probability, weight or delay is a formula of distance.
 
-use ranvier_space::{
-    Cell, Fault, Formula, Interval, Mask, PartnerSample, Point, Positions, Profile, VARIABLES, neighbourhood,
-};
+use ranvier_space::{Fault, Formula, Interval, Mask, PartnerSample, Positions, Profile, VARIABLES};
 
+use super::spatial_estimate::SpatialEstimate;
 use super::value::{LARGEST, value};
 use super::weight_formula::{draw_ends, lightest_that_matters};
 use super::{Assembly, delay, rule_name, space};
 use crate::error::Result;
 use crate::node::Node;
-use crate::{ByDistance, Degree, End, MAX_DELAY_STEPS, Network, Rule, SpatialRule, Value, View, schema};
-
-/// A rule's synapses are estimated from the neighbourhoods of so many neurons.
-const SAMPLED_NEURONS: u32 = 24;
-/// The corner of a sheet has a quarter of the partners that its middle has, and that sample is still good.
-const MOST_UNEVENNESS: f64 = 2.0;
-/// A sample that finds no synapse may have missed some.
-const FEWEST_SYNAPSES: f64 = 1e-9;
+use crate::{ByDistance, Degree, End, MAX_DELAY_STEPS, Network, Rule, SpatialRule, Value, schema};
 
 /// What a projection has for one pair of populations: its rule, its weight and its delay.
 pub(super) type Drawing = (Rule, Value, Value);
@@ -138,32 +130,8 @@ fn pair(
     };
 
     let [source_view, target_view] = ends.map(|(_, end)| &end.view);
-    let share = |view: &View, all: &Positions| f64::from(view.size()) / all.root().neurons.len() as f64;
-    let mut sample = PartnerSample::new(&profile, &centers(source_view, sources), targets, is_flipped);
-    let (partners, mut synapses) =
-        (sample.most, sample.mean * share(target_view, targets) * f64::from(source_view.size()));
-    let sampled_synapses = synapses.max(FEWEST_SYNAPSES);
-    // If few sources have most of the synapses, as above a small patch, the view from the targets may be fairer.
-    if sample.unevenness() > MOST_UNEVENNESS {
-        let other = PartnerSample::new(&profile, &centers(target_view, targets), sources, !is_flipped);
-        if other.unevenness() < sample.unevenness() {
-            synapses = other.mean * share(source_view, sources) * f64::from(target_view.size());
-            sample = other;
-        }
-    }
-    // Neither view is fair where two sheets meet at a corner. So each cell of sources near the targets is sampled.
-    if sample.unevenness() > MOST_UNEVENNESS {
-        let of_cell = |cell: Cell| {
-            let own = source_view.positions(&cell.neurons);
-            let index = (!own.is_empty()).then(|| source_view.index(own.start.midpoint(own.end)))?;
-            Some(
-                PartnerSample::new(&profile, &[sources.at(index)], targets, is_flipped).mean
-                    * own.len() as f64,
-            )
-        };
-        let cells = neighbourhood(&profile, &targets.root().bounds, sources);
-        synapses = cells.into_iter().filter_map(of_cell).sum::<f64>() * share(target_view, targets);
-    }
+    let SpatialEstimate { synapses, mut sample, sampled_synapses, partners } =
+        SpatialEstimate::new(&profile, [(sources, source_view), (targets, target_view)], is_flipped);
 
     if let Some(weight) = &mut weight {
         let all =
@@ -193,7 +161,6 @@ fn pair(
         delays = Value::uniform(on_grid(by_bin[0].low), on_grid(by_bin[0].high));
     }
 
-    let synapses = synapses.max(FEWEST_SYNAPSES);
     let rule = SpatialRule {
         degree,
         profile,
@@ -207,13 +174,6 @@ fn pair(
         shortest_delays,
     };
     Ok((Rule::Spatial(Box::new(rule)), weights, delays))
-}
-
-/// Where some neurons lie that are spread evenly through a `view`.
-fn centers(view: &View, positions: &Positions) -> Vec<Point> {
-    let spread = (0..SAMPLED_NEURONS)
-        .map(|nth| (u64::from(view.size()) * u64::from(2 * nth + 1) / u64::from(2 * SAMPLED_NEURONS)) as u32);
-    spread.map(|position| view.index(position)).map(|index| positions.of(index..index + 1)[0]).collect()
 }
 
 /// The mask of a projection between neurons that lie as these do.
