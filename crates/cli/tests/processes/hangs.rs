@@ -1,7 +1,7 @@
 //! Single threads of a rank that hang, while its process lives and sends heartbeats.
 
 use std::fs::{self, File};
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use nix::sys::ptrace;
@@ -11,7 +11,7 @@ use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
 use nix::unistd::{Pid, mkfifo};
 use procfs::process::Process;
 
-use crate::lab::{Job, Lab, eventually};
+use crate::lab::{FOR_EVER_MS, Job, Lab, eventually};
 use crate::lists::{first_file, lab_with_list};
 
 /// Starts a run whose stderr goes to the file `complaints`.
@@ -118,6 +118,35 @@ fn a_rank_is_replaced_whichever_of_its_threads_is_stopped() {
         stop_thread_of(&lab, &job, name);
     }
     lab.await_commit("store");
+    drop(job);
+    lab.finish_and_compare("store", "");
+}
+
+#[test]
+fn a_rank_is_replaced_after_an_upgrade_has_replaced_or_deleted_the_program() {
+    let lab = Lab::new();
+    // A file that this process had open for writing might be busy, in the child of another test.
+    let install = |program: &str| {
+        let line = ["--remove-destination", program, "ranvier"];
+        assert!(Command::new("cp").args(line).current_dir(lab.path("")).status().unwrap().success());
+    };
+    install(env!("CARGO_BIN_EXE_ranvier"));
+    let line =
+        format!("run model --out store --duration {FOR_EVER_MS} --ranks 2 --threads 1 --progress none");
+    let job = Job::of(Command::new(lab.path("ranvier")).args(line.split(' ')).current_dir(lab.path("")));
+    lab.await_commit("store");
+    for upgrade in
+        [&(|| install("/bin/false")) as &dyn Fn(), &|| fs::remove_file(lab.path("ranvier")).unwrap()]
+    {
+        upgrade();
+        let (epoch, ranks) = (lab.status("store")["epochs"].clone(), job.workers());
+        kill(ranks[0], Signal::SIGKILL).unwrap();
+        eventually("another epoch", || {
+            assert!(!job.processes().is_empty(), "the machine has ended");
+            lab.status("store")["epochs"] != epoch
+        });
+        lab.await_commit("store");
+    }
     drop(job);
     lab.finish_and_compare("store", "");
 }

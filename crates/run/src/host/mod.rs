@@ -3,10 +3,12 @@
 pub mod address;
 mod allocator;
 mod identity;
+mod program;
 mod system;
 mod threads;
 
 pub use allocator::*;
 pub use identity::*;
+pub use program::*;
 pub use system::*;
 pub use threads::*;

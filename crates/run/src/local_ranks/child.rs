@@ -14,6 +14,7 @@ use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
 use super::node::ExternalRank;
 use crate::control::{FromParent, Message, MessageReader, MessageWriter, Setup, SignOfLife, WORKER_COMMAND};
+use crate::host::own_command;
 
 /// A child process, which is a rank or a relay. Dropping this ends the process and its descendants, and waits for that.
 pub struct Child {
@@ -30,10 +31,8 @@ impl Child {
     /// Starts the process, with the socket as its standard input. `on_message` is called with each of its messages, and
     /// with `None` once it is gone.
     pub fn spawn(setup: Setup, on_message: impl Fn(Option<Message>) + Send + 'static) -> io::Result<Self> {
-        let (program, arguments) = setup.command.split_first().ok_or(io::ErrorKind::InvalidInput)?;
         let (socket, theirs) = UnixStream::pair()?;
-        let process = process::Command::new(program)
-            .args(arguments)
+        let process = own_command(&setup.command)?
             .arg(WORKER_COMMAND)
             .stdin(OwnedFd::from(theirs))
             .stdout(Stdio::null())
