@@ -1,5 +1,6 @@
 import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -61,6 +62,40 @@ def test_ranks_go_on_with_the_copy_of_a_list_whose_file_has_changed(model: rv.Mo
     np.testing.assert_array_equal(rv.open(url).spikes(stop=end_ms).neurons, here.spikes().neurons)
 
 
+@pytest.mark.parametrize("fault", ["the copy is cleaned away", "the file hangs"])
+def test_ranks_go_on_with_one_copy_of_a_list_between_unions(
+    model: rv.Model, fault: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def lose_a_rank() -> None:
+        os.kill(int(subprocess.check_output(["pgrep", "--parent", str(job.pid)])), signal.SIGKILL)
+        # More commits than the killed rank can have prepared.
+        end_ms = rv.open(url).committed + 2000
+        next(window for window in job.follow() if window.stop >= end_ms)
+
+    def copies() -> list[Path]:
+        return [it for it in downloads.rglob("*") if it.is_file() and it.read_bytes()[:4] == b"PAR1"]
+
+    pyarrow.parquet.write_table(pyarrow.table({"source": [0, 1, 2], "target": [5, 6, 7]}), "list.parquet")
+    model.connect(["V1/E", "V2/E"], ["V1/E", "V2/E"], rv.FromParquet("list.parquet"), weight=1, delay=1)
+    url, downloads = f"{os.environ['RANVIER_TEST_S3']}/{uuid.uuid4()}", tmp_path / "downloads"
+    downloads.mkdir()
+    monkeypatch.setenv("TMPDIR", str(downloads))
+    with rv.start(model, url, 1e8, window=50, threads=1, timeout=2) as job:
+        next(job.follow())
+        Path("list.parquet").unlink()
+        if fault == "the file hangs":
+            os.mkfifo("list.parquet")
+        else:
+            lose_a_rank()
+            [copy] = copies()
+            shutil.rmtree(copy.parent)
+            downloads.mkdir(exist_ok=True)
+        lose_a_rank()
+        assert len(copies()) == 1
+        job.stop()
+    assert not copies()
+
+
 def test_ranks_whose_list_is_sound_need_no_folder_for_downloads(model: rv.Model) -> None:
     model.connect("cue", "V2/E", rv.FromArrays([0, 2], [5, 6]), weight=5000, delay=1)
     model.save("model.json")
@@ -78,6 +113,8 @@ def test_ranks_whose_list_is_sound_need_no_folder_for_downloads(model: rv.Model)
                     killed.add(rank)
         finally:
             launch.kill()
+    rv.run("model.json", f"{url}-short", 1, threads=1)
+    subprocess.run([sys.executable, "-m", "ranvier", "plan", f"{url}-short"], env=environment, check=True)
 
 
 def test_overwriting_on_s3_spares_a_live_run_and_a_neighbour(model: rv.Model) -> None:

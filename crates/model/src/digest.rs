@@ -8,7 +8,7 @@ use crate::Spike;
 
 /// The sum of the hashes of a multiset's items, so neither their order nor their grouping matters.
 /// It detects accidents, not adversaries.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Digest(u128);
 
 impl Digest {

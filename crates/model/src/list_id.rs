@@ -27,7 +27,7 @@ pub struct ConnectionList {
 }
 
 /// Tells the file of a connection list by its contents, wherever it lies.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ListId {
     /// Of the rows, whatever their order and encoding.
     pub digest: Digest,

@@ -15,7 +15,4 @@ pub enum ReportError {
     /// Its recorded weights cannot be read.
     #[error(transparent)]
     Weights(#[from] ranvier_weights::WeightsError),
-    /// Its connection lists cannot be brought to this machine.
-    #[error("cannot make a temporary folder for the run's connection lists: {0}")]
-    Downloads(std::io::Error),
 }

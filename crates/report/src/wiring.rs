@@ -49,14 +49,8 @@ async fn connectivity(selection: &Selection, network: &Network) -> Result<Vec<Co
     if network.lists().next().is_none() {
         return Ok(network.connectivity()?);
     }
-    let downloads = tempfile::tempdir().map_err(ReportError::Downloads)?;
-    let (mut network, mut paths) = (network.clone(), Vec::new());
-    for list in network.lists() {
-        paths.push((list.id, selection.store().fetch_list(list, downloads.path()).await?));
-    }
-    for list in network.lists_mut() {
-        list.path = paths.iter().find(|(id, _)| *id == list.id).expect("all were fetched").1.clone();
-    }
+    let mut network = network.clone();
+    let _downloads = selection.store().fetch_lists(&mut network).await?;
     Ok(network.connectivity()?)
 }
 

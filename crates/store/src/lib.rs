@@ -45,6 +45,7 @@ pub use fork::{CopyProgress, StateCopy};
 pub use identity::RunId;
 pub use kept_model::LatestModel;
 pub use layout::{Author, SILENT_MARK};
+pub use lists::Downloads;
 pub use log::*;
 pub use part::{EncodedPart, RecordedEvent};
 pub use piece::{Piece, RankOutput};

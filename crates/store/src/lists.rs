@@ -2,6 +2,8 @@
 //!
 //! A copy is named by its run and its contents, so any number of machines may write it, and a reader can check it.
 
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::env;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
@@ -10,13 +12,18 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use ranvier_model::{ConnectionList, ListId, Network};
-use tempfile::NamedTempFile;
+use tempfile::{NamedTempFile, TempPath};
 
 use crate::layout::{LISTS, is_copy_of, list_key};
 use crate::{BackendError, Result, RunId, Store, StoreError};
 
 /// A list need not fit in memory, so it is downloaded in pieces of this size.
 const PIECE_BYTES: u64 = 16 << 20;
+
+/// Connection lists that were fetched from S3. Dropping this deletes them.
+#[derive(Default)]
+#[must_use]
+pub struct Downloads(Vec<TempPath>);
 
 impl Store {
     /// Copies those lists of `network` into the store that it lacks. All are durable on return.
@@ -67,12 +74,38 @@ impl Store {
         self.backend.local_path(&list_key(run, id))
     }
 
+    /// Points each list of `network` to a file that holds it, as [`Store::fetch_list`] finds one. The files last as long
+    /// as the downloads are kept.
+    pub async fn fetch_lists(&self, network: &mut Network) -> Result<Downloads> {
+        let (mut downloads, mut paths) = (Downloads::default(), HashMap::new());
+        // A list between unions comes once for each pair of populations.
+        for list in network.lists_mut() {
+            if let Entry::Vacant(path) = paths.entry(list.id) {
+                path.insert(self.find_list(list, &env::temp_dir(), &mut downloads).await?);
+            }
+            list.path = paths[&list.id].clone();
+        }
+        Ok(downloads)
+    }
+
     /// Finds a file on this machine that holds `list`, and checks every row of it. That is a copy in the
-    /// store's directory, or the original, or else a download, which is left in the folder `downloads`.
+    /// store's directory, or the original, or else a download, which is left in the `folder`.
     ///
     /// Since the rows are checked, the copy of any run will do. So a model outlives the run that it was read from, if
     /// the next run there has the same lists.
-    pub async fn fetch_list(&self, list: &ConnectionList, downloads: &Path) -> Result<PathBuf> {
+    pub async fn fetch_list(&self, list: &ConnectionList, folder: &Path) -> Result<PathBuf> {
+        let mut downloads = Downloads::default();
+        let path = self.find_list(list, folder, &mut downloads).await?;
+        downloads.0.iter_mut().for_each(|file| file.disable_cleanup(true));
+        Ok(path)
+    }
+
+    async fn find_list(
+        &self,
+        list: &ConnectionList,
+        folder: &Path,
+        downloads: &mut Downloads,
+    ) -> Result<PathBuf> {
         let run = self.run_id().await?.unwrap_or_default();
         let mut keys = self.keys_where(LISTS, |name| is_copy_of(&list.id, name)).await?;
         keys.sort_by_key(|key| *key != list_key(run, &list.id));
@@ -84,11 +117,10 @@ impl Store {
             return Ok(path);
         }
         for key in keys.iter().filter(|_| !self.is_directory()) {
-            if let Some(file) = self.download_list(key, &list.id, downloads).await? {
-                return file
-                    .into_temp_path()
-                    .keep()
-                    .map_err(|error| cannot_download(downloads, &error.error));
+            if let Some(file) = self.download_list(key, &list.id, folder).await? {
+                let path = file.path().to_owned();
+                downloads.0.push(file.into_temp_path());
+                return Ok(path);
             }
         }
         Err(self.lost(run, list))
@@ -145,7 +177,7 @@ impl Store {
     /// Gives `None` if the store's copy is missing or damaged.
     async fn download_list(&self, key: &str, id: &ListId, folder: &Path) -> Result<Option<NamedTempFile>> {
         let failed = |error| cannot_download(folder, &error);
-        let mut file = NamedTempFile::new_in(folder).map_err(failed)?;
+        let mut file = NamedTempFile::with_prefix_in("ranvier-list-", folder).map_err(failed)?;
         for start in (0..).step_by(PIECE_BYTES as usize) {
             let piece = self.backend.get_range(key, start..start + PIECE_BYTES).await?.unwrap_or_default();
             file.write_all(&piece).map_err(failed)?;

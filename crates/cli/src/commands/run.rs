@@ -10,10 +10,10 @@ use futures::{Stream, StreamExt};
 use ranvier_epoch::{Ending, Event, Interrupt};
 use ranvier_model::{Network, Seeds};
 use ranvier_run::{
-    CheckedLaunch, Downloads, Invocation, Launch, Launcher, LayoutRequest, ModelSource, MpiJob, MpiNode,
-    Overwrite, ProvenanceWriter, RunSummary, has_begun_with,
+    CheckedLaunch, Invocation, Launch, Launcher, LayoutRequest, ModelSource, MpiJob, MpiNode, Overwrite,
+    ProvenanceWriter, RunSummary, has_begun_with,
 };
-use ranvier_store::{RunId, Store};
+use ranvier_store::{Downloads, RunId, Store};
 use serde::Serialize;
 use serde_json::json;
 

@@ -64,11 +64,8 @@ impl Experiment {
             return Ok(Some(reason));
         }
         for number in numbers {
-            let downloads = tempfile::tempdir().map_err(cannot_compare)?;
             let mut theirs = only_projection(earlier.check().map_err(cannot_compare)?, number);
-            for list in theirs.lists_mut() {
-                list.path = store.fetch_list(list, downloads.path()).await?;
-            }
+            let _downloads = store.fetch_lists(&mut theirs).await?;
             let ours = only_projection(Network::clone(&self.network), number);
             if wiring_digest(&ours, self.seed)? != wiring_digest(&theirs, self.seed)? {
                 return Ok(Some(format!(

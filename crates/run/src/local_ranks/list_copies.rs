@@ -3,21 +3,25 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use ranvier_model::Network;
-use ranvier_store::{Store, StoreError};
-use tempfile::TempDir;
+use ranvier_store::{Downloads, Store, StoreError};
 use tokio::runtime::Handle;
+use tokio::time::sleep;
 
 use crate::Error;
+
+/// How long the check of the files may take before the copies are downloaded beside it.
+const PATIENCE: Duration = Duration::from_secs(16);
 
 /// Dropping this deletes what it has downloaded.
 pub struct ListCopies {
     store: Store,
     /// The runtime on which the store has its connections.
     runtime: Handle,
-    folder: Option<TempDir>,
+    downloads: Vec<Downloads>,
 }
 
 impl ListCopies {
@@ -27,36 +31,41 @@ impl ListCopies {
         is_needed.then(|| Self {
             store: store.with_patience(|_| ()),
             runtime: Handle::current(),
-            folder: None,
+            downloads: Vec::new(),
         })
     }
 
-    /// Gives `network` with copies in the place of the files that are gone or have changed. It waits for a store that is
-    /// away, and holds up no thread of the machine while it reads every row.
+    /// Gives `network` with copies in the place of the files that are gone, have changed or do not answer. It waits for a
+    /// store that is away, and holds up no thread of the machine while it reads every row.
     pub async fn stand_in(&mut self, network: &Arc<Network>) -> Result<Arc<Network>, Error> {
         let checked = network.clone();
-        let check = move || checked.lists().all(|list| list.id.is_in(&list.path));
-        if self.runtime.spawn_blocking(check).await.map_err(io::Error::from)? {
-            return Ok(network.clone());
-        }
-        let folder = self.folder.take().map_or_else(|| TempDir::with_prefix("ranvier-lists-"), Ok);
-        let folder = folder.map_err(|error| {
-            Error::Refused(format!(
-                "cannot download a connection list: {error}; set TMPDIR to a folder with room for it"
-            ))
-        })?;
-        let folder = self.folder.insert(folder).path().to_owned();
-        let (store, runtime, mut network) =
-            (self.store.clone(), self.runtime.clone(), Network::clone(network));
-        let fetch = async move {
-            for list in network.lists_mut() {
-                list.path = store.fetch_list(list, &folder).await?;
-            }
-            Ok::<_, StoreError>(Arc::new(network))
+        let check =
+            self.runtime.spawn_blocking(move || checked.lists().all(|list| list.id.is_in(&list.path)));
+        // A file on a mount that hangs gives no answer. If it is only large, the download may fail without harm.
+        let fetch_all = async {
+            sleep(PATIENCE).await;
+            let mut network = Network::clone(network);
+            network.lists_mut().for_each(|list| list.path.clear());
+            self.fetch(network).await
         };
+        let (network, downloads) = tokio::select! {
+            is_sound = check => match is_sound.map_err(io::Error::from)? {
+                true => return Ok(network.clone()),
+                false => self.fetch(Network::clone(network)).await?,
+            },
+            Ok(fetched) = fetch_all => fetched,
+        };
+        self.downloads.push(downloads);
+        Ok(Arc::new(network))
+    }
+
+    async fn fetch(&self, mut network: Network) -> Result<(Network, Downloads), StoreError> {
+        let (store, runtime) = (self.store.clone(), self.runtime.clone());
+        let fetch =
+            async move { store.fetch_lists(&mut network).await.map(|downloads| (network, downloads)) };
         // It ends if this call is dropped, since it must not outlive the runtime.
         let (fetch, fetched) = fetch.remote_handle();
         self.runtime.spawn_blocking(move || runtime.block_on(fetch));
-        Ok(fetched.await?)
+        fetched.await
     }
 }

@@ -4,10 +4,9 @@ use std::path::Path;
 
 use ranvier_engine::{NUMERICS_VERSION, SAME_WIRING, has_long_tail};
 use ranvier_model::{Digest, ErrorKind, Model, Network, Seeds};
-use ranvier_store::{LatestModel, ModelChange, RunHeader, RunId, Store};
+use ranvier_store::{Downloads, LatestModel, ModelChange, RunHeader, RunId, Store};
 use serde::Deserialize;
 use serde_json::Value;
-use tempfile::TempDir;
 
 use crate::{Error, is_same_place};
 
@@ -27,13 +26,6 @@ pub struct ModelSource {
     pub lists_in: Option<Store>,
     /// The run that was in that store and the fingerprint of its changes, if this is its latest model.
     run: Option<(RunId, Digest)>,
-}
-
-/// Connection lists that were fetched from S3. Dropping this deletes them.
-#[derive(Default)]
-#[must_use]
-pub struct Downloads {
-    _folder: Option<TempDir>,
 }
 
 /// A message for the user if the run has another numerics version, so that this release may give other spikes for
@@ -187,13 +179,10 @@ impl ModelSource {
     }
 
     async fn with_lists(&self, mut network: Network) -> Result<(Network, Downloads), Error> {
-        let Some(store) = self.lists_in.as_ref().filter(|_| network.lists().next().is_some()) else {
-            return Ok((network, Downloads::default()));
+        let downloads = match &self.lists_in {
+            Some(store) => store.fetch_lists(&mut network).await?,
+            None => Downloads::default(),
         };
-        let folder = TempDir::with_prefix("ranvier-lists-")?;
-        for list in network.lists_mut() {
-            list.path = store.fetch_list(list, folder.path()).await?;
-        }
-        Ok((network, Downloads { _folder: Some(folder) }))
+        Ok((network, downloads))
     }
 }
