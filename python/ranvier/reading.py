@@ -214,21 +214,27 @@ class Run:
             bin: The bins' length, rounded to the grid. The default is the windows, cut to the range.
                 Whole windows are counted already, so no spike of theirs is read, and none need have
                 been recorded.
-            by: Whether the populations of an area are taken together.
+            by: Whether the populations of an area are taken together. With a `bin`, the recorded part of
+                each stands for all of it.
         """
         if by not in ("population", "area"):
             raise UsageError(_native.suggest("grouping", by, ["population", "area"]))
+        meant = counted = select(self.populations, populations)
         if bin is None:
-            chosen = select(self.populations, populations)
-            edges, counts = self._count_windows(chosen, *self._span(start, stop))
+            edges, counts = self._count_windows(counted, *self._span(start, stop))
         else:
-            chosen = self._with_spikes(populations)
-            edges, counts = self._count_spikes(chosen, *self._span(start, stop), plain(bin, "ms"))
-        labels = [it.area if by == "area" else it.name for it in chosen]
+            if populations is None:
+                # An area is taken whole or not at all.
+                areas = {self.populations[name].area for name in self.recorded if by == "area"}
+                meant = [it for it in meant if it.name in self.recorded or it.area in areas]
+            counted = self._with_spikes(meant)
+            edges, counts = self._count_spikes(counted, *self._span(start, stop), plain(bin, "ms"))
+        labels = [it.area if by == "area" else it.name for it in meant]
         names = list(dict.fromkeys(labels))
         members = np.equal.outer(names, labels).astype(np.float64)
-        sizes, edges_ms = members @ [it.size for it in chosen], self._clock.all_ms(edges)
-        return Rates(names, edges_ms, members @ counts / np.outer(sizes, np.diff(edges_ms) / 1e3))
+        sizes, counted_sizes = (np.array([it.size for it in each], np.float64) for each in (meant, counted))
+        spikes, edges_ms = members * (sizes / counted_sizes) @ counts, self._clock.all_ms(edges)
+        return Rates(names, edges_ms, spikes / np.outer(members @ sizes, np.diff(edges_ms) / 1e3))
 
     def statistics(
         self,

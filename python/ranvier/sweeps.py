@@ -135,9 +135,10 @@ def sweep(
         (file := Path(folder, "points.json")).write_text(to_json(all_points, dt), encoding="utf-8")
         design = [f"--points={file}", *(f"--vary={path}={to_json(it, dt)}" for path, it in paths.items())]
         table = _carry_out(["sweep", shared, *design, *_command.flags(options), *sbatch], progress)
+    parameters = {*paths, *(name for point in all_points for name in point)} - {"model"}
     for row in table:
         if measure and row["state"] == "finished":
-            row.update(_columns(measure(Run(row["store"])._ending_at(row["committed_ms"]))))
+            row.update(_columns(measure(Run(row["store"])._ending_at(row["committed_ms"])), parameters))
     return table
 
 
@@ -254,7 +255,12 @@ def _carry_out(arguments: list[str], progress: bool) -> Table:
     raise _command.complaint(process.returncode, "".join(other_lines), failure)
 
 
-def _columns(measured: object) -> Mapping[str, Any]:
+def _columns(measured: object, parameters: set[str]) -> Mapping[str, Any]:
     if not isinstance(measured, Mapping):
         raise UsageError(f'`measure` returned {measured!r}; have it name its results, as in {{"cv": ...}}')
+    if taken := parameters.intersection(measured):
+        raise UsageError(
+            f'`measure` would replace the column of the parameter "{min(taken)}"; give its result another '
+            "name and call `sweep` again, which keeps the finished runs"
+        )
     return measured

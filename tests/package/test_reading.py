@@ -142,6 +142,23 @@ def test_rates_cover_just_the_range(finished: rv.Run, edges: list[float]) -> Non
     np.testing.assert_allclose(rates.hz, expected)
 
 
+def test_the_rate_of_an_area_weighs_its_populations_by_their_sizes_whichever_neurons_are_recorded() -> None:
+    def run_with(excitatory: bool | slice) -> rv.Run:
+        model = rv.Model()
+        model.add_population("V1/E", 80, params={"I_e": 380}, record_spikes=excitatory)
+        model.add_population("V1/I", 20, params={"I_e": 900}, record_spikes=slice(10))
+        model.add_population("V2/E", 5, record_spikes=False)
+        return rv.run(model, 200, threads=1, progress=False)
+
+    run = run_with(slice(10))
+    counted = run.rates("V1", by="area")
+    mean_hz = counted.hz @ np.diff(counted.edges) / 200
+    assert run.rates(by="area", bin=200).hz.ravel() == pytest.approx(mean_hz)
+    assert run_with(False).rates(bin=200).names == ["V1/I"]
+    with pytest.raises(rv.UsageError, match='"V1/E" were not recorded'):
+        run_with(False).rates(by="area", bin=200)
+
+
 def test_rates_of_unrecorded_spikes_need_whole_windows(finished: rv.Run) -> None:
     with pytest.raises(rv.UsageError, match=r'"noise" .* give start=50 and stop=150'):
         finished.rates("noise", 60, 120)

@@ -119,3 +119,17 @@ def test_lists_of_synapses_can_be_swept(by_path: bool) -> None:
 def test_a_note_in_a_table_cannot_command_the_terminal(model: rv.Model) -> None:
     rv.run(model, "noted/theirs", 1, note="\x1b[2K\x9b1A", threads=1, progress=False)
     assert "\\u001b[2K\\u009b1A" in repr(rv.list_runs("noted"))
+
+
+def test_a_measure_does_not_replace_the_column_of_a_parameter() -> None:
+    def driven(rate: float) -> rv.Model:
+        model = rv.Model()
+        model.add_population("E", 5, poisson=rv.Poisson(rate, 24))
+        return model
+
+    def sweep(name: str) -> rv.Table:
+        return rv.sweep(driven, "out", 10, vary={"rate": [8000]}, measure=lambda _: {name: 1}, progress=False)
+
+    with pytest.raises(rv.UsageError, match='the parameter "rate"'):
+        sweep("rate")
+    assert [(row["rate"], row["output"]) for row in sweep("output")] == [(8000, 1)]
