@@ -96,7 +96,9 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 
 - [A refractory period that changes gave other spikes than in Brian](a-changing-refractory-period.md)
 - [A long sample of a function ended some steps early](a-long-sample-ended-early.md)
+- [A sweep's `measure` replaced the column of a parameter](a-measure-replaced-a-parameter.md)
 - [Removing one current gave another one other amplitudes](a-moved-current-draws-anew.md)
+- [A region that was chosen in Python meant other neurons in a sweep](a-region-did-not-follow-a-sweep.md)
 - [A weight just below a power of two arrived with the other sign](a-weight-changes-its-sign.md)
 - [`record("spikes")` did nothing](asking-for-spikes-did-nothing.md)
 - [Brian's Equations lost their booleans and integers](brians-booleans-and-integers.md)
@@ -118,12 +120,14 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A refractory iaf_psc_exp_multisynapse did not fire when it was put above its threshold](multisynapse-waits-while-refractory.md)
 - [The NMDA conductance stayed too high after a change of its parameters](nmda-jump-is-cut-off.md)
 - [What numerics version 6 changed](numerics-6.md)
+- [The binned rate of an area was that of whichever neurons were recorded](rates-of-an-area.md)
 - [A refractory source missed its rate after a change between runs](refractory-source-misses-its-rate.md)
 - [Neurons could break what their model requires](requirements-are-not-checked.md)
 - [Scaling left the slices of recorded weights as they were](scaling-leaves-recorded-slices.md)
 - [Times in single precision landed a step late](single-precision-times.md)
 - [Recordings and parts did not follow a new size](stale-after-a-new-size.md)
 - [The report and `connectivity` made up the mean weight of a list, and its share of a union](summaries-of-lists.md)
+- [A projection onto a region of a sheet was counted up to 30 times too small](synapses-onto-a-region.md)
 - [`plan` counted 0 or 2 billion synapses for 28 million](synapses-onto-a-small-patch.md)
 - [A `TimedArray` that was set by path fell to 0 after its last sample](timed-array-set-by-path.md)
 - [A new projection had the synapses of one that kept its stream](two-projections-one-stream.md)
@@ -192,11 +196,13 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A commit that landed late ended the leader](a-late-commit-ended-the-leader.md)
 - [A leader that planned was taken for dead](a-leader-that-plans-is-taken-for-dead.md)
 - [A limit on threads gave a panic](a-limit-on-threads-gave-a-panic.md)
+- [A list between unions was downloaded once for each pair of populations](a-list-was-downloaded-for-each-pair.md)
 - [A launch for one machine waited for itself](a-lone-machine-waited-for-itself.md)
 - [A store that was away while ranks read a list ended their machine](a-list-that-was-away-ended-a-machine.md)
 - [A sweep over a value for each neuron panicked before it wrote its table](a-long-cell-made-a-sweep-panic.md)
 - [A machine that could not use the store halted the run](a-machine-that-cannot-use-the-store.md)
 - [A machine that could not save its windows was kept, though a spare waited](a-machine-that-could-not-save-was-kept.md)
+- [After an upgrade, the loss of one rank ended its machine](an-upgrade-under-a-live-run.md)
 - [The run waited for machines that could not use the store, if they were most or passed their trials](most-machines-could-not-use-the-store.md)
 - [A NaN ended only the machine that met it](a-nan-ends-one-machine-only.md)
 - [A fixed degree with a very narrow profile was not drawn in ten minutes](a-narrow-profile-takes-for-ever.md)
@@ -220,6 +226,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A PyNN run with callbacks never ended](pynn-callbacks-never-ended.md)
 - [10,000 PyNN sources with their own starts ran out of memory](pynn-sources-with-their-own-starts.md)
 - [SONATA nodes that each named their own file of parameters crashed the loader](sonata-a-file-of-parameters-for-each-node.md)
+- [The store's copy of a list failed to stand in for its file](the-stand-in-of-a-list-failed.md)
 - [Reading weights hung in a forked worker](weights-in-a-forked-worker.md)
 
 ## Other broken promises

@@ -125,7 +125,7 @@ def by_variable(variables: Recording | None) -> dict[str, int | Indices]:
 
 
 def with_recording(
-    entry: Tree, variables: Recording, indices: Sequence[int] | None, interval: float | None
+    entry: Tree, variables: Recording, indices: Indices | None, interval: float | None
 ) -> Tree:
     """Return a population's entry that also records these variables, of some neurons or else of all."""
     record, whose = dict(entry.get("record", {})), True if indices is None else indices

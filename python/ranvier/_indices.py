@@ -41,6 +41,23 @@ def chosen(
     return some
 
 
+def lasting(indices: Indices, size: int) -> Mask | slice | range | None:
+    """Return a choice among `size` neurons if a model file can spell it other than by a list.
+
+    Only a slice without an end stays a slice, since one with an end must not be cut short by a smaller size.
+    """
+    if isinstance(indices, Mask):
+        return indices
+    if not isinstance(indices, slice | range):
+        return None
+    start, step = int(indices.start or 0), int(indices.step or 1)
+    if start < 0 or step < 0:
+        return None
+    if indices.stop is None:
+        return slice(start, None, step)
+    return range(start, int(indices.stop), step) if 0 <= indices.stop <= size else None
+
+
 def indices_tree(indices: Indices) -> object:
     """Spell a slice, a mask or indices. What is wrong with them is left to the model's checks."""
     if isinstance(indices, Mask):

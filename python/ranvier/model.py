@@ -359,7 +359,7 @@ class Model:
         size, before, added = sum(it.size for it in members), 0, []
         for member in members:
             share = share_of(stimulus, slice(before, before := before + member.size), size)
-            share = replace(share, neurons=member.indices if member._whole else None)
+            share = replace(share, neurons=member._spelt if member._whole else None)
             stand_in, entry = self._stand_in(member.name), self._entries[member.name]
             if key == "currents" and entry["model"] in self._tree.get("neuron_models", {}):
                 # A current may have no effect on the first neuron, and still have one on others.
@@ -608,7 +608,7 @@ class Model:
         # An iterator would be used up by the first member of a union.
         entries, variables = dict(self._entries), by_variable(variables)
         for part in select(self._populations, self._members(neurons)):
-            indices = part.indices if part._whole else None
+            indices = part._spelt if part._whole else None
             entries[part.name] = with_recording(entries[part.name], variables, indices, interval)
         self._adopt_entries(entries)
 
@@ -652,7 +652,7 @@ def _unless_true(flag: object) -> object:
 def _end(members: list[Population]) -> object:
     """Spell the source or the target of a projection."""
     spelt = [
-        {"population": it.name, "neurons": indices_tree(it.indices)} if it._whole else it.name
+        {"population": it.name, "neurons": indices_tree(it._spelt)} if it._whole else it.name
         for it in map(Population._ascending, members)
     ]
     return spelt[0] if len(spelt) == 1 else spelt

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from ranvier import _native
 from ranvier._entry import NeuronValues, Recording
-from ranvier._indices import Indices, chosen
+from ranvier._indices import Indices, chosen, lasting
 from ranvier._tree import Tree, to_json
 from ranvier.errors import UnknownNameError, UsageError
 from ranvier.spatial.masks import Mask
@@ -38,7 +38,8 @@ class Population:
 
     Index it as you would an array, to connect, stimulate, set or read only a part: `E[:50]`, `E[::10]`,
     `E[[17, 3]]` or `E[mask]`. A shape chooses a region: `E[rv.spatial.Circular(0.5)]`. Add populations and
-    parts to get an `Assembly`: `E + I`.
+    parts to get an `Assembly`: `E + I`. A region or a slice without an end of a whole population follows a
+    change of its size or positions. Any other part keeps its indices.
 
     Attributes:
         name: Unique in the model.
@@ -51,11 +52,16 @@ class Population:
     _model: _Owner | None = None
     # For a population of a run: its name, size and positions as JSON, if it has any.
     _layout: str | None = None
+    # The region or slice that chose this part from the whole, and the size and positions which that had.
+    _choice: Mask | slice | range | None = None
+    _chosen_in: object = None
 
     def __getitem__(self, indices: Indices) -> Population:
-        if isinstance(indices, Mask):
-            indices = self._is_inside(indices)
-        return self._with(chosen(self.neurons, indices, f'"{self.name}"'))
+        places = self._is_inside(indices) if isinstance(indices, Mask) else indices
+        part = self._with(chosen(self.neurons, places, f'"{self.name}"'))
+        if self._whole or not part._whole:
+            return part
+        return replace(part, _choice=lasting(indices, self.size), _chosen_in=self._shape())
 
     def __len__(self) -> int:
         return self.size
@@ -90,6 +96,8 @@ class Population:
 
         They count from 0 through all of the model's populations, and follow it if a size is changed.
         """
+        if anew := self._chosen_anew():
+            return anew.neurons
         whole = self._whole
         if whole is None or whole == self._chosen_from:
             return self._neurons
@@ -106,7 +114,7 @@ class Population:
     @property
     def size(self) -> int:
         """How many neurons there are."""
-        return len(self._neurons)
+        return len((self._chosen_anew() or self)._neurons)
 
     @property
     def area(self) -> str:
@@ -116,7 +124,8 @@ class Population:
     @property
     def indices(self) -> Sequence[int]:
         """The neurons' indices within the whole population."""
-        neurons, first = self._neurons, (self._chosen_from or self._neurons)[0]
+        own = self._chosen_anew() or self
+        neurons, first = own._neurons, (own._chosen_from or own._neurons)[0]
         if isinstance(neurons, range):
             return range(neurons[0] - first, neurons[-1] + 1 - first, neurons.step)
         return [neuron - first for neuron in neurons]
@@ -157,6 +166,21 @@ class Population:
             return range(whole.first, whole.first + whole.size)
         return self._chosen_from
 
+    @property
+    def _spelt(self) -> Indices:
+        """The neurons of a part, in the way that best outlasts a change of the model."""
+        return self._choice or self.indices
+
+    def _shape(self) -> object:
+        entry = self._model._entries.get(self.name) if self._model else None
+        return entry and (entry["size"], entry.get("positions"))
+
+    def _chosen_anew(self) -> Population | None:
+        """Return what its choice means now, if that may have changed."""
+        if not isinstance(self._choice, Mask | slice) or self._shape() in (None, self._chosen_in):
+            return None
+        return self._own_model()._populations[self.name][self._choice]
+
     def _own_model(self) -> _Owner:
         if self._model is None:
             fix = f'take `model = run.model`, and use `model.populations["{self.name}"]`'
@@ -182,12 +206,13 @@ class Population:
             # A copy would not follow its model when a size is changed.
             if self._model and self._whole:
                 return self._model._populations.get(self.name, self)
-            return replace(self, _neurons=whole, _chosen_from=None) if self._whole else self
-        return replace(self, _neurons=neurons, _chosen_from=whole)
+            return replace(self, _neurons=whole, _chosen_from=None, _choice=None) if self._whole else self
+        return replace(self, _neurons=neurons, _chosen_from=whole, _choice=None)
 
     def _ascending(self) -> Population:
         """Return the same neurons in the order of the model. A `range` of neurons always is."""
-        return self if isinstance(self.neurons, range) else self._with(tuple(sorted(self.neurons)))
+        is_ascending = self._choice or isinstance(self.neurons, range)
+        return self if is_ascending else self._with(tuple(sorted(self.neurons)))
 
 
 @dataclass(frozen=True)
@@ -207,7 +232,9 @@ class Assembly:
 
     def __getitem__(self, indices: Indices) -> Assembly:
         if isinstance(indices, Mask):
-            indices = np.concatenate([member._is_inside(indices) for member in self.members])
+            if inside := [it[indices] for it in self.members if it._is_inside(indices).any()]:
+                return Assembly(tuple(inside))
+            indices = []
         positions, members = chosen(range(self.size), indices, "the assembly"), []
         starts = list(accumulate((member.size for member in self.members), initial=0))
         if isinstance(positions, range):
@@ -277,7 +304,7 @@ def select(populations: Mapping[str, Population], selection: Selection) -> list[
 
 def same_part(population: Population, wanted: str | Population) -> Population:
     """Return as much of a `population` as `wanted` has of its own, which may be that of another model."""
-    return population[wanted.indices] if isinstance(wanted, Population) and wanted._whole else population
+    return population[wanted._spelt] if isinstance(wanted, Population) and wanted._whole else population
 
 
 def terms(selection: Neurons) -> list[str | Population]:

@@ -397,3 +397,44 @@ def test_an_iterator_in_a_stimulus_reaches_each_member_and_each_use() -> None:
         return model.to_dict()
 
     assert stimulated(iter) == stimulated(list)
+
+
+SPOT = rv.spatial.Circular(0.3, anchor=(0.5, 0.5))
+
+
+@pytest.mark.parametrize("choice", [SPOT, slice(None, None, 10), slice(150, None)])
+@pytest.mark.parametrize("change", [{"populations.E.size": 800}, {"populations.E.positions.extent": [3, 3]}])
+def test_a_region_or_an_open_slice_is_chosen_anew_after_a_change(choice: Any, change: Any) -> None:
+    def made(change_first: bool) -> tuple[rv.Model, rv.Population]:
+        model = rv.Model()
+        cells = model.add_population("E", 200, positions=rv.spatial.Random((2, 2)))
+        if change_first:
+            model.set(change)
+        part = cells[choice]
+        model.stimulate(part, rv.Current(1000))
+        model.connect(
+            part, rv.Assembly((cells,))[choice] if choice is SPOT else part, rv.OneToOne(), weight=1, delay=1
+        )
+        part.record("V_m")
+        return model.set(change), part
+
+    (model, part), (_, meant) = made(False), made(True)
+    neurons = list(meant.neurons)
+    assert (list(part.neurons), list(part.indices), part.size) == (neurons, neurons, len(neurons))
+    run = rv.run(model, 10, threads=1, progress=False)
+    assert np.unique(run.spikes().neurons).tolist() == np.unique(run.voltages().neurons).tolist() == neurons
+    assert model.connectivity().synapses.sum() == len(neurons)
+
+
+def test_a_region_reads_its_neurons_in_a_run_of_another_size() -> None:
+    model = rv.Model()
+    spot = model.add_population("E", 200, params={"I_e": 1000}, positions=rv.spatial.Random((2, 2)))[SPOT]
+    run = rv.run(model.copy().set("populations.E.size", 800), 10, threads=1, progress=False)
+    assert np.unique(run.spikes(spot).neurons).tolist() == list(run.populations["E"][SPOT].neurons)
+
+
+@pytest.mark.parametrize("choice", [slice(None, None, 100), slice(0, 1000, 100)])
+def test_a_slice_with_a_step_keeps_its_share_when_a_model_is_scaled(choice: slice) -> None:
+    model = rv.Model()
+    model.stimulate(model.add_population("E", 1000)[choice], rv.Current(1000))
+    assert len(np.unique(rv.run(model.scaled(10), 10, threads=1, progress=False).spikes().neurons)) == 100

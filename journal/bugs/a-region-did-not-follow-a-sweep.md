@@ -1,0 +1,14 @@
+# A region that was chosen in Python meant other neurons in a sweep
+
+**How it showed.** `E[Circular(0.3, anchor=(0.5, 0.5))]` was stimulated, and a sweep made E four times as large. The 67 neurons that fired lay around (-0.2, -0.29). `E[::10]` stayed in one quarter of the sheet.
+
+**Found by.** A tester of the Python package.
+
+**Cause.** Indexing turned a region into indices at once, and closed a slice just after its last neuron. Only that reached the model.
+
+**Fix.** A part of a whole population remembers the region or the slice that chose it. The model spells it so, a run finds it in its own population, and the part is chosen anew once the size or the positions differ.
+
+**Test.** In `tests/package/test_parts.py`: `test_a_region_or_an_open_slice_is_chosen_anew_after_a_change`, `test_a_region_reads_its_neurons_in_a_run_of_another_size` and
+`test_a_slice_with_a_step_keeps_its_share_when_a_model_is_scaled`.
+
+**Cost.** A region is searched again at each check of the model. A part of a part stays a list of indices, and a region that holds all of a population is that population, as docs/space.md says.
