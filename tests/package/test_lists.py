@@ -11,6 +11,7 @@ from pathlib import Path
 
 import numpy as np
 import pyarrow
+import pyarrow.parquet
 import pytest
 from pyarrow import parquet
 
@@ -142,3 +143,14 @@ def test_summaries_have_the_synapses_and_the_mean_weight_of_a_list() -> None:
         [0, 0, 2, 2, False],
         [1, 1, 0.5, -3, True],
     ]
+
+
+def test_delays_that_are_time_deltas_are_not_taken_for_ms() -> None:
+    model = rv.Model()
+    cells = model.add_population("E", 2)
+    delays = pyarrow.array([1500], pyarrow.duration("us"))
+    pyarrow.parquet.write_table(
+        pyarrow.table({"source": [0], "target": [1], "delay": delays}), "list.parquet"
+    )
+    with pytest.raises(rv.ModelError, match='time deltas in the column "delay"'):
+        model.connect(cells, cells, rv.FromParquet("list.parquet"), weight=1)

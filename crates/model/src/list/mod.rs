@@ -1,5 +1,6 @@
 //! Synapses given one by one, in a Parquet file.
 
+mod arrow;
 mod checked;
 mod reader;
 mod summary;

@@ -11,6 +11,7 @@ use parquet::data_type::DataType;
 use parquet::errors::ParquetError;
 use parquet::file::reader::{FileReader, RowGroupReader, SerializedFileReader};
 
+use super::arrow;
 use crate::Digest;
 use crate::error::{ErrorKind, ModelError, Result};
 
@@ -67,6 +68,21 @@ impl<'a> ListFile<'a> {
         match positions[..=TARGET].iter().position(Option::is_none) {
             Some(missing) => Err(flaw(path, &format!("no column {:?}", COLUMNS[missing]), "add it")),
             None => Ok(Self { path, reader, positions }),
+        }
+    }
+
+    /// Refuses a column of time deltas, whose µs or ns would be taken for ms.
+    pub fn check_units(&self) -> Result<()> {
+        let metadata = self.reader.metadata().file_metadata();
+        let schema =
+            metadata.key_value_metadata().into_iter().flatten().find(|it| it.key == arrow::SCHEMA_KEY);
+        let column = schema.and_then(|it| arrow::column_of_time_deltas(it.value.as_ref()?));
+        match self.positions.iter().position(|&it| it.is_some() && it == column) {
+            Some(known) => {
+                let what = format!("time deltas in the column {:?}", COLUMNS[known]);
+                Err(flaw(self.path, &what, "give plain numbers, which for a delay are in ms"))
+            }
+            None => Ok(()),
         }
     }
 

@@ -1,0 +1,48 @@
+//! Parquet has no type for a span of time. Arrow writes one as a plain number of its own unit, and says so only in a
+//! copy of its schema, which is a flatbuffer.
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+
+/// The key of that copy among a file's metadata.
+pub const SCHEMA_KEY: &str = "ARROW:schema";
+/// A marker and a length come before the message.
+const PREFIX_BYTES: usize = 8;
+/// The numbers of fields and of a type, from Arrow's Message.fbs and Schema.fbs.
+const HEADER_OF_MESSAGE: usize = 2;
+const FIELDS_OF_SCHEMA: usize = 1;
+const TYPE_OF_FIELD: usize = 2;
+const DURATION: u8 = 18;
+
+/// The place of the first column that holds time deltas, if there is one and the `schema` can be read.
+pub fn column_of_time_deltas(schema: &str) -> Option<usize> {
+    let bytes = BASE64_STANDARD.decode(schema).ok()?;
+    let buffer = Flatbuffer(bytes.get(PREFIX_BYTES..)?);
+    let schema = buffer.target(buffer.field(buffer.target(0)?, HEADER_OF_MESSAGE)?)?;
+    let columns = buffer.target(buffer.field(schema, FIELDS_OF_SCHEMA)?)?;
+    let kind = |nth: usize| buffer.0.get(buffer.field(buffer.target(columns + 4 + 4 * nth)?, TYPE_OF_FIELD)?);
+    let count = u32::from_le_bytes(buffer.bytes(columns)?) as usize;
+    (0..count).map_while(kind).position(|&kind| kind == DURATION)
+}
+
+/// All places are counted in bytes from its start.
+struct Flatbuffer<'a>(&'a [u8]);
+
+impl Flatbuffer<'_> {
+    fn bytes<const N: usize>(&self, at: usize) -> Option<[u8; N]> {
+        self.0.get(at..)?.first_chunk().copied()
+    }
+
+    /// Where the offset `at` some place leads.
+    fn target(&self, at: usize) -> Option<usize> {
+        Some(at + u32::from_le_bytes(self.bytes(at)?) as usize)
+    }
+
+    /// Where a `table` has the field with this `number`, if it has it.
+    fn field(&self, table: usize, number: usize) -> Option<usize> {
+        let layout = table.checked_add_signed(-(i32::from_le_bytes(self.bytes(table)?) as isize))?;
+        let entry = |at: usize| self.bytes(layout + at).map(|it| usize::from(u16::from_le_bytes(it)));
+        let at = Some(4 + 2 * number).filter(|&at| Some(at) < entry(0))?;
+        entry(at).filter(|&offset| offset > 0).map(|offset| table + offset)
+    }
+}
