@@ -46,8 +46,7 @@ impl Network {
                     Some(tallies) => tallies[at],
                     None => (self.expected_synapses(projection), None),
                 };
-                let mean_weight = listed_weight
-                    .unwrap_or_else(|| projection.estimated_weight().expectation(|weight| weight));
+                let mean_weight = listed_weight.unwrap_or_else(|| projection.estimated_weight().mean());
                 all.push(Connectivity {
                     synapses,
                     mean_weight,

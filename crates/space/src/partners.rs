@@ -120,13 +120,28 @@ impl PartnerSample {
 
     /// The mean of a formula over the connections, if the sample found any. `draw` gives its random number.
     pub fn mean_of(&mut self, formula: &Formula, draw: &Value) -> Option<f64> {
-        let mut values = Vec::new();
-        self.offsets.draws = vec![draw.expectation(|x| x); self.connections.len()];
+        let (mut values, mean_draw) = (Vec::new(), draw.mean());
+        self.offsets.draws = vec![mean_draw; self.connections.len()];
         self.offsets.evaluate(Level::new(), formula, &mut values);
         let connected = values.iter().zip(&self.connections).filter(|(_, connections)| **connections > 0.0);
         let (sum, all) =
             connected.fold((0.0, 0.0), |(sum, all), (value, count)| (sum + value * count, all + count));
-        (all > 0.0).then(|| sum / all)
+        (all > 0.0).then(|| sum / all + self.gain_by_spread(formula, draw, mean_draw))
+    }
+
+    /// By how much a formula's mean exceeds that with the `mean_draw`, as that of `exp(draw)` does. A few connections
+    /// stand for all.
+    fn gain_by_spread(&mut self, formula: &Formula, draw: &Value, mean_draw: f64) -> f64 {
+        let Value::Drawn(_) = draw else { return 0.0 };
+        let (mut draws, widths): (Vec<_>, Vec<_>) =
+            Value::shares().map(|(p, it)| (draw.quantile(p), it)).unzip();
+        draws.push(mean_draw);
+        let gain = |at| {
+            let values = self.offsets.evaluate_one(Some(at), formula, &draws);
+            values.iter().zip(&widths).map(|(it, width)| (it - values[widths.len()]) * width).sum::<f64>()
+        };
+        let gains = typical(self.connections.iter().copied()).into_iter().map(gain);
+        gains.filter(|it| it.is_finite()).sum::<f64>() / f64::from(TYPICAL)
     }
 
     /// The magnitudes of a formula, each with how many connections of one center it stands for.
@@ -149,16 +164,12 @@ impl PartnerSample {
     /// sum of all magnitudes at the quartiles of `draw`. The distance 0 is added, since the sample may miss a narrow peak.
     pub fn typical_magnitudes(&mut self, formula: &Formula, draw: &Value, draws: &[f64]) -> Vec<Vec<f64>> {
         let [lower, upper] = self.at_quartiles(formula, draw);
-        let sums = self.connections.iter().enumerate().scan(0.0, |sum, (at, &count)| {
-            let own = count * (lower[at].abs() + upper[at].abs());
-            *sum += if own.is_finite() { own } else { 0.0 };
-            Some(*sum)
-        });
-        let sums = Vec::from_iter(sums);
-        let total = sums.last().copied().unwrap_or(0.0);
-        let parts =
-            (0..TYPICAL).filter(|_| total > 0.0).map(|nth| (f64::from(nth) + 0.5) / f64::from(TYPICAL));
-        let places = parts.map(|share| Some(sums.partition_point(|&sum| sum < total * share)));
+        let amounts = self
+            .connections
+            .iter()
+            .enumerate()
+            .map(|(at, count)| count * (lower[at].abs() + upper[at].abs()));
+        let places = typical(amounts).into_iter().map(Some);
         let magnitudes =
             |at| self.offsets.evaluate_one(at, formula, draws).into_iter().map(f64::abs).collect();
         places.chain([None]).map(magnitudes).collect()
@@ -173,6 +184,17 @@ impl PartnerSample {
             values
         })
     }
+}
+
+/// The places of a few of some `amounts`, each of which stands for an equal part of their sum.
+fn typical(amounts: impl Iterator<Item = f64>) -> Vec<usize> {
+    let sums = Vec::from_iter(amounts.scan(0.0, |sum, own| {
+        *sum += if own.is_finite() { own } else { 0.0 };
+        Some(*sum)
+    }));
+    let total = sums.last().copied().unwrap_or(0.0);
+    let parts = (0..TYPICAL).filter(|_| total > 0.0).map(|nth| (f64::from(nth) + 0.5) / f64::from(TYPICAL));
+    parts.map(|share| sums.partition_point(|&sum| sum < total * share)).collect()
 }
 
 /// Cells that cover all partners within reach of some `centers`, the smaller the more they matter.

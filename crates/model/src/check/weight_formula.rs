@@ -1,7 +1,5 @@
 //! Estimates of how widely the weights of a formula differ. The engine refuses those that it would distort.
 
-use std::iter::successors;
-
 use ranvier_random::InverseCdf;
 use ranvier_space::PartnerSample;
 
@@ -14,8 +12,6 @@ const LEAST_SHARE_OF_HEAVIEST: f64 = 1e-6;
 /// In mV, pA or nS. No synapse is meant to be heavier, so a formula that can be has a pole.
 const POLE: f64 = 1e5;
 
-/// A draw is tried in shares of its distribution that are no wider than this, and ever narrower towards its ends.
-const WIDEST_SHARE: f64 = 1.0 / 256.0;
 /// A pair whose heaviest weight is less than this share of the formula's says nothing about the draw.
 const FAINT: f64 = 1e-3;
 /// The pairs that give a neuron most of its input are taken to have this share of the weights of the nearest.
@@ -44,7 +40,7 @@ pub(super) fn lightest_that_matters(
 /// `None` if nothing is drawn.
 pub(super) fn draw_ends(weight: &ByDistance, all: &Value, sample: &mut PartnerSample) -> Option<DrawEnds> {
     let Value::Drawn(_) = weight.draw else { return None };
-    let (middles, widths): (Vec<_>, Vec<_>) = shares().unzip();
+    let (middles, widths): (Vec<_>, Vec<_>) = Value::shares().unzip();
     let as_drawn = middles.iter().map(|p| p.clamp(InverseCdf::RAREST, 1.0 - InverseCdf::RAREST));
     let draws = Vec::from_iter(middles.iter().copied().chain(as_drawn).map(|p| weight.draw.quantile(p)));
 
@@ -64,16 +60,6 @@ pub(super) fn draw_ends(weight: &ByDistance, all: &Value, sample: &mut PartnerSa
         noticeable.extend(own.into_iter().filter(|&(magnitude, _)| magnitude > floor));
     }
     Some(DrawEnds { light_weight: heavier_than(FEW_DRAWS, noticeable), share_lost_in_tails })
-}
-
-/// The middles and the widths of shares that cover a distribution.
-fn shares() -> impl Iterator<Item = (f64, f64)> {
-    let next = |edge: f64| (edge + WIDEST_SHARE.min(edge / 4.0)).min(0.5);
-    let edges = successors(Some(Value::RAREST), move |&edge| Some(next(edge))).take_while(|&edge| edge < 0.5);
-    edges.flat_map(move |edge| {
-        let (middle, width) = (edge.midpoint(next(edge)), next(edge) - edge);
-        [(middle, width), (1.0 - middle, width)]
-    })
 }
 
 /// The lightest of some `magnitudes`, each with an amount, once those with a `negligible` amount in all are left out.

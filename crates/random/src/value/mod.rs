@@ -5,6 +5,7 @@ mod gamma;
 mod normal;
 
 use std::fmt;
+use std::iter::successors;
 
 use serde::{Deserialize, Serialize};
 
@@ -72,7 +73,30 @@ impl Value {
         (self.quantile(0.0), self.quantile(1.0))
     }
 
-    /// The mean of `f` over the distribution, good to about a percent: for estimates, never for results.
+    /// The middles and the widths of shares that cover a distribution, ever narrower towards its ends.
+    pub fn shares() -> impl Iterator<Item = (f64, f64)> {
+        const WIDEST: f64 = 1.0 / 256.0;
+        let next = |edge: f64| (edge + WIDEST.min(edge / 4.0)).min(0.5);
+        let edges =
+            successors(Some(Self::RAREST), move |&edge| Some(next(edge))).take_while(|&edge| edge < 0.5);
+        edges.flat_map(move |edge| {
+            let (middle, width) = (edge.midpoint(next(edge)), next(edge) - edge);
+            [(middle, width), (1.0 - middle, width)]
+        })
+    }
+
+    /// The mean of the draws, good to a few parts in a thousand however long their tail is.
+    pub fn mean(&self) -> f64 {
+        match *self {
+            Self::Constant(x) => x,
+            Self::Drawn(_) => {
+                let median = self.quantile(0.5);
+                median + Self::shares().map(|(p, width)| (self.quantile(p) - median) * width).sum::<f64>()
+            }
+        }
+    }
+
+    /// A quick estimate of the mean of `f` over the distribution. It misses a long tail, and is never for results.
     pub fn expectation(&self, f: impl Fn(f64) -> f64) -> f64 {
         if let Self::Constant(x) = *self {
             return f(x);
