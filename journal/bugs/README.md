@@ -89,6 +89,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [`diff` left out the differences that followed another](diff-left-out-later-differences.md)
 - [PyNN's `overwrite` left segments of the old network in the store](pynn-overwrite-left-old-segments.md)
 - [A `Run`, a `Job` or a `Simulation` stood for whatever was in its store](python-objects-and-their-runs.md)
+- [`run.model.synapses()` gave the network of seed 1](synapses-of-another-seed.md)
 - [The weights of a live run came without their time](weights-came-without-their-time.md)
 - [The last window of shorter results counted spikes after their end](windows-beyond-the-end.md)
 
@@ -117,6 +118,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [`--vary V_th=inf` was simulated with the default threshold](infinity-was-swept-as-the-default.md)
 - [With reset_within_step, input that passed the threshold did not fire the neuron](input-past-the-threshold-is-missed.md)
 - [A neuron lost its listed weights beside another neuron's heavy ones](light-listed-weights-are-lost.md)
+- [The mean weight left out a long tail](mean-weight-without-its-tail.md)
 - [A refractory iaf_psc_exp_multisynapse did not fire when it was put above its threshold](multisynapse-waits-while-refractory.md)
 - [The NMDA conductance stayed too high after a change of its parameters](nmda-jump-is-cut-off.md)
 - [What numerics version 6 changed](numerics-6.md)
@@ -129,6 +131,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [The report and `connectivity` made up the mean weight of a list, and its share of a union](summaries-of-lists.md)
 - [A projection onto a region of a sheet was counted up to 30 times too small](synapses-onto-a-region.md)
 - [`plan` counted 0 or 2 billion synapses for 28 million](synapses-onto-a-small-patch.md)
+- [A list's time deltas were read as ms](time-deltas-in-a-list.md)
 - [A `TimedArray` that was set by path fell to 0 after its last sample](timed-array-set-by-path.md)
 - [A new projection had the synapses of one that kept its stream](two-projections-one-stream.md)
 - [Two recipes for Brian's users gave other spikes than Brian](two-recipes-for-brian.md)
@@ -227,6 +230,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [10,000 PyNN sources with their own starts ran out of memory](pynn-sources-with-their-own-starts.md)
 - [SONATA nodes that each named their own file of parameters crashed the loader](sonata-a-file-of-parameters-for-each-node.md)
 - [The store's copy of a list failed to stand in for its file](the-stand-in-of-a-list-failed.md)
+- [`plot.wiring` failed for a matrix of weights](the-wiring-plot-of-a-list.md)
 - [Reading weights hung in a forked worker](weights-in-a-forked-worker.md)
 
 ## Other broken promises
@@ -236,6 +240,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [The record of a launch was written where its store had been](a-launchs-record-made-a-second-store.md)
 - [A spare waited for machines, with "1 of 1" there](a-spare-waited-for-one-of-one.md)
 - [A sweep did not resume after it was killed while it removed an old run](a-sweep-stuck-after-a-cut-removal.md)
+- [A URL in a `Path` became a local folder](a-url-in-a-path.md)
 - [The summary left out all that came before a new secret](the-summary-forgot-an-earlier-machine.md)
 - [A handover that failed dropped a finished window](a-failed-handover-dropped-a-finished-window.md)
 - [A weight that was a formula could not become a number](a-formula-cannot-become-a-number.md)

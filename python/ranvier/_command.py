@@ -30,6 +30,10 @@ LONGEST_COMMAND = 10_000
 def location(place: str | os.PathLike[str]) -> str:
     """Spell a URL or a path so that it means the same in any working directory."""
     text = os.fspath(place)
+    if text.startswith("s3:/") and not text.startswith("s3://"):
+        raise UsageError(
+            f'"{text}" is no URL; give "s3://..." as a string, since a Path drops its second slash'
+        )
     return text if "://" in text or not text else str(Path(text).expanduser().absolute())
 
 

@@ -80,6 +80,8 @@ class Model:
     _other_wiring: str | None = None
     # The tree with which a run was made. It had its synapses, even if they would now be refused.
     _tree_of_run: Tree | None = None
+    # That of its run, if it has one.
+    _seed = 1
 
     def __init__(
         self, name: str = "model", *, dt: float = DEFAULT_DT, rate_limit: float | None = None
@@ -406,10 +408,13 @@ class Model:
             weights[target, source] += count * weight
         return Connectivity(counts, np.divide(weights, counts, out=weights, where=counts > 0))
 
-    def synapses(self, target: Selection = None, *, source: int | None = None, seed: int = 1) -> Synapses:
+    def synapses(
+        self, target: Selection = None, *, source: int | None = None, seed: int | None = None
+    ) -> Synapses:
         """Return the synapses that a run with this seed has onto `target`. Each takes 24 bytes.
 
         With a `source`, they are only those of the neuron that has this model-wide number.
+        The default seed is that of the run from which the model was taken, and else 1.
         """
         if self._other_wiring:
             fix = "use the release that made it, or Model.from_dict(model.to_dict()) for the new network"
@@ -417,6 +422,7 @@ class Model:
         targets = bounds(select(self._populations, target))
         with TemporaryDirectory(prefix="ranvier-") as folder:
             text, was_run = self._to_json(Path(folder)), self._tree is self._tree_of_run
+            seed = self._seed if seed is None else seed
             return Synapses(*_native.synapses(text, seed, targets, source, was_run))
 
     def __repr__(self) -> str:

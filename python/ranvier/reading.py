@@ -114,6 +114,7 @@ class Run:
         model = Model()._adopt(point_to_store(parse(text), self.store))
         model._lists_store = self._temporary if model._lists else None
         model._other_wiring, model._tree_of_run = self._log.other_wiring(text), model._tree
+        model._seed = self.seed
         return model
 
     @cached_property

@@ -180,3 +180,37 @@ def test_a_mistake_is_refused_where_it_is_made(
     ours = [frame for frame in inspect.getinnerframes(caught.tb) if frame.filename == __file__]
     assert str(caught.value).startswith(f"test_model.py:{ours[-1].lineno}: ")
     assert model.to_dict() == before
+
+
+@pytest.mark.parametrize(
+    ("weight", "mean"),
+    [
+        (rv.Normal(5, 1), 5),
+        (rv.LogNormal(0, 1), np.exp(0.5)),
+        (rv.LogNormal(0, 3), np.exp(4.5)),
+        (rv.Gamma(0.05, 2), 0.1),
+        (rv.LogNormal(0, 1) * (1 + 0 * rv.spatial.distance), np.exp(0.5)),
+        (rv.spatial.exp(rv.Normal(0, 1) + 0 * rv.spatial.distance), np.exp(0.5)),
+    ],
+)
+def test_the_mean_weight_counts_a_long_tail(weight: Any, mean: float) -> None:
+    model = rv.Model()
+    cells = model.add_population("E", 100, positions=rv.spatial.Random((1, 1)))
+    model.connect(cells, cells, rv.AllToAll(), weight=weight, delay=1)
+    assert model.connectivity().weight[0, 0] == pytest.approx(mean, rel=0.005)
+
+
+def test_the_model_of_a_run_gives_the_synapses_of_its_seed() -> None:
+    model = rv.Model()
+    cells = model.add_population("E", 30)
+    model.connect(cells, cells, rv.FixedIndegree(3), weight=1, delay=1)
+    run = rv.run(model, 1, seed=7, threads=1, progress=False)
+    np.testing.assert_array_equal(run.model.synapses(), model.synapses(seed=7))
+    np.testing.assert_array_equal(run.model.synapses(seed=1), model.synapses())
+    assert not np.array_equal(run.model.synapses(), model.synapses())
+
+
+def test_a_url_that_a_path_has_spoilt_is_not_taken_for_a_folder(model: rv.Model) -> None:
+    with pytest.raises(rv.UsageError, match="second slash"):
+        rv.run(model, Path("s3://bucket/run"), 1)
+    assert not Path("s3:").exists()

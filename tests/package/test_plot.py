@@ -30,6 +30,14 @@ def test_the_wiring_matrix_has_a_row_for_each_target(model: rv.Model) -> None:
     assert (blue - red)[:3].tolist() == [[20, -5, 0, 5, 0], [20, -5, 0, 0, 0], [20, -5, 0, 0, 0]]
 
 
+def test_the_wiring_of_a_matrix_of_weights_is_drawn() -> None:
+    model = rv.Model()
+    cells = model.add_population("E", 10)
+    model.connect(cells, cells, weight=2 * np.eye(10), delay=1)
+    for whose in model, rv.run(model, 1, threads=1, progress=False):
+        assert np.ma.array([image.get_array() for image in rv.plot.wiring(whose).images]).sum() == 1
+
+
 def test_traces_are_the_recorded_voltages(finished: rv.Run) -> None:
     trace, ticks, *_ = rv.plot.voltages(finished, "V2/E").lines
     np.testing.assert_array_equal(trace.get_data(), finished.voltages().traces()[201])

@@ -27,7 +27,10 @@ impl Store {
         let unfit = |why| StoreError::Unfit { location: format!("`{location}`"), why };
         let backend: Arc<dyn Backend> = match location.split_once("://") {
             Some(("s3", place)) => Arc::new(S3::from_env(place).map_err(unfit)?.with_retries()),
-            None if !location.is_empty() => Arc::new(Directory::new(Path::new(location))),
+            // A path that was made of a URL has lost its second slash.
+            None if !location.is_empty() && !location.starts_with("s3:/") => {
+                Arc::new(Directory::new(Path::new(location)))
+            }
             _ => return Err(unfit("give a directory or an s3:// URL".into())),
         };
         Ok(Self::new(backend, fastrand::u64(..)))

@@ -6,8 +6,6 @@ from typing import TYPE_CHECKING
 
 import numpy as np
 
-from ranvier import _native
-from ranvier._tree import to_json
 from ranvier.model import Model
 from ranvier.plot._style import EXCITATORY, INHIBITORY, axes, bands, label, log_key, ramp, say_empty
 from ranvier.reading import Run
@@ -28,7 +26,7 @@ def wiring(model: Model | Run, *, ax: Axes | None = None) -> Axes:
     count = len(populations)
     ax = axes(ax, *((6, 4.8) if count <= MOST_WITH_NUMBERS else (8, 6.8)))
     synapses, excitation = np.zeros((2, count, count))
-    for source, target, expected, _, signed_weight in _native.projections(to_json(model._tree)):
+    for source, target, expected, _, signed_weight in model._projections():
         synapses[target, source] += expected
         excitation[target, source] += expected * signed_weight
     indegrees = synapses / np.array([[it.size] for it in populations])
