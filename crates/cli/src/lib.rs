@@ -85,6 +85,8 @@ fn dispatch(
 fn block_on(command: impl Future<Output = Result<Exit>>) -> Result<Exit> {
     let runtime = ranvier_run::command_runtime()?;
     let outcome = runtime.block_on(command);
+    // Work that was left on other threads panics at its next timer, now that nobody waits for it.
+    std::panic::set_hook(Box::new(|_| ()));
     // A call into a file system that hangs must not keep Ctrl-C waiting.
     runtime.shutdown_background();
     outcome

@@ -1,5 +1,6 @@
 //! Signals to live runs. Whatever is done to them, no spike is lost, repeated or changed.
 
+use std::net::TcpListener;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 use std::time::Duration;
@@ -142,6 +143,29 @@ fn ctrl_c_leaves_no_process_and_a_store_that_resumes() {
         assert_eq!(lab.status("store")["state"], "stopped");
     }
     lab.finish_and_compare("store", "");
+}
+
+/// The check is left behind on its thread, and raced with the end of the process to print a panic.
+#[test]
+fn a_stop_while_a_launch_checks_its_store_on_s3_is_orderly() {
+    let lab = Lab::new();
+    for _ in 0..40 {
+        let gateway = TcpListener::bind("127.0.0.1:0").unwrap();
+        gateway.set_nonblocking(true).unwrap();
+        let mut command = lab.command("run s3://bucket/run --out store --duration 1");
+        command.env_clear().envs([("AWS_ACCESS_KEY_ID", "a"), ("AWS_SECRET_ACCESS_KEY", "b")]);
+        command.env("AWS_ENDPOINT_URL", format!("http://{}", gateway.local_addr().unwrap()));
+        let mut job = Job::of(command.stderr(fs::File::create(lab.path("said")).unwrap()));
+        let mut call = None;
+        eventually("a call", || {
+            call = gateway.accept().ok();
+            call.is_some()
+        });
+        job.signal(Signal::SIGTERM);
+        job.exit_code();
+        let said = fs::read_to_string(lab.path("said")).unwrap();
+        assert!(!said.contains("panicked"), "{said}");
+    }
 }
 
 #[test]
