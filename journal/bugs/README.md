@@ -44,6 +44,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A frozen file system hid a live run](a-frozen-file-system-hid-a-live-run.md)
 - [A live run could be removed while it joined again](a-run-was-removed-between-two-machines.md)
 - [A silent machine lost its protection after 32 s](a-silent-machine-lost-its-protection.md)
+- [A slow machine deleted the only copy of a connection list](a-slow-upload-deleted-a-list.md)
 - [An interrupted export replaced the older file, or left its draft](an-interrupted-export-replaced-the-older-file.md)
 - [An older release removed only the first record of a run in format 3](an-older-release-removed-half-a-run.md)
 - [Extending a temporary run deleted it](extending-a-temporary-run.md)
@@ -60,6 +61,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [`verify` did not check the copy of the run header](the-copy-of-the-header-was-not-verified.md)
 - [The name of an export was not synced](the-name-of-an-export-was-not-synced.md)
 - [`verify` passed a log that had lost its end](verify-passed-a-log-without-its-end.md)
+- [Versioning that was turned on under a live run turned fencing off](versioning-turned-fencing-off.md)
 
 ## One run's results for another's, and false reports
 
@@ -205,6 +207,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A sweep over a value for each neuron panicked before it wrote its table](a-long-cell-made-a-sweep-panic.md)
 - [A machine that could not use the store halted the run](a-machine-that-cannot-use-the-store.md)
 - [A machine that could not save its windows was kept, though a spare waited](a-machine-that-could-not-save-was-kept.md)
+- [A stop during a launch's checks on S3 printed a panic](a-panic-at-an-early-stop.md)
 - [After an upgrade, the loss of one rank ended its machine](an-upgrade-under-a-live-run.md)
 - [The run waited for machines that could not use the store, if they were most or passed their trials](most-machines-could-not-use-the-store.md)
 - [A NaN ended only the machine that met it](a-nan-ends-one-machine-only.md)
@@ -224,6 +227,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [An outage of the store ended a repair, and lost its work](an-outage-ended-a-repair.md)
 - [False hints kept a run of 235 machines from committing](false-hints-among-many-machines.md)
 - [Hints that came late got living machines evicted, over and over](late-hints-evicted-the-living.md)
+- [One gateway that had lost its cluster ended the machines that used it](one-fenced-gateway.md)
 - [One passing error of S3 ended a command](one-passing-error-ended-a-command.md)
 - [Planning exactly 2³² − 1 neurons gave a panic](planning-the-largest-model.md)
 - [A PyNN run with callbacks never ended](pynn-callbacks-never-ended.md)

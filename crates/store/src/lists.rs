@@ -160,9 +160,15 @@ impl Store {
         if !holds(&opened, &list.id)? {
             return Err(self.lost(run, list));
         }
-        self.backend.upload(&key, &opened).await?;
-        // Someone may have written to the file meanwhile.
-        let copy = self.list_path(run, &list.id).unwrap_or(opened);
+        // Someone may write to the file meanwhile, and another machine may have made a sound copy by then.
+        let is_unchanged = || {
+            let why =
+                "has changed while it was copied into the store; leave it as it is until the run has begun";
+            let changed = || BackendError::Permanent(format!("the list {} {why}", list.path.display()));
+            list.id.is_in(&opened).then_some(()).ok_or_else(changed)
+        };
+        self.backend.upload(&key, &opened, &is_unchanged).await?;
+        let Some(copy) = self.list_path(run, &list.id) else { return Ok(()) };
         if !holds(&copy, &list.id)? {
             // Another process has taken it for a leftover.
             if !copy.exists() {

@@ -18,6 +18,9 @@ pub use s3::S3;
 /// How many small calls one operation keeps going at once.
 pub(crate) const CALLS_IN_FLIGHT: usize = 32;
 
+/// Fails if a file that is being uploaded no longer holds what it should.
+pub type FileCheck<'a> = dyn Fn() -> Result<(), BackendError> + Sync + 'a;
+
 /// Named objects that appear whole or not at all. Keys are paths with `/`. It displays as its location.
 #[async_trait]
 pub trait Backend: fmt::Display + Send + Sync {
@@ -30,9 +33,13 @@ pub trait Backend: fmt::Display + Send + Sync {
 
     /// Copies a local file. Durable on return. If the key is taken, the object that is there may stay.
     ///
+    /// Someone may write to the file meanwhile. So a medium on which the copy could replace a sound object makes the
+    /// `check` once it has read the file, and shows nothing if that fails.
+    ///
     /// A medium for real runs replaces this method by one that never has the whole file in memory.
-    async fn upload(&self, key: &str, file: &Path) -> Result<(), BackendError> {
+    async fn upload(&self, key: &str, file: &Path, check: &FileCheck<'_>) -> Result<(), BackendError> {
         let bytes = fs::read(file).map_err(|error| BackendError::unreadable(file, &error))?;
+        check()?;
         self.put(key, vec![bytes.into()]).await
     }
 

@@ -8,7 +8,7 @@ use std::{fmt, ops::Range, sync::Arc};
 use async_trait::async_trait;
 use bytes::Bytes;
 
-use super::{Access, Backend, BackendError, Creation};
+use super::{Access, Backend, BackendError, Creation, FileCheck};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
@@ -57,8 +57,8 @@ impl Backend for Patient {
         self.insist(|| self.medium.create(key, bytes.clone())).await
     }
 
-    async fn upload(&self, key: &str, file: &Path) -> Outcome<()> {
-        self.insist(|| self.medium.upload(key, file)).await
+    async fn upload(&self, key: &str, file: &Path, check: &FileCheck<'_>) -> Outcome<()> {
+        self.insist(|| self.medium.upload(key, file, check)).await
     }
 
     async fn access(&self, key: &str) -> Outcome<Option<(Access, u64)>> {

@@ -31,7 +31,7 @@ async fn assert_refuses_all_calls_in(directory: &Directory, folder: &str) {
         directory.put(old, vec!["put".into()]).await,
         directory.overwrite(old, "overwritten".into()).await,
         directory.create(new, "created".into()).await.map(drop),
-        directory.upload(new, Path::new(env!("CARGO_MANIFEST_PATH"))).await,
+        directory.upload(new, Path::new(env!("CARGO_MANIFEST_PATH")), &|| Ok(())).await,
         directory.make_durable(old).await,
         directory.get(old).await.map(drop),
         directory.list(folder).await.map(drop),

@@ -100,6 +100,17 @@ async fn a_copy_that_is_deleted_as_it_is_checked_is_made_again() {
     assert_eq!((store.keep_lists(RUN, &setup.network).await, setup.copies().len()), (Ok(()), 1));
 }
 
+/// By then another machine may have committed windows that rest on the copy.
+#[tokio::test]
+async fn a_sound_copy_stays_if_its_file_is_written_again_during_a_slow_upload() {
+    let [setup, _] = Setup::on_each_medium();
+    let (tap, store) = Tap::on(&setup.folder.path().join("run"));
+    let contents = fs::read(&setup.original).unwrap();
+    tap.dials().emptied_by_put = Some(setup.original.clone());
+    assert_eq!(store.keep_lists(RUN, &setup.network).await, Ok(()));
+    assert_eq!(fs::read(&setup.copies()[0]).unwrap(), contents);
+}
+
 #[tokio::test]
 async fn a_file_that_took_the_place_of_a_list_is_never_written_to_the_store() {
     for setup in Setup::on_each_medium() {

@@ -38,6 +38,25 @@ async fn one_racer_wins_each_number_across_gateways() {
 
 #[tokio::test]
 #[ignore = "needs Ceph"]
+async fn versioning_that_is_turned_on_under_a_writer_ends_it_at_its_next_creation() {
+    let _shared = CLUSTER.read().await;
+    let name = format!("versions-{}", fastrand::u32(..));
+    ask(&name, &["--request", "PUT"]);
+    // The other gateways may hear of the change a moment later.
+    let endpoints = variable("AWS_ENDPOINT_URL");
+    let bucket = S3::at(&format!("{name}/run"), endpoints.split(',').next().unwrap()).unwrap().with_retries();
+    assert_eq!(bucket.create("first", Bytes::new()).await, Ok(Creation::Created));
+    let on = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
+    ask(&format!("{name}?versioning="), &["--request", "PUT", "--data", on]);
+    let refusal = bucket.create("second", Bytes::new()).await;
+    assert!(
+        matches!(&refusal, Err(BackendError::Permanent(why)) if why.contains("keeps versions")),
+        "{refusal:?}"
+    );
+}
+
+#[tokio::test]
+#[ignore = "needs Ceph"]
 async fn a_log_that_is_lost_from_its_end_is_noticed() {
     let _shared = CLUSTER.read().await;
     lose_the_log(Arc::new(S3::from_env(&fresh_location()["s3://".len()..]).unwrap())).await;
@@ -328,6 +347,11 @@ async fn begin_upload(bucket: &S3) -> (BoxFuture<'_, Result<(), BackendError>>, 
 /// How many multipart uploads the service holds for the store at `location`. Our client cannot ask that.
 fn open_uploads(location: &str) -> usize {
     let (bucket, prefix) = location["s3://".len()..].split_once('/').unwrap();
+    ask(&format!("{bucket}?uploads="), &[]).matches(&format!("<Key>{prefix}/")).count()
+}
+
+/// Sends a request that our client does not know, with further `options` for curl.
+fn ask(path: &str, options: &[&str]) -> String {
     let gateway = variable("AWS_ENDPOINT_URL").split(',').next().unwrap().to_owned();
     let user = format!("{}:{}", variable("AWS_ACCESS_KEY_ID"), variable("AWS_SECRET_ACCESS_KEY"));
     let output = Command::new("curl")
@@ -341,11 +365,12 @@ fn open_uploads(location: &str) -> usize {
             "--user",
             &user,
         ])
-        .args(["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD", &format!("{gateway}/{bucket}?uploads=")])
+        .args(["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD", &format!("{gateway}/{path}")])
+        .args(options)
         .output()
         .unwrap();
     assert!(output.status.success(), "{output:?}");
-    String::from_utf8(output.stdout).unwrap().matches(&format!("<Key>{prefix}/")).count()
+    String::from_utf8(output.stdout).unwrap()
 }
 
 fn signal(name: &str, pid_files: &[PathBuf]) {

@@ -32,7 +32,7 @@ async fn traced_process() {
             // The last chunk is small enough to wait in a buffer, which must be emptied before the sync.
             "put" => directory.put(key, vec![vec![1; 1 << 20].into(), "end".into()]).await.map(done),
             "create" => directory.create(key, "record".into()).await.map(|it| format!("{it:?}")),
-            "upload" => directory.upload(key, Path::new("source")).await.map(done),
+            "upload" => directory.upload(key, Path::new("source"), &|| Ok(())).await.map(done),
             "overwrite" => directory.overwrite(key, "notice".into()).await.map(done),
             "make_durable" => directory.make_durable(key).await.map(done),
             "get" => directory.get(key).await.map(|found| format!("found: {}", found.is_some())),

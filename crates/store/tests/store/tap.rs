@@ -35,6 +35,8 @@ pub struct Dials {
     pub lose_put: bool,
     /// What the next put writes is deleted at once, as by another process.
     pub undo_put: bool,
+    /// This file is emptied during the next put.
+    pub emptied_by_put: Option<PathBuf>,
     /// It tells where its files are. Otherwise it stands for S3.
     pub shows_paths: bool,
     /// Creation overwrites, as on S3 services that ignore the condition.
@@ -66,6 +68,7 @@ impl Backend for Tap {
             return Err(BackendError::Transient("no such file".into()));
         }
         self.directory.put(key, chunks).await?;
+        self.dials().emptied_by_put.take().into_iter().for_each(|file| fs::write(file, "").unwrap());
         let is_undone = std::mem::take(&mut self.dials().undo_put);
         if is_undone { self.directory.delete(key).await } else { Ok(()) }
     }

@@ -37,7 +37,7 @@ use self::temp_file::TempFile;
 use self::way::{Intent, Way};
 pub use self::way::{check_links_to, follow_links_to};
 use super::landmark::{HEAD, Landmark};
-use super::{Access, Backend, BackendError, Creation};
+use super::{Access, Backend, BackendError, Creation, FileCheck};
 use crate::layout::{LOG, is_secret, name_in};
 
 /// Linux's number for the error that ceph-fuse gives once its server has evicted it.
@@ -242,7 +242,8 @@ impl Backend for Directory {
     }
 
     /// A file that is there stays, because replacing it would fail a reader on another NFS client.
-    async fn upload(&self, key: &str, file: &Path) -> Result<(), BackendError> {
+    /// A link never replaces a file, and the caller can check the copy itself.
+    async fn upload(&self, key: &str, file: &Path, _: &FileCheck<'_>) -> Result<(), BackendError> {
         let mut source = File::open(file).map_err(|error| BackendError::unreadable(file, &error))?;
         self.at("write", key, move |this, names| {
             let temp_file = this.temp_file(names)?;

@@ -5,7 +5,7 @@
 //! transfers, pings are late or lost. So a transfer, which would have to begin again, only moves once another gateway
 //! answers promptly.
 
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::{pin::pin, time::Duration};
 
 use futures::FutureExt;
@@ -32,9 +32,12 @@ pub struct Gateways {
     favourite: AtomicUsize,
     /// The wait before a ping, and for its answer. It grows while all gateways are slow.
     ping_timeout_ms: AtomicU64,
+    /// Whether any call has succeeded, so that the keys and the bucket were right.
+    has_served: AtomicBool,
 }
 
 /// Why a call failed.
+#[derive(Debug)]
 pub enum Failure {
     NoBucket,
     NoKey,
@@ -84,10 +87,17 @@ impl Gateways {
     /// Each process starts at a gateway of its own choice, which spreads the load.
     pub fn new(clients: Vec<(String, AmazonS3)>, ping: Path) -> Self {
         let favourite = fastrand::usize(..clients.len()).into();
-        Self { clients, ping, favourite, ping_timeout_ms: LEAST_PING_TIMEOUT_MS.into() }
+        Self {
+            clients,
+            ping,
+            favourite,
+            ping_timeout_ms: LEAST_PING_TIMEOUT_MS.into(),
+            has_served: false.into(),
+        }
     }
 
-    /// Tries each gateway at most once.
+    /// Tries each gateway at most once. One that has lost its cluster knows no key and no bucket, and one may have a wrong
+    /// clock. So such a refusal is final only if all give it, or if none has ever served this process.
     pub async fn call<'a, T, F: Future<Output = Result<T, Error>>>(
         &'a self,
         bytes: u64,
@@ -98,7 +108,7 @@ impl Gateways {
         let transfer_time = Duration::from_secs(bytes / SLOWEST_BYTES_PER_S);
         let (limit, is_transfer) =
             (ping_timeout * PING_TIMEOUTS_A_CALL + transfer_time, !transfer_time.is_zero());
-        let (mut reasons, mut timed_out) = (Vec::new(), false);
+        let (mut reasons, mut refusals, mut timed_out) = (Vec::new(), Vec::new(), false);
         for index in (first..self.clients.len()).chain(0..first) {
             let (name, client) = &self.clients[index];
             let began = Instant::now();
@@ -109,10 +119,15 @@ impl Gateways {
                     if ping_timeout_ms > LEAST_PING_TIMEOUT_MS && began.elapsed() < ping_timeout / 4 {
                         self.ping_timeout_ms.store(ping_timeout_ms / 2, Relaxed);
                     }
+                    self.has_served.store(true, Relaxed);
                     return Ok(answer);
                 }
                 Either::Left((Err(error), _)) => match Failure::of(&error) {
                     Failure::Unanswered(why) => reasons.push(format!("{name}: {why}")),
+                    refusal @ (Failure::Denied(_) | Failure::NoBucket | Failure::WrongTime) => {
+                        reasons.push(format!("{name}: {refusal:?}"));
+                        refusals.push(refusal);
+                    }
                     verdict => return Err(verdict),
                 },
                 Either::Right(_) => {
@@ -127,7 +142,8 @@ impl Gateways {
         if timed_out {
             self.ping_timeout_ms.store((ping_timeout_ms * 2).min(MOST_PING_TIMEOUT_MS), Relaxed);
         }
-        Err(Failure::Unanswered(reasons.join("; ")))
+        let is_final = refusals.len() == self.clients.len() || !self.has_served.load(Relaxed);
+        Err(refusals.pop().filter(|_| is_final).unwrap_or_else(|| Failure::Unanswered(reasons.join("; "))))
     }
 
     /// Ends when the gateway with this index leaves a ping unanswered.

@@ -6,6 +6,7 @@ mod gateways;
 mod multipart;
 #[cfg(test)]
 mod tests;
+mod versioning;
 
 use std::{fmt, ops::Range, sync::Arc, time::Duration};
 
@@ -18,14 +19,15 @@ use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{
     Attributes, ClientConfigKey, Error, GetOptions, GetResult, ObjectStore, ObjectStoreExt, PutMode,
-    PutOptions, PutPayload, RetryConfig,
+    PutOptions, PutPayload, PutResult, RetryConfig,
 };
+use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep};
 
 use self::clock::ServiceClock;
 use self::gateways::{Failure, Gateways, root_cause};
 use super::landmark::{HEAD, Landmark};
-use super::{Backend, BackendError, Creation};
+use super::{Backend, BackendError, Creation, FileCheck};
 use crate::backend::CALLS_IN_FLIGHT;
 
 /// A busy service refuses a request now and then, and expects another try. A command makes those for so long.
@@ -40,6 +42,8 @@ pub struct S3 {
     gateways: Arc<Gateways>,
     clock: Arc<ServiceClock>,
     has_key: bool,
+    /// Set once the service has shown that it creates only if absent although it keeps versions.
+    fences_versions: Arc<OnceCell<()>>,
     /// For how long a call that no gateway has served is tried again.
     patience: Duration,
     /// Only the handle of a launch or a repair has one.
@@ -94,6 +98,7 @@ impl S3 {
             gateways: gateways.into(),
             clock,
             has_key,
+            fences_versions: Arc::default(),
             patience: Duration::ZERO,
             landmark: None,
         })
@@ -116,6 +121,20 @@ impl S3 {
         payload: &PutPayload,
         attributes: Attributes,
     ) -> Result<Creation, BackendError> {
+        let Some(created) = self.send_if_absent(key, payload, attributes).await? else {
+            return Ok(Creation::Exists);
+        };
+        self.check_versioning(&created).await?;
+        Ok(Creation::Created)
+    }
+
+    /// Gives `None` if the key is taken.
+    async fn send_if_absent(
+        &self,
+        key: &str,
+        payload: &PutPayload,
+        attributes: Attributes,
+    ) -> Result<Option<PutResult>, BackendError> {
         let (path, options) = (&self.path(key), &PutOptions { attributes, ..PutMode::Create.into() });
         self.call(payload.content_length() as u64, |s3| async move {
             match s3.put_opts(path, payload.clone(), options.clone()).await {
@@ -123,8 +142,8 @@ impl S3 {
                 Err(error) if !self.patience.is_zero() && error.to_string().contains("status code: 409") => {
                     Err(error)
                 }
-                Err(Error::AlreadyExists { .. }) => Ok(Creation::Exists),
-                outcome => outcome.map(|_| Creation::Created),
+                Err(Error::AlreadyExists { .. }) => Ok(None),
+                outcome => outcome.map(Some),
             }
         })
         .await
@@ -246,8 +265,13 @@ impl Backend for S3 {
         Ok(creation)
     }
 
-    async fn upload(&self, key: &str, file: &std::path::Path) -> Result<(), BackendError> {
-        self.put_file(key, file).await
+    async fn upload(
+        &self,
+        key: &str,
+        file: &std::path::Path,
+        check: &FileCheck<'_>,
+    ) -> Result<(), BackendError> {
+        self.put_file(key, file, check).await
     }
 
     async fn overwrite(&self, key: &str, bytes: Bytes) -> Result<(), BackendError> {

@@ -10,12 +10,14 @@ use std::os::unix::fs::FileExt;
 use std::{fs::File, io, sync::Arc};
 
 use bytes::Bytes;
+use futures::future::ready;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::multipart::{MultipartStore, PartId};
 use object_store::{MultipartId, ObjectStoreExt, PutPayload, path::Path};
 
 use super::{S3, if_found};
+use crate::backend::FileCheck;
 use crate::layout::{TEMP_MARK, target_of};
 use crate::{Backend, BackendError};
 
@@ -41,7 +43,12 @@ impl S3 {
     }
 
     /// Uploads a file of any size, and has only the pieces that are being sent in memory.
-    pub(super) async fn put_file(&self, key: &str, path: &std::path::Path) -> Result<(), BackendError> {
+    pub(super) async fn put_file(
+        &self,
+        key: &str,
+        path: &std::path::Path,
+        check: &FileCheck<'_>,
+    ) -> Result<(), BackendError> {
         let unreadable = |error| BackendError::unreadable(path, &error);
         let file = &Arc::new(File::open(path).map_err(unreadable)?);
         let bytes = file.metadata().map_err(unreadable)?.len() as usize;
@@ -50,10 +57,14 @@ impl S3 {
             read_at(file.clone(), start, piece_bytes.min(bytes - start)).await.map_err(unreadable)
         };
         if bytes <= piece_bytes {
-            return self.put(key, vec![read_piece(0).await?]).await;
+            let whole = read_piece(0).await?;
+            check()?;
+            return self.put(key, vec![whole]).await;
         }
         let pieces = stream::iter((0..bytes).step_by(piece_bytes)).then(read_piece);
-        self.put_pieces(key, bytes, pieces.map_ok(PutPayload::from).boxed()).await
+        // A failed check ends the pieces with an error, so the upload is aborted.
+        let failure = stream::once(async { check().err().map(Err) }).filter_map(ready);
+        self.put_pieces(key, bytes, pieces.map_ok(PutPayload::from).chain(failure).boxed()).await
     }
 
     /// Like a single PUT, this shows the whole object or nothing. Each piece fails over by itself.

@@ -53,6 +53,7 @@ impl Service {
                 gateways: gateways.into(),
                 clock: Arc::default(),
                 has_key: true,
+                fences_versions: Arc::default(),
                 patience: Duration::ZERO,
                 landmark: None,
             },
@@ -120,8 +121,8 @@ async fn timed_put(s3: &S3, key: &str, bytes: usize) -> (bool, u64) {
 #[tokio::test(start_paused = true)]
 async fn an_error_ends_the_run_only_if_waiting_cannot_help_and_fails_over_only_if_another_gateway_may() {
     for (status, code, is_transient, words, tries) in [
-        (404, "NoSuchBucket", false, "does not exist", 1),
-        (403, "AccessDenied", false, "is denied (AccessDenied)", 1),
+        (404, "NoSuchBucket", false, "does not exist", 2),
+        (403, "AccessDenied", false, "is denied (AccessDenied)", 2),
         (400, "EntityTooLarge", false, "s3://bucket/ rejects a request (EntityTooLarge)", 1),
         (501, "NotImplemented", false, "rejects", 1),
         (403, "QuotaExceeded", true, "is full", 1),
@@ -183,6 +184,36 @@ async fn a_call_gets_past_a_proxy_that_has_lost_its_route() {
     for sound in 0..2 {
         let (_, s3) = Service::with(2, move |at, _| if at == sound { OK } else { (0.0, 404, FOREIGN_PAGE) });
         assert_eq!(s3.create("key", Bytes::new()).await, Ok(Creation::Created));
+    }
+}
+
+/// Ceph's gateways say that once they are cut off from their cluster.
+#[tokio::test(start_paused = true)]
+async fn a_refusal_by_one_gateway_is_not_final() {
+    const FENCED: Reply = (0.0, 403, "InvalidAccessKeyId");
+    for sound in 0..2 {
+        let (_, s3) = Service::with(2, move |at, request| match request {
+            _ if at != sound => FENCED,
+            "PUT busy" => (0.0, 503, "SlowDown"),
+            _ => OK,
+        });
+        // So far the keys may just be wrong.
+        assert!(matches!(s3.overwrite("busy", Bytes::new()).await, Err(BackendError::Permanent(_))));
+        assert_eq!(s3.create("key", Bytes::new()).await, Ok(Creation::Created));
+        assert!(matches!(s3.overwrite("busy", Bytes::new()).await, Err(BackendError::Transient(_))));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_fails_its_check_is_never_shown() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    for bytes in [1, multipart::PIECE_BYTES + 1] {
+        file.as_file().set_len(bytes as u64).unwrap();
+        let (service, s3) = Service::with(1, |_, _| OK);
+        let changed = BackendError::Permanent("it has changed".into());
+        assert_eq!(s3.upload("key", file.path(), &|| Err(changed.clone())).await, Err(changed));
+        let (_, requests) = service.take_requests();
+        assert!(!requests.iter().any(|it| it == "complete" || it.ends_with(" key")), "{requests:?}");
     }
 }
 

@@ -1,0 +1,14 @@
+# A slow machine deleted the only copy of a connection list
+
+**How it showed.** On S3, two machines uploaded a list with new weights. One committed windows with it, and the user wrote the file again for the next experiment. When the other's upload ended, it deleted the copy.
+The run could then be neither resumed nor repaired.
+
+**Found by.** A tester of the core.
+
+**Cause.** After its upload a machine checked its own file, and deleted the key if that had changed, whoever had written the object. Bytes that were read during the change could also replace a sound copy.
+
+**Fix.** On S3 the file is checked after it has been read and before the object is shown, by the PUT or by the completion of its pieces. So only sound bytes ever get that key, and nothing has to be deleted.
+
+**Test.** `a_sound_copy_stays_if_its_file_is_written_again_during_a_slow_upload` in `crates/store/tests/store/lists.rs`, and `a_file_that_fails_its_check_is_never_shown`.
+
+**Cost.** None: the check has only moved.
