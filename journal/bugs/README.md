@@ -34,6 +34,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A sweep's task that had waited in the queue deleted later runs](a-queued-task-deleted-later-runs.md)
 - [A repeated launch or sweep replaced a note that was written by hand](a-repeated-launch-replaced-a-note.md)
 - [A requeued job overwrote its own run](a-requeued-job-overwrote-its-own-run.md)
+- [A requeued job replaced a run that was made while it waited](a-requeued-job-replaced-a-newer-run.md)
 - [A store that had lost its oldest files was taken for empty](a-purged-store-was-taken-for-empty.md)
 - [A removal wiped a backup that had been put back](a-removal-wiped-a-backup.md)
 - [A request that was on its way damaged a backup on S3](a-late-request-damaged-a-backup.md)
@@ -80,6 +81,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [An early stop reported an empty run](an-early-stop-reported-an-empty-run.md)
 - [An extension whose run was removed during its checks began another at time 0](an-extension-began-anew.md)
 - [A fork joined its parent's older model to a later state](a-fork-took-an-older-model.md)
+- [A requeued job took another model from its own store](a-requeued-job-took-another-model.md)
 - [A launch that joined again made a new run in the place of its removed one](a-launch-that-joined-again-began-anew.md)
 - [A backup of format 2 that was unpacked over a later run was ignored](an-old-backup-was-ignored.md)
 - [A run resumed with another record of a union](another-record-of-a-union.md)

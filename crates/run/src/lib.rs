@@ -32,6 +32,7 @@ pub use forecast::*;
 pub use host::{command_runtime, cores, ignores_signal, memory_bytes, stop_with_parent, unix_ms, user};
 pub use launch::{
     CheckedLaunch, ClusterOptions, Invocation, Launch, Launcher, Overwrite, ProvenanceWriter, has_begun_with,
+    model_taken_before, note_overwriting, note_state_read,
 };
 pub use local_ranks::{MpiNode, work};
 pub use mpi::MpiJob;

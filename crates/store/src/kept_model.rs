@@ -88,9 +88,18 @@ impl Store {
 
     /// Makes the latest model outlast the removal of its run.
     pub async fn keep_model(&self) -> Result<()> {
-        let (mut earlier, model) = (self.kept_models().await?, self.model_for_new_runs().await?);
+        let (earlier, model) = (self.kept_models().await?, self.model_for_new_runs().await?);
+        self.keep_in_place_of(earlier, &model).await
+    }
+
+    /// Makes this the model that is found here while there is no run.
+    pub async fn keep_only_model(&self, model: &LatestModel) -> Result<()> {
+        self.keep_in_place_of(self.kept_models().await?, model).await
+    }
+
+    async fn keep_in_place_of(&self, mut earlier: Vec<String>, model: &LatestModel) -> Result<()> {
         let (key, json) =
-            (kept_model_key(model.run), serde_json::to_vec(&model).expect("it was read from JSON"));
+            (kept_model_key(model.run), serde_json::to_vec(model).expect("it was read from JSON"));
         self.backend.put(&key, vec![json.into()]).await?;
         earlier.retain(|it| *it != key);
         self.delete_all(earlier).await.map(drop)

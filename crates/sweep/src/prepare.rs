@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use ranvier_epoch::{Parent, ParentPin};
 use ranvier_model::{Network, Seeds, TimeGrid};
-use ranvier_run::{Error, LayoutRequest, ModelSource, RunEstimate};
+use ranvier_run::{Error, LayoutRequest, ModelSource, RunEstimate, note_overwriting};
 use ranvier_store::{RunHeader, Store, StoreError};
 
 use crate::folder::WorkFolder;
@@ -65,6 +65,12 @@ impl Sweep {
             }
             // Checking never yields by itself, so it could not be interrupted otherwise.
             tokio::task::yield_now().await;
+        }
+        if sweep.request.overwrite {
+            let marked = sweep.runs.iter().filter_map(|run| Some((&run.store, run.overwrites?)));
+            let marked: Result<Vec<_>, StoreError> =
+                marked.map(|(store, run)| Ok((Store::open(store)?, run))).collect();
+            note_overwriting(&Store::open(&sweep.request.out)?, &marked?, None).await?;
         }
         Ok(sweep)
     }

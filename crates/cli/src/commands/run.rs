@@ -11,7 +11,7 @@ use ranvier_epoch::{Ending, Event, Interrupt};
 use ranvier_model::{Network, Seeds};
 use ranvier_run::{
     CheckedLaunch, Invocation, Launch, Launcher, LayoutRequest, ModelSource, MpiJob, MpiNode, Overwrite,
-    ProvenanceWriter, RunSummary, has_begun_with,
+    ProvenanceWriter, RunSummary, has_begun_with, model_taken_before,
 };
 use ranvier_store::{Downloads, RunId, Store};
 use serde::Serialize;
@@ -174,6 +174,7 @@ async fn prepare(
         seeds: Seeds { seed: args.model.seed(&source), trial },
         store: store.clone(),
         overwrite,
+        reads_to_duration: args.caller.reads_to_duration,
         parent: args.from,
         run_id: args.caller.run_id,
         parent_id: args.caller.from_id,
@@ -226,16 +227,8 @@ async fn load(args: &RunArgs, invocation: &Invocation) -> Result<(ModelSource, A
             let stores = Vec::from_iter(args.out.iter().chain(&args.from).map(String::as_str));
             match &args.out {
                 Some(out) if args.overwrite || args.caller.check_overwrite => {
-                    let (source, store) =
-                        (ModelSource::open(&args.model.path, &stores).await?, Store::open(out)?);
-                    // A requeued job finds its own new run in the place of the old one, and must not scale that again.
-                    let is_applied =
-                        source.is_run_in(&store) && has_begun_with(&store, &invocation.command).await?;
-                    if is_applied {
-                        source.before_changes(&store).await?
-                    } else {
-                        args.model.apply_to(source)?
-                    }
+                    let source = ModelSource::open(&args.model.path, &stores).await?;
+                    model_to_overwrite_with(args, source, &Store::open(out)?, &invocation.command).await?
                 }
                 Some(out) => {
                     args.model.apply_to(ModelSource::open_to_resume(&args.model.path, out, &stores).await?)?
@@ -246,6 +239,25 @@ async fn load(args: &RunArgs, invocation: &Invocation) -> Result<(ModelSource, A
     };
     let (network, downloads) = source.network().await?;
     Ok((source, Arc::new(network), downloads))
+}
+
+/// A requeued job finds its own new run in the place of the one whose model it took, and must not scale that again.
+async fn model_to_overwrite_with(
+    args: &RunArgs,
+    source: ModelSource,
+    store: &Store,
+    command: &str,
+) -> Result<ModelSource> {
+    if !source.is_run_in(store) {
+        return args.model.apply_to(source);
+    }
+    // All launches of a script have the command of that script.
+    let is_typed = args.provenance.called_as.is_none();
+    match model_taken_before(store)? {
+        Some(earlier) => args.model.apply_to(earlier),
+        None if is_typed && has_begun_with(store, command).await? => Ok(source.before_changes(store).await?),
+        None => args.model.apply_to(source),
+    }
 }
 
 async fn take_part(machine: Machine, interrupts: impl Stream<Item = Interrupt>) -> Result<Exit> {

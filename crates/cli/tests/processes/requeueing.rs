@@ -1,5 +1,8 @@
 //! Slurm starts a job's script again with the same words, `--overwrite` among them.
 
+use std::fs;
+use std::process::Command;
+
 use serde_json::Value;
 
 use crate::lab::{Lab, results};
@@ -11,7 +14,7 @@ fn overwrite(lab: &Lab, job: u32, restarts: u32, duration_ms: f64, options: &str
 
 fn in_job(lab: &Lab, job: u32, restarts: u32) -> Lab {
     let count = if restarts > 0 { format!("SLURM_RESTART_COUNT={restarts}") } else { String::new() };
-    lab.under(&format!("env SLURM_JOB_ID={job} {count}"))
+    lab.under(&format!("env XDG_STATE_HOME={} SLURM_JOB_ID={job} {count}", lab.path("state").display()))
 }
 
 #[test]
@@ -72,4 +75,112 @@ fn nor_does_it_take_the_model_of_a_later_stage_for_that_of_its_first() {
     let expected = stage(0, first);
     stage(0, "--change-at 50 --duration 60 --set populations.*/E.params.I_e=0");
     assert_eq!(stage(1, first)["spike_digest"], expected["spike_digest"]);
+}
+
+#[test]
+fn a_requeued_job_spares_what_was_computed_in_its_store_while_it_waited() {
+    let lab = Lab::new();
+    let uses: [(&str, &dyn Fn()); 4] = [
+        ("overwritten", &|| _ = lab.run("store", 5.0, "--seed 2 --overwrite")),
+        ("overwritten by another job", &|| _ = overwrite(&lab, 99, 0, 5.0, "--seed 2")),
+        ("extended", &|| _ = lab.run("store", 15.0, "")),
+        ("moved away", &|| {
+            fs::rename(lab.path("store"), lab.path("aside")).unwrap();
+            lab.run("store", 5.0, "--seed 2");
+        }),
+    ];
+    for (job, (how, use_store)) in (7..).zip(uses) {
+        overwrite(&lab, job, 0, 5.0, "");
+        use_store();
+        let made = lab.status("store");
+        for (restarts, options) in [(1, "--overwrite"), (2, "--check-overwrite --only-clear")] {
+            let line = format!("run model --out store --duration 10 --threads 1 {options}");
+            assert!(in_job(&lab, job, restarts).refusal(&line).contains("while this job waited"), "{how}");
+        }
+        assert_eq!(results(&lab.status("store")), results(&made), "{how}");
+    }
+}
+
+#[test]
+fn a_requeued_job_replaces_the_run_that_it_was_cut_off_from_removing() {
+    let lab = Lab::new();
+    lab.run("old", 5.0, "--seed 2");
+    assert!(
+        Command::new("cp").arg("-r").args([lab.path("old"), lab.path("store")]).status().unwrap().success()
+    );
+    let expected = in_job(&lab, 7, 0).run("store", 5.0, "--overwrite");
+    fs::remove_dir_all(lab.path("store")).unwrap();
+    fs::rename(lab.path("old"), lab.path("store")).unwrap();
+    assert_eq!(results(&in_job(&lab, 7, 1).run("store", 5.0, "--overwrite")), results(&expected));
+}
+
+#[test]
+fn a_job_that_can_keep_no_notes_replaces_only_its_own_runs_once_it_is_requeued() {
+    let lab = Lab::new();
+    fs::write(lab.path("state"), "no folder").unwrap();
+    lab.run("store", 5.0, "--seed 2");
+    let first = overwrite(&lab, 7, 0, 5.0, "");
+    assert_ne!(overwrite(&lab, 7, 1, 5.0, "--seed 3"), first);
+    lab.run("store", 5.0, "--seed 2 --overwrite");
+    let refusal = in_job(&lab, 7, 2).refusal("run model --out store --duration 5 --threads 1 --overwrite");
+    assert!(refusal.contains("XDG_STATE_HOME"), "{refusal}");
+}
+
+#[test]
+fn a_requeued_sweep_spares_the_runs_that_were_made_while_it_waited() {
+    let lab = Lab::new();
+    let line = "sweep model --out all --duration 5 --seeds 1 --threads 1 --overwrite";
+    let in_job = |restarts| {
+        let state = lab.path("state");
+        let job =
+            format!("env XDG_STATE_HOME={} SLURM_JOB_ID=7 SLURM_RESTART_COUNT={restarts}", state.display());
+        lab.wrapped(&job, line).output().unwrap()
+    };
+    let other = format!("{line} --set populations.*/E.params.I_e=900");
+    lab.stdout(&other);
+    assert!(in_job(0).status.success() && in_job(1).status.success());
+    lab.stdout(&other);
+    let before = lab.stdout("list all --json");
+    assert!(String::from_utf8(in_job(2).stderr).unwrap().contains("while this job waited"));
+    assert_eq!(lab.stdout("list all --json"), before);
+}
+
+#[test]
+fn each_launch_of_a_requeued_job_takes_the_model_that_it_took_from_its_store_before() {
+    let lab = Lab::new();
+    let small = lab.run("store", 5.0, "--scale 0.125")["neurons"].as_u64().unwrap();
+    for (restarts, factors) in [&[2][..], &[2, 4], &[2, 4, 8]].into_iter().enumerate() {
+        for factor in factors {
+            let line = format!(
+                "run store --out store --duration 5 --threads 1 --overwrite --scale 2 --note {restarts}"
+            );
+            assert_eq!(in_job(&lab, 7, restarts as u32).json(&line)["neurons"], factor * small);
+        }
+    }
+}
+
+#[test]
+fn it_does_so_also_if_it_was_cut_off_between_two_runs() {
+    let lab = Lab::new();
+    lab.run("store", 10.0, "");
+    let line = "run store --out store --threads 1";
+    let expected = in_job(&lab, 7, 0).json(&format!("{line} --overwrite --duration 50"));
+    for (restarts, last) in [(1, "--duration 50"), (2, "--duration 50 --overwrite")] {
+        let change = "--change-at 50 --duration 60 --set populations.*/E.params.I_e=900";
+        in_job(&lab, 7, restarts - 1).json(&format!("{line} {change}"));
+        in_job(&lab, 7, restarts).stdout(&format!("{line} --duration 50 --check-overwrite --only-clear"));
+        // The first is how Python goes on if it has a launcher.
+        let again = in_job(&lab, 7, 2 * restarts - 1).json(&format!("{line} {last}"));
+        assert_eq!(results(&again), results(&expected));
+    }
+}
+
+#[test]
+fn a_job_without_notes_knows_its_launch_by_its_command() {
+    let lab = Lab::new();
+    lab.run("store", 5.0, "--scale 0.25");
+    let line = "run store --out store --duration 5 --threads 1 --overwrite --scale 2";
+    let first = in_job(&lab, 7, 0).json(line);
+    fs::remove_dir_all(lab.path("state")).unwrap();
+    assert_eq!(in_job(&lab, 7, 1).json(line)["run_id"], first["run_id"]);
 }

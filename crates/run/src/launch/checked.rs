@@ -12,7 +12,7 @@ use ranvier_epoch::{
     CostSoFar, Ending, Event, Experiment, Host, Interrupt, Outcome, Settings, Timeouts, sign_off, take_part,
 };
 use ranvier_plan::Carrier;
-use ranvier_store::Store;
+use ranvier_store::{LatestModel, Store};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
@@ -38,6 +38,8 @@ pub struct CheckedLaunch {
     pub(super) replaces: bool,
     /// Whether the model, or a connection list whose file is gone, comes from the store.
     pub(super) relies_on_store: bool,
+    /// The model as it was read, if it comes from the store.
+    pub(super) own_model: Option<LatestModel>,
     /// What the user is told once the launch runs.
     pub(super) warnings: Vec<String>,
 }

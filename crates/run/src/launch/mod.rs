@@ -10,6 +10,7 @@ mod overwrite;
 mod provenance;
 mod requeueing;
 mod secret;
+mod visit;
 
 use std::ffi::OsString;
 use std::net::{IpAddr, Ipv4Addr, TcpListener};
@@ -28,7 +29,7 @@ pub use self::cluster::ClusterOptions;
 pub use self::launcher::Launcher;
 pub use self::overwrite::Overwrite;
 pub use self::provenance::{Invocation, ProvenanceWriter};
-pub use self::requeueing::has_begun_with;
+pub use self::requeueing::{has_begun_with, model_taken_before, note_overwriting, note_state_read};
 use crate::control::TraceFile;
 use crate::host::address;
 use crate::local_ranks::MpiNode;
@@ -46,6 +47,8 @@ pub struct Launch {
     pub run_id: Option<RunId>,
     /// Whether to remove the run that is in the store, in the place of resuming it.
     pub overwrite: Overwrite,
+    /// Whether the caller ends its results at the duration, however far the store has come.
+    pub reads_to_duration: bool,
     /// The store of a run whose last commit this one starts from.
     pub parent: Option<String>,
     /// The identity that this run has to have.
@@ -107,7 +110,7 @@ impl Launch {
             Overwrite::Never => source.open_to_continue(&self.store, self.run_id)?,
             _ => Store::open(&self.store)?,
         };
-        let relies_on_store = source.relies_on(&store);
+        let (relies_on_store, own_model) = (source.relies_on(&store), source.as_read_from(&store));
         let experiment = self.experiment(&store, source, network.clone(), settings.until)?;
         let addresses = node.as_ref().map_or_else(|| self.addresses(), |node| Ok(vec![node.ip]))?;
         if self.is_alone() {
@@ -122,7 +125,8 @@ impl Launch {
         }
         self.trace.as_deref().map(TraceFile::check).transpose().map_err(Error::Refused)?;
 
-        let replaces = self.overwrite.check(&store, &experiment, settings.until).await?;
+        let replaces =
+            self.overwrite.check(&store, &experiment, settings.until, self.reads_to_duration).await?;
         let checked = CheckedLaunch {
             request: self,
             node,
@@ -133,6 +137,7 @@ impl Launch {
             addresses,
             replaces,
             relies_on_store,
+            own_model,
             warnings: Vec::new(),
         };
         if replaces || checked.request.overwrite == Overwrite::ByCaller {
@@ -145,12 +150,19 @@ impl Launch {
     /// for the user.
     pub async fn clear_store(self, source: ModelSource, network: Arc<Network>) -> Result<Vec<String>, Error> {
         let (store, until) = (Store::open(&self.store)?, end_step(&network, self.duration_ms)?);
-        let relies_on_store = source.relies_on(&store);
+        let (relies_on_store, own_model) = (source.relies_on(&store), source.as_read_from(&store));
         let experiment = self.experiment(&store, source, network, until)?;
-        if requeueing::has_begun_before(&store, &experiment, until).await? {
+        let resumes = requeueing::resumes(&store, &experiment, until, self.reads_to_duration).await?;
+        requeueing::note_overwriting_of(&store, !resumes, own_model.as_ref()).await?;
+        if resumes {
             return Ok(Vec::new());
         }
-        self.overwrite.make_room(&store, &experiment, until, relies_on_store).await
+        let warnings = self.overwrite.make_room(&store, &experiment, until, relies_on_store).await?;
+        // Those launches read the model from the store again, and a requeued job may mean an earlier one than was kept.
+        if let Some(model) = own_model.filter(|it| it.run().is_none()) {
+            store.keep_only_model(&model).await?;
+        }
+        Ok(warnings)
     }
 
     fn experiment(

@@ -9,7 +9,7 @@ use ranvier_model::Step;
 use ranvier_store::{RunId, Store, StoreError};
 
 use super::CheckedLaunch;
-use super::requeueing::has_begun_before;
+use super::requeueing::{note_overwriting_of, resumes};
 use crate::local_ranks::RankProcesses;
 use crate::rank::check_open_files;
 use crate::results::{clear_for, refuse_if_in_use};
@@ -23,7 +23,7 @@ const MOST_LOSSES: u32 = 2;
 pub enum Overwrite {
     /// It is resumed if it is the one that is asked for, and refused otherwise.
     Never,
-    /// It is replaced, unless this is a requeued job that has begun it.
+    /// It is replaced, unless this is a requeued job that has overwritten there before.
     Always,
     /// It is replaced if it is this one, which a sweep has found in the way. So the same command resumes, and one that
     /// has waited in a queue spares what was made meanwhile.
@@ -41,11 +41,12 @@ impl Overwrite {
         store: &Store,
         experiment: &Experiment,
         until: Step,
+        reads_to_duration: bool,
     ) -> Result<bool, Error> {
         let is_spared = match self {
             Self::Never => true,
             Self::Only(run) => store.run_id().await? != Some(run) && store.headless_run().await? != Some(run),
-            Self::Always | Self::ByCaller => has_begun_before(store, experiment, until).await?,
+            Self::Always | Self::ByCaller => resumes(store, experiment, until, reads_to_duration).await?,
         };
         if is_spared {
             return Ok(false);
@@ -94,6 +95,9 @@ async fn prepare_fork(
 impl CheckedLaunch {
     /// Removes the run that is to be overwritten, if there is one. This comes before [`CheckedLaunch::run`].
     pub async fn clear_store(&mut self) -> Result<(), Error> {
+        if self.request.overwrite == Overwrite::Always {
+            note_overwriting_of(&self.store, self.replaces, self.own_model.as_ref()).await?;
+        }
         if self.replaces {
             let Self { request, store, experiment, settings, relies_on_store, .. } = &*self;
             self.warnings =

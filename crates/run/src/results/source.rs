@@ -26,6 +26,8 @@ pub struct ModelSource {
     pub lists_in: Option<Store>,
     /// The run that was in that store and the fingerprint of its changes, if this is its latest model.
     run: Option<(RunId, Digest)>,
+    /// That latest model as it was read, before any overrides.
+    latest: Option<LatestModel>,
 }
 
 /// A message for the user if the run has another numerics version, so that this release may give other spikes for
@@ -94,6 +96,7 @@ impl ModelSource {
             changed_at_ms: None,
             lists_in,
             run: None,
+            latest: None,
         }
     }
 
@@ -104,17 +107,23 @@ impl ModelSource {
         if !source.is_run_in(&store) {
             return Ok(source);
         }
-        Self::of_latest(&store, &store.latest_model().await?)
+        Self::of_latest(&store, store.latest_model().await?)
     }
 
     async fn of_store(location: &str) -> Result<Self, Error> {
         let store = Store::open(location)?;
-        Self::of_latest(&store, &store.model_for_new_runs().await?)
+        Self::of_latest(&store, store.model_for_new_runs().await?)
     }
 
-    fn of_latest(store: &Store, latest: &LatestModel) -> Result<Self, Error> {
+    pub(crate) fn of_latest(store: &Store, latest: LatestModel) -> Result<Self, Error> {
         let run = latest.run().map(|run| (run, ModelChange::fingerprint_of(latest.change.as_ref())));
-        Ok(Self { run, ..Self::of_run(store, &latest.header, latest.change.as_ref())? })
+        let source = Self::of_run(store, &latest.header, latest.change.as_ref())?;
+        Ok(Self { run, latest: Some(latest), ..source })
+    }
+
+    /// The model as it was read, if it is the latest of the run in `store`.
+    pub(crate) fn as_read_from(&self, store: &Store) -> Option<LatestModel> {
+        self.latest.as_ref().filter(|_| self.is_run_in(store)).cloned()
     }
 
     /// The model of a `change`, or else the first one of the run.
@@ -129,6 +138,7 @@ impl ModelSource {
             changed_at_ms: change.map(|change| header.time_grid().ms(change.step)),
             lists_in: Some(store.clone()),
             run: None,
+            latest: None,
         })
     }
 

@@ -1,0 +1,19 @@
+# A requeued job replaced a run that was made while it waited
+
+**How it showed.** A job with `--overwrite` went back into the queue, and its user made another run in its store, or took the job's run further. The job's next start deleted that.
+
+**Found by.** The author of [another fix](a-requeued-job-overwrote-its-own-run.md), by reading.
+
+**Cause.** Nothing told the new run from the one that the job was to replace. Slurm's variables do not say when a job first started.
+
+**Fix.** Before it removes anything, a job notes that it has come to this store, and which run it replaces. A later start removes only that run, or one that no launch but its own has computed. It resumes any other
+that is just what it asks for, and otherwise fails. The same holds for `sweep --overwrite`. A requeued job that cannot write its note replaces only its own runs.
+The note lies in the user's folder of state, since a store may be deleted or moved away as a whole.
+
+**Test.** `a_requeued_job_spares_what_was_computed_in_its_store_while_it_waited` and the three after it in `requeueing.rs`.
+
+**Cost.** A small synced file for each job and store, which nothing deletes. The nodes must share that folder. If they do not, a job on another node spares only a run that it has begun and others have taken further.
+A store in which the job had yet to overwrite is replaced as at a first start. Launches that a script makes without Slurm's variables, as by `ssh`, count as those of others.
+
+**Tried in vain.** On paper: a mark in the store, which `mv` and `rm -r` take with them. Refusing every run of others after a requeue, which would stop a loop over old stores at the first one that it had not yet reached.
+And asking `squeue` for the time of the requeue, which compares the clocks of two hosts, and is not possible in most containers.
