@@ -13,7 +13,7 @@ interval has by then more spikes than the whole of it may have. Counts only grow
 **Test.** `crates/epoch/tests/simulation/rate_limit.rs` finds the limit at which the verdict turns, and then lets the clock cut windows in five ways.
 
 **Cost.** A burst at the start of a run, or across two intervals, is now averaged over 500 ms, as it always was on a quick machine. The time and the rate in the message still depend on which commit showed it.
-`--window` and `--duration` are the user's choice, and do count. Where a launch adds the limit or changes `--window`, the first interval lacks the spikes of a commit that reaches into it.
+`--window` and `--duration` are the user's choice, and do count.
 
 **Tried in vain.** On paper: judging only at the multiples, which lets a large network that has run away crawl through up to 500 ms. And intervals of 500 ms whatever `--window` says, for which every rank
 would have to split its counts within a window.
@@ -22,8 +22,4 @@ would have to split its counts within a window.
 If the run would have failed with its end at the latest change, the count now begins there (`the_spikes_that_stopped_a_run_do_not_count_against_its_changed_model`). That costs a launch a few reads after a change.
 Beginning at every change was rejected on paper, since each short stage of a script would then be judged alone, and fail for a burst.
 
-**Still open.** The commit that reaches into the first interval, when a launch adds the limit or changes `--window`. It has one count for both sides of the border, and its spikes may not be recorded. Counting it whole would stop
-sound runs by the clock. `tests/known_issues/test_rate_limit.py` shows it.
-
-A tester of that mend found that the count begins anew at *every* later change, so that stages of 5 ms ran on at 135 Hz under a limit of 20. The mend stays, since without it no change could free such a run. The count
-would have to begin at the first of those changes only, which has not been tried. `tests/known_issues/test_rate_limit.py` shows it.
+Two gaps were left, at [further changes](the-rate-limit-began-anew-at-each-change.md) and in [the first window of a new limit](a-new-rate-limit-missed-spikes.md).

@@ -23,6 +23,7 @@ mod overwriting;
 mod pace;
 mod parents;
 mod plasticity;
+mod rate_limit;
 mod reading;
 mod refusals;
 mod requeueing;

@@ -1,11 +1,12 @@
 //! Going on from a saved state with another model: in a new store, or by a change in the same one.
 
 use ranvier_model::{Continuation, Digest, Network, Relisted, Step, Synapse};
-use ranvier_store::{Appended, LogSummary, Record, Store};
+use ranvier_store::{Appended, LogSummary, ModelChange, Record, Store};
 use ranvier_wiring::{synapse_digest, synapses};
 
 use super::calls::test_store;
 use super::compatibility::stored_model;
+use crate::rate_limit::calmed_at;
 use crate::{Error, Experiment, Parent};
 
 impl Experiment {
@@ -124,6 +125,7 @@ impl Experiment {
         test_store(store, log).await?;
         store.keep_lists(log.run(), &self.network).await?;
         let change = store.next_change(log, self.header(log.run()).model, &self.network).await?;
+        let change = ModelChange { calmed_at: calmed_at(store, log, &self.network).await?, ..change };
         Ok(store.append(log, Record::Change(change)).await?)
     }
 }

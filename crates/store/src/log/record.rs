@@ -185,6 +185,9 @@ pub struct ModelChange {
     /// The last step in which a spike of the run's earlier models can keep a neuron of a `refractory_source` dead.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub dead_through: Option<Step>,
+    /// The step of the latest earlier change at which the run had passed its rate limit. No spike before that counts.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub calmed_at: Option<Step>,
 }
 
 /// Begins an epoch: it says which machines compute which neurons, from the last commit on.

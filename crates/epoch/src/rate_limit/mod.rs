@@ -4,11 +4,14 @@
 //! between multiples of the windows' fixed length, where a commit always ends. Any other commit can only bring a verdict
 //! forward: its interval has by then more spikes than the whole of it may have.
 
+mod tally;
+
 use std::ops::Range;
 
 use ranvier_model::{Network, Step, TimeGrid};
 use ranvier_store::{Commit, LogSummary, Store, StoreError};
 
+use self::tally::Tally;
 use crate::windows::{multiple_after, rate_limit_window};
 use crate::{Error, Settings};
 
@@ -20,7 +23,7 @@ pub(crate) struct RateLimit {
     /// The fixed length of this launch's windows.
     own_window: Option<Step>,
     /// As far back as a check looks.
-    recent: Vec<Commit>,
+    recent: Vec<Tally>,
 }
 
 /// Fails if a run that is to end at `until` ran away at its last commit, unless its model has been changed since. That
@@ -34,7 +37,24 @@ pub async fn check_rate_limit(
     let Some(limit_hz) = network.rate_limit_hz.filter(|_| log.model_since() < log.committed()) else {
         return Ok(());
     };
-    RateLimit::resume(store, log, network, limit_hz, until, None).await?.check(network, fixed_window(log))
+    let window = fixed_window(log);
+    RateLimit::resume(store, log, network, limit_hz, until, window).await?.check(network, window)
+}
+
+/// The step of the latest change at which the run had passed its limit. The count begins there, since the spikes that
+/// have stopped a run would stop it again, whatever its new model does. Each change passes this on to the next.
+pub(crate) async fn calmed_at(
+    store: &Store,
+    log: &LogSummary,
+    network: &Network,
+) -> Result<Option<Step>, StoreError> {
+    let Some(change) = log.change() else { return Ok(None) };
+    let run = change.calmed_at.unwrap_or(log.header().start())..change.step;
+    let Some(limit_hz) = network.rate_limit_hz.filter(|_| !run.is_empty()) else {
+        return Ok(change.calmed_at);
+    };
+    let has_run_away = RateLimit::would_fail(store, log, network, limit_hz, run).await?;
+    Ok(has_run_away.then_some(change.step).or(change.calmed_at))
 }
 
 fn fixed_window(log: &LogSummary) -> Option<Step> {
@@ -63,27 +83,26 @@ impl RateLimit {
     ) -> Result<Self, StoreError> {
         let mut limit = Self { limit_hz, run: log.header().start()..until, own_window, recent: Vec::new() };
         let steps = limit.first_needed(network, fixed_window(log), log.committed())..log.committed();
-        // The spikes that have stopped a run would stop it again, whatever its new model does.
-        if log.model_since() > steps.start.max(limit.run.start)
-            && Self::ran_away_before_change(store, log, network, limit_hz).await?
-        {
-            limit.run.start = log.model_since();
+        if log.model_since() > steps.start {
+            limit.run.start = calmed_at(store, log, network).await?.unwrap_or(limit.run.start);
         }
-        Ok(Self { recent: store.commits(log, steps).await?, ..limit })
+        let lengths = Vec::from_iter(fixed_window(log).into_iter().chain([length_of(network, own_window)]));
+        Ok(Self { recent: Tally::read(store, log, network, steps, &lengths).await?, ..limit })
     }
 
-    /// Whether a run that ended at the latest change of the model would have failed there.
-    async fn ran_away_before_change(
+    /// Whether a `run` over these committed steps would have failed at its end.
+    async fn would_fail(
         store: &Store,
         log: &LogSummary,
         network: &Network,
         limit_hz: f64,
+        run: Range<Step>,
     ) -> Result<bool, StoreError> {
-        let run = log.header().start()..log.model_since();
         let Some(last) = store.commits(log, run.end - 1..run.end).await?.pop() else { return Ok(false) };
         let window = store.epoch(log, last.epoch).await?.and_then(|epoch| epoch.window_steps);
         let mut then = Self { limit_hz, run, own_window: window, recent: Vec::new() };
-        then.recent = store.commits(log, then.first_needed(network, window, last.end())..last.end()).await?;
+        let steps = then.first_needed(network, window, last.end())..last.end();
+        then.recent = Tally::read(store, log, network, steps, &[length_of(network, window)]).await?;
         Ok(then.check(network, window).is_err())
     }
 
@@ -94,8 +113,8 @@ impl RateLimit {
             return Ok(());
         }
         let first_needed = self.first_needed(network, window, commit.end());
-        self.recent.retain(|old| old.end() > first_needed);
-        self.recent.push(commit.clone());
+        self.recent.retain(|old| old.steps.end > first_needed);
+        self.recent.push(Tally::of(commit));
         self.check(network, window)
     }
 
@@ -106,10 +125,10 @@ impl RateLimit {
     /// Judges the interval that the last commit is in, and the end of the run if that has come.
     fn check(&self, network: &Network, window: Option<Step>) -> Result<(), Error> {
         let Some(last) = self.recent.last() else { return Ok(()) };
-        let due = multiple_after(last.end() - 1, length_of(network, window));
+        let due = multiple_after(last.steps.end - 1, length_of(network, window));
         self.judge(network, self.interval(network, window, due))?;
-        if last.end() == self.run.end {
-            let interval = self.interval(network, window, last.end());
+        if last.steps.end == self.run.end {
+            let interval = self.interval(network, window, last.steps.end);
             self.judge(network, interval.start.max(self.run.start)..interval.end)?;
         }
         Ok(())
@@ -127,11 +146,10 @@ impl RateLimit {
     /// the population must also have fired more than once a neuron. Sources fire as they are told, and are exempt.
     fn judge(&self, network: &Network, interval: Range<Step>) -> Result<(), Error> {
         let start = interval.start.max(self.run.start);
-        let within = &self.recent[self.recent.partition_point(|commit| commit.start < start)..];
+        let within = &self.recent[self.recent.partition_point(|tally| tally.steps.start < start)..];
         let (Some(first), Some(last)) = (within.first(), within.last()) else { return Ok(()) };
         let spikes_per_neuron = network.populations.iter().enumerate().map(|(index, population)| {
-            let spikes =
-                last.totals.counts[index] - first.totals.counts[index] + first.activity.counts[index];
+            let spikes = last.after[index].saturating_sub(first.before[index]);
             (population, spikes as f64 / population.neurons.len() as f64)
         });
         let fastest = spikes_per_neuron
@@ -142,13 +160,13 @@ impl RateLimit {
         let grid = TimeGrid::new(network.dt_ms);
         let rate_over = |steps| spikes_per_neuron / grid.seconds(steps);
         if rate_over(interval.end - interval.start) > self.limit_hz && spikes_per_neuron > 1.0 {
-            let steps = last.end() - first.start;
+            let steps = last.steps.end - first.steps.start;
             return Err(Error::Runaway {
                 population: population.name.clone(),
                 rate_hz: rate_over(steps),
                 limit_hz: self.limit_hz,
                 span_ms: grid.ms(steps),
-                end_ms: grid.ms(last.end()),
+                end_ms: grid.ms(last.steps.end),
             });
         }
         Ok(())
