@@ -1,17 +1,20 @@
-# A follower ends with a shorter launch if the longer one is down (open)
+# A follower ended with a shorter launch if the longer one was down
 
-**How it showed.** Two launches of different durations share a run, and the longer one is killed. The follower exits with 0 at the shorter one's end, and misses all that the longer one commits once it is started again. What it has printed is right.
+**How it showed.** Two launches of different durations shared a run, and the longer one was killed. The follower exited with 0 at the shorter one's end, and missed all that the longer one committed once it was started again.
+`status` said `finished`.
 
 **Found by.** A tester of the core.
 
-**Cause.** A run has no end of its own. It is over when its last epoch is and no longer launch is alive, and `status` says `finished` then too.
+**Cause.** A run had no end of its own. It was over when its last epoch was and no longer launch was alive.
 
-**Fix.** None yet.
+**Fix.** An epoch names the end of its longest launch, and passes that on to the next for as long as one of its machines takes part, or a launch with the duration of one. Short of that end the run is `stopped`, and followers wait as for any stopped run.
+Launches with other durations or another model set the end anew, so a user can still end a long run and finish it with a shorter duration.
 
-**Test.** `test_a_follower_waits_for_a_longer_launch_that_is_down`, an expected failure in `tests/known_issues`.
+**Test.** `following::a_follower_waits_for_a_longer_launch_that_is_down`, and `a_run_is_not_finished_while_its_longer_launch_is_down` in the simulation.
 
-**Cost.** None.
+**Cost.** An optional field in an epoch's `plan`. A run whose longer machine is ended on purpose, while a shorter one goes on, stays `stopped` until some launch takes it further. Its followers need `--to`.
 
-**Tried in vain.** No code was written. A follower cannot wait for every longer launch that has died: a user who ends a long run and finishes it with a shorter duration leaves the same store as two launches that crash and of which the shorter
-returns first, and the first one's followers must end (`clocks::a_follower_does_not_wait_for_a_dead_launch_whose_clock_was_ahead`). It could wait where the two have shared an epoch, if each epoch passed on the longest end for as long as one of its
-launches lasts. But `status` would have to call such a run stopped, and there would have to be a way to give that end up, or its followers would wait for ever.
+**Still open.** A longer launch that has shared no epoch with the shorter one. A user who ends a long run and finishes it with a shorter duration leaves the same store as one who
+does that while the long run waits in a queue, and the first one's followers must end (`clocks::a_follower_does_not_wait_for_a_dead_launch_whose_clock_was_ahead`). So no rule on the store can serve both. `tests/known_issues/test_following.py` shows it.
+
+**Tried in vain.** On paper: letting a launch with the shorter duration give the longer end up. A requeued job would do that without being asked.

@@ -58,6 +58,9 @@ pub struct EpochMetadata {
     /// Set in an epoch without members that tells all machines of the run why it cannot go on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub dead_end: Option<DeadEnd>,
+    /// The last step of the longest launch in this epoch, or in those that it goes on from, if that is beyond its own end.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub longest_until: Option<Step>,
 }
 
 /// No result depends on a plan, and the next epoch can be planned without the last one's.
@@ -185,6 +188,11 @@ impl Epoch {
         let mut hasher = blake3::Hasher::new_keyed(secret_of_run);
         self.ids().chain([self.metadata.leader.id]).for_each(|id| _ = hasher.update(&id.to_le_bytes()));
         hasher.finalize().into()
+    }
+
+    /// The step at which the run is finished. An epoch ends with its shortest launch, and a longer one may be down then.
+    pub fn run_until(&self) -> Step {
+        self.metadata.longest_until.unwrap_or(self.until)
     }
 
     /// How many ranks the members have, including those that stand by.

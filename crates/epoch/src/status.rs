@@ -33,6 +33,13 @@ pub struct Status {
     pub log: LogSummary,
 }
 
+impl Status {
+    /// Whether the log has come to the end of all launches that it knows of. It may not yet know of one that is alive.
+    pub fn is_log_finished(&self) -> bool {
+        self.log.is_finished() && !lacks_longer_launch(self.epoch.as_ref(), &self.log)
+    }
+}
+
 /// What a run is doing.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum State {
@@ -212,7 +219,7 @@ pub async fn status(
             None if missing.iter().any(|it| is_running(&it)) => {
                 State::Waiting(format!("for a heartbeat from {}", names(missing.iter().filter(is_running))))
             }
-            None if log.is_finished() => State::Finished,
+            None if log.is_finished() && !lacks_longer_launch(epoch, &log) => State::Finished,
             None => {
                 let silent = heartbeats.iter().filter(|it| it.until > log.committed());
                 unheard = silent.map(|it| &it.process).chain(&missing).cloned().collect();
@@ -235,6 +242,10 @@ pub async fn status(
         });
     let lacks_heartbeat = !missing.is_empty();
     Ok(Status { state, waited_for, machines, unheard, lacks_heartbeat, epoch: epoch.cloned(), log })
+}
+
+fn lacks_longer_launch(epoch: Option<&Epoch>, log: &LogSummary) -> bool {
+    epoch.is_some_and(|epoch| epoch.run_until() > log.committed())
 }
 
 /// A machine whose clock is behind writes heartbeats that seem old, but its file server dates them anew.

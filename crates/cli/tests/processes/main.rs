@@ -9,6 +9,7 @@ mod damaged_frames;
 mod equations;
 mod exports;
 mod faults;
+mod following;
 mod generated;
 mod hangs;
 mod lab;

@@ -185,6 +185,7 @@ impl<'a> Leadership<'a> {
     ) -> NextRecord {
         let Knowledge { settings, log, .. } = known;
         let until = members.iter().map(|heartbeat| heartbeat.until).fold(settings.until, Ord::min);
+        let longest = longest_until(known, members);
         let mut members: Vec<_> = members.iter().filter_map(|heartbeat| Member::of(heartbeat)).collect();
         let givers: Vec<_> = log.workers().map(|member| member.process.id).collect();
         // A user who chooses the placement wants every machine to take part, even one that gets no neurons.
@@ -218,10 +219,26 @@ impl<'a> Leadership<'a> {
                 plan,
                 relieved,
                 dead_end: None,
+                longest_until: (longest > until).then_some(longest),
             },
         };
         NextRecord::Epoch(Box::new(epoch))
     }
+}
+
+/// Where the run ends with these `members`. The end of a longer launch that is down still holds, unless they all come
+/// with other durations than the last epoch had, or with another model. The user has then asked for something else.
+fn longest_until(known: &Knowledge, members: &[&Heartbeat]) -> Step {
+    let Knowledge { log, heartbeat, .. } = known;
+    let launches = || members.iter().copied().chain([heartbeat]);
+    let has_same_model =
+        log.summary.epoch_with_members().is_some_and(|it| it.change == log.summary.change_record());
+    let goes_on = |last: &&Epoch| {
+        let ends = || last.members.iter().map(|member| member.until).chain([last.until]);
+        has_same_model && launches().any(|it| last.involves(it.id()) || ends().any(|end| end == it.until))
+    };
+    let inherited = log.epoch.as_ref().filter(goes_on).map(Epoch::run_until);
+    launches().map(|it| it.until).chain(inherited).fold(known.settings.until, Ord::max)
 }
 
 /// Why the run needs a new leader, if it does.

@@ -236,3 +236,25 @@ fn a_launch_that_is_stopped_before_it_could_read_the_log_tells_no_totals() {
         assert!(matches!(*machine.result.borrow(), Some(Err(Error::Interrupted(Ending::Stopped)))));
     });
 }
+
+#[test]
+fn a_run_is_not_finished_while_its_longer_launch_is_down() {
+    for (next_until, state) in
+        [(None, State::Stopped), (Some(600), State::Stopped), (Some(500), State::Finished)]
+    {
+        scenario(CLUSTER, async |world| {
+            let (shorter, longer) =
+                (world.launch(&Settings { until: 600, ..settings(2) }), world.launch(&settings(2)));
+            world.pass(0).await;
+            longer.end(Fate::Vanished);
+            if let Some(until) = next_until {
+                shorter.end(Fate::Vanished);
+                world.launch(&Settings { until, ..settings(2) });
+            }
+            world.settle().await;
+            sleep(60 * SECOND).await;
+            assert_eq!(world.committed(), next_until.unwrap_or(600));
+            assert_eq!(world.status().await.state, state);
+        });
+    }
+}

@@ -24,7 +24,7 @@ pub struct StatusReport {
     pub waiting_for_rank: Option<Rank>,
     /// The machine of that rank.
     pub waiting_for_machine: Option<String>,
-    /// The end that the last launch asked for.
+    /// The end that the last launch asked for, or the longest of those that have shared the run.
     pub until_ms: Option<f64>,
     /// How many machines the run was launched for.
     pub machines_wanted: usize,
@@ -108,7 +108,7 @@ impl StatusReport {
             unheard_machines: seen.unheard.iter().map(ToString::to_string).collect(),
             waiting_for_rank,
             waiting_for_machine,
-            until_ms: epoch.map(|epoch| ms(epoch.until)),
+            until_ms: epoch.map(|epoch| ms(epoch.run_until())),
             machines_wanted: epoch.map_or(0, |epoch| epoch.metadata.machines_wanted),
             machines_used: epoch.map_or(0, |epoch| epoch.members.len()),
             working_machines: epoch.map_or(0, |epoch| epoch.workers().count()),
@@ -134,7 +134,7 @@ pub async fn is_finished(store: &Store, log: &LogSummary) -> Result<bool, StoreE
 }
 
 /// Whether a follower that has read all of `log` has seen the run's end. An epoch ends where its shortest launch does,
-/// so a longer launch may be about to go on from there.
+/// so a longer launch may be about to go on from there, or be down.
 pub async fn is_over(store: &Store, log: &LogSummary) -> Result<bool, StoreError> {
     if !log.is_finished() {
         return Ok(false);
@@ -143,7 +143,9 @@ pub async fn is_over(store: &Store, log: &LogSummary) -> Result<bool, StoreError
     if seen.log.run() != log.run() {
         return Err(StoreError::RunGone(store.to_string()));
     }
-    if !seen.log.is_finished() || seen.log.committed() > log.committed() {
+    // An older backup would never seem to have come this far.
+    store.confirm_bookmark(log.run(), log.bookmark()).await?;
+    if !seen.is_log_finished() || seen.log.committed() > log.committed() {
         return Ok(false);
     }
     // `status` goes by clocks, and may take a live machine for silent or a dead one for alive. So it only decides how
