@@ -70,6 +70,8 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A run that had passed its rate limit finished if it was launched often enough](a-runaway-finished-when-repeated.md)
 - [A sweep reported a finished run as cancelled](a-finished-task-was-reported-as-cancelled.md)
 - [A follower ended with the shortest launch](a-follower-ended-with-the-shortest-launch.md)
+- [A follower ended with a shorter launch if the longer one was down](a-follower-forgets-a-launch-that-is-down.md)
+- [A fork from Python began from a backup of its parent](a-fork-began-from-a-backup.md)
 - [From the third stage on, a new spike in the past vanished without a word](a-late-spike-in-a-third-stage.md)
 - [A list that changed under a live run gave wrong spikes](a-list-changed-under-a-live-run.md)
 - [A run had the list that was in the file by then, and not the one that was connected](a-list-file-that-was-rewritten.md)
@@ -200,6 +202,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [One connection that lost its packets halted the run](a-connection-that-loses-its-packets.md)
 - [A directory that was away ended a run, and one that was deleted hung a launch](a-directory-that-was-away-ended-a-run.md)
 - [A fork might never begin](a-fork-might-never-begin.md)
+- [A follower waited for ever in an older backup](a-follower-waited-in-an-older-backup.md)
 - [A commit that landed late ended the leader](a-late-commit-ended-the-leader.md)
 - [A leader that planned was taken for dead](a-leader-that-plans-is-taken-for-dead.md)
 - [A limit on threads gave a panic](a-limit-on-threads-gave-a-panic.md)
@@ -242,7 +245,6 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 ## Other broken promises
 
 - [A current was refused because it had no effect on the first neuron](a-current-is-judged-by-the-first-neuron.md)
-- [A follower ends with a shorter launch if the longer one is down (open)](a-follower-forgets-a-launch-that-is-down.md)
 - [The record of a launch was written where its store had been](a-launchs-record-made-a-second-store.md)
 - [A spare waited for machines, with "1 of 1" there](a-spare-waited-for-one-of-one.md)
 - [A sweep did not resume after it was killed while it removed an old run](a-sweep-stuck-after-a-cut-removal.md)
@@ -282,6 +284,8 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A small machine read the parts of a large one whole](a-small-machine-read-large-parts-whole.md)
 - [The runs of a sweep that was killed went on](runs-outlived-their-sweep.md)
 - [Whether the rate limit ended a run depended on pauses and on the machine's speed](the-rate-limit-followed-the-clock.md)
+- [After a runaway, the rate limit's count began anew at each change](the-rate-limit-began-anew-at-each-change.md)
+- [A new rate limit missed spikes of its first window](a-new-rate-limit-missed-spikes.md)
 - [A PyNN script could not go on after Ctrl-C in the run that began to record its background](pynn-interrupted-while-making-room.md)
 - [PyNN refused an endless source, an infinite threshold and normal weights under STDP](pynn-refused-what-nest-takes.md)
 - [A part with a bad sector could not be repaired](a-bad-sector-could-not-be-repaired.md)

@@ -137,7 +137,7 @@ class Run:
 
     @property
     def finished(self) -> bool:
-        """Whether the end that the last launch asked for is committed, and no longer launch is alive."""
+        """Whether the end that the last launch asked for is committed, and no longer launch is to go on."""
         return self._log.is_finished()
 
     @property
@@ -485,9 +485,10 @@ class Run:
         self._call(verb, [self.store, _command.location(path), *flags])
 
     def _identity(self) -> str:
-        """Return what tells the command which run is meant. A backup has that too, so it is refused here."""
-        self._log.refuse_copy(self._log.bookmark)
-        return self._log.identity
+        """Return what tells the command which run is meant. A backup has its identity too."""
+        record, checksum = bookmark = self._log.bookmark
+        self._log.refuse_copy(bookmark)
+        return f"{self._log.identity}@{record}.{checksum}"
 
     def _call(self, verb: str, arguments: list[str], failure: type[StoreError] = StoreError) -> None:
         """Have the command work on this run, and on no other that may be in its store by then."""

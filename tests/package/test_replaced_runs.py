@@ -133,3 +133,22 @@ def test_a_run_gives_nothing_of_its_backup_that_has_gone_another_way() -> None:
     for use in uses:
         with pytest.raises(rv.RanvierError, match="is gone"):
             use()
+
+
+@pytest.mark.parametrize("use", ["fork", "sweep", "stage"])
+def test_the_command_does_not_take_a_backup_for_its_run(use: str, before_the_command: Meddling) -> None:
+    rv.run(learning(), "backup", 20, **QUIET)
+    shutil.copytree("backup", "run")
+    rv.run(learning(900), "backup", 40, change_at=20, **QUIET)
+    simulation = rv.Simulation(learning(), "run", **QUIET)
+    run = simulation.run(40)
+    before_the_command(lambda: (Path("run").rename("aside"), Path("backup").rename("run")))
+    uses: dict[str, Callable[[], object]] = {
+        "fork": lambda: rv.run(learning(), "made", 50, start_from=run, **QUIET),
+        "sweep": lambda: rv.sweep(learning(), "made", 50, start_from=run, progress=False),
+        "stage": lambda: simulation.run(10),
+    }
+    with pytest.raises(rv.RanvierError, match=r"overwritten|is gone"):
+        uses[use]()
+    assert not list(Path().glob("made/**/log"))
+    assert rv.open("run").committed == 40

@@ -102,7 +102,9 @@ def test_it_spares_a_run_that_was_made_while_it_waited(
 
 def test_a_store_that_is_its_own_model_gives_its_latest_after_a_requeue(start: Starting) -> None:
     start(0)
-    stages(2000)
+    rv.run(learning(), "store", 20, **QUIET)
     start(1)
-    expected = stages(2000)[-1].model.to_dict()
+    changed = learning()
+    changed.populations["E"].set(I_e=2000)
+    expected = rv.run(changed, "store", 40, change_at=20, **QUIET).model.to_dict()
     assert rv.run("store", "store", 10, overwrite=True, **QUIET).model.to_dict() == expected

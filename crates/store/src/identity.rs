@@ -4,6 +4,8 @@ use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
+use crate::Bookmark;
+
 /// Marks the identity of an old run on its way to a rank. No store holds such a text.
 const OLD_MARK: &str = "old-";
 
@@ -61,5 +63,32 @@ impl TryFrom<String> for RunId {
 
     fn try_from(text: String) -> Result<Self, String> {
         text.strip_prefix(OLD_MARK).map_or_else(|| text.parse(), |writer| Ok(Self::of_old_run(writer)))
+    }
+}
+
+/// The run that a caller means. A backup has the identity of its run, so a caller that has read the log also gives its
+/// bookmark. As a text that is `ID@RECORD.CHECKSUM`, or only `ID`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ExpectedRun {
+    pub(crate) id: RunId,
+    pub(crate) bookmark: Bookmark,
+}
+
+impl From<RunId> for ExpectedRun {
+    fn from(id: RunId) -> Self {
+        Self { id, bookmark: (0, 0) }
+    }
+}
+
+impl FromStr for ExpectedRun {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (id, place) = text.split_once('@').unwrap_or((text, "0.0"));
+        let bookmark = place
+            .split_once('.')
+            .and_then(|(record, checksum)| record.parse().ok().zip(checksum.parse().ok()));
+        let bookmark = bookmark.ok_or_else(|| format!("`{place}` is no place in a log"))?;
+        Ok(Self { id: id.to_owned().try_into()?, bookmark })
     }
 }

@@ -42,7 +42,7 @@ pub use collect::EndedEpochs;
 pub use error::{LogViolation, Result, StoreError};
 pub use finding::FoundStores;
 pub use fork::{CopyProgress, StateCopy};
-pub use identity::RunId;
+pub use identity::{ExpectedRun, RunId};
 pub use kept_model::LatestModel;
 pub use layout::{Author, SILENT_MARK};
 pub use lists::Downloads;

@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 
 use crate::backend::{Directory, Patient, S3};
 use crate::layout::{FOLDERS, PROBES, REMOVED, is_secret, record_key, target_of};
-use crate::{Backend, BackendError, Creation, History, Result, RunId, StoreError};
+use crate::{Backend, BackendError, Creation, ExpectedRun, History, Result, RunId, StoreError};
 
 const RACES_ON_SUSPICION: usize = 16;
 
@@ -17,7 +17,7 @@ pub struct Store {
     pub(crate) backend: Arc<dyn Backend>,
     pub(crate) writer: u64,
     /// The only run that may be read through this handle, if it is not whichever is there.
-    pub(crate) expected: Option<RunId>,
+    pub(crate) expected: Option<ExpectedRun>,
 }
 
 impl Store {
@@ -42,7 +42,7 @@ impl Store {
     }
 
     /// The same store, for a caller that means a certain run. No other run's log is then read in its place.
-    pub fn expecting(self, run: Option<RunId>) -> Self {
+    pub fn expecting(self, run: Option<ExpectedRun>) -> Self {
         Self { expected: run, ..self }
     }
 

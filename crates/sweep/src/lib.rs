@@ -19,7 +19,7 @@ use std::sync::Arc;
 
 use ranvier_epoch::Parent;
 use ranvier_model::{Model, Network, Seeds};
-use ranvier_store::RunId;
+use ranvier_store::{ExpectedRun, RunId};
 use serde::Serialize;
 
 pub use self::design::{Design, PointParameters, SweepPoint};
@@ -46,7 +46,7 @@ pub struct SweepRequest {
     /// The store of a run from which all begin.
     pub parent: Option<String>,
     /// The identity that this run has to have.
-    pub parent_id: Option<RunId>,
+    pub parent_id: Option<ExpectedRun>,
     /// The time of that run at which they begin, if that is not wherever it has come to.
     pub parent_time_ms: Option<f64>,
     /// Whether to remove the runs in the way, which have another model or parent.

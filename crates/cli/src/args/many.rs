@@ -4,10 +4,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::{Args, value_parser};
-use ranvier_store::RunId;
+use ranvier_store::ExpectedRun;
 use serde_json::Value;
 
-use super::values::{age, axis, bytes, identity, not_negative, positive, whole_numbers};
+use super::values::{age, axis, bytes, not_negative, positive, whole_numbers};
 use super::{ModelArgs, ProgressStyle, ProvenanceArgs};
 
 #[derive(Debug, Args)]
@@ -39,8 +39,8 @@ pub struct SweepArgs {
     #[arg(long, hide = true, requires = "from")]
     pub from_time: Option<f64>,
     /// The identity that it has to have
-    #[arg(long, hide = true, requires = "from", value_parser = identity)]
-    pub from_id: Option<RunId>,
+    #[arg(long, hide = true, requires = "from")]
+    pub from_id: Option<ExpectedRun>,
     /// Replace the runs in the way that have another model or parent. Those that are right stay
     // Computes only the runs that have changed; the time saved was not measured. It is off because it deletes
     // results. Turn it on after editing the model or the warm-up (journal/bugs/another-runs-results.md).
@@ -173,6 +173,6 @@ pub struct NoteArgs {
     /// It replaces the run's note. An empty one removes it
     pub text: String,
     /// The identity that the run has to have. Only a script gives this
-    #[arg(long, hide = true, value_parser = identity)]
-    pub run_id: Option<RunId>,
+    #[arg(long, hide = true)]
+    pub run_id: Option<ExpectedRun>,
 }

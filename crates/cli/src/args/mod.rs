@@ -14,7 +14,7 @@ use ranvier_engine::SynapseMode;
 use ranvier_model::Digest;
 use ranvier_plan::{ExchangeMode, Pattern, Placement};
 use ranvier_statistics::Binning;
-use ranvier_store::RunId;
+use ranvier_store::{ExpectedRun, RunId};
 
 pub use self::many::{DiffArgs, FilterArgs, ListArgs, NoteArgs, PruneArgs, SweepArgs, SweepPlacementArgs};
 use self::values::{bytes, identity, not_negative, ports, positive, seconds};
@@ -201,11 +201,11 @@ pub struct CallerArgs {
     #[arg(long, hide = true, requires = "from_time")]
     pub from_fingerprint: Option<Digest>,
     /// The identity that the run in --from has to have
-    #[arg(long, hide = true, requires = "from", value_parser = identity)]
-    pub from_id: Option<RunId>,
+    #[arg(long, hide = true, requires = "from")]
+    pub from_id: Option<ExpectedRun>,
     /// The identity that the run to be changed has to have
-    #[arg(long, hide = true, requires = "change_at", value_parser = identity)]
-    pub run_id: Option<RunId>,
+    #[arg(long, hide = true, requires = "change_at")]
+    pub run_id: Option<ExpectedRun>,
     /// Replace the run in the store only if it has this identity
     // Lets a sweep keep the runs that are right; the time saved was not measured. It is off because it
     // deletes results, and `sweep --overwrite` turns it on (journal/bugs/another-runs-results.md).
@@ -322,8 +322,8 @@ pub struct SelectionArgs {
     #[arg(long, value_name = "NAME")]
     pub population: Vec<String>,
     /// The identity that the run has to have. Only a script gives this
-    #[arg(long, hide = true, value_parser = identity)]
-    pub run_id: Option<RunId>,
+    #[arg(long, hide = true)]
+    pub run_id: Option<ExpectedRun>,
 }
 
 #[derive(Debug, Args)]
@@ -450,8 +450,8 @@ pub struct VerifyArgs {
     #[arg(long)]
     pub repair: bool,
     /// The identity that the run has to have. Only a script gives this
-    #[arg(long, hide = true, value_parser = identity)]
-    pub run_id: Option<RunId>,
+    #[arg(long, hide = true)]
+    pub run_id: Option<ExpectedRun>,
     /// Print one JSON object
     // Off unless a program reads the output, for the reasons at `RunArgs::json`.
     #[arg(long)]

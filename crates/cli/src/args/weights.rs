@@ -3,9 +3,9 @@
 use std::path::PathBuf;
 
 use clap::{ArgGroup, Args};
-use ranvier_store::RunId;
+use ranvier_store::ExpectedRun;
 
-use super::values::{identity, not_negative};
+use super::values::not_negative;
 
 #[derive(Debug, Args)]
 #[command(group = ArgGroup::new("form").args(["out", "digest", "traces", "histogram"]))]
@@ -48,8 +48,8 @@ pub struct WeightsArgs {
     #[arg(long, value_name = "MS", value_parser = not_negative, requires = "over_time")]
     pub to: Option<f64>,
     /// The identity that the run has to have. Only a script gives this
-    #[arg(long, hide = true, value_parser = identity)]
-    pub run_id: Option<RunId>,
+    #[arg(long, hide = true)]
+    pub run_id: Option<ExpectedRun>,
     /// Write no file if the run has gone past this time. Only a script gives this
     #[arg(long, hide = true, requires = "out")]
     pub no_later_than: Option<f64>,

@@ -102,8 +102,9 @@ impl CheckedLaunch {
                 request.host(&store, &setup.resources, hint_ip, settings.timeouts, &addresses[..tried])?;
             host.cost_so_far.set(cost_so_far.get());
             // A launch that joins again means the run that it has left, and makes no other if that is gone.
-            let store =
-                cost_so_far.get().map_or_else(|| store.clone(), |it| store.clone().expecting(Some(it.run)));
+            let store = cost_so_far
+                .get()
+                .map_or_else(|| store.clone(), |it| store.clone().expecting(Some(it.run.into())));
             let lists = ListCopies::new(&store, &setup.network);
             let mut local_ranks = RankProcesses::start(setup.clone(), externals.take(), trace, lists)?;
             let taking_part = take_part(

@@ -22,7 +22,7 @@ use ranvier_engine::NUMERICS_VERSION;
 use ranvier_epoch::{Experiment, Parent, ParentPin, Settings, Timeouts, WindowLength};
 use ranvier_model::{Digest, Network, Seeds, Step};
 use ranvier_plan::Carrier;
-use ranvier_store::{RunId, Store};
+use ranvier_store::{ExpectedRun, Store};
 
 pub use self::checked::CheckedLaunch;
 pub use self::cluster::ClusterOptions;
@@ -44,7 +44,7 @@ pub struct Launch {
     /// A directory or an `s3://` URL.
     pub store: String,
     /// The identity that the run in it has to have.
-    pub run_id: Option<RunId>,
+    pub run_id: Option<ExpectedRun>,
     /// Whether to remove the run that is in the store, in the place of resuming it.
     pub overwrite: Overwrite,
     /// Whether the caller ends its results at the duration, however far the store has come.
@@ -52,7 +52,7 @@ pub struct Launch {
     /// The store of a run whose last commit this one starts from.
     pub parent: Option<String>,
     /// The identity that this run has to have.
-    pub parent_id: Option<RunId>,
+    pub parent_id: Option<ExpectedRun>,
     /// The time of that commit, if it must be a certain one.
     pub parent_time_ms: Option<f64>,
     /// The fingerprint that the parent must have.

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use ranvier_engine::{NUMERICS_VERSION, SAME_WIRING, has_long_tail};
 use ranvier_model::{Digest, ErrorKind, Model, Network, Seeds};
-use ranvier_store::{Downloads, LatestModel, ModelChange, RunHeader, RunId, Store};
+use ranvier_store::{Downloads, ExpectedRun, LatestModel, ModelChange, RunHeader, RunId, Store};
 use serde::Deserialize;
 use serde_json::Value;
 
@@ -154,9 +154,9 @@ impl ModelSource {
 
     /// Opens a store to go on from its run, which must be `expected` if that is given. Otherwise, if the model was taken
     /// from there, it must be the run that was there then.
-    pub fn open_to_continue(&self, location: &str, expected: Option<RunId>) -> Result<Store, Error> {
+    pub fn open_to_continue(&self, location: &str, expected: Option<ExpectedRun>) -> Result<Store, Error> {
         let store = Store::open(location)?;
-        let own = self.run.filter(|_| self.is_run_in(&store)).map(|(run, _)| run);
+        let own = self.run.filter(|_| self.is_run_in(&store)).map(|(run, _)| run.into());
         Ok(store.expecting(expected.or(own)))
     }
 

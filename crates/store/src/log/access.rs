@@ -64,6 +64,7 @@ impl Store {
         self.read_through(&mut history, listed).await?;
         // The listing is too short if a removal was under way.
         self.confirm(history.run()).await?;
+        self.refuse_unexpected_copy().await?;
         Ok(Some(history))
     }
 
@@ -163,7 +164,7 @@ impl Store {
         let Some((header, key)) = self.header_and_key().await? else {
             return self.check_no_header_is_lost().await.map(|()| None);
         };
-        if self.expected.is_some_and(|run| run != header.id) {
+        if self.expected.is_some_and(|run| run.id != header.id) {
             return Err(StoreError::OtherRun(self.to_string()));
         }
         if key != FIRST_RECORD {

@@ -2,7 +2,7 @@
 //! another way.
 
 use super::{Commit, LogSummary, Record};
-use crate::{Result, RunId, Store};
+use crate::{ExpectedRun, Result, RunId, Store, StoreError};
 
 /// A record of a log, by its number and a checksum. Records hold random ids and timings, so two logs that share one also
 /// share all before it.
@@ -22,7 +22,7 @@ impl LogSummary {
 }
 
 impl Store {
-    /// Fails with [`StoreError::RunGone`](crate::StoreError::RunGone) unless the run's log still has this record. So what
+    /// Fails with [`StoreError::RunGone`] unless the run's log still has this record. So what
     /// has been read before this call is of that log.
     pub async fn confirm_bookmark(&self, run: RunId, (number, expected): Bookmark) -> Result<()> {
         if number == 0 {
@@ -41,6 +41,15 @@ impl Store {
             None => None,
         };
         if found == Some(expected) { Ok(()) } else { Err(self.gone()) }
+    }
+
+    /// Fails if the log that has just been read is that of a copy of the run that is [expected](Store::expecting).
+    pub(super) async fn refuse_unexpected_copy(&self) -> Result<()> {
+        let Some(ExpectedRun { id, bookmark }) = self.expected else { return Ok(()) };
+        match self.confirm_bookmark(id, bookmark).await {
+            Err(StoreError::RunGone(place)) => Err(StoreError::OtherRun(place)),
+            outcome => outcome,
+        }
     }
 
     /// Like [`Store::refresh`], for a reader that may keep its `log` for long. It takes in no records of a copy.

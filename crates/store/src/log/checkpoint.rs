@@ -74,7 +74,8 @@ impl Store {
         let listed = self.listed_records(log.run(), log.records()).await?;
         self.read_through(log, listed).await?;
         // The log seems shorter than it was if a removal is under way.
-        self.confirm(log.run()).await
+        self.confirm(log.run()).await?;
+        self.refuse_unexpected_copy().await
     }
 
     /// Like [`Store::summary`], but it is an error if there is no run.
