@@ -35,6 +35,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A repeated launch or sweep replaced a note that was written by hand](a-repeated-launch-replaced-a-note.md)
 - [A requeued job overwrote its own run](a-requeued-job-overwrote-its-own-run.md)
 - [A requeued job replaced a run that was made while it waited](a-requeued-job-replaced-a-newer-run.md)
+- [After a short outage of its store, a requeued job overwrote its own run](an-outage-made-a-requeue-overwrite.md)
 - [A store that had lost its oldest files was taken for empty](a-purged-store-was-taken-for-empty.md)
 - [A removal wiped a backup that had been put back](a-removal-wiped-a-backup.md)
 - [A request that was on its way damaged a backup on S3](a-late-request-damaged-a-backup.md)
@@ -84,6 +85,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [An extension whose run was removed during its checks began another at time 0](an-extension-began-anew.md)
 - [A fork joined its parent's older model to a later state](a-fork-took-an-older-model.md)
 - [A requeued job took another model from its own store](a-requeued-job-took-another-model.md)
+- [A model that was kept for overwriting stood in for that of a backup](a-kept-model-stood-in-for-a-backups.md)
 - [A launch that joined again made a new run in the place of its removed one](a-launch-that-joined-again-began-anew.md)
 - [A backup of format 2 that was unpacked over a later run was ignored](an-old-backup-was-ignored.md)
 - [A run resumed with another record of a union](another-record-of-a-union.md)
@@ -246,6 +248,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 
 - [A current was refused because it had no effect on the first neuron](a-current-is-judged-by-the-first-neuron.md)
 - [The record of a launch was written where its store had been](a-launchs-record-made-a-second-store.md)
+- [Stages that took their model from their own store could not be given again](stages-on-their-own-store-did-not-resume.md)
 - [A spare waited for machines, with "1 of 1" there](a-spare-waited-for-one-of-one.md)
 - [A sweep did not resume after it was killed while it removed an old run](a-sweep-stuck-after-a-cut-removal.md)
 - [A URL in a `Path` became a local folder](a-url-in-a-path.md)

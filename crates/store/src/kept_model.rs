@@ -63,7 +63,8 @@ impl Store {
     }
 
     async fn or_kept(&self, logged: Result<LatestModel>) -> Result<LatestModel> {
-        if logged.as_ref().is_err_and(StoreError::is_transient) {
+        // From format 3 on a removal takes the header first, so a log that can be read is whole.
+        if logged.as_ref().map_or_else(StoreError::is_transient, |logged| !logged.run.is_old()) {
             return logged;
         }
         let mut keys = self.kept_models().await?;

@@ -230,9 +230,9 @@ async fn load(args: &RunArgs, invocation: &Invocation) -> Result<(ModelSource, A
                     let source = ModelSource::open(&args.model.path, &stores).await?;
                     model_to_overwrite_with(args, source, &Store::open(out)?, &invocation.command).await?
                 }
-                Some(out) => {
-                    args.model.apply_to(ModelSource::open_to_resume(&args.model.path, out, &stores).await?)?
-                }
+                Some(out) => args.model.apply_to(
+                    ModelSource::open_to_resume(&args.model.path, out, &stores, args.duration).await?,
+                )?,
                 None => args.model.load(&stores).await?,
             }
         }

@@ -429,3 +429,26 @@ fn a_parent_that_is_removed_once_the_old_run_has_gone_is_not_missed() {
     assert_eq!(job.exit_code(), Some(0));
     assert_eq!(results(&lab.json("verify store")), results(&expected));
 }
+
+#[test]
+fn a_model_that_was_kept_for_overwriting_does_not_stand_in_for_that_of_a_backup() {
+    let lab = Lab::new();
+    let expected = lab.run("backup", 20.0, "");
+    let copy = |from: &str| {
+        let copied = Command::new("cp").arg("-r").args([lab.path(from), lab.path("store")]).status();
+        assert!(copied.unwrap().success());
+    };
+    copy("backup");
+    let live = lab.start_run("store", "--change-at 20 --set populations.*/E.params.I_e=900");
+    eventually("a commit", || lab.committed_ms("store") > 20.0);
+    let names =
+        || fs::read_dir(lab.path("store")).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
+    lab.refusal("run store --out store --duration 20 --threads 1 --overwrite");
+    assert!(!names().any(|name| name.starts_with(".kept-model")));
+
+    live.signal_group(Signal::SIGKILL);
+    eventually("its end", || live.processes().is_empty());
+    lab.stdout("run store --out store --duration 20 --check-overwrite --only-clear");
+    copy("backup/.");
+    assert_eq!(results(&lab.json("run store --out again --duration 20 --threads 1")), results(&expected));
+}

@@ -5,7 +5,7 @@ use std::process::Command;
 
 use serde_json::Value;
 
-use crate::lab::{Lab, results};
+use crate::lab::{Lab, eventually, results};
 
 /// The identity of the run in `store` after a launch with `--overwrite`, in a job that was requeued `restarts` times.
 fn overwrite(lab: &Lab, job: u32, restarts: u32, duration_ms: f64, options: &str) -> Value {
@@ -183,4 +183,41 @@ fn a_job_without_notes_knows_its_launch_by_its_command() {
     let first = in_job(&lab, 7, 0).json(line);
     fs::remove_dir_all(lab.path("state")).unwrap();
     assert_eq!(in_job(&lab, 7, 1).json(line)["run_id"], first["run_id"]);
+}
+
+#[test]
+fn a_requeued_job_resumes_its_run_although_that_lacks_the_record_of_its_launch() {
+    let lab = Lab::new();
+    let first = overwrite(&lab, 7, 0, 5.0, "");
+    fs::remove_dir_all(lab.path("store/provenance")).unwrap();
+    assert_eq!(overwrite(&lab, 7, 1, 10.0, ""), first);
+}
+
+#[test]
+fn stages_that_take_their_model_from_their_store_can_be_given_again() {
+    let lab = Lab::new();
+    lab.run("store", 10.0, "");
+    let stages = || {
+        let options = [
+            "--duration 10",
+            "--change-at 10 --duration 20 --set populations.*/E.params.I_e=500",
+            "--change-at 20 --duration 30 --set populations.*/E.params.t_ref=5",
+        ];
+        options.map(|it| lab.json(&format!("run store --out store --threads 1 {it}")))
+    };
+    let (first, again) = (stages(), stages());
+    assert_eq!(results(&again[2]), results(&first[2]));
+}
+
+#[test]
+fn the_record_of_a_launch_is_written_again_after_an_error() {
+    let lab = Lab::new();
+    // The first time that a thread writes to this folder, it fails.
+    let folder = lab.path("").canonicalize().unwrap().join("store/provenance");
+    let failing = format!(
+        "strace -f -o trace -P {} -e trace=linkat -e inject=linkat:error=EIO:when=1",
+        folder.display()
+    );
+    let _job = lab.under(&failing).start_run("store", "");
+    eventually("the record", || lab.status("store")["launches"].as_array().is_some_and(|it| it.len() == 1));
 }

@@ -54,7 +54,8 @@ impl ProvenanceWriter {
         if let Event::Epoch { run, number, .. } = *event
             && let Some(record) = self.record.take()
         {
-            let (store, note) = (self.store.clone(), self.invocation.note.take());
+            // The run outlasts an outage of its store, so this must too.
+            let (store, note) = (self.store.with_patience(|_| ()), self.invocation.note.take());
             self.writing = Some(tokio::spawn(async move {
                 let warning = write_note(&store, run, note).await?;
                 if let Ok(record) = record.await {

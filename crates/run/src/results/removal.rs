@@ -42,6 +42,10 @@ pub async fn clear_for(
     next: Option<RunId>,
 ) -> Result<(), Error> {
     if takes_its_model {
+        // A launch that is refused leaves nothing behind.
+        if let Some(run) = store.run_id().await? {
+            refuse_if_in_use(store, run, SilentMachines::MayReturn).await?;
+        }
         store.keep_model().await?
     } else {
         store.forget_kept_model().await?

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use ranvier_engine::{NUMERICS_VERSION, SAME_WIRING, has_long_tail};
-use ranvier_model::{Digest, ErrorKind, Model, Network, Seeds};
+use ranvier_model::{Digest, ErrorKind, Model, Network, Seeds, Step};
 use ranvier_store::{Downloads, ExpectedRun, LatestModel, ModelChange, RunHeader, RunId, Store};
 use serde::Deserialize;
 use serde_json::Value;
@@ -101,13 +101,27 @@ impl ModelSource {
     }
 
     /// As [`ModelSource::open`], for a launch that resumes the run in `out`. If `location` is that very store, the
-    /// model keeps the variables that were set between its stages.
-    pub async fn open_to_resume(location: &Path, out: &str, stores: &[&str]) -> Result<Self, Error> {
+    /// model keeps the variables that were set between its stages, and lacks the changes from `duration_ms` on.
+    pub async fn open_to_resume(
+        location: &Path,
+        out: &str,
+        stores: &[&str],
+        duration_ms: f64,
+    ) -> Result<Self, Error> {
         let (source, store) = (Self::open(location, stores).await?, Store::open(out)?);
         if !source.is_run_in(&store) {
             return Ok(source);
         }
-        Self::of_latest(&store, store.latest_model().await?)
+        let mut latest = store.latest_model().await?;
+        let grid = latest.header.time_grid();
+        // A script of several stages is given again from its first.
+        if latest.run().is_some() && latest.change.as_ref().is_some_and(|it| grid.ms(it.step) >= duration_ms)
+        {
+            let before = grid.last_step_by(duration_ms);
+            let last_step = before + Step::from(grid.ms(before) < duration_ms);
+            latest.change = store.change_in_force(&store.existing_summary().await?, last_step).await?;
+        }
+        Self::of_latest(&store, latest)
     }
 
     async fn of_store(location: &str) -> Result<Self, Error> {
