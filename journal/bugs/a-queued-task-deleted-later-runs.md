@@ -14,3 +14,6 @@ queue moved, the tasks removed the third version's finished runs and their notes
 in `overwriting.rs`.
 
 **Cost.** Such a task fails, and the sweep has to be given again if it is still meant.
+
+**Found later.** The same tester saw such a task delete the run that it was meant for, although a later sweep had extended that. It is now also told how far the run had come, and spares it if it has gone further
+(`a_task_whose_turn_comes_late_spares_the_run_in_its_way_if_that_has_gone_further`).

@@ -18,7 +18,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use ranvier_epoch::Parent;
-use ranvier_model::{Model, Network, Seeds};
+use ranvier_model::{Model, Network, Seeds, Step};
 use ranvier_store::{ExpectedRun, RunId};
 use serde::Serialize;
 
@@ -93,6 +93,8 @@ struct SweepRun {
     variant: Option<Arc<Variant>>,
     /// The other run that is in its store, if it is to replace that.
     overwrites: Option<RunId>,
+    /// The step that this had come to, if its log could be read.
+    overwrites_through: Option<Step>,
     threads: Threads,
     state: RunState,
 }
@@ -174,8 +176,9 @@ impl Sweep {
     fn command_of(&self, run: &SweepRun) -> Vec<OsString> {
         let note = self.request.note.as_ref().map(|note| format!("--note={note}"));
         let overwrite = run.overwrites.map(|other| format!("--overwrite-only={}", String::from(other)));
+        let through = run.overwrites_through.map(|step| format!("--overwrite-through={step}"));
         let arguments = run.arguments.iter().chain(&self.request.options).chain(&note).chain(&overwrite);
-        let arguments = arguments.map(OsString::from);
+        let arguments = arguments.chain(&through).map(OsString::from);
         self.request.command.iter().cloned().chain(["run".into()]).chain(arguments).collect()
     }
 }

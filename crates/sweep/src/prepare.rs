@@ -233,6 +233,7 @@ impl SweepRequest {
             arguments,
             variant: None,
             overwrites: None,
+            overwrites_through: None,
             threads: Threads::exactly(1),
             state: RunState::Unfinished,
         }

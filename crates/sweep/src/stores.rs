@@ -24,18 +24,18 @@ impl Sweep {
         if self.request.overwrite
             && let Some(other) = self.run_with_other_seeds(run, &store).await
         {
-            return mark_to_overwrite(run, other, &store, sources);
+            return mark_to_overwrite(run, other, &store, sources).await;
         }
         if self.request.overwrite
             && let Ok(Some(headless)) = store.headless_run().await
         {
-            return mark_to_overwrite(run, headless, &store, sources);
+            return mark_to_overwrite(run, headless, &store, sources).await;
         }
         // `ranvier run` waits for a store that is away, and says what is wrong with any other.
         let Ok(Some(log)) = store.summary().await else { return Ok(RunState::Unfinished) };
         match self.last_commit_of(run, &store, &log).await {
             Err(Error::Run(ranvier_epoch::Error::Different(_))) if self.request.overwrite => {
-                mark_to_overwrite(run, log.run(), &store, sources)
+                mark_to_overwrite(run, log.run(), &store, sources).await
             }
             Ok(Some(_)) => {
                 if let Some(warning) = self.offer_note(&store, &log).await {
@@ -107,7 +107,7 @@ impl Sweep {
     }
 }
 
-fn mark_to_overwrite(
+async fn mark_to_overwrite(
     run: &mut SweepRun,
     other: RunId,
     store: &Store,
@@ -120,6 +120,7 @@ fn mark_to_overwrite(
         "is a link; delete the link"
     } else {
         run.overwrites = Some(other);
+        run.overwrites_through = store.summary().await.ok().flatten().map(|log| log.committed());
         return Ok(RunState::Unfinished);
     };
     Err(Error::Refused(format!("{store} is not overwritten, since it {problem}, or give another --out")))

@@ -211,6 +211,9 @@ pub struct CallerArgs {
     // deletes results, and `sweep --overwrite` turns it on (journal/bugs/another-runs-results.md).
     #[arg(long, hide = true, requires = "out", conflicts_with_all = ["overwrite", "change_at"], value_parser = identity)]
     pub overwrite_only: Option<RunId>,
+    /// And only if it has not gone beyond this step
+    #[arg(long, hide = true, requires = "overwrite_only")]
+    pub overwrite_through: Option<u32>,
     /// Only make the checks that come before --overwrite removes a run
     // Lets the launcher's machines refuse a new run while the old one is still there; there is no gain to
     // measure. It is off because it simulates nothing. Python turns it on for `overwrite` with a `launcher`

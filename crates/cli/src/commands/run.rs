@@ -139,7 +139,9 @@ async fn prepare(
     ensure!(is_alone || args.out.is_some(), "several machines meet through their store; name one with --out");
     let overwrite = match &args.caller {
         _ if args.overwrite => Overwrite::Always,
-        &CallerArgs { overwrite_only: Some(run), .. } => Overwrite::Only(run),
+        &CallerArgs { overwrite_only: Some(run), overwrite_through: committed, .. } => {
+            Overwrite::Only { run, committed }
+        }
         caller if caller.check_overwrite => Overwrite::ByCaller,
         _ => Overwrite::Never,
     };

@@ -479,3 +479,15 @@ fn a_sweep_replaces_its_own_note_and_never_one_that_was_written_by_hand() {
     lab.stdout("remove runs/seed=2");
     assert_eq!(fs::read_dir(lab.path("runs/seed=2")).unwrap().count(), 0);
 }
+
+#[test]
+fn a_task_whose_turn_comes_late_spares_the_run_in_its_way_if_that_has_gone_further() {
+    let lab = Lab::with_model(MODEL);
+    let version = |current, ms| format!("--duration {ms} --overwrite --set {CURRENT}={current}");
+    lab.json(&sweep(&version(1, 20)));
+    assert!(with_slurm(&lab, &version(2, 20)).output().unwrap().status.success());
+    lab.json(&sweep(&version(1, 40)));
+    let said = run_queued_task(&lab);
+    assert!(said.contains("a different run") && said.ends_with("exit code 1\n"), "{said}");
+    assert_eq!(lab.committed_ms("runs/seed=1"), 40.0);
+}

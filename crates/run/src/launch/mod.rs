@@ -226,7 +226,7 @@ impl Launch {
                 "--min-machines {min_machines} exceeds --machines {machines}; {fix}"
             )));
         }
-        if matches!(self.overwrite, Overwrite::Always | Overwrite::Only(_)) && !self.is_alone() {
+        if matches!(self.overwrite, Overwrite::Always | Overwrite::Only { .. }) && !self.is_alone() {
             return Err(Error::Refused(format!(
                 "with --overwrite each machine would remove what the others have begun; give the command `ranvier \
                  remove {}` once, before they start",

@@ -27,7 +27,12 @@ pub enum Overwrite {
     Always,
     /// It is replaced if it is this one, which a sweep has found in the way. So the same command resumes, and one that
     /// has waited in a queue spares what was made meanwhile.
-    Only(RunId),
+    Only {
+        /// Its identity.
+        run: RunId,
+        /// The step that it had come to, if its log could be read. It stays if it has gone further.
+        committed: Option<Step>,
+    },
     /// The caller will remove it, by [`Launch::clear_store`](super::Launch::clear_store), once the launches of all machines have passed
     /// their checks.
     ByCaller,
@@ -45,7 +50,10 @@ impl Overwrite {
     ) -> Result<bool, Error> {
         let is_spared = match self {
             Self::Never => true,
-            Self::Only(run) => store.run_id().await? != Some(run) && store.headless_run().await? != Some(run),
+            Self::Only { run, committed } => {
+                store.run_id().await? != Some(run) && store.headless_run().await? != Some(run)
+                    || has_gone_beyond(store, committed).await?
+            }
             Self::Always | Self::ByCaller => resumes(store, experiment, until, reads_to_duration).await?,
         };
         if is_spared {
@@ -68,7 +76,7 @@ impl Overwrite {
         relies_on_store: bool,
     ) -> Result<Vec<String>, Error> {
         let fork = prepare_fork(store, experiment, until).await?;
-        let only = if let Self::Only(run) = self { Some(run) } else { None };
+        let only = if let Self::Only { run, .. } = self { Some(run) } else { None };
         // A sweep has its own copy of the model, and the old run's log may be beyond reading.
         let keeps_model = relies_on_store && only.is_none();
         clear_for(store, &experiment.network, keeps_model, only, fork.as_ref().map(PreparedFork::run))
@@ -76,6 +84,15 @@ impl Overwrite {
         let Some(fork) = fork else { return Ok(Vec::new()) };
         // If that fails, the launch creates the run in its usual way, which waits for the store.
         Ok(fork.create(store, experiment).await.unwrap_or_default())
+    }
+}
+
+/// A log that cannot be read has not, since a removal that was cut short may have left it so.
+async fn has_gone_beyond(store: &Store, step: Option<Step>) -> Result<bool, StoreError> {
+    let Some(step) = step else { return Ok(false) };
+    match store.summary().await {
+        Err(error) if error.is_transient() => Err(error),
+        log => Ok(log.ok().flatten().is_some_and(|log| log.committed() > step)),
     }
 }
 
