@@ -77,6 +77,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A list that changed under a live run gave wrong spikes](a-list-changed-under-a-live-run.md)
 - [A run had the list that was in the file by then, and not the one that was connected](a-list-file-that-was-rewritten.md)
 - [A notebook got the fork of its old warm-up](a-notebook-got-its-old-fork.md)
+- [An outage gave an edited script its old fork](an-outage-gave-a-script-its-old-fork.md)
 - [A split or a sparse git index counted as uncommitted changes](a-split-git-index.md)
 - [The summary of a stage had the totals of the whole store](a-stage-had-the-totals-of-its-store.md)
 - [A store that was overwritten between Python's check and the command was taken for the old run](a-store-replaced-between-check-and-command.md)

@@ -9,10 +9,11 @@ from __future__ import annotations
 import contextlib
 import os
 import sys
+from time import sleep
 from typing import NamedTuple, TypeAlias
 
 from ranvier import _command, _native
-from ranvier.errors import NoRunError, StoreError
+from ranvier.errors import NoRunError, StoreError, StoreUnavailableError
 from ranvier.reading import Run
 
 Parent: TypeAlias = Run | str | os.PathLike[str] | None
@@ -28,6 +29,10 @@ class _Reached(NamedTuple):
 
 # By the identity of the run.
 _reached: dict[str, _Reached] = {}
+# The stores of those runs.
+_stores: set[str] = set()
+
+_RETRY_S = 0.5
 
 
 def note_launch(run: Run, until: float, committed: float) -> None:
@@ -36,6 +41,7 @@ def note_launch(run: Run, until: float, committed: float) -> None:
     # A copy or a backup has the identity of its run, and may hold less than was asked of that.
     furthest = max(until, earlier.furthest) if earlier and earlier.furthest <= committed else until
     _reached[run._log.identity] = _Reached(furthest, until, committed)
+    _stores.add(run.store)
     if until == furthest:
         run._launched_until = until
 
@@ -108,7 +114,19 @@ def began_at(store: str | None, time: float | None) -> bool:
 
 
 def _run_in(store: str | os.PathLike[str] | None) -> Run | None:
-    """The command waits for a store that is away, and says what is wrong with any other."""
-    with contextlib.suppress(StoreError):
-        return Run(store) if store else None
+    """The command waits for a store that is away, and says what is wrong with any other.
+
+    It cannot know which time is meant of a run that this process has made, so such a store is awaited here.
+    """
+    has_said = False
+    while store:
+        try:
+            return Run(store)
+        except StoreError as error:
+            if not isinstance(error, StoreUnavailableError) or _command.location(store) not in _stores:
+                break
+            if not has_said:
+                has_said = True
+                print(f"waiting for the store: {error.message}", file=sys.stderr)
+        sleep(_RETRY_S)
     return None

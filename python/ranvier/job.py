@@ -78,7 +78,7 @@ class Job:
         self._failure: dict[str, Any] | None = None
         self._summary: dict[str, Any] = {}
         self._other_lines: deque[str] = deque(maxlen=20)
-        self._accepted = False
+        self._accepted = self._is_noted = False
         self._over = threading.Event()
         self._ended_by_us = False
         self._process = (spare and spare.take(command)) or _process.start(command, background=background)
@@ -109,6 +109,7 @@ class Job:
         finally:
             display.close()
         self._raise_failure()
+        self._note_launch()
         run = self._run()
         run._log.refresh()
         run.summary = self._summary | run._totals() if run._is_passed() else self._summary
@@ -172,11 +173,17 @@ class Job:
             # By the time that the script asks for the results, another run may be in the store.
             if self._summary.get("finished"):
                 with contextlib.suppress(StoreError):
-                    run = self._run()
-                    note_launch(run, self._until(run), self._summary["committed_ms"])
+                    self._note_launch()
         finally:
             self._over.set()
             atexit.unregister(self._end_before_its_store)
+
+    def _note_launch(self) -> None:
+        """Remember how far this has taken its run. If the store is away at first, `wait` does it."""
+        if not self._is_noted:
+            run = self._run()
+            note_launch(run, self._until(run), self._summary["committed_ms"])
+            self._is_noted = True
 
     def _run(self) -> Run:
         """Return its results. They end with its duration, if the store had gone further already."""

@@ -8,7 +8,8 @@ from typing import Any
 import pytest
 
 import ranvier as rv
-from ranvier import _parents
+from ranvier import _parents, job
+from ranvier.errors import StoreUnavailableError
 
 QUIET: dict[str, Any] = {"threads": 1, "progress": False}
 
@@ -156,3 +157,23 @@ def test_a_script_that_sweeps_from_an_early_stage_resumes(name: Naming) -> None:
     assert "at 2 ms, not at 1 ms" in script(1)["error"]
     assert "no longer has the state at 1 ms" in script(1, overwrite=True)["error"]
     assert script(2) == row
+
+
+@pytest.mark.parametrize("module", [job, _parents], ids=["as the warm-up ends", "as the fork begins"])
+def test_an_outage_does_not_give_an_edited_script_its_old_fork(
+    module: Any, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    class Away(rv.Run):
+        def __init__(self, store: str) -> None:
+            if str(store).endswith("warm"):
+                monkeypatch.setattr(module, "Run", rv.Run)
+                raise StoreUnavailableError("it is away")
+            super().__init__(store)
+
+    rv.run(cell(), "warm", 2, **QUIET)
+    rv.run(cell(), "fork", 10, start_from="warm", **QUIET)
+    begin_script()
+    monkeypatch.setattr(module, "Run", Away)
+    rv.run(cell(), "warm", 4, **QUIET)
+    with pytest.raises(rv.DifferentRunError, match="at 2 ms, not at 4 ms"):
+        rv.run(cell(), "fork", 10, start_from="warm", **QUIET)
