@@ -11,3 +11,5 @@
 **Test.** `test_a_measure_does_not_replace_the_column_of_a_parameter` in `tests/package/test_sweeps.py`.
 
 **Cost.** None.
+
+**Found later.** A tester of that fix found that `seed` and `trial` could still be replaced. They count as parameters now, and a column that is given its own value again is let through.

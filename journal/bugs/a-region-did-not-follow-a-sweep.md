@@ -12,3 +12,7 @@
 `test_a_slice_with_a_step_keeps_its_share_when_a_model_is_scaled`.
 
 **Cost.** A region is searched again at each check of the model. A part of a part stays a list of indices, and a region that holds all of a population is that population, as docs/space.md says.
+
+**Found later.** A tester of that fix found three flaws in it and one sibling. A part kept the script's own mask, so moving the anchor's array moved the part. It now keeps a copy. A new size changed a part's hash, and
+each use of a region searched it again. And values that `set` gives to a region are by neuron, so they cannot follow it: a change of the positions is then refused, in Python. A saved model no longer knows that they were a region's.
+The tests are `test_a_region_stays_where_it_was_chosen_when_its_anchor_is_moved`, `test_a_part_that_follows_a_new_size_stays_the_key_of_a_dictionary` and `test_positions_are_not_changed_under_the_values_of_a_region`.

@@ -13,3 +13,5 @@
 **Cost.** `top` shows such a rank as `exe`.
 
 **What is left.** A rank of `python -m ranvier` imports whatever package is installed by then, as any Python program would. One with other numerics refuses to start, so no wrong bit comes of that.
+
+**Found later.** A tester of that fix found that a sweep still started its runs by the path. It uses `own_command` too, and so does a dry run (`a_sweep_goes_on_with_its_own_program_after_an_upgrade`).

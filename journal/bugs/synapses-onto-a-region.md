@@ -12,3 +12,6 @@ synapses are drawn, so no synapse changes. The estimate has its own file now, `c
 **Test.** `the_estimate_holds_between_parts_of_a_sheet` in `crates/wiring/tests/spatial.rs`.
 
 **Cost.** One more sample for such a projection. A model that only seemed to fit its `--memory` is now refused.
+
+**Found later.** A tester of that fix found that the new sample also judged the weights of formulas, and refused 19 of 384 models that had been accepted, begun runs among them.
+Weights are judged by the old sample again (`test_drawn_weights_between_two_distant_regions_are_accepted`).

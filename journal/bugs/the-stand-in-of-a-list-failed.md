@@ -12,3 +12,6 @@ resume from the store refused although nothing had to be downloaded.
 **Test.** `test_ranks_go_on_with_one_copy_of_a_list_between_unions` and `test_ranks_whose_list_is_sound_need_no_folder_for_downloads` in `tests/package/test_s3.py`.
 
 **Cost.** After two losses without a commit, a list that takes over 16 s to read may be downloaded needlessly.
+
+**Found later.** A tester of that fix found that 4 of 50 stops during a download left its file, since the thread that owned it outlived the process. The machine now owns each download from its first byte.
+That race has no test of its own.

@@ -11,3 +11,5 @@
 **Test.** `test_delays_that_are_time_deltas_are_not_taken_for_ms` in `tests/package/test_lists.py`.
 
 **Cost.** A small reader for that one flatbuffer, since Arrow's crates would lengthen every build for three fields.
+
+**Found later.** A tester of that fix found that it refused time deltas in ms, which were read rightly, and missed times of the day. It now looks at the unit, and at both types.

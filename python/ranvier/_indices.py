@@ -1,5 +1,6 @@
 """Python's ways of choosing some neurons of a population, and how a model file spells them."""
 
+from copy import deepcopy
 from typing import TypeAlias
 
 import numpy as np
@@ -47,7 +48,8 @@ def lasting(indices: Indices, size: int) -> Mask | slice | range | None:
     Only a slice without an end stays a slice, since one with an end must not be cut short by a smaller size.
     """
     if isinstance(indices, Mask):
-        return indices
+        # A script may go on to move the array that is its anchor.
+        return deepcopy(indices)
     if not isinstance(indices, slice | range):
         return None
     start, step = int(indices.start or 0), int(indices.step or 1)

@@ -28,7 +28,7 @@ from ranvier._saving import save_text
 from ranvier._tree import DEFAULT_DT, Tree, checked, given, parse, to_json
 from ranvier._units import as_written, has_unit, holds_unit, is_timed_array, plain
 from ranvier.equations import Method, NeuronModel
-from ranvier.errors import ModelError
+from ranvier.errors import ModelError, UsageError
 from ranvier.population import (
     Neurons,
     Population,
@@ -80,6 +80,8 @@ class Model:
     _other_wiring: str | None = None
     # The tree with which a run was made. It had its synapses, even if they would now be refused.
     _tree_of_run: Tree | None = None
+    # The populations in which a region was given values. Those are by neuron, and cannot follow it.
+    _with_fixed_regions: frozenset[str] = frozenset()
     # That of its run, if it has one.
     _seed = 1
 
@@ -386,6 +388,7 @@ class Model:
             f"{path}={to_json(self._storable(it), self.dt)}" for path, it in self._spelt(changes).items()
         ]
         changed = parse(_native.overridden(to_json(self._tree), assignments))
+        self._check_fixed_regions(changed)
         if self._waiting:
             self._note_initial_values(changed, assignments)
         return self._adopt(changed)
@@ -486,10 +489,21 @@ class Model:
             self._make_way_for(members, values)
         if not (len(members) == 1 and self._set_in_arrays(members[0], values)):
             self._set_in_tree(members, values)
+        self._with_fixed_regions |= {it.name for it in members if isinstance(it._choice, Mask)}
         if self._now == 0 and self._addressees.any_has_run:
             initial = {name for it in members for name in self._entries[it.name].get("initial", {})}
             if initial & values.keys():
                 self._addressees = self._addressees.after_setting(0)
+
+    def _check_fixed_regions(self, changed: Tree) -> None:
+        for entry in changed["populations"] if self._with_fixed_regions else ():
+            name, positions = entry["name"], entry.get("positions")
+            is_moved = positions != self._entries.get(name, entry).get("positions")
+            if is_moved and name in self._with_fixed_regions:
+                raise UsageError(
+                    f'the values that were set in a region of "{name}" would stay with its old neurons; '
+                    "change the positions first, or sweep a function that makes the model"
+                )
 
     def _set_in_tree(self, members: list[Population], values: Mapping[str, object]) -> None:
         entries, size, before = dict(self._entries), sum(it.size for it in members), 0

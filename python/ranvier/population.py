@@ -38,8 +38,8 @@ class Population:
 
     Index it as you would an array, to connect, stimulate, set or read only a part: `E[:50]`, `E[::10]`,
     `E[[17, 3]]` or `E[mask]`. A shape chooses a region: `E[rv.spatial.Circular(0.5)]`. Add populations and
-    parts to get an `Assembly`: `E + I`. A region or a slice without an end of a whole population follows a
-    change of its size or positions. Any other part keeps its indices.
+    parts to get an `Assembly`: `E + I`. A region of a whole population follows a change of its size
+    or positions, and so does a slice without an end or a negative number. Any other part keeps its indices.
 
     Attributes:
         name: Unique in the model.
@@ -52,16 +52,17 @@ class Population:
     _model: _Owner | None = None
     # For a population of a run: its name, size and positions as JSON, if it has any.
     _layout: str | None = None
-    # The region or slice that chose this part from the whole, and the size and positions which that had.
+    # The region or slice that chose this part from the whole.
     _choice: Mask | slice | range | None = None
-    _chosen_in: object = None
+    # The size and positions of the whole when it was last asked, and what the choice then meant, if new.
+    _latest: tuple[object, Population | None] = (None, None)
 
     def __getitem__(self, indices: Indices) -> Population:
         places = self._is_inside(indices) if isinstance(indices, Mask) else indices
         part = self._with(chosen(self.neurons, places, f'"{self.name}"'))
         if self._whole or not part._whole:
             return part
-        return replace(part, _choice=lasting(indices, self.size), _chosen_in=self._shape())
+        return replace(part, _choice=lasting(indices, self.size), _latest=(self._shape(), None))
 
     def __len__(self) -> int:
         return self.size
@@ -69,11 +70,10 @@ class Population:
     def __eq__(self, other: object) -> bool:
         if not isinstance(other, Population):
             return NotImplemented
-        return (self.name, self.neurons, self._whole) == (other.name, other.neurons, other._whole)
+        return (self._key, self.neurons, self._whole) == (other._key, other.neurons, other._whole)
 
     def __hash__(self) -> int:
-        # The numbers of its neurons do not count, since they follow its model when a size is changed.
-        return hash((self.name, (self.size, self.indices[0]) if self._chosen_from else None))
+        return hash(self._key)
 
     def __setattr__(self, name: str, value: object) -> None:
         # It is frozen by hand, to tell those who come from NEST and Brian what to write instead.
@@ -167,6 +167,12 @@ class Population:
         return self._chosen_from
 
     @property
+    def _key(self) -> object:
+        """What it was when it was chosen, since its neurons follow its model when a size is changed."""
+        whole = self._chosen_from
+        return self.name, whole and (len(self._neurons), self._neurons[0] - whole[0])
+
+    @property
     def _spelt(self) -> Indices:
         """The neurons of a part, in the way that best outlasts a change of the model."""
         return self._choice or self.indices
@@ -177,9 +183,14 @@ class Population:
 
     def _chosen_anew(self) -> Population | None:
         """Return what its choice means now, if that may have changed."""
-        if not isinstance(self._choice, Mask | slice) or self._shape() in (None, self._chosen_in):
+        if not isinstance(self._choice, Mask | slice) or (shape := self._shape()) is None:
             return None
-        return self._own_model()._populations[self.name][self._choice]
+        known, anew = self._latest
+        if shape != known:
+            anew = self._own_model()._populations[self.name][self._choice]
+        # Next time the very same positions are compared, which takes no look at each.
+        object.__setattr__(self, "_latest", (shape, anew))
+        return anew
 
     def _own_model(self) -> _Owner:
         if self._model is None:
@@ -197,7 +208,9 @@ class Population:
         return self._layout or to_json({key: entry[key] for key in ("name", "size", "positions")})
 
     def _is_inside(self, region: Mask) -> NDArray[np.bool_]:
-        return np.isin(self.indices, _native.region(self._own_layout(), to_json(region)))
+        is_inside = np.zeros(len(self._whole or self.neurons), bool)
+        is_inside[_native.region(self._own_layout(), to_json(region))] = True
+        return is_inside[self.indices] if self._whole else is_inside
 
     def _with(self, neurons: range | tuple[int, ...]) -> Population:
         """Return other neurons of the same whole population."""
@@ -304,7 +317,14 @@ def select(populations: Mapping[str, Population], selection: Selection) -> list[
 
 def same_part(population: Population, wanted: str | Population) -> Population:
     """Return as much of a `population` as `wanted` has of its own, which may be that of another model."""
-    return population[wanted._spelt] if isinstance(wanted, Population) and wanted._whole else population
+    if not (isinstance(wanted, Population) and wanted._whole):
+        return population
+    is_own = wanted._choice and wanted._model is not None and wanted._model is population._model
+    return (
+        wanted
+        if is_own and not wanted._chosen_anew() and wanted._whole == wanted._chosen_from
+        else population[wanted._spelt]
+    )
 
 
 def terms(selection: Neurons) -> list[str | Population]:

@@ -12,6 +12,8 @@ from subprocess import DEVNULL, PIPE, Popen
 from tempfile import TemporaryDirectory, TemporaryFile
 from typing import Any
 
+import numpy as np
+
 from ranvier import _command, _native, _progress
 from ranvier._lists import Lists
 from ranvier._parents import check_parent, note_fork, start_of, time_meant
@@ -19,7 +21,7 @@ from ranvier._table import Table
 from ranvier._time_grid import on_grid
 from ranvier._tree import Tree, parse, to_json
 from ranvier.catalog import list_runs
-from ranvier.errors import RanvierError, StoppedError, StoreError, UsageError
+from ranvier.errors import ModelError, RanvierError, StoppedError, StoreError, UsageError
 from ranvier.model import Model
 from ranvier.reading import Run
 from ranvier.rules import FromArrays
@@ -120,6 +122,11 @@ def sweep(
         spelt = (model if isinstance(model, Model) else Model())._spelt
         all_points = list(map(spelt, all_points))
         paths = {path: [spelt({path: it})[path] for it in values] for path, values in paths.items()}
+    if isinstance(model, Model) and model._with_fixed_regions:
+        for point in all_points:
+            # Any other fault of a point is left to the command, which goes on with the rest.
+            with contextlib.suppress(ModelError):
+                model.copy().set(point)
     sbatch = [] if isinstance(slurm, bool) else [f"--sbatch={option}" for option in slurm]
     with TemporaryDirectory(prefix="ranvier-sweep-") as folder:
         # Queued tasks outlive this call, and read the connection lists on other machines.
@@ -136,10 +143,10 @@ def sweep(
         (file := Path(folder, "points.json")).write_text(to_json(all_points, dt), encoding="utf-8")
         design = [f"--points={file}", *(f"--vary={path}={to_json(it, dt)}" for path, it in paths.items())]
         table = _carry_out(["sweep", shared, *design, *_command.flags(options), *sbatch], progress)
-    parameters = {*paths, *(name for point in all_points for name in point)} - {"model"}
+    parameters = {"seed", "trial", *paths, *(name for point in all_points for name in point)} - {"model"}
     for row in table:
         if measure and row["state"] == "finished":
-            row.update(_columns(measure(Run(row["store"])._ending_at(row["committed_ms"])), parameters))
+            row.update(_columns(measure(Run(row["store"])._ending_at(row["committed_ms"])), row, parameters))
     return table
 
 
@@ -256,10 +263,14 @@ def _carry_out(arguments: list[str], progress: bool) -> Table:
     raise _command.complaint(process.returncode, "".join(other_lines), failure)
 
 
-def _columns(measured: object, parameters: set[str]) -> Mapping[str, Any]:
+def _columns(measured: object, row: Mapping[str, Any], parameters: set[str]) -> Mapping[str, Any]:
     if not isinstance(measured, Mapping):
         raise UsageError(f'`measure` returned {measured!r}; have it name its results, as in {{"cv": ...}}')
-    if taken := parameters.intersection(measured):
+    if taken := {
+        it
+        for it in parameters.intersection(measured)
+        if not np.array_equal(measured[it], row.get(it, np.nan))
+    }:
         raise UsageError(
             f'`measure` would replace the column of the parameter "{min(taken)}"; give its result another '
             "name and call `sweep` again, which keeps the finished runs"

@@ -145,12 +145,15 @@ def test_summaries_have_the_synapses_and_the_mean_weight_of_a_list() -> None:
     ]
 
 
-def test_delays_that_are_time_deltas_are_not_taken_for_ms() -> None:
-    model = rv.Model()
-    cells = model.add_population("E", 2)
-    delays = pyarrow.array([1500], pyarrow.duration("us"))
-    pyarrow.parquet.write_table(
-        pyarrow.table({"source": [0], "target": [1], "delay": delays}), "list.parquet"
-    )
-    with pytest.raises(rv.ModelError, match='time deltas in the column "delay"'):
+@pytest.mark.parametrize("kind", [pyarrow.duration("us"), pyarrow.duration("s"), pyarrow.time64("us")])
+def test_delays_that_are_time_deltas_are_not_taken_for_ms(kind: pyarrow.DataType) -> None:
+    def connect(kind: pyarrow.DataType) -> None:
+        rows = pyarrow.table({"source": [0], "target": [1], "delay": pyarrow.array([15], kind)})
+        pyarrow.parquet.write_table(rows, "list.parquet")
+        model = rv.Model()
+        cells = model.add_population("E", 2)
         model.connect(cells, cells, rv.FromParquet("list.parquet"), weight=1)
+
+    connect(pyarrow.duration("ms"))
+    with pytest.raises(rv.ModelError, match='time deltas in the column "delay"'):
+        connect(kind)

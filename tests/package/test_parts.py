@@ -438,3 +438,36 @@ def test_a_slice_with_a_step_keeps_its_share_when_a_model_is_scaled(choice: slic
     model = rv.Model()
     model.stimulate(model.add_population("E", 1000)[choice], rv.Current(1000))
     assert len(np.unique(rv.run(model.scaled(10), 10, threads=1, progress=False).spikes().neurons)) == 100
+
+
+def sheet() -> tuple[rv.Model, rv.Population]:
+    model = rv.Model()
+    return model, model.add_population("E", 500, positions=rv.spatial.Random((2, 2)))
+
+
+def test_a_region_stays_where_it_was_chosen_when_its_anchor_is_moved() -> None:
+    (model, cells), anchor = sheet(), np.array([-0.5, 0])
+    spot = cells[rv.spatial.Circular(0.3, anchor=anchor)]
+    anchor += 1
+    model.stimulate(spot, rv.Current(1000))
+    spikes = rv.run(model, 10, threads=1, progress=False).spikes(spot)
+    assert np.unique(spikes.neurons).tolist() == list(spot.neurons)
+
+
+def test_a_part_that_follows_a_new_size_stays_the_key_of_a_dictionary() -> None:
+    model, cells = sheet()
+    parts = [cells[SPOT], cells[::10]]
+    labels = dict.fromkeys(parts)
+    model.set("populations.E.size", 900)
+    assert all(part in labels for part in parts)
+
+
+def test_positions_are_not_changed_under_the_values_of_a_region() -> None:
+    model, cells = sheet()
+    cells[SPOT].set(I_e=1000)
+    model.set("populations.E.params.t_ref", 3)
+    with pytest.raises(rv.UsageError, match="stay with its old neurons"):
+        model.set("populations.E.positions.seed", 5)
+    with pytest.raises(rv.UsageError, match="stay with its old neurons"):
+        rv.sweep(model, "out", 1, vary={"populations.*.positions.seed": [5]})
+    assert not Path("out").exists()

@@ -172,3 +172,12 @@ def test_a_variable_named_x_does_not_take_the_column_of_a_position() -> None:
     model.add_population("E", 1, neuron, record=["x"], positions=[[5.0, 7.0]])
     table = rv.run(model, 0.1, progress=False).samples("x").to_dataframe()
     assert table[["x", "y", "value"]].to_numpy().tolist() == [[5, 7, 3]]
+
+
+def test_drawn_weights_between_two_distant_regions_are_accepted() -> None:
+    model = rv.Model()
+    cells = model.add_population("E", 4000, positions=rv.spatial.Random((3, 3)))
+    left, right = (cells[rv.spatial.Circular(0.3, anchor=(x, 0))] for x in (-0.75, 0.75))
+    weight = rv.LogNormal(0, 1) * rv.spatial.exp(-distance / 0.1)
+    model.connect(left, right, rv.PairwiseBernoulli(0.1), weight=weight, delay=1)
+    assert rv.run(model, 1, threads=1, progress=False).committed == 1

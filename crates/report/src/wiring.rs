@@ -49,8 +49,8 @@ async fn connectivity(selection: &Selection, network: &Network) -> Result<Vec<Co
     if network.lists().next().is_none() {
         return Ok(network.connectivity()?);
     }
-    let mut network = network.clone();
-    let _downloads = selection.store().fetch_lists(&mut network).await?;
+    let (mut network, downloads) = (network.clone(), ranvier_store::Downloads::default());
+    selection.store().fetch_lists(&mut network, &downloads).await?;
     Ok(network.connectivity()?)
 }
 

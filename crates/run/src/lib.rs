@@ -29,7 +29,9 @@ mod results;
 pub use control::WORKER_COMMAND;
 pub use error::Error;
 pub use forecast::*;
-pub use host::{command_runtime, cores, ignores_signal, memory_bytes, stop_with_parent, unix_ms, user};
+pub use host::{
+    command_runtime, cores, ignores_signal, memory_bytes, own_command, stop_with_parent, unix_ms, user,
+};
 pub use launch::{
     CheckedLaunch, ClusterOptions, Invocation, Launch, Launcher, Overwrite, ProvenanceWriter, has_begun_with,
     model_taken_before, note_overwriting, note_state_read,

@@ -10,6 +10,7 @@ use std::io::{self, ErrorKind, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use ranvier_model::{ConnectionList, ListId, Network};
 use tempfile::{NamedTempFile, TempPath};
@@ -22,8 +23,18 @@ const PIECE_BYTES: u64 = 16 << 20;
 
 /// Connection lists that were fetched from S3. Dropping this deletes them.
 #[derive(Default)]
-#[must_use]
-pub struct Downloads(Vec<TempPath>);
+pub struct Downloads(Mutex<Vec<TempPath>>);
+
+impl Downloads {
+    /// Deletes them now, also one that another thread is still writing.
+    pub fn delete(&self) {
+        self.files().clear();
+    }
+
+    fn files(&self) -> MutexGuard<'_, Vec<TempPath>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
 
 impl Store {
     /// Copies those lists of `network` into the store that it lacks. All are durable on return.
@@ -75,17 +86,17 @@ impl Store {
     }
 
     /// Points each list of `network` to a file that holds it, as [`Store::fetch_list`] finds one. The files last as long
-    /// as the downloads are kept.
-    pub async fn fetch_lists(&self, network: &mut Network) -> Result<Downloads> {
-        let (mut downloads, mut paths) = (Downloads::default(), HashMap::new());
+    /// as the `downloads`.
+    pub async fn fetch_lists(&self, network: &mut Network, downloads: &Downloads) -> Result<()> {
+        let mut paths = HashMap::new();
         // A list between unions comes once for each pair of populations.
         for list in network.lists_mut() {
             if let Entry::Vacant(path) = paths.entry(list.id) {
-                path.insert(self.find_list(list, &env::temp_dir(), &mut downloads).await?);
+                path.insert(self.find_list(list, &env::temp_dir(), downloads).await?);
             }
             list.path = paths[&list.id].clone();
         }
-        Ok(downloads)
+        Ok(())
     }
 
     /// Finds a file on this machine that holds `list`, and checks every row of it. That is a copy in the
@@ -94,9 +105,9 @@ impl Store {
     /// Since the rows are checked, the copy of any run will do. So a model outlives the run that it was read from, if
     /// the next run there has the same lists.
     pub async fn fetch_list(&self, list: &ConnectionList, folder: &Path) -> Result<PathBuf> {
-        let mut downloads = Downloads::default();
-        let path = self.find_list(list, folder, &mut downloads).await?;
-        downloads.0.iter_mut().for_each(|file| file.disable_cleanup(true));
+        let downloads = Downloads::default();
+        let path = self.find_list(list, folder, &downloads).await?;
+        downloads.files().iter_mut().for_each(|file| file.disable_cleanup(true));
         Ok(path)
     }
 
@@ -104,7 +115,7 @@ impl Store {
         &self,
         list: &ConnectionList,
         folder: &Path,
-        downloads: &mut Downloads,
+        downloads: &Downloads,
     ) -> Result<PathBuf> {
         let run = self.run_id().await?.unwrap_or_default();
         let mut keys = self.keys_where(LISTS, |name| is_copy_of(&list.id, name)).await?;
@@ -117,9 +128,7 @@ impl Store {
             return Ok(path);
         }
         for key in keys.iter().filter(|_| !self.is_directory()) {
-            if let Some(file) = self.download_list(key, &list.id, folder).await? {
-                let path = file.path().to_owned();
-                downloads.0.push(file.into_temp_path());
+            if let Some(path) = self.download_list(key, &list.id, folder, downloads).await? {
                 return Ok(path);
             }
         }
@@ -130,7 +139,9 @@ impl Store {
         let key = list_key(run, id);
         match self.plain_file(&key).await? {
             Some(copy) => holds(&copy, id),
-            None => Ok(self.download_list(&key, id, &env::temp_dir()).await?.is_some()),
+            None => {
+                Ok(self.download_list(&key, id, &env::temp_dir(), &Downloads::default()).await?.is_some())
+            }
         }
     }
 
@@ -181,9 +192,18 @@ impl Store {
     }
 
     /// Gives `None` if the store's copy is missing or damaged.
-    async fn download_list(&self, key: &str, id: &ListId, folder: &Path) -> Result<Option<NamedTempFile>> {
+    async fn download_list(
+        &self,
+        key: &str,
+        id: &ListId,
+        folder: &Path,
+        downloads: &Downloads,
+    ) -> Result<Option<PathBuf>> {
         let failed = |error| cannot_download(folder, &error);
-        let mut file = NamedTempFile::with_prefix_in("ranvier-list-", folder).map_err(failed)?;
+        let (mut file, name) =
+            NamedTempFile::with_prefix_in("ranvier-list-", folder).map_err(failed)?.into_parts();
+        let path = name.to_path_buf();
+        downloads.files().push(name);
         for start in (0..).step_by(PIECE_BYTES as usize) {
             let piece = self.backend.get_range(key, start..start + PIECE_BYTES).await?.unwrap_or_default();
             file.write_all(&piece).map_err(failed)?;
@@ -191,7 +211,11 @@ impl Store {
                 break;
             }
         }
-        Ok(id.is_in(file.path()).then_some(file))
+        if id.is_in(&path) {
+            return Ok(Some(path));
+        }
+        downloads.files().retain(|name| **name != *path);
+        Ok(None)
     }
 
     fn lost(&self, run: RunId, list: &ConnectionList) -> StoreError {

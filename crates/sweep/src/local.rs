@@ -132,8 +132,9 @@ impl LocalScheduler<'_> {
 
     fn launch(&mut self, index: usize, threads: u32) -> Result<(), Error> {
         let words = self.sweep.command_of(&self.sweep.runs[index]);
-        let child = Command::new(&words[0])
-            .args(&words[1..])
+        let (program, arguments) = words.split_at(self.sweep.request.command.len());
+        let child = Command::from(ranvier_run::own_command(program)?)
+            .args(arguments)
             .arg(format!("--threads={threads}"))
             .arg(format!("--memory={}", self.sweep.request.memory_of(threads)))
             .arg(format!("--stop-with={}", std::process::id()))

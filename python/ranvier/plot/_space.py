@@ -83,7 +83,7 @@ def connections(
     neuron: Population,
     direction: Literal["inputs", "outputs"] = "inputs",
     *,
-    seed: int = 1,
+    seed: int | None = None,
     ax: Axes | None = None,
 ) -> Axes:
     """Draw where one neuron's partners lie: blue if a synapse's weight is positive, and red if negative.
@@ -92,7 +92,7 @@ def connections(
         model: Whose.
         neuron: Which, as in `E[17]`.
         direction: Whether its sources are drawn, or its targets.
-        seed: That of the synapses, unless `model` is a run.
+        seed: That of the synapses, as for `Model.synapses`, unless `model` is a run.
         ax: Where.
     """
     if len(neuron) != 1 or direction not in ("inputs", "outputs"):

@@ -87,6 +87,19 @@ fn runs_that_fail_say_why_and_stop_no_other() {
 }
 
 #[test]
+fn a_sweep_goes_on_with_its_own_program_after_an_upgrade() {
+    let lab = Lab::with_model(MODEL);
+    // It is gone before the first run starts.
+    let script = r#"cp "$0" old && exec 3<old && rm old && exec /proc/self/fd/3 "$@""#;
+    let mut command = Command::new("sh");
+    command
+        .args(["-c", script, env!("CARGO_BIN_EXE_ranvier")])
+        .args(sweep("--duration 5 --seeds 1,2").split(' '));
+    let output = command.current_dir(lab.path("")).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
+
+#[test]
 fn a_sweep_that_cannot_be_meant_is_refused_before_anything_is_written() {
     let lab = Lab::with_model(MODEL);
     let refusal = |options: &str| lab.refusal(&sweep(&format!("--duration 10 {options}")));

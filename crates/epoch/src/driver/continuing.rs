@@ -66,7 +66,8 @@ impl Experiment {
         }
         for number in numbers {
             let mut theirs = only_projection(earlier.check().map_err(cannot_compare)?, number);
-            let _downloads = store.fetch_lists(&mut theirs).await?;
+            let downloads = ranvier_store::Downloads::default();
+            store.fetch_lists(&mut theirs, &downloads).await?;
             let ours = only_projection(Network::clone(&self.network), number);
             if wiring_digest(&ours, self.seed)? != wiring_digest(&theirs, self.seed)? {
                 return Ok(Some(format!(

@@ -15,10 +15,13 @@ const FEWEST_SYNAPSES: f64 = 1e-9;
 
 pub(super) struct SpatialEstimate {
     pub synapses: f64,
-    /// The fairest that was found.
-    pub sample: PartnerSample,
-    /// This and `partners` come from a first sample, which takes a part of the targets to be spread over their whole
-    /// sheet. They size the cells in which synapses are drawn, so better numbers would give another network.
+    /// A sample that takes each part for its whole sheet. Weights are judged by it, so another one would refuse runs that
+    /// have begun.
+    pub of_sheets: PartnerSample,
+    /// A sample of just the chosen neurons, unless those are all.
+    pub of_parts: Option<PartnerSample>,
+    /// This and `partners` come from the very first sample. They size the cells in which synapses are drawn, so better
+    /// numbers would give another network.
     pub sampled_synapses: f64,
     pub partners: f64,
 }
@@ -26,41 +29,50 @@ pub(super) struct SpatialEstimate {
 impl SpatialEstimate {
     /// `ends` are the sources and the targets. `is_flipped` says that the mask lies around the latter.
     pub fn new(profile: &Profile, ends: [(&Positions, &View); 2], is_flipped: bool) -> Self {
-        let [(source_positions, source_view), (target_positions, target_view)] = ends;
         let counts = ends.map(|(_, view)| |indices: &Range<u32>| view.positions(indices).len() as u32);
-        let sources = Chosen { positions: source_positions, count: &counts[0] };
-        let targets = Chosen { positions: target_positions, count: &counts[1] };
-        let [source_count, target_count] = ends.map(|(_, view)| f64::from(view.size()));
+        let parts = [0, 1].map(|end| Chosen { positions: ends[end].0, count: &counts[end] });
+        let sheets = ends.map(|(positions, _)| Chosen::all(positions));
+        let sizes = ends.map(|(_, view)| f64::from(view.size()));
+        let shares = [0, 1].map(|end| sizes[end] / ends[end].0.root().neurons.len() as f64);
 
-        let some_sources = centers(source_view, source_positions);
-        let mut sample =
-            PartnerSample::new(profile, &some_sources, Chosen::all(target_positions), is_flipped);
-        let target_share = target_count / target_positions.root().neurons.len() as f64;
-        let (partners, sampled_synapses) = (sample.most, sample.mean * target_share * source_count);
-        if target_share < 1.0 {
-            sample = PartnerSample::new(profile, &some_sources, targets, is_flipped);
-        }
-        let mut synapses = sample.mean * source_count;
-
+        let seen_from = |end: usize, partners: [Chosen; 2]| {
+            let (positions, view) = ends[end];
+            PartnerSample::new(
+                profile,
+                &centers(view, positions),
+                partners[1 - end],
+                is_flipped != (end == 1),
+            )
+        };
         // If few sources have most of the synapses, as above a small patch, the view from the targets may be fairer.
-        if sample.unevenness() > MOST_UNEVENNESS {
-            let other =
-                PartnerSample::new(profile, &centers(target_view, target_positions), sources, !is_flipped);
-            if other.unevenness() < sample.unevenness() {
-                (synapses, sample) = (other.mean * target_count, other);
+        let fairest = |first: PartnerSample, partners| {
+            let other = (first.unevenness() > MOST_UNEVENNESS).then(|| seen_from(1, partners));
+            match other.filter(|other| other.unevenness() < first.unevenness()) {
+                Some(other) => (other.mean * sizes[1], other),
+                None => (first.mean * sizes[0], first),
             }
+        };
+        let first = seen_from(0, sheets);
+        let (partners, sampled_synapses) = (first.most, first.mean * shares[1] * sizes[0]);
+        let (mut synapses, of_sheets) = fairest(first, sheets);
+        let mut of_parts = None;
+        if shares != [1.0; 2] {
+            let (of_chosen, sample) = fairest(seen_from(0, parts), parts);
+            (synapses, of_parts) = (of_chosen, Some(sample));
         }
+
         // Neither view is fair where two sheets meet at a corner. So each cell of sources near the targets is sampled.
-        if sample.unevenness() > MOST_UNEVENNESS {
+        if of_parts.as_ref().unwrap_or(&of_sheets).unevenness() > MOST_UNEVENNESS {
+            let ((positions, view), [sources, targets]) = (ends[0], parts);
             let of_cell = |cell: Cell| {
-                let own = source_view.positions(&cell.neurons);
-                let center = source_positions.at(source_view.index(own.start.midpoint(own.end)));
+                let own = view.positions(&cell.neurons);
+                let center = positions.at(view.index(own.start.midpoint(own.end)));
                 PartnerSample::new(profile, &[center], targets, is_flipped).mean * own.len() as f64
             };
             synapses = neighbourhood(profile, &targets.bounds(), sources).into_iter().map(of_cell).sum();
         }
         let [synapses, sampled_synapses] = [synapses, sampled_synapses].map(|it| it.max(FEWEST_SYNAPSES));
-        Self { synapses, sample, sampled_synapses, partners }
+        Self { synapses, of_sheets, of_parts, sampled_synapses, partners }
     }
 }
 

@@ -130,14 +130,18 @@ fn pair(
     };
 
     let [source_view, target_view] = ends.map(|(_, end)| &end.view);
-    let SpatialEstimate { synapses, mut sample, sampled_synapses, partners } =
+    let SpatialEstimate { synapses, mut of_sheets, mut of_parts, sampled_synapses, partners } =
         SpatialEstimate::new(&profile, [(sources, source_view), (targets, target_view)], is_flipped);
 
     if let Some(weight) = &mut weight {
-        let all =
-            bounds(weight, &profile, &mut sample, Interval::new(-LARGEST, LARGEST)).or_else(|fault| {
-                refuse(weight_node, "the weight", fault, "bound it, as with max(distance, 0.01)")
-            })?[0];
+        let all = bounds(
+            weight,
+            &profile,
+            of_parts.as_mut().unwrap_or(&mut of_sheets),
+            Interval::new(-LARGEST, LARGEST),
+        )
+        .or_else(|fault| refuse(weight_node, "the weight", fault, "bound it, as with max(distance, 0.01)"))?
+            [0];
         if all.abs().high > LARGEST {
             return weight_node
                 .refuse("no bound on this weight can be found", "give it one, as with clip(..., 0, 100)");
@@ -145,16 +149,20 @@ fn pair(
         weights = Value::uniform(all.low, all.high);
     }
     let lightest_weight =
-        weight.as_ref().and_then(|weight| lightest_that_matters(weight, &weights, &mut sample));
-    let draw_ends = weight.as_ref().and_then(|weight| draw_ends(weight, &weights, &mut sample));
+        weight.as_ref().and_then(|weight| lightest_that_matters(weight, &weights, &mut of_sheets));
+    let draw_ends = weight.as_ref().and_then(|weight| draw_ends(weight, &weights, &mut of_sheets));
     let mut shortest_delays = Vec::new();
     if let Some(delay) = &mut delay_ms {
         let (shortest_ms, longest_ms) = (network.dt_ms / 2.0, network.time_ms(MAX_DELAY_STEPS));
         let fix =
             format!("keep it from {shortest_ms} to {longest_ms} ms, as with max({}, ...)", network.dt_ms);
-        let by_bin =
-            bounds(delay, &profile, &mut sample, Interval::new(shortest_ms * (1.0 - 1e-9), longest_ms))
-                .or_else(|fault| refuse(delay_node, "the delay", fault, &fix))?;
+        let by_bin = bounds(
+            delay,
+            &profile,
+            of_parts.as_mut().unwrap_or(&mut of_sheets),
+            Interval::new(shortest_ms * (1.0 - 1e-9), longest_ms),
+        )
+        .or_else(|fault| refuse(delay_node, "the delay", fault, &fix))?;
         let steps = |ms: f64| network.round_to_steps(ms).clamp(1, MAX_DELAY_STEPS);
         shortest_delays = by_bin.iter().map(|bounds| steps(bounds.low)).collect();
         let on_grid = |ms| f64::from(steps(ms)) * network.dt_ms;

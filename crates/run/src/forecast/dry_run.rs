@@ -5,7 +5,7 @@
 
 use std::ffi::OsString;
 use std::io::{self, Read, Write};
-use std::process::{Command, Stdio};
+use std::process::Stdio;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -55,8 +55,7 @@ impl DryRunTask {
     pub fn run_in_child(&self, command: &[OsString]) -> Result<DryRun, Error> {
         self.network.index_lists()?;
         let task = postcard::to_stdvec(self).map_err(io::Error::other)?;
-        let mut child = Command::new(&command[0])
-            .args(&command[1..])
+        let mut child = crate::host::own_command(command)?
             .arg(DRY_RUN_COMMAND)
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())

@@ -21,7 +21,7 @@ pub struct ListCopies {
     store: Store,
     /// The runtime on which the store has its connections.
     runtime: Handle,
-    downloads: Vec<Downloads>,
+    downloads: Arc<Downloads>,
 }
 
 impl ListCopies {
@@ -31,13 +31,13 @@ impl ListCopies {
         is_needed.then(|| Self {
             store: store.with_patience(|_| ()),
             runtime: Handle::current(),
-            downloads: Vec::new(),
+            downloads: Arc::default(),
         })
     }
 
     /// Gives `network` with copies in the place of the files that are gone, have changed or do not answer. It waits for a
     /// store that is away, and holds up no thread of the machine while it reads every row.
-    pub async fn stand_in(&mut self, network: &Arc<Network>) -> Result<Arc<Network>, Error> {
+    pub async fn stand_in(&self, network: &Arc<Network>) -> Result<Arc<Network>, Error> {
         let checked = network.clone();
         let check =
             self.runtime.spawn_blocking(move || checked.lists().all(|list| list.id.is_in(&list.path)));
@@ -48,24 +48,29 @@ impl ListCopies {
             network.lists_mut().for_each(|list| list.path.clear());
             self.fetch(network).await
         };
-        let (network, downloads) = tokio::select! {
+        let network = tokio::select! {
             is_sound = check => match is_sound.map_err(io::Error::from)? {
                 true => return Ok(network.clone()),
                 false => self.fetch(Network::clone(network)).await?,
             },
             Ok(fetched) = fetch_all => fetched,
         };
-        self.downloads.push(downloads);
         Ok(Arc::new(network))
     }
 
-    async fn fetch(&self, mut network: Network) -> Result<(Network, Downloads), StoreError> {
-        let (store, runtime) = (self.store.clone(), self.runtime.clone());
-        let fetch =
-            async move { store.fetch_lists(&mut network).await.map(|downloads| (network, downloads)) };
+    async fn fetch(&self, mut network: Network) -> Result<Network, StoreError> {
+        let (store, runtime, downloads) = (self.store.clone(), self.runtime.clone(), self.downloads.clone());
+        let fetch = async move { store.fetch_lists(&mut network, &downloads).await.map(|()| network) };
         // It ends if this call is dropped, since it must not outlive the runtime.
         let (fetch, fetched) = fetch.remote_handle();
         self.runtime.spawn_blocking(move || runtime.block_on(fetch));
         fetched.await
+    }
+}
+
+/// The process may end before a download that is under way has noticed.
+impl Drop for ListCopies {
+    fn drop(&mut self) {
+        self.downloads.delete();
     }
 }

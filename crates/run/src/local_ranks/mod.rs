@@ -112,7 +112,7 @@ async fn supervise(
     mut setup: Setup,
     mut externals: Option<Vec<ExternalRank>>,
     mut trace: Option<TraceFile>,
-    mut lists: Option<ListCopies>,
+    lists: Option<ListCopies>,
     mut commands: UnboundedReceiver<Command>,
     events: &UnboundedSender<RankEvent>,
     pieces: &Sender<RankEvent>,
@@ -184,7 +184,7 @@ async fn supervise(
         setup.restarts += 1;
         hangs.note_restart();
         // One loss is ordinary. A second without a commit may come of a list that the new ranks could not read.
-        if let Some(lists) = lists.as_mut().filter(|_| setup.restarts > 1) {
+        if let Some(lists) = lists.as_ref().filter(|_| setup.restarts > 1) {
             let network = tokio::select! {
                 network = lists.stand_in(&setup.network) => network,
                 () = async { while commands.recv().await.is_some() {} } => return None,

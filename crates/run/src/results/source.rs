@@ -203,10 +203,10 @@ impl ModelSource {
     }
 
     async fn with_lists(&self, mut network: Network) -> Result<(Network, Downloads), Error> {
-        let downloads = match &self.lists_in {
-            Some(store) => store.fetch_lists(&mut network).await?,
-            None => Downloads::default(),
-        };
+        let downloads = Downloads::default();
+        if let Some(store) = &self.lists_in {
+            store.fetch_lists(&mut network, &downloads).await?;
+        }
         Ok((network, downloads))
     }
 }
