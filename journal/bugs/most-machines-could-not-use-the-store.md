@@ -19,4 +19,4 @@ A later state may have fewer parts, and a machine then passed since the places t
 over a minute and serves the leader all the while, the run goes on without them until they pass a trial.
 
 **Tried in vain.** On paper: trials that move whole parts, which would also find a fault in the middle of a part, or one that strikes only large writes. They would double the load on a store that is already too slow, and a machine
-whose link is full of its own parts would fail where an idle leader passes. Those two faults are still waited for: see `so_is_one_that_can_read_all_of_a_part_but_its_middle`.
+whose link is full of its own parts would fail where an idle leader passes. Those two faults are now found by [trials that grow](a-trial-was-smaller-than-the-fault.md).

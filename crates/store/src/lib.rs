@@ -55,5 +55,5 @@ pub use removal::RunObjects;
 pub use share::{PART_BYTES, ShareBuilder};
 pub use state::{SavedState, StateReader};
 pub use store::Store;
-pub use trial::Trial;
+pub use trial::{Transfer, Trial};
 pub use verify::{Damage, PartContent, Verification};

@@ -95,15 +95,20 @@ impl StateReader {
         self.unread.iter().map(|(_, part)| part.bytes).sum()
     }
 
-    /// The places of those that the next call may read, among all parts of the state.
-    pub fn next_places(&self) -> Vec<usize> {
-        let is_next = |key: &String| self.unread.iter().take(CALLS_IN_FLIGHT).any(|(next, _)| next == key);
-        self.parts
-            .files(STATE)
-            .enumerate()
-            .filter(|(_, (key, _))| is_next(key))
-            .map(|(place, _)| place)
-            .collect()
+    /// Those that the next call reads from, each as its place among all parts of the state, and its length.
+    pub fn next_places(&self, most_bytes: u64) -> Vec<(usize, u64)> {
+        let is_next = |key: &String| self.next_parts(most_bytes).any(|(next, _)| next == key);
+        let parts = self.parts.files(STATE).enumerate();
+        parts.filter(|(_, (key, _))| is_next(key)).map(|(place, (_, part))| (place, part.bytes)).collect()
+    }
+
+    fn next_parts(&self, most_bytes: u64) -> impl Iterator<Item = &(String, Part)> {
+        let mut bytes = 0;
+        self.unread.iter().take(CALLS_IN_FLIGHT).take_while(move |(_, part)| {
+            let is_first = bytes == 0;
+            bytes += part.bytes;
+            is_first || bytes <= most_bytes
+        })
     }
 
     /// What the next parts hold: as many as stay within `most_bytes`, or else as many sections of one, and at least one
@@ -142,13 +147,8 @@ impl StateReader {
         most_bytes: u64,
         in_memory: &[EncodedPart],
     ) -> Result<Vec<SavedState>> {
-        let (this, mut bytes) = (&*self, 0);
-        let next = self.unread.iter().take(CALLS_IN_FLIGHT).take_while(|(_, part)| {
-            let is_first = bytes == 0;
-            bytes += part.bytes;
-            is_first || bytes <= most_bytes
-        });
-        let reads = next.enumerate().map(|(nth, (key, part))| async move {
+        let this = &*self;
+        let reads = self.next_parts(most_bytes).enumerate().map(|(nth, (key, part))| async move {
             let mut portion = Portion::new(if nth == 0 { this.given_sections } else { 0 }, most_bytes);
             let mut is_wanted = |header: &SectionHeader| this.filter.wants(header) && portion.takes(header);
             let sections = match in_memory.iter().find(|held| held.key == *key) {

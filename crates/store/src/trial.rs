@@ -1,7 +1,9 @@
 //! A small piece of work that is the same for every writer, and so tells a fault of one machine from a fault of the store.
 
+use std::ops::Range;
+
 use bytes::Bytes;
-use futures::future::{join, join3, try_join_all};
+use futures::future::{join, join4, try_join_all};
 use ranvier_model::Step;
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +12,9 @@ use crate::{Author, LogSummary, Result, Store};
 
 /// More than the largest packet, since a path with a wrong MTU lets the small ones through.
 static TRIAL_BYTES: [u8; 16 << 10] = [0; _];
+
+/// A load reads whole sections, however little memory there is.
+const LEAST_READ_BYTES: u64 = 1 << 20;
 
 /// What a trial does beside writing an object of its own durably, reading it back and deleting it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,22 +25,59 @@ pub struct Trial {
     pub reads: Vec<usize>,
     /// It writes and deletes an object in each of the folders for the latest epoch's parts.
     pub writes_parts: bool,
+    /// It also moves as much as some call does that fails.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub transfer: Option<Transfer>,
+}
+
+/// The larger part of a [`Trial`], for a fault that strikes only large calls, or the middle of a part.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Transfer {
+    /// These bytes of the parts at these places.
+    Read(Vec<(usize, Range<u64>)>),
+    /// So many bytes, in each of the folders for parts.
+    Write(u64),
+}
+
+impl Transfer {
+    /// Reads a `stretch` of some `parts` that are laid end to end. Each is given as its place and its length.
+    pub fn reading(parts: &[(usize, u64)], stretch: Range<u64>) -> Self {
+        let mut end = 0;
+        let excerpts = parts.iter().map(|&(place, bytes)| {
+            let start = end;
+            end += bytes;
+            let within = |at: u64| at.clamp(start, end) - start;
+            (place, within(stretch.start)..within(stretch.end))
+        });
+        Self::Read(excerpts.filter(|(_, range)| !range.is_empty()).collect())
+    }
 }
 
 impl Trial {
-    /// Whether it does neither.
+    /// Whether it does none of that.
     pub fn is_plain(&self) -> bool {
         *self == Self::default()
     }
 }
 
 impl Store {
-    /// Makes a `trial`, for the run as `log` has it.
-    pub async fn trial(&self, log: &LogSummary, trial: &Trial) -> Result<()> {
-        let writes = async { if trial.writes_parts { self.write_among_parts(log).await } else { Ok(()) } };
-        let (own, read, written) =
-            join3(self.write_and_read_back(), self.read_ends(log, &trial.reads), writes).await;
-        read.and(own).and(written)
+    /// Makes a `trial`, for the run as `log` has it. It holds about `most_bytes` at a time.
+    pub async fn trial(&self, log: &LogSummary, trial: &Trial, most_bytes: u64) -> Result<()> {
+        let (excerpts, write_bytes) = match &trial.transfer {
+            Some(Transfer::Read(excerpts)) => (&excerpts[..], 0),
+            Some(Transfer::Write(bytes)) => (&[][..], *bytes),
+            None => (&[][..], 0),
+        };
+        let write_bytes = write_bytes.max(if trial.writes_parts { TRIAL_BYTES.len() as u64 } else { 0 });
+        let (own, ends, middle, written) = join4(
+            self.write_and_read_back(),
+            self.read_ends(log, &trial.reads),
+            self.read_excerpts(log, excerpts, most_bytes.max(LEAST_READ_BYTES)),
+            self.write_among_parts(log, write_bytes as usize),
+        )
+        .await;
+        ends.and(middle).and(own).and(written)
     }
 
     async fn write_and_read_back(&self) -> Result<()> {
@@ -59,13 +101,32 @@ impl Store {
         Ok(())
     }
 
+    async fn read_excerpts(
+        &self,
+        log: &LogSummary,
+        excerpts: &[(usize, Range<u64>)],
+        most_bytes: u64,
+    ) -> Result<()> {
+        let parts = Vec::from_iter(log.state().into_iter().flat_map(|state| state.files(STATE)));
+        for (place, range) in excerpts.iter().filter(|_| !parts.is_empty()) {
+            let (key, part) = &parts[place % parts.len()];
+            let end = range.end.min(part.bytes);
+            for start in (range.start..end).step_by(most_bytes as usize) {
+                self.backend.get_range(key, start..end.min(start + most_bytes)).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// The object is named like a part that no commit will have. So if it is left behind, it is collected with its epoch.
-    async fn write_among_parts(&self, log: &LogSummary) -> Result<()> {
-        let Some(epoch) = log.epoch_with_members() else { return Ok(()) };
+    async fn write_among_parts(&self, log: &LogSummary, bytes: usize) -> Result<()> {
+        let Some(epoch) = log.epoch_with_members().filter(|_| bytes > 0) else { return Ok(()) };
         let name = part_name(log.run(), Step::MAX, self.writer as usize, 0);
         let write = async |folder| {
             let key = part_key(folder, Author::Epoch(epoch.number), &name);
-            self.backend.put(&key, vec![Bytes::from_static(&TRIAL_BYTES)]).await?;
+            let chunk =
+                |start: usize| Bytes::from_static(&TRIAL_BYTES[..TRIAL_BYTES.len().min(bytes - start)]);
+            self.backend.put(&key, (0..bytes).step_by(TRIAL_BYTES.len()).map(chunk).collect()).await?;
             self.backend.delete(&key).await
         };
         let (spikes, state) = join(write(SPIKES), write(STATE)).await;

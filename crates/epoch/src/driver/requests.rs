@@ -14,7 +14,7 @@ use super::calls::{CallKind, PendingStoreCalls, test_store};
 use super::secret::SecretGuard;
 use crate::Error;
 use crate::heartbeat::{Heartbeat, list_machines, name_of, set_aside, sign_off, withdraw};
-use crate::protocol::{Knowledge, Maintenance, PARTS_IN_BATCH, Protocol};
+use crate::protocol::{FailingTransfers, Knowledge, Maintenance, PARTS_IN_BATCH, Protocol};
 
 const MOST_READS_AT_ONCE: usize = 64;
 
@@ -186,26 +186,28 @@ impl<'a> Requests<'a> {
         use CallKind::{ListHeartbeats, Load, Log, ReadHeartbeat, Trial, Write, WriteHeartbeat};
         let (store, calls, intervals) = (self.store, &mut self.calls, known.intervals());
         let fails_trial = calls.have_failed(Duration::ZERO, |kind| kind == Trial);
-        known.note_access(
-            fails_trial
-                || calls.have_failed(intervals.heartbeat, |kind| matches!(kind, Log | ListHeartbeats)),
-        );
+        let fails_log = calls.have_failed(intervals.heartbeat, |kind| matches!(kind, Log | ListHeartbeats));
+        known.note_access(fails_trial, fails_log);
+        let batch_bytes = PARTS_IN_BATCH * known.settings.part_bytes;
+        let fails = |call| calls.have_failed(Duration::ZERO, |kind| kind == call);
+        let load = membership.state_to_load().filter(|_| fails(Load));
+        let writes = membership.saver.unwritten().filter(|&(number, _)| fails(Write(number)));
+        let failing = FailingTransfers {
+            load: load.map(|reader| reader.next_places(batch_bytes)).unwrap_or_default(),
+            write_bytes: writes.map(|(_, part)| part.bytes()).max(),
+        };
+        known.note_transfers(failing, membership.is_member());
         let in_trouble = fails_trial
             || calls.trouble(intervals).is_some()
             || calls.have_failed(intervals.heartbeat, |kind| matches!(kind, ReadHeartbeat(_)));
         // Without heartbeats nobody would hear of the result.
         let is_heard = !calls.have_failed(Duration::ZERO, |kind| kind == WriteHeartbeat);
         if known.needs_trial(in_trouble) && is_heard && calls.is_due(Trial, intervals.heartbeat) {
-            let fails_to_load = calls.have_failed(Duration::ZERO, |kind| kind == Load);
-            let own = membership.state_to_load().filter(|_| fails_to_load).map(StateReader::next_places);
-            let writes_parts = calls.have_failed(Duration::ZERO, |kind| matches!(kind, Write(_)));
-            let trial =
-                known.choose_trial(ranvier_store::Trial { reads: own.unwrap_or_default(), writes_parts });
-            let (log, began) = (known.log.summary.clone(), Instant::now());
+            let (trial, log, began) = (known.choose_trial(), known.log.summary.clone(), Instant::now());
             calls.start(Trial, async move {
                 // Whether a failure ends the launch is for the calls to tell that the run needs.
                 store
-                    .trial(&log, &trial)
+                    .trial(&log, &trial, batch_bytes)
                     .await
                     .map_err(|error| BackendError::Transient(error.to_string()))?;
                 Ok(Response::Tried(began.elapsed()))

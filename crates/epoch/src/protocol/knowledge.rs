@@ -8,6 +8,7 @@ use ranvier_model::SourceStage;
 use ranvier_store::LogSummary;
 use tokio::time::Instant;
 
+use super::fault_search::FaultSearch;
 use super::log_view::LogView;
 use crate::detector::{FailureDetector, StoreAccess};
 use crate::heartbeat::{Heartbeat, HeartbeatNews, MachineRole};
@@ -28,6 +29,9 @@ pub(crate) struct Knowledge<'a> {
     /// Has the heartbeats of the others.
     pub detector: FailureDetector,
     pub access: StoreAccess,
+    pub(super) fault_search: FaultSearch,
+    /// Whether the latest trial has the leader's transfer. A follower that fails that does not complain.
+    pub(super) is_trying_for_another: bool,
     /// Whether the heartbeats in the store have been listed since the last change of leader.
     pub has_listed_machines: bool,
     pub actions: Vec<Action>,
@@ -69,6 +73,8 @@ impl<'a> Knowledge<'a> {
             heartbeat,
             news: HeartbeatNews { is_unwritten: true, ..HeartbeatNews::default() },
             access: StoreAccess::default(),
+            fault_search: FaultSearch::default(),
+            is_trying_for_another: false,
             has_listed_machines: false,
             actions: Vec::new(),
         }

@@ -4,6 +4,7 @@
 //! The `driver` hands in what happens through the `handle_` methods, asks what to write and how soon, and carries out
 //! the [`Action`]s. The parts share nothing but the machine's [`Knowledge`].
 
+mod fault_search;
 mod knowledge;
 mod leadership;
 mod loading;
@@ -25,6 +26,7 @@ use ranvier_model::Step;
 use ranvier_store::{Commit, LogSummary, Record};
 use tokio::time::Instant;
 
+pub(crate) use self::fault_search::FailingTransfers;
 pub(crate) use self::knowledge::{Action, Knowledge};
 use self::leadership::Leadership;
 pub(crate) use self::loading::PARTS_IN_BATCH;

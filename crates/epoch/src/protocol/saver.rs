@@ -123,11 +123,16 @@ impl Saver {
         Some(end)
     }
 
-    /// The parts that should be on their way, oldest first, each with its number.
+    /// Oldest first, each with its number.
+    pub fn unwritten(&self) -> impl Iterator<Item = (u64, &EncodedPart)> {
+        self.unwritten.iter().map(|(&number, (_, part))| (number, part))
+    }
+
+    /// Those of them that should be on their way.
     pub fn to_write(&self) -> impl Iterator<Item = (u64, &EncodedPart)> {
         let deferred = self.deferred.filter(|_| self.has_room());
-        let parts = self.unwritten.iter().map(|(&number, (_, part))| (number, part));
-        let parts = parts.filter(move |(_, part)| !(part.is_state() && Some(part.step()) == deferred));
+        let parts =
+            self.unwritten().filter(move |(_, part)| !(part.is_state() && Some(part.step()) == deferred));
         let mut bytes_before = 0;
         parts.take(if self.limit.is_paused() { 0 } else { MOST_WRITES }).take_while(move |(_, part)| {
             // A part goes if the greater half of it fits, and the first always.

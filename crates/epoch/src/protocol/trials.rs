@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use ranvier_store::Trial;
 
+use super::FailingTransfers;
 use super::knowledge::Knowledge;
 use crate::heartbeat::Heartbeat;
 
@@ -20,13 +21,14 @@ const PATIENCE_WITH_MOST: u32 = 4;
 const MOST_PARTS_ON_TRIAL: usize = 64;
 
 impl Knowledge<'_> {
-    /// Says in the heartbeat whether this machine `cannot_use_store`, and notes which of the others say so.
-    pub fn note_access(&mut self, cannot_use_store: bool) {
+    /// Says in the heartbeat whether this machine cannot use the store, and notes which of the others say so.
+    pub fn note_access(&mut self, fails_trial: bool, fails_log: bool) {
+        let cannot_use_store = fails_log || fails_trial && !self.is_trying_for_another;
         self.news.is_unwritten |=
             std::mem::replace(&mut self.heartbeat.cannot_use_store, cannot_use_store) != cannot_use_store;
         let complaining = self.detector.heartbeats().filter(|heartbeat| heartbeat.cannot_use_store);
         self.access.note_complaints(complaining.map(|heartbeat| heartbeat.id()).collect());
-        if cannot_use_store {
+        if fails_trial || fails_log {
             self.access.note_own_trouble();
         }
     }
@@ -36,13 +38,24 @@ impl Knowledge<'_> {
         !self.is_standalone() && (in_trouble || self.access.needs_trials())
     }
 
+    /// Notes which of this machine's transfers are `failing`. One that is left out has none, and goes on with the trial that
+    /// it has failed.
+    pub fn note_transfers(&mut self, failing: FailingTransfers, is_member: bool) {
+        self.fault_search.follow(failing);
+        let is_judging = self.leads() && self.access.needs_trials();
+        if is_member && !is_judging && !self.fault_search.is_under_way() {
+            self.heartbeat.trial.transfer = None;
+        }
+    }
+
     /// What the next trial must do: all that an earlier one has, here or on a machine that complains, and what this
-    /// machine's `own` calls fail at. So what nobody can do fails the trials of all.
-    pub fn choose_trial(&mut self, own: Trial) -> Trial {
+    /// machine's own calls fail at. So what nobody can do fails the trials of all.
+    pub fn choose_trial(&mut self) -> Trial {
+        let leads = self.leads();
         let is_open = |it: &&Heartbeat| it.cannot_use_store && !self.access.is_at_fault(it.id());
-        let of_others = self.detector.heartbeats().filter(is_open).map(|it| &it.trial);
-        let trial = &mut self.heartbeat.trial;
-        for other in of_others.chain([&own]) {
+        let of_others = || self.detector.heartbeats().filter(is_open).map(|it| &it.trial);
+        let (own, trial) = (self.fault_search.next_trial(), &mut self.heartbeat.trial);
+        for other in of_others().chain([&own]) {
             trial.writes_parts |= other.writes_parts;
             for &place in &other.reads {
                 if trial.reads.len() < MOST_PARTS_ON_TRIAL && !trial.reads.contains(&place) {
@@ -50,12 +63,27 @@ impl Knowledge<'_> {
                 }
             }
         }
+        let of_another = of_others().find_map(|it| it.transfer.clone());
+        // A leader that fails another's transfer must be found out. A follower does not pass it on, or many machines
+        // could keep each other busy with it.
+        let is_fit_to_judge = !self.fault_search.is_under_way()
+            && (leads || trial.transfer.is_none() && !self.heartbeat.cannot_use_store);
+        self.is_trying_for_another = of_another.is_some() && is_fit_to_judge && !leads;
+        if self.is_trying_for_another {
+            return Trial { transfer: of_another, ..trial.clone() };
+        }
+        if of_another.is_some() && !is_fit_to_judge {
+            self.access.note_own_trouble();
+        }
+        let of_another = of_another.filter(|_| is_fit_to_judge);
+        trial.transfer = trial.transfer.take().or_else(|| own.transfer.clone()).or(of_another);
         trial.clone()
     }
 
     pub fn handle_passed_trial(&mut self, time_taken: Duration) {
         self.heartbeat.trial = Trial::default();
         let timeout = self.intervals().timeouts.store;
+        self.fault_search.note_passed_trial(time_taken, timeout);
         // A trial fails after a whole timeout. So on a store that is slow for all, some fail while others just pass.
         if time_taken > timeout / 2 {
             return self.access.note_own_trouble();

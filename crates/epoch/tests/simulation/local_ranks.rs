@@ -91,7 +91,8 @@ impl SimulatedRank {
     fn state_of(&self, world: &World, neurons: &[Range<NeuronId>]) -> SavedState {
         let (step, memory_steps) = (self.neurons.step, world.experiment.network.memory_steps());
         let in_flight = self.fired.iter().filter(|spike| spike.step + memory_steps > step).copied().collect();
-        SavedState { step, states: self.neurons.saved(&self.owned), in_flight }.slice(neurons)
+        SavedState { step, states: self.neurons.saved(&self.owned, world.ballast_bytes.get()), in_flight }
+            .slice(neurons)
     }
 
     fn take_spikes(&mut self) -> RankOutput {

@@ -198,9 +198,7 @@ fn a_machine_that_can_read_only_the_start_of_a_part_is_left_out() {
     assert!(recovers_in_spite_of(Handicap::CannotReadBytes(10, u64::MAX)));
 }
 
-/// A known issue. It passes its trials.
 #[test]
-#[should_panic(expected = "it waits")]
 fn so_is_one_that_can_read_all_of_a_part_but_its_middle() {
     assert!(recovers_in_spite_of(Handicap::CannotReadBytes(10, 20)), "it waits");
 }
@@ -368,7 +366,7 @@ fn a_stopped_machine_leaves_in_time_if_it_meets_a_dead_end_that_it_cannot_tell_o
 }
 
 /// Beside the usual faults, each schedule has what its `prelude` adds. Every other one has windows by the clock.
-fn play_all(first: u64, prelude: impl AsyncFn(&mut Story) + Sync) {
+pub fn play_all(first: u64, prelude: impl AsyncFn(&mut Story) + Sync) {
     let play = |seed| play_with(2..=5, seed, None, &prelude);
     if let Some(seed) = number("SEED") {
         let aftermath = play(seed);
@@ -438,7 +436,7 @@ fn so_do_those_with_several_that_cannot_use_the_store_each_in_its_own_way() {
     });
 }
 
-fn handicap_one_meanwhile(story: &mut Story, fault: Handicap) {
+pub fn handicap_one_meanwhile(story: &mut Story, fault: Handicap) {
     let (choice, until) = (story.rng.usize(..1000), story.settings.until);
     meanwhile(story, move |world| {
         let alive = Vec::from_iter(world.alive().into_iter().filter(|it| it.settings.machines > 1));

@@ -82,6 +82,10 @@ pub enum Handicap {
     CannotReadBytes(u64, u64),
     /// Its writes of state and of results fail, and no others.
     CannotWriteParts,
+    /// Its writes of more bytes than this fail, as behind a proxy with a limit.
+    LargestWrite(usize),
+    /// The same for its reads.
+    LargestRead(usize),
     /// Its deletions of state fail, and no others.
     CannotDeleteState,
     /// A call that moves more bytes than this hangs, as on a path with a wrong MTU.
@@ -272,12 +276,12 @@ impl Client {
         let handicap = self.medium.disk().weather.handicaps.get(&self.id).copied();
         match handicap {
             Some(Handicap::LargestCall(most)) if bytes > most => std::future::pending().await,
-            Some(_) if handicap == fatal => {
-                self.medium.travel().await;
-                Err(failure("input/output error"))
-            }
-            _ => Ok(()),
+            Some(Handicap::LargestWrite(most)) if bytes > most && fatal == Some(Handicap::CannotWrite) => {}
+            Some(_) if handicap == fatal => {}
+            _ => return Ok(()),
         }
+        self.medium.travel().await;
+        Err(failure("input/output error"))
     }
 
     async fn read<T>(&self, read: impl FnOnce(&mut Disk) -> T) -> Result<T, BackendError> {
@@ -427,6 +431,7 @@ impl Backend for Client {
         self.medium.disk().checkpoint_reads += u64::from(is_machine && key.starts_with(LOG_CHECKPOINTS));
         self.medium.disk().state_reads += u64::from(is_machine && key.starts_with("state/"));
         let Some(bytes) = self.read(|disk| disk.visible.get(key).cloned()).await? else { return Ok(None) };
+        let read = bytes.slice(bytes.len().min(range.start as usize)..bytes.len().min(range.end as usize));
         let handicap = self.medium.disk().weather.handicaps.get(&self.id).copied();
         let is_state = key.starts_with("state/");
         let fatal = match handicap {
@@ -437,10 +442,11 @@ impl Backend for Client {
             Some(Handicap::CannotReadBytes(from, to)) if is_state && range.start < to && from < range.end => {
                 handicap
             }
+            Some(Handicap::LargestRead(most)) if read.len() > most => handicap,
             _ => Some(Handicap::CannotRead),
         };
         self.overcome_handicap(bytes.len(), fatal).await?;
-        Ok(Some(bytes.slice(bytes.len().min(range.start as usize)..bytes.len().min(range.end as usize))))
+        Ok(Some(read))
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<String>, BackendError> {

@@ -117,14 +117,17 @@ impl Neurons {
         fired
     }
 
-    pub fn saved(&self, owned: &[Range<NeuronId>]) -> Vec<NeuronStates> {
+    pub fn saved(&self, owned: &[Range<NeuronId>], ballast_bytes: usize) -> Vec<NeuronStates> {
         let states = |neurons: &Range<NeuronId>| {
             let values: Vec<u8> =
                 self.states.range(neurons.clone()).flat_map(|(_, state)| state.to_le_bytes()).collect();
-            NeuronStates {
-                neurons: neurons.clone(),
-                columns: vec![StateColumn::of_values("hash", ElementType::U64, values)],
+            let mut columns = vec![StateColumn::of_values("hash", ElementType::U64, values)];
+            if ballast_bytes > 0 {
+                let (lengths, zeros) =
+                    (neurons.clone().map(|_| ballast_bytes as u32 / 4), neurons.len() * ballast_bytes);
+                columns.push(StateColumn::of_lists("ballast", ElementType::U32, lengths, vec![0; zeros]));
             }
+            NeuronStates { neurons: neurons.clone(), columns }
         };
         owned.iter().map(states).collect()
     }

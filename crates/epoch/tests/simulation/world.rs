@@ -76,6 +76,8 @@ pub struct World {
     pub planning_time: Cell<Duration>,
     /// The step that the first neuron cannot take, until the model is changed.
     pub dead_end: Cell<Option<Step>>,
+    /// How much more each neuron saves than its hash.
+    pub ballast_bytes: Cell<usize>,
     began: Instant,
     trace: RefCell<Vec<String>>,
 }
@@ -150,6 +152,7 @@ impl World {
             most_neurons_a_machine: Cell::new(1024),
             planning_time: Cell::default(),
             dead_end: Cell::default(),
+            ballast_bytes: Cell::default(),
             began,
             trace,
         })

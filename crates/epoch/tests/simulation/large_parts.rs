@@ -1,0 +1,111 @@
+//! Faults that strike only large calls on the store, or the middle of a large part. All times are simulated.
+
+use std::rc::Rc;
+
+use ranvier_epoch::Settings;
+use ranvier_plan::Options;
+use tokio::time::sleep;
+
+use crate::lopsided::{handicap, handicap_one_meanwhile, play_all};
+use crate::machines::{Fate, Machine};
+use crate::medium::Handicap;
+use crate::recovery::{CLUSTER, SECOND, running, settings, sizes};
+use crate::world::{World, scenario};
+
+const OF_WRITES: [Handicap; 2] = [Handicap::LargestWrite(100_000), Handicap::LargestCall(100_000)];
+const OF_READS: [Handicap; 2] = [Handicap::LargestRead(100_000), Handicap::CannotReadBytes(150_000, 150_001)];
+
+/// Starts a run whose state has parts of several 100 kB, and keeps none of them in memory.
+async fn running_with_ballast(world: &Rc<World>, settings: Settings) -> Vec<Rc<Machine>> {
+    world.ballast_bytes.set(64 << 10);
+    running(world, &Settings { kept_state_bytes: 0, ..settings }).await
+}
+
+async fn commits_within(world: &World, limit_s: u32) -> bool {
+    sleep(5 * SECOND).await;
+    let committed = world.committed();
+    world.within(limit_s * SECOND, || world.committed() > committed).await
+}
+
+#[test]
+fn a_machine_that_computes_alone_is_left_out_for_as_long_as_its_large_writes_fail() {
+    for fault in OF_WRITES {
+        scenario(CLUSTER, async |world| {
+            running_with_ballast(world, Settings { plan: Options::default(), ..settings(8) }).await;
+            let worker = world.epochs().await[0].workers().next().unwrap().process.pid;
+            handicap(world, &world.machine(worker as usize), fault);
+            assert!(commits_within(world, 70).await, "it waits for {fault:?}");
+            sleep(20 * SECOND).await;
+            assert_eq!(sizes(world).await, [8, 7]);
+            world.medium.disk().weather.handicaps.clear();
+            sleep(15 * SECOND).await;
+            assert_eq!(sizes(world).await, [8, 7, 8]);
+        });
+    }
+}
+
+#[test]
+fn so_are_most_machines_whether_one_of_them_leads_or_not() {
+    for (fault, victims) in OF_WRITES.into_iter().flat_map(|it| [(it, 0..2), (it, 1..3)]) {
+        scenario(CLUSTER, async |world| {
+            let machines = running_with_ballast(world, settings(3)).await;
+            machines[victims.clone()].iter().for_each(|it| handicap(world, it, fault));
+            assert!(commits_within(world, 150).await, "it waits for {fault:?} on {victims:?}");
+        });
+    }
+}
+
+#[test]
+fn so_is_one_that_can_read_only_small_pieces_of_a_part_or_not_one_byte_far_inside() {
+    for (fault, victim) in OF_READS.into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        scenario(CLUSTER, async |world| {
+            let machines = running_with_ballast(world, settings(3)).await;
+            handicap(world, &machines[victim], fault);
+            machines[2].end(Fate::Killed);
+            assert!(commits_within(world, 40).await, "it waits for {fault:?} on {victim}");
+        });
+    }
+}
+
+/// Under the automatic placement most machines are idle, and have no transfer of their own that could fail.
+#[test]
+fn such_a_fault_of_all_machines_evicts_and_deposes_nobody() {
+    let idle = Settings { plan: Options::default(), ..settings(8) };
+    for fault in OF_WRITES.into_iter().chain(OF_READS) {
+        for (settings, lasting_s) in [(&idle, 41), (&idle, 300), (&settings(3), 53), (&settings(3), 300)] {
+            scenario(CLUSTER, async |world| {
+                let machines = running_with_ballast(world, settings.clone()).await;
+                let mut epochs = world.history().await.epochs().len();
+                machines.iter().for_each(|machine| handicap(world, machine, fault));
+                if OF_READS.contains(&fault) {
+                    let worker = world.epochs().await[0].workers().next().unwrap().process.pid;
+                    world.machine(worker as usize).lose_a_rank(SECOND);
+                    epochs += 1;
+                }
+                sleep(lasting_s * SECOND).await;
+                world.medium.disk().weather.handicaps.clear();
+                assert!(commits_within(world, 300).await);
+                sleep(10 * SECOND).await;
+                assert_eq!(world.history().await.epochs().len(), epochs, "{fault:?} for {lasting_s} s");
+            });
+        }
+    }
+}
+
+#[test]
+fn schedules_with_such_faults_keep_the_promises_and_finish() {
+    play_all(550_000_000, async |story| {
+        story.world.ballast_bytes.set(8 << 10);
+        for _ in 0..story.rng.usize(1..=3) {
+            let at = story.rng.usize(17_000..40_000);
+            let faults = [
+                Handicap::LargestWrite(at),
+                Handicap::LargestRead(at),
+                Handicap::LargestCall(at),
+                Handicap::CannotReadBytes(at as u64, at as u64 + 1),
+            ];
+            let fault = faults[story.rng.usize(..faults.len())];
+            handicap_one_meanwhile(story, fault);
+        }
+    });
+}
