@@ -7,10 +7,11 @@
 **Cause.** Another machine, which could not read the log, had been made a member, and `--min-machines` needed it. Asked to stop, it knew of no part that it had, and left at once.
 The leader took that for a loss and dropped the window.
 
-**Fix.** While its calls on the log fail and its heartbeats get through, a machine takes it that it may be a member. So it says that it is leaving, and stays until it can read the log, is dismissed, or has used up its grace.
+**Fix.** The leader no longer relies on being asked. If a machine that stands by is known to be gone, and too few are left, it closes the epoch as for a stop: the window in progress is committed first.
+That machine had no share in it. So it does not matter what the machine knew when it left, and one that is killed on a host that can tell costs no step either.
 
-**Test.** `so_does_the_stop_of_a_machine_that_has_not_learnt_that_it_is_needed`.
+**Test.** `so_does_the_stop_of_a_machine_that_has_not_learnt_that_it_is_needed`, and `nor_is_a_window_dropped_if_the_first_read_that_would_have_told_it_still_hangs`.
 
-**Cost.** Such a machine may take its 25 s to stop although nobody needs it.
+**Cost.** A spare takes such a machine's place only after that last window, for which a fixed `--window` gets 5 s.
 
-**What is left.** It notices only once a call on the log has failed. A stop while the first such call still hangs can cost the window as before.
+**Tried in vain.** At first the machine stayed for up to 25 s while its calls on the log failed, in case it was a member. But it noticed only once a call had failed, so a stop while the first one still hung cost the window as before.

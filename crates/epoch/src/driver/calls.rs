@@ -240,12 +240,6 @@ impl<'a, T> PendingStoreCalls<'a, T> {
         self.by_kind.iter().any(|(&kind, call)| chosen(kind) && has_failed(call))
     }
 
-    /// Whether this machine's heartbeats get through while it cannot follow the log.
-    pub fn is_heard_but_behind(&self) -> bool {
-        let fails = |call| self.have_failed(Duration::ZERO, |kind| kind == call);
-        fails(CallKind::Log) && !fails(CallKind::WriteHeartbeat)
-    }
-
     /// What is wrong with the store, once a call that the run needs has been failing for a heartbeat interval.
     pub fn trouble(&self, intervals: Intervals) -> Option<String> {
         let mut needed = self.by_kind.iter().filter(|(kind, _)| {

@@ -173,7 +173,7 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
             protocol.membership.publish_progress(&mut protocol.known);
             requests.append_or_read_log(protocol, &mut hints.announced_records, host.unix_ms())?;
             requests.try_store(protocol);
-            if protocol.update(requests.calls.trouble(intervals), requests.calls.is_heard_but_behind()) {
+            if protocol.update(requests.calls.trouble(intervals)) {
                 return Ok(Ending::Stopped);
             }
             requests.write_heartbeat(&mut protocol.known, host.unix_ms());

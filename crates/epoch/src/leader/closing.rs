@@ -26,22 +26,25 @@ pub(super) struct Closing {
 }
 
 impl Closing {
-    /// Asks the ranks for a last window, if the `epoch` cannot go on without those who are leaving.
+    /// Asks the ranks for a last window, if the `epoch` cannot go on without those who are leaving, or have left.
     pub fn begin(view: &LeaderView, epoch: &Epoch, scheduler: &mut WindowScheduler) -> Option<Self> {
         let is_present = |id| view.liveness(id) < Liveness::Silent;
         let is_leaving = |id| is_present(id) && view.heartbeat(id).is_some_and(|it| it.leaving);
         let staying = epoch.ids().filter(|&id| is_present(id) && !is_leaving(id)).count();
         let is_needed = |member: &&Member| !member.stands_by || staying < view.settings.min_machines;
         let epoch = epoch.while_handing_over(view.committed);
-        let others = epoch.members.iter().filter(is_needed).map(|member| &member.process);
-        let needed = others.filter(|process| process.id != view.me.id()).chain([&view.me.process]);
-        let leaving = names(needed.filter(|process| is_leaving(process.id)));
-        if leaving.is_empty() {
-            return None;
-        }
+        let needed = || epoch.members.iter().filter(is_needed);
+        let others = needed().map(|member| &member.process).filter(|process| process.id != view.me.id());
+        let leaving = names(others.chain([&view.me.process]).filter(|process| is_leaving(process.id)));
+        let gone = names(needed().filter(|member| has_left_idle(view, member)).map(|member| &member.process));
+        let reason = match (leaving.is_empty(), gone.is_empty()) {
+            (false, _) => format!("{leaving} left"),
+            (true, false) => format!("{gone} left or died"),
+            (true, true) => return None,
+        };
         scheduler.close(view.now);
         let cut_short_at = Some(view.now + view.settings.grace / PATIENCE_DIVISOR);
-        Some(Self { reason: format!("{leaving} left"), cut_short_at })
+        Some(Self { reason, cut_short_at })
     }
 
     pub fn update(&mut self, view: &LeaderView, epoch: &Epoch, scheduler: &mut WindowScheduler) {
@@ -59,6 +62,12 @@ impl Closing {
         let end = if has_no_window { epoch.start } else { scheduler.held_at()? };
         (view.committed >= end).then(|| self.reason.clone())
     }
+}
+
+/// Whether a member that has no share in any window is gone. It may have been stopped before it had read of its epoch, and
+/// so have left without asking.
+pub(super) fn has_left_idle(view: &LeaderView, member: &Member) -> bool {
+    member.stands_by && view.liveness(member.process.id) == Liveness::Gone
 }
 
 /// A handover whose new epoch has failed, as when the machine that was to join has left. The window that ends there can

@@ -7,6 +7,7 @@ use ranvier_model::Step;
 use ranvier_plan::Rank;
 use tokio::time::Instant;
 
+use super::closing::has_left_idle;
 use super::quarantine::Quarantine;
 use super::view::LeaderView;
 use crate::detector::Liveness;
@@ -49,10 +50,11 @@ impl FailureDiagnosis {
         quarantine: &mut Quarantine,
     ) -> Diagnosis {
         // A machine that stands by is missed only if the run may not go on with so few, and never for a last window.
+        // If it is known to be gone, the epoch gets one.
         let present =
             epoch.members.iter().filter(|member| view.liveness(member.process.id) < Liveness::Silent);
         let members: Vec<&Member> = if !is_closing && present.count() < view.settings.min_machines {
-            epoch.members.iter().collect()
+            epoch.members.iter().filter(|member| !has_left_idle(view, member)).collect()
         } else {
             epoch.workers().collect()
         };

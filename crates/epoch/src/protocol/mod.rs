@@ -153,11 +153,11 @@ impl<'a> Protocol<'a> {
 
     /// Brings this machine's heartbeat and its ranks' schedule up to date. `store_trouble` is why calls on the store
     /// fail, if they do. Says whether the machine was asked to stop and now may.
-    pub fn update(&mut self, store_trouble: Option<String>, is_heard_but_behind: bool) -> bool {
+    pub fn update(&mut self, store_trouble: Option<String>) -> bool {
         self.leadership.publish_schedule(&mut self.known);
         self.membership.follow_schedule(&mut self.known);
         self.membership.publish_building(&mut self.known);
-        if self.may_stop(is_heard_but_behind) {
+        if self.may_stop() {
             return true;
         }
         self.known.set_waiting(store_trouble, self.leadership.held_up.as_deref());

@@ -12,12 +12,10 @@ impl Protocol<'_> {
     }
 
     /// Whether it was asked to stop, and no window waits for it any more, or can be committed in time.
-    pub(super) fn may_stop(&self, is_heard_but_behind: bool) -> bool {
+    pub(super) fn may_stop(&self) -> bool {
         let (Some(deadline), known) = (self.stop_deadline, &self.known) else { return false };
         let (me, view) = (known.id(), known.view());
-        // An epoch that it cannot read may count on it, and the leader would take its leaving for a loss.
-        let may_be_member = is_heard_but_behind && !known.is_standalone();
-        let takes_part = known.leads() || self.membership.is_member() || known.stands_by() || may_be_member;
+        let takes_part = known.leads() || self.membership.is_member() || known.stands_by();
         let has_nothing_to_save = known.heartbeat.is_still_building
             && view.epoch.is_some_and(|epoch| view.committed >= epoch.start);
         let leader = known.log.leader().and_then(|leader| view.heartbeat(leader.id));

@@ -19,7 +19,7 @@ use tokio::time::sleep;
 use crate::auditor::Promise;
 use crate::lopsided::{HANDICAPS, handicap, launch_small};
 use crate::machines::{Fate, Machine, NoRoom};
-use crate::medium::Weather;
+use crate::medium::{Handicap, Weather};
 use crate::recovery::{CLUSTER, SECOND, recovery, running, settings, sizes};
 use crate::seeded::seeds;
 use crate::world::{Aftermath, Physics, World, scenario, simulate};
@@ -258,6 +258,30 @@ fn so_do_stops_beside_slow_plans_unfit_machines_and_dead_ends() {
 #[test]
 fn so_does_the_stop_of_a_machine_that_has_not_learnt_that_it_is_needed() {
     assert_eq!(play(6_562_000_455).breaches, []);
+}
+
+#[test]
+fn nor_is_a_window_dropped_if_the_first_read_that_would_have_told_it_still_hangs() {
+    scenario(CLUSTER, async |world| {
+        let timeouts = Timeouts { store: 60 * SECOND, ..Timeouts::default() };
+        let settings = Settings { min_machines: 8, plan: Options::default(), timeouts, ..settings(8) };
+        let machines = running(world, &settings).await;
+        let worker = world.machine(world.epochs().await[0].workers().next().unwrap().process.pid as usize);
+        let spare = world.launch(&Settings { spare: true, ..settings });
+        sleep(3 * SECOND).await;
+        handicap(world, &spare, Handicap::LargestCall(2000));
+        machines[1..].iter().find(|it| it.index != worker.index).unwrap().end(Fate::Killed);
+        recovery(world).await;
+        assert!(world.epochs().await[1].members.iter().any(|it| it.process == spare.process && it.stands_by));
+
+        world.medium.disk().weather.part_time = 5 * SECOND;
+        sleep(SECOND).await;
+        spare.interrupt(Interrupt::Stop);
+        sleep(SECOND).await;
+        let stop = Stop::of(world, &worker);
+        assert!(world.within(20 * SECOND, || !worker.is_alive()).await);
+        assert!(stop.step > stop.committed && worker.outcome().log.committed() >= stop.step, "it is dropped");
+    });
 }
 
 /// Gives the [`OCCASIONS`] that the schedules met.
