@@ -22,6 +22,25 @@ which a heartbeat is given up. All machines have the same steps, so one that mea
 
 That costs one pause of 36 s or more. Where a call takes just under a step of the bound, the limit grows by only a few percent with each round of parts.
 
-**Still open.** A tester of that fix tried it on Ceph, with a save of 160 MB, once for each case. Three machines took 221 s at 5 s a call, where they had not committed in 482 s before, and 674 s at 7 s a call. One machine at 9 s a call had written 124 MiB
-after 690 s, against 9 MiB before, and needed 264 s for all if the store was slow from the start. A round of parts takes two or three calls there, and one in the model. No remedy has been tried.
-`a_store_that_turns_very_slow_takes_at_most_twice_as_long_as_one_that_always_was` is the expected failure.
+**Found later.** A tester of that fix tried it on Ceph, with a save of 160 MB, once for each case. Three machines took 221 s at 5 s a call, where they had not committed in 482 s before, and 674 s at 7 s a call. One machine at 9 s a call had written 124 MiB
+after 690 s, against 9 MiB before, and needed 264 s for all if the store was slow from the start. A round of parts takes two or three calls there, and one in the model. With three, and with calls that differ by a quarter, the model showed three causes:
+
+- The limit grew by the ratio of the bound to the whole delay, though parts add nothing to what remains without them. It now grows by what is left of the bound, as far as that is safe if the rest is other machines' queue.
+- A delay just under a step of the bound left no room to grow, and never led to a pause. Now all machines pause when it is within a factor of 1.4, and the bound rises that far above what lasts.
+- A machine that saves alone took the same care as several. It now takes what it measures in a pause for the store's own.
+
+| calls for 160 MiB in the model, where 24 do if the store was always so slow | 2 s | 4.2 s | 5 s | 7 s | 9 s | 12 s |
+|---|--:|--:|--:|--:|--:|--:|
+| one machine, before | 78 | 37 | 43 | 85 | 64 | 259 |
+| now | 40 | 31 | 31 | 34 | 34 | 34 |
+| three, before | 43 | 175 | 50 | 92 | 64 | 259 |
+| now | 40 | 38 | 38 | 41 | 40 | 40 |
+| three with uneven calls, before | 265 | 1,537 | over 2,000 | 138 | over 2,000 | 1,871 |
+| now | 48 | 68 | 37 | 101 | 60 | 42 |
+
+The test is `a_store_that_turns_very_slow_takes_at_most_twice_as_long_as_one_that_always_was`. The cost is more pauses: for one heartbeat where a lone machine is late at its lowest limit, and for all machines that save while calls take over 3.2 s and four times what they did before.
+
+**Tried in vain.** Judging a pause by its mean delay, and letting the delay pass its bound by a quarter for one round. With either, machines on one slow link outbid each other, to delays of 27 s and of 7 s.
+
+**Still open.** Several machines keep their queue shorter than they would on a store that was always slow, since each may be measuring the others'. With uneven calls or on a link of 20 MiB/s the model takes up to six times as long.
+`so_does_an_uneven_one_for_several_machines` is the expected failure.

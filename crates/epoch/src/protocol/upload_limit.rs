@@ -28,13 +28,15 @@ const TARGET_OVER_IDLE: u32 = 4;
 /// without a bound they would outbid each other until all seem dead.
 const BASE_DELAY_DIVISOR: u32 = 4;
 
-/// A delay that a pause of the parts does not end counts for up to this fraction of the timeout. For the same reason that
-/// too is bounded, and a machine that saves alone has the whole timeout, since nobody waits for its heartbeats.
+/// A delay that a pause of the parts does not end counts for up to this fraction of the timeout, for the same reason.
 const PAUSED_DELAY_DIVISOR: u32 = 2;
 
-/// While a delay is beyond that bound, all machines whose parts could cause it lower their limits and pause too. One that
+/// While a delay is near that bound or beyond it, all machines whose parts could cause it pause too. One that
 /// outlasts a pause of so many calls is therefore the store's own, and raises the bound by as many steps as it needs.
 const CALLS_IN_LONG_PAUSE: u32 = 8;
+
+/// A slow store is also uneven, so a bound on its delay needs this factor of room.
+const UNEVENNESS: f64 = 1.4;
 
 /// A heartbeat is given up after this many timeouts, so the bound rises no further.
 const MOST_TIMEOUTS_OF_DELAY: u32 = 2;
@@ -59,8 +61,9 @@ pub(super) struct UploadLimit {
     lasting_delay: Duration,
     /// Whether no other machine of the run saves.
     pub is_alone: bool,
-    /// Since when every small call has been late in spite of the lowest limit, and the least of their delays.
-    late_at_lowest: Option<(Instant, Duration)>,
+    /// Since when every small call has been near the bound, or late in spite of the lowest limit, and the least of their
+    /// delays.
+    held_back: Option<(Instant, Duration)>,
     /// The last small call that took longer than it should.
     late_call: Option<Range<Instant>>,
     /// When a part was last on its way.
@@ -87,7 +90,7 @@ impl UploadLimit {
             lasting_delay: Duration::ZERO,
             paused_delay: Duration::ZERO,
             is_alone: false,
-            late_at_lowest: None,
+            held_back: None,
             late_call: None,
             busy_at: None,
         }
@@ -123,15 +126,17 @@ impl UploadLimit {
         self.lasting_delay = self.lasting_delay.min(self.delay);
         self.base_delay = self.base_delay.min(self.delay);
         self.paused_delay = self.paused_delay.min(self.delay);
-        let (is_late, earlier) = (self.headroom(self.delay) < 1.0, self.late_at_lowest.take());
-        if is_late && self.bytes == self.least_bytes() {
+        let (is_late, earlier) = (self.headroom(self.delay) < 1.0, self.held_back.take());
+        if is_late && self.bytes == self.least_bytes() || self.is_near_bound() {
             let (since, least_delay) = earlier.unwrap_or((small_call.end, self.delay));
             let least_delay = least_delay.min(self.delay);
             if small_call.end < since + self.timeout {
-                self.late_at_lowest = Some((since, least_delay));
+                self.held_back = Some((since, least_delay));
             } else {
                 self.base_delay = least_delay.min(self.timeout / BASE_DELAY_DIVISOR);
-                if self.base_delay < least_delay && least_delay < MOST_TIMEOUTS_OF_DELAY * self.timeout {
+                if (self.is_alone || self.base_delay < least_delay)
+                    && least_delay < MOST_TIMEOUTS_OF_DELAY * self.timeout
+                {
                     let ends_by =
                         small_call.end + CALLS_IN_LONG_PAUSE * least_delay.max(self.most_paused_delay());
                     self.pause.get_or_insert(Pause { ends_by, least_delay });
@@ -144,12 +149,18 @@ impl UploadLimit {
     }
 
     fn observe_in_pause(&mut self, small_call: &Range<Instant>) {
-        let is_bearable = self.delay < TARGET_DELAY + self.most_paused_delay();
+        let is_idle = self.busy_at < Some(small_call.start);
+        let is_bearable = !self.is_near_bound() && self.delay < TARGET_DELAY + self.most_paused_delay();
         let Some(pause) = &mut self.pause else { return };
         pause.least_delay = pause.least_delay.min(self.delay);
-        if small_call.end >= pause.ends_by {
-            self.lasting_delay = self.lasting_delay.max(pause.least_delay);
-        } else if !is_bearable || self.busy_at >= Some(small_call.start) {
+        if is_idle && self.is_alone {
+            // There is no other machine whose queue this could be.
+            self.idle_delay = self.delay;
+        } else if small_call.end >= pause.ends_by {
+            if !is_bearable {
+                self.lasting_delay = self.lasting_delay.max(pause.least_delay);
+            }
+        } else if !is_bearable || !is_idle {
             return;
         }
         // The same call is observed again, and must not pass for one of an idle machine then.
@@ -162,31 +173,56 @@ impl UploadLimit {
         self.busy_at = Some(now);
     }
 
-    /// A part was written in the time of `write`. Over a round of parts, this scales the limit by the headroom, but by
+    /// A part was written in the time of `write`. Over a round of parts, this scales the limit by its growth, but by
     /// at most 2.
     pub fn written(&mut self, part_bytes: u64, write: Range<Instant>) {
         // Where packets are dropped, most small calls are lucky. So one that was late counts against each part that it met.
         let late_call = self.late_call.as_ref().filter(|call| call.end > write.start);
         let delay = late_call.map_or(self.delay, |call| call.end - call.start);
         // A part that was quick has met no long queue, whatever a small call met.
-        let headroom = self.headroom(delay.min(write.end - write.start));
-        let change = part_bytes as f64 * (headroom.min(2.0) - 1.0);
+        let change = part_bytes as f64 * (self.growth(delay.min(write.end - write.start)).min(2.0) - 1.0);
         self.bytes = ((self.bytes as f64 + change) as u64).clamp(self.least_bytes(), self.most_bytes());
     }
 
     /// By what factor this delay may still grow.
     fn headroom(&self, delay: Duration) -> f64 {
+        self.allowed_delay().div_duration_f64(delay)
+    }
+
+    fn allowed_delay(&self) -> Duration {
         let paused = (TARGET_OVER_IDLE * self.paused_delay).min(self.most_paused_delay());
-        (TARGET_DELAY + self.base_delay.max(TARGET_OVER_IDLE * self.idle_delay).max(paused))
-            .div_duration_f64(delay)
+        let base = self.base_delay.mul_f64(UNEVENNESS).min(self.timeout / BASE_DELAY_DIVISOR);
+        TARGET_DELAY + base.max(TARGET_OVER_IDLE * self.idle_delay).max(paused)
+    }
+
+    /// By what factor the parts on their way may grow. They add nothing to the delay that remains without them. But all
+    /// of that which has not lasted may be the queue of other machines, and must stay within the bound if it grows too.
+    fn growth(&self, delay: Duration) -> f64 {
+        let headroom = self.headroom(delay);
+        if headroom <= 1.0 {
+            return headroom;
+        }
+        let up_to = |most: Duration, fixed: Duration| {
+            most.saturating_sub(fixed).div_duration_f64(delay.saturating_sub(fixed))
+        };
+        let hoped = up_to(self.allowed_delay(), self.base_delay.max(self.paused_delay));
+        let safe = up_to(TARGET_DELAY + self.most_paused_delay(), self.lasting_delay);
+        hoped.min(safe).max(headroom)
+    }
+
+    /// Whether the bound leaves too little room to grow, and could rise.
+    fn is_near_bound(&self) -> bool {
+        let (bound, needed) = (self.most_paused_delay(), self.delay.mul_f64(UNEVENNESS));
+        bound < MOST_TIMEOUTS_OF_DELAY * self.timeout
+            && needed > self.allowed_delay().max(TARGET_DELAY + bound)
     }
 
     fn most_paused_delay(&self) -> Duration {
         // All machines have the same steps, so one that measures the queue of the others does not outbid them.
         let step = self.timeout / PAUSED_DELAY_DIVISOR;
-        let steps = self.lasting_delay.saturating_sub(TARGET_DELAY).div_duration_f64(step) as u32;
-        let least = if self.is_alone { self.timeout } else { step };
-        (step * steps.saturating_add(1)).clamp(least, MOST_TIMEOUTS_OF_DELAY * self.timeout)
+        let needed = self.lasting_delay.mul_f64(UNEVENNESS).saturating_sub(TARGET_DELAY);
+        let steps = needed.div_duration_f64(step) as u32;
+        (step * steps.saturating_add(1)).min(MOST_TIMEOUTS_OF_DELAY * self.timeout)
     }
 
     fn least_bytes(&self) -> u64 {
@@ -297,16 +333,18 @@ mod tests {
         }
     }
 
-    /// The calls that it takes to write 160 MiB, where a call takes 9 s and a round of parts three calls, as on S3.
-    fn calls_for_a_save_on_s3(idle_delay: Duration) -> u32 {
-        let mut limit = UploadLimit { is_alone: true, ..UploadLimit::new(16 << 20, TIMEOUT) };
+    /// The calls that it takes each of some `machines` to write 160 MiB, where a round of parts takes three, as on S3.
+    /// They take `delay_s`, and by turns so much of it `more_or_less`.
+    fn calls_for_a_save_on_s3(machines: usize, idle_delay_s: f64, delay_s: f64, more_or_less: f64) -> usize {
+        let mut limit = UploadLimit { is_alone: machines == 1, ..UploadLimit::new(16 << 20, TIMEOUT) };
         let (mut now, mut written, mut calls) = (Instant::now(), 0, 0);
-        limit.observe(now..now + idle_delay);
-        now += idle_delay;
-        while written < 160 << 20 {
+        limit.observe(now..now + Duration::from_secs_f64(idle_delay_s));
+        now += Duration::from_secs_f64(idle_delay_s);
+        while written < 160 << 20 && calls < 1000 {
             let (began, bytes) = (now, if limit.is_paused() { 0 } else { limit.bytes() });
             for _ in 0..if bytes > 0 { 3 } else { 1 } {
-                let call = now..now + Duration::from_secs(9);
+                let factor = 1.0 + more_or_less * [0.0, 1.0, 0.0, -1.0][calls % 4];
+                let call = now..now + Duration::from_secs_f64(factor * delay_s);
                 (now, calls) = (call.end + Duration::from_millis(1), calls + 1);
                 if bytes > 0 {
                     limit.set_busy(call.end);
@@ -319,13 +357,29 @@ mod tests {
         calls
     }
 
+    fn assert_at_most_twice_as_long(machines: usize, delay_s: f64, more_or_less: f64) {
+        let [turned, always] =
+            [0.01, delay_s].map(|idle_s| calls_for_a_save_on_s3(machines, idle_s, delay_s, more_or_less));
+        assert!(
+            turned <= 2 * always,
+            "it crawls: {turned} calls of {delay_s} s for {machines}, and not {always}"
+        );
+    }
+
+    #[test]
+    fn a_store_that_turns_very_slow_takes_at_most_twice_as_long_as_one_that_always_was() {
+        for delay_s in [2.0, 4.2, 5.0, 7.0, 8.2, 9.0, 12.0, 14.0] {
+            for (machines, more_or_less) in [(1, 0.0), (1, 0.25), (3, 0.0)] {
+                assert_at_most_twice_as_long(machines, delay_s, more_or_less);
+            }
+        }
+    }
+
     /// A known issue.
     #[test]
     #[should_panic(expected = "it crawls")]
-    fn a_store_that_turns_very_slow_takes_at_most_twice_as_long_as_one_that_always_was() {
-        let [turned, always] =
-            [Duration::from_millis(10), Duration::from_secs(9)].map(calls_for_a_save_on_s3);
-        assert!(turned <= 2 * always, "it crawls: {turned} calls, and not {always}");
+    fn so_does_an_uneven_one_for_several_machines() {
+        [3.0, 5.0, 7.0, 9.0].into_iter().for_each(|delay_s| assert_at_most_twice_as_long(3, delay_s, 0.25));
     }
 
     #[test]
