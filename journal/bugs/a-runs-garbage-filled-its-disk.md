@@ -11,4 +11,11 @@ A collection that fails is tried again.
 
 **Test.** `the_parts_of_an_epoch_that_was_lost_make_room_for_the_next_even_if_deleting_fails_at_first`.
 
-**Cost.** About ten more listings for each launch on an older run, and for each recovery, beside the build. A disk that has no room even for the epoch's record still needs some made by hand.
+**Cost.** About ten more listings for each launch on an older run, and for each recovery, beside the build.
+
+**On a disk with no room even for the record** the run still waited. A launch or a record that finds the store full now first deletes what needs no record: old state, and unfinished writes of state. And in a directory, the leader keeps a reserve that goes then too.
+It is a sixteenth of the state, at most 1 MiB, and is not kept for a state below 1 MiB. The tests are `they_do_so_even_on_a_disk_with_no_room_for_the_record_of_the_next` and `a_run_without_a_reserve_deletes_unfinished_writes_to_make_room`.
+
+That costs the reserve's room until the run has finished, one write, and a look every 32 s. Before the first commit there is no reserve, and nothing to lose by `--overwrite`. Whoever else fills the disk can take the room first.
+
+**Tried in vain.** On paper: deleting whole parts of the last epoch before the record. Its leader may only be paused, with their commit in hand, and nothing but a record keeps that out.

@@ -85,6 +85,11 @@ impl StoreError {
     pub fn is_transient(&self) -> bool {
         matches!(self, Self::Backend(BackendError::Transient(_) | BackendError::Full(_)))
     }
+
+    /// Whether the store had no room.
+    pub fn is_full(&self) -> bool {
+        matches!(self, Self::Backend(BackendError::Full(_)))
+    }
 }
 
 /// A rule of the log that a record breaks.

@@ -29,6 +29,7 @@ mod provenance;
 mod reader;
 mod removal;
 mod repair;
+mod room;
 mod seal;
 mod secret;
 mod share;

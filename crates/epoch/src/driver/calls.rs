@@ -6,7 +6,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{LocalBoxFuture, poll_fn};
+use futures::future::{LocalBoxFuture, join_all, poll_fn};
 use ranvier_store::{BackendError, LogSummary, Store, StoreError};
 use tokio::time::Instant;
 
@@ -34,6 +34,8 @@ pub(super) enum CallKind {
     Collect,
     /// Writing a checkpoint of the log.
     Checkpoint,
+    /// Keeping room for a record.
+    Reserve,
     /// Putting the store to a trial.
     Trial,
 }
@@ -44,7 +46,7 @@ impl CallKind {
     fn time_limits(self, intervals: Intervals) -> (Duration, Duration) {
         match self {
             Self::WriteHeartbeat => (intervals.timeouts.store / 4, 2 * intervals.timeouts.store),
-            Self::Log | Self::ListHeartbeats | Self::ReadHeartbeat(_) | Self::Checkpoint => {
+            Self::Log | Self::ListHeartbeats | Self::ReadHeartbeat(_) | Self::Checkpoint | Self::Reserve => {
                 (intervals.timeouts.store / 2, 4 * intervals.timeouts.store)
             }
             Self::Trial => (intervals.timeouts.store, intervals.timeouts.store),
@@ -162,13 +164,11 @@ impl<'a, T> PendingStoreCalls<'a, T> {
         self.by_kind.retain(|&kind, _| !chosen(kind));
     }
 
-    /// Ends all calls, but lets the one in `kind` finish.
-    pub async fn finish(mut self, kind: CallKind) {
-        let last = self.by_kind.remove(&kind).and_then(|call| call.running);
+    /// Ends all calls, but lets those of these `kinds` finish.
+    pub async fn finish(mut self, kinds: &[CallKind]) {
+        let last = Vec::from_iter(kinds.iter().filter_map(|kind| self.by_kind.remove(kind)?.running));
         drop(self);
-        if let Some(last) = last {
-            _ = last.await;
-        }
+        join_all(last).await;
     }
 
     /// Waits for a call to end, for one to become due, or until the `latest` moment. A transient failure gives
@@ -243,7 +243,10 @@ impl<'a, T> PendingStoreCalls<'a, T> {
     /// What is wrong with the store, once a call that the run needs has been failing for a heartbeat interval.
     pub fn trouble(&self, intervals: Intervals) -> Option<String> {
         let mut needed = self.by_kind.iter().filter(|(kind, _)| {
-            !matches!(kind, CallKind::ReadHeartbeat(_) | CallKind::Collect | CallKind::Checkpoint)
+            !matches!(
+                kind,
+                CallKind::ReadHeartbeat(_) | CallKind::Collect | CallKind::Checkpoint | CallKind::Reserve
+            )
         });
         needed.find_map(|(kind, call)| match &call.failure {
             Some(failure) => (failure.since.elapsed() >= intervals.heartbeat).then(|| failure.why.clone()),
@@ -283,6 +286,6 @@ mod tests {
         calls.start(CallKind::WriteHeartbeat, async { Err(refusal.clone()) });
         let outcome = calls.next(Intervals::new(Timeouts::default(), 1), Instant::now()).await;
         assert_eq!(outcome, Err(refusal.clone()));
-        calls.finish(CallKind::WriteHeartbeat).await;
+        calls.finish(&[CallKind::WriteHeartbeat]).await;
     }
 }

@@ -211,6 +211,9 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
         match response {
             Response::Logged => {
                 let mut log = self.requests.log.try_lock().expect("no call on the log is pending");
+                if maintenance.reserve_bytes.is_none() {
+                    maintenance.reserve_bytes = self.requests.store.reserve_bytes(&log.summary);
+                }
                 self.protocol.handle_records(std::mem::take(&mut log.unseen), &log.summary)?;
             }
             Response::HeartbeatWritten => known.handle_heartbeat_written(calls.is_settled()),
@@ -231,6 +234,7 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
                 maintenance.collected = epochs;
                 warning.into_iter().for_each(|warning| known.report(Event::Warning(warning)));
             }
+            Response::Reserved => {}
             Response::Checkpointed(records, warning) => {
                 maintenance.checkpointed = records;
                 warning.into_iter().for_each(|warning| known.report(Event::Warning(warning)));

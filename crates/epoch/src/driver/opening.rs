@@ -156,10 +156,12 @@ impl<'a, S> Opening<'a, S> {
         loop {
             let attempt = async {
                 self.store.read_summary(&mut read_so_far).await?;
-                match read_so_far.clone() {
-                    Some(log) => self.join_run(log).await,
-                    None => self.create_run().await,
+                let Some(log) = &read_so_far else { return self.create_run().await };
+                let outcome = self.join_run(log.clone()).await;
+                if matches!(&outcome, Err(Error::Store(error)) if error.is_full()) {
+                    _ = self.store.make_room(log).await;
                 }
+                outcome
             };
             let error = match timeout(time_limit, attempt).await {
                 Ok(Err(Error::Store(error @ StoreError::Superseded(_)))) if read_so_far.is_none() => {

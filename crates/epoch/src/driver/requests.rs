@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use futures::future::{join, try_join, try_join_all};
+use futures::FutureExt;
+use futures::future::{join3, try_join, try_join_all};
 use ranvier_store::{
     BackendError, LogFold, LogSummary, LogViolation, Record, RunId, SavedState, StateReader, Store,
     StoreError,
@@ -17,6 +18,9 @@ use crate::heartbeat::{Heartbeat, list_machines, name_of, set_aside, sign_off, w
 use crate::protocol::{FailingTransfers, Knowledge, Maintenance, PARTS_IN_BATCH, Protocol};
 
 const MOST_READS_AT_ONCE: usize = 64;
+
+/// So often the leader looks whether the reserve is still there.
+const TIMEOUTS_BETWEEN_RESERVES: u32 = 4;
 
 pub(super) struct Requests<'a> {
     pub store: &'a Store,
@@ -49,6 +53,8 @@ pub(super) enum Response {
     Collected(usize, Option<String>),
     /// The same for a checkpoint of so many records.
     Checkpointed(u64, Option<String>),
+    /// The reserve is there, or will be tried again.
+    Reserved,
 }
 
 /// The log as the calls read and write it.
@@ -130,15 +136,22 @@ impl<'a> Requests<'a> {
                 if is_repeated && store.refresh(&mut *log).await? {
                     return Ok(Response::Logged);
                 }
-                if needs_test {
-                    test_store(store, &log.summary).await?;
-                }
-                // A read that failed halfway may have brought records that the decision did not know of.
-                let Some(next) = next.filter(|_| log.summary.records() == seen) else {
-                    return store.refresh(&mut *log).await.map(|_| Response::Logged);
+                let append = async {
+                    if needs_test {
+                        test_store(store, &log.summary).await?;
+                    }
+                    // A read that failed halfway may have brought records that the decision did not know of.
+                    let Some(next) = next.filter(|_| log.summary.records() == seen) else {
+                        return store.refresh(&mut *log).await.map(drop);
+                    };
+                    let record = next.after(&log.summary, unix_ms)?;
+                    store.append(&mut *log, record).await.map(drop)
                 };
-                let record = next.after(&log.summary, unix_ms)?;
-                store.append(&mut *log, record).await.map(|_| Response::Logged)
+                let outcome = append.await;
+                if outcome.as_ref().is_err_and(StoreError::is_full) {
+                    _ = store.make_room(&log.summary).await;
+                }
+                outcome.map(|()| Response::Logged)
             });
         }
         Ok(())
@@ -215,7 +228,7 @@ impl<'a> Requests<'a> {
         }
     }
 
-    /// Collects garbage, and writes checkpoints of the log.
+    /// Collects garbage, writes checkpoints of the log, and keeps the reserve.
     pub fn maintain(&mut self, Protocol { known, maintenance, .. }: &mut Protocol) {
         let (store, intervals) = (self.store, known.intervals());
         if known.leads()
@@ -257,12 +270,20 @@ impl<'a> Requests<'a> {
                 }
             });
         }
+        if known.leads()
+            && let Some(bytes) = maintenance.reserve_bytes
+            && self.calls.is_due(CallKind::Reserve, TIMEOUTS_BETWEEN_RESERVES * intervals.timeouts.store)
+        {
+            let run = self.run;
+            self.calls
+                .start(CallKind::Reserve, store.keep_reserve(run, bytes).map(|_| Ok(Response::Reserved)));
+        }
     }
 
     /// Ends all calls, and gives the store back.
     pub async fn withdraw_heartbeat(self, known: &Knowledge<'_>, joins_again: bool) -> &'a Store {
-        // A heartbeat still on its way would undo the withdrawal.
-        self.calls.finish(CallKind::WriteHeartbeat).await;
+        // A write that is still on its way would undo the deletion of its object.
+        self.calls.finish(&[CallKind::WriteHeartbeat, CallKind::Reserve]).await;
         let (store, run, id) = (self.store, self.run, known.id());
         _ = if joins_again {
             set_aside(store, run, id, Some(known.heartbeat.clone())).await
@@ -283,5 +304,10 @@ pub(super) async fn finish_maintenance(store: &Store, known: &Knowledge<'_>, mai
             _ = store.checkpoint_log(&known.log.summary).await;
         }
     };
-    _ = join(checkpoint, store.collect_recent(&known.log.summary, &maintenance.ended)).await;
+    let release = async {
+        if maintenance.reserve_bytes.is_some() && known.log.committed >= known.settings.until {
+            _ = store.release_reserve(known.log.summary.run()).await;
+        }
+    };
+    _ = join3(checkpoint, release, store.collect_recent(&known.log.summary, &maintenance.ended)).await;
 }

@@ -18,6 +18,8 @@ pub(crate) struct Maintenance {
     pub collected: usize,
     /// How many records this machine's last checkpoint covers.
     pub checkpointed: u64,
+    /// The room to keep for a record, in case the store becomes full.
+    pub reserve_bytes: Option<u64>,
 }
 
 impl Maintenance {
@@ -26,7 +28,7 @@ impl Maintenance {
         let committing = log.last_commit().map_or(1, |commit| commit.epoch);
         let first = committing.min(log.epoch_count().saturating_sub(EPOCHS_A_TAKEOVER));
         let ended = log.epoch().map(|latest| EndedEpochs::before(latest, first)).into_iter().collect();
-        Self { has_garbage: false, ended, collected: 0, checkpointed: 0 }
+        Self { has_garbage: false, ended, collected: 0, checkpointed: 0, reserve_bytes: None }
     }
 
     pub(super) fn epoch_began(&mut self, epoch: &EpochRecord) {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -38,6 +39,8 @@ pub struct Disk {
     pub handover_attempts: u64,
     /// The run that was in this place before.
     pub removed_run: Option<RunId>,
+    /// Whether it passes for a file system.
+    pub is_directory: bool,
     pub weather: Weather,
     pub bug: Option<Bug>,
 }
@@ -57,6 +60,8 @@ pub struct Weather {
     pub is_full: bool,
     /// It is full for any further part of state.
     pub most_state_parts: Option<usize>,
+    /// It is full for whatever would make it hold more.
+    pub most_bytes: Option<usize>,
     pub is_away: bool,
     /// Clients that cannot reach it.
     pub cut_off: BTreeSet<u64>,
@@ -111,6 +116,7 @@ impl Medium {
             state_reads: 0,
             handover_attempts: 0,
             removed_run: None,
+            is_directory: false,
             weather,
             bug: None,
         })))
@@ -217,6 +223,10 @@ impl Medium {
 impl Disk {
     pub fn state_parts(&self) -> usize {
         self.visible.keys().filter(|key| key.starts_with("state/")).count()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.visible.values().map(Bytes::len).sum()
     }
 
     fn is_full_for(&self, key: &str) -> bool {
@@ -355,6 +365,9 @@ async fn land(
             Write::Create(_) if is_fenced && disk.visible.contains_key(&key) => return Ok(Creation::Exists),
             _ if disk.is_full_for(&key) => return Err(failure("no space is left")),
             Write::Put(bytes) | Write::Create(bytes) | Write::Overwrite(bytes) => {
+                if disk.weather.most_bytes.is_some_and(|most| disk.bytes() + bytes.len() > most) {
+                    return Err(BackendError::Full("no space is left".into()));
+                }
                 disk.visible.insert(key.clone(), bytes.clone());
             }
         }
@@ -405,6 +418,10 @@ impl Backend for Client {
 
     async fn delete(&self, key: &str) -> Result<(), BackendError> {
         self.write(key, Write::Delete).await.map(drop)
+    }
+
+    fn local_path(&self, key: &str) -> Option<PathBuf> {
+        self.medium.disk().is_directory.then(|| key.into())
     }
 
     async fn touch(&self, key: &str) {

@@ -1,5 +1,6 @@
 //! Repairs and the collection of garbage, beside a live run. All times are simulated.
 
+use ranvier_epoch::Settings;
 use ranvier_store::{Appended, Author, Parts, Record, Repair};
 use tokio::time::sleep;
 
@@ -57,4 +58,47 @@ fn the_parts_of_an_epoch_that_was_lost_make_room_for_the_next_even_if_deleting_f
             assert!(world.within(20 * SECOND, || world.committed() > committed).await, "it waits for room");
         });
     }
+}
+
+fn fill_the_disk(world: &World) {
+    let disk = &mut *world.medium.disk();
+    disk.weather.most_bytes = Some(disk.bytes());
+}
+
+#[test]
+fn they_do_so_even_on_a_disk_with_no_room_for_the_record_of_the_next() {
+    for survivors in [0, 1] {
+        scenario(CLUSTER, async |world| {
+            world.medium.disk().is_directory = true;
+            world.ballast_bytes.set(128 << 10);
+            let settings = Settings { until: 200, ..settings(2) };
+            let machines = running(world, &settings).await;
+            world.medium.disk().weather.stuck_uploads.insert(machines[1].process.id);
+            sleep(10 * SECOND).await;
+            fill_the_disk(world);
+            sleep(2 * SECOND).await;
+            machines[survivors..].iter().for_each(|machine| machine.end(Fate::Killed));
+            if survivors == 0 {
+                world.launch(&Settings { machines: 1, ..settings });
+            }
+            assert!(world.within(60 * SECOND, || world.alive().is_empty()).await, "it waits for room");
+            assert_eq!(world.committed(), 200);
+            assert!(!world.medium.disk().visible.keys().any(|key| key.starts_with("probes/")));
+        });
+    }
+}
+
+#[test]
+fn a_run_without_a_reserve_deletes_unfinished_writes_to_make_room() {
+    scenario(CLUSTER, async |world| {
+        running(world, &settings(1)).await[0].end(Fate::Killed);
+        sleep(SECOND).await;
+        let part = world.medium.disk().visible.keys().find(|key| key.starts_with("state/")).cloned().unwrap();
+        let unfinished = format!("{}-0000001999-0.part~0123", part.rsplitn(3, '-').last().unwrap());
+        world.medium.disk().visible.insert(unfinished, vec![0; 1 << 20].into());
+        fill_the_disk(world);
+        let committed = world.committed();
+        world.launch(&settings(1));
+        assert!(world.within(20 * SECOND, || world.committed() > committed).await, "it waits for room");
+    });
 }
