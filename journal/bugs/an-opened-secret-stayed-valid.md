@@ -20,4 +20,15 @@ That costs a listing of the store's top folder and a look at each twin, for each
 And a second `chmod` could open the successor while it was written. That was taken for a file system without rights, and the open secret stayed for the rest of the launch. Now it takes eight such successors over 0.6 s,
 and an open secret is tried again every 30 s. On a file system without rights, each of those tries holds up the commits for that 0.6 s: `a_successor_that_is_opened_too_is_not_the_last_unless_all_are`.
 
-**What is left.** A `chmod` in a loop that hits all eight successors still passes for such a file system until the next try. A secret that is opened and closed again just while a machine joins goes unnoticed. Until a machine's next part, or for 2 s, a poser can still be heard, which costs that same recovery. Where the stamp is dated ahead, as on CephFS, a secret that is opened and closed within its first 2 s goes unnoticed.
+**Three gaps** that this left have been closed since.
+
+- A `chmod` in a loop that hit all eight successors passed for a file system without rights. Now the store is asked: it makes up to 16 files and looks at each at once. If one begins closed, the renewal fails for the moment, and nothing is committed until the loop has ended.
+  So a run also waits, and says why, where some service opens every new file: `nothing_is_committed_while_a_loop_opens_each_new_secret`, and `a_file_system_without_rights_is_used_and_tried_again_twice_a_minute` for the other side.
+- A secret that seemed changed when a machine joined was kept, so that no machine would join again for ever. Now it is renewed, and kept only at the fourth such join in a row:
+  `a_secret_that_was_opened_and_closed_during_a_join_is_renewed_before_any_commit`. Where no secret keeps its dates, that holds up a launch's first commit for 0.6 s.
+- On CephFS the stamp was dated up to 2 s ahead. Now it is as little as will do, from 10 ms, and its writer waits for twice that and looks for a change itself: `a_stamp_that_is_dated_ahead_shows_a_change_within_its_leeway_and_just_after`.
+
+`a_stop_is_not_forgotten_over_a_new_secret` shows that a stop outlasts the new join.
+
+**What is left.** If every new secret is opened and closed again before anybody has looked, only its dates tell. A service that labels each new file leaves the same dates, and to commit nothing there would refuse every run. An opening and closing within the milliseconds before a new secret is stamped leaves none.
+Until a machine's next part, or for 2 s, a poser can still be heard, which costs that same recovery.

@@ -88,8 +88,6 @@ def test_a_secret_is_renewed_only_if_its_rights_were_changed() -> None:
     secret = secret_after_launch(0, 1)
     for duration_ms, modes in enumerate([[], [0o644], [0o644, 0o600]], start=2):
         before = secret.read_bytes()
-        # The stamp is dated ahead there.
-        time.sleep(2)
         for mode in modes:
             secret.chmod(mode)
         assert (secret_after_launch(1, duration_ms).read_bytes() != before) == bool(modes)

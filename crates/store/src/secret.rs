@@ -58,10 +58,12 @@ impl Store {
     /// successor by creating a file that is named after it, so it does not matter whose replacement comes last.
     ///
     /// A file system that keeps no rights, or no dates, makes none that is better. The secret stays then, or machines
-    /// that start together would replace each other's for nothing.
+    /// that start together would replace each other's for nothing. But if it is `chmod` that opens every successor, this
+    /// fails for the moment.
     pub async fn renew_secret(&self, run: RunId, (fault, old): (Access, u64)) -> Result<()> {
         let key = run.name(SECRET);
         let successor = format!("{key}{TEMP_MARK}{old:016x}{SUCCESSOR_MARK}");
+        let mut is_any_open = fault == Access::OpenToReaders;
         for pause_ms in PAUSES_MS {
             tokio::time::sleep(Duration::from_millis(pause_ms)).await;
             let mut fresh = [0; 32];
@@ -73,7 +75,12 @@ impl Store {
             if access != Access::OpenToReaders && [access, fault] != [Access::Changed; 2] {
                 return Ok(self.backend.put(&key, vec![self.durable_secret(&successor).await?]).await?);
             }
+            is_any_open |= access == Access::OpenToReaders;
             self.backend.delete(&successor).await?;
+        }
+        if is_any_open && self.backend.begins_closed(&key).await? {
+            let why = format!("each new secret in {self} is opened to readers; end the `chmod` that does so");
+            return Err(BackendError::Transient(why).into());
         }
         Ok(())
     }

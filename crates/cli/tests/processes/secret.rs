@@ -131,6 +131,21 @@ fn the_summary_covers_the_time_before_a_new_secret() {
     assert_eq!(summary["simulated_ms"], summary["committed_ms"]);
 }
 
+/// The window that the stop waits for finds the secret open, so the machine joins again first.
+#[test]
+fn a_stop_is_not_forgotten_over_a_new_secret() {
+    let lab = Lab::new();
+    let mut job = lab.start_run("store", "");
+    lab.await_commit("store");
+    job.pause();
+    fs::set_permissions(lab.path("store"), Permissions::from_mode(0o755)).unwrap();
+    fs::set_permissions(lab.of_run("store", "secret"), Permissions::from_mode(0o644)).unwrap();
+    job.signal(Signal::SIGTERM);
+    job.signal_group(Signal::SIGCONT);
+    assert_eq!(job.exit_code(), Some(75));
+    lab.finish_and_compare("store", "");
+}
+
 #[test]
 fn nothing_is_committed_that_was_computed_after_the_secret_could_be_read() {
     for modes in [&[0o644][..], &[0o644, 0o600]] {

@@ -87,7 +87,7 @@ pub async fn take_part(
     }
     let run = log.run();
     let log = Mutex::new(LogTail { summary: log, unseen: Vec::new() });
-    let guard = SecretGuard::new(store, run, secret, settings).await;
+    let guard = SecretGuard::new(store, run, secret, settings, &host.doubtful_joins).await;
     let mut driver = Driver {
         protocol: Protocol::new(known, secret, rate_limit),
         requests: Requests {

@@ -13,8 +13,12 @@ use crate::{Error, Settings};
 
 const BETWEEN_LOOKS: Duration = Duration::from_secs(2);
 
-/// What seemed a file system without rights may have been a long run of `chmod`. So renewal is tried again after this many.
+/// What seemed a file system without rights may since have been mounted with them. So renewal is tried again after this many.
 const LOOKS_OF_TOLERANCE: u32 = 15;
+
+/// If more secrets than this in a row seem changed as soon as they are made, it is not by a person. A machine that joined
+/// again for each would do so for ever.
+const MOST_DOUBTFUL_JOINS: u32 = 3;
 
 pub(super) struct SecretGuard<'a> {
     store: &'a Store,
@@ -27,12 +31,19 @@ pub(super) struct SecretGuard<'a> {
 }
 
 impl<'a> SecretGuard<'a> {
-    pub async fn new(store: &'a Store, run: RunId, held: [u8; 32], settings: &Settings) -> Self {
-        // The launch has just tried to replace one that seems changed. A machine that joined again for that as well might
-        // do so for ever.
+    /// It keeps the count of `doubtful_joins`, as [`Host`](crate::Host) describes it.
+    pub async fn new(
+        store: &'a Store,
+        run: RunId,
+        held: [u8; 32],
+        settings: &Settings,
+        doubtful_joins: &Cell<u32>,
+    ) -> Self {
         let at_first = tokio::time::timeout(BETWEEN_LOOKS, store.secret_access(run)).await;
         let changed = at_first.ok().and_then(Result::ok).flatten().filter(|(it, _)| *it == Access::Changed);
-        Self { store, run, held, takes_calls: settings.carrier == Carrier::Tcp, tolerated: changed.into() }
+        doubtful_joins.update(|joins| if changed.is_some() { joins + 1 } else { 0 });
+        let tolerated = changed.filter(|_| doubtful_joins.get() > MOST_DOUBTFUL_JOINS).into();
+        Self { store, run, held, takes_calls: settings.carrier == Carrier::Tcp, tolerated }
     }
 
     /// Whether all that the ranks have heard until now is from writers of the store.

@@ -233,6 +233,7 @@ async fn live(mut local_ranks: Ranks, interrupts: UnboundedReceiver<Interrupt>) 
         wall_clock: Box::new(move || (clock.now() + sleeper.slept.get()).as_millis() as u64),
         secret: [machine.index as u8; 32],
         cost_so_far: None.into(),
+        doubtful_joins: world.doubtful_joins.clone(),
         hint_socket: machine
             .process
             .hint_address

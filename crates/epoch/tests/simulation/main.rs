@@ -20,6 +20,7 @@ mod rate_limit;
 mod recovery;
 mod replacement;
 mod schedule;
+mod secret;
 mod seeded;
 mod standalone;
 mod stops;

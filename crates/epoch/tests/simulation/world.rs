@@ -78,6 +78,8 @@ pub struct World {
     pub dead_end: Cell<Option<Step>>,
     /// How much more each neuron saves than its hash.
     pub ballast_bytes: Cell<usize>,
+    /// What a machine that is launched now remembers of earlier secrets.
+    pub doubtful_joins: Cell<u32>,
     began: Instant,
     trace: RefCell<Vec<String>>,
 }
@@ -153,6 +155,7 @@ impl World {
             planning_time: Cell::default(),
             dead_end: Cell::default(),
             ballast_bytes: Cell::default(),
+            doubtful_joins: Cell::default(),
             began,
             trace,
         })

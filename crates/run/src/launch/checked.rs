@@ -92,7 +92,7 @@ impl CheckedLaunch {
         let can_rejoin = settings.carrier == Carrier::Tcp;
         let interrupted = Cell::new(None);
         let (mut interrupts, mut tried) = (pin!(interrupts.inspect(|&it| interrupted.set(Some(it)))), 0);
-        let cost_so_far = Cell::new(None::<CostSoFar>);
+        let (cost_so_far, doubtful_joins) = (Cell::new(None::<CostSoFar>), Cell::new(0));
         loop {
             let trace =
                 request.trace.as_deref().map(TraceFile::create).transpose().map_err(Error::Refused)?;
@@ -101,6 +101,7 @@ impl CheckedLaunch {
             let host =
                 request.host(&store, &setup.resources, hint_ip, settings.timeouts, &addresses[..tried])?;
             host.cost_so_far.set(cost_so_far.get());
+            host.doubtful_joins.set(doubtful_joins.get());
             // A launch that joins again means the run that it has left, and makes no other if that is gone.
             let store = cost_so_far
                 .get()
@@ -119,6 +120,7 @@ impl CheckedLaunch {
             let taking_part = taking_part.inspect_err(|error| {
                 former_ids.extend(error.asks_to_join_again().then_some(host.process.id));
                 cost_so_far.set(host.cost_so_far.get());
+                doubtful_joins.set(host.doubtful_joins.get());
             });
             let shared = tokio::select! {
                 outcome = taking_part => match outcome {
@@ -195,6 +197,7 @@ impl Launch {
             wall_clock: Box::new(host::unix_ms),
             secret,
             cost_so_far: None.into(),
+            doubtful_joins: 0.into(),
         })
     }
 }

@@ -17,7 +17,11 @@ pub async fn renew_if_unfit(store: &Store) -> Result<(), Error> {
     // Check again, and only after reading the heartbeats: a machine that was launched together with this one renews the
     // secret before it writes its first heartbeat.
     match (fault_of_secret(store, run).await, live) {
-        (Some(old), None) => Ok(store.renew_secret(run, old).await?),
+        (Some(old @ (fault, _)), None) => match store.renew_secret(run, old).await {
+            // The machine goes on trying, and commits nothing meanwhile.
+            Err(error) if error.is_transient() && fault != Access::ClosedToUs => Ok(()),
+            outcome => Ok(outcome?),
+        },
         (Some((Access::ClosedToUs, _)), Some(process)) => Err(Error::Refused(format!(
             "another user's launch is live in {store}, on {process}; wait for its end"
         ))),

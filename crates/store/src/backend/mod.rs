@@ -54,6 +54,11 @@ pub trait Backend: fmt::Display + Send + Sync {
         Ok(None)
     }
 
+    /// Whether an object with this key would begin closed to mere readers, as far as the medium tells.
+    async fn begins_closed(&self, _key: &str) -> Result<bool, BackendError> {
+        Ok(false)
+    }
+
     /// A handle on the same medium for a caller that tries failed calls again itself, if that makes a difference.
     fn without_retries(&self) -> Option<Arc<dyn Backend>> {
         None

@@ -65,6 +65,10 @@ impl Backend for Patient {
         self.insist(|| self.medium.access(key)).await
     }
 
+    async fn begins_closed(&self, key: &str) -> Outcome<bool> {
+        self.insist(|| self.medium.begins_closed(key)).await
+    }
+
     async fn modified_unix_ms(&self, key: &str) -> Outcome<Option<u64>> {
         self.insist(|| self.medium.modified_unix_ms(key)).await
     }

@@ -4,7 +4,8 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use ranvier_store::{Access, Store};
+use ranvier_store::backend::Directory;
+use ranvier_store::{Access, Backend, Store};
 
 use crate::fixture::RUN;
 use crate::tap::Tap;
@@ -48,4 +49,11 @@ async fn a_successor_that_is_opened_too_is_not_the_last_unless_all_are() {
         tap.dials().opened_creations = opened;
         assert_eq!(renew(&store).await, opened < usize::MAX);
     }
+}
+
+#[tokio::test]
+async fn a_directory_tells_whether_a_new_file_begins_closed_and_keeps_none() {
+    let folder = tempfile::tempdir().unwrap();
+    assert!(Directory::new(folder.path()).begins_closed("secret").await.unwrap());
+    assert_eq!(folder.path().read_dir().unwrap().count(), 0);
 }

@@ -49,6 +49,9 @@ const HAS_FAILED: &str = "its file system has turned read-only after an error, a
 /// A text is read in pieces of this size, so that a hole in it ends the read.
 const TEXT_PIECE_BYTES: u64 = 64 << 10;
 
+/// A `chmod` may find one new file in the microseconds before its maker looks at it, but not so many in a row.
+const LOOKS_AT_NEW_FILES: usize = 16;
+
 /// A directory, which is made at the first write.
 #[derive(Clone, Debug)]
 pub struct Directory {
@@ -291,6 +294,19 @@ impl Backend for Directory {
             Ok((access, version))
         };
         self.at("read", key, move |this, names| if_found(look(this, names))).await
+    }
+
+    async fn begins_closed(&self, key: &str) -> Result<bool, BackendError> {
+        self.at("write", key, |this, names| {
+            let root = this.open_root()?;
+            for _ in 0..LOOKS_AT_NEW_FILES {
+                if !is_open_to_readers(this.temp_file(names)?.as_file(), root.as_file())? {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        })
+        .await
     }
 
     async fn modified_unix_ms(&self, key: &str) -> Result<Option<u64>, BackendError> {
