@@ -19,4 +19,5 @@ store's copy of each list whose file is gone or has changed, before it starts it
 the run, and that a stop or an outage of S3 then ended it with 1. A third found that the next version made its folder before it knew that it needed one, so that a missing `TMPDIR` ended a healthy
 machine (`test_ranks_whose_list_is_sound_need_no_folder_for_downloads`), and that a stop during the download could print a panic.
 
-**What is left.** Under MPI no rank can be started afresh, so a job that can read neither file still ends, with the store intact.
+**Under MPI** no rank can be started afresh, so a job that could read neither file still ended. Now such a rank waits for 4 s and asks for a new epoch, in which all build again. That too can begin only when the store is back, and is tried six times
+(`a_job_outlasts_a_list_that_is_away_for_a_moment`). It costs a field in the heartbeat, and a file that is gone for good ends the job after 24 s.

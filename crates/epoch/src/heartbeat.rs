@@ -34,7 +34,7 @@ pub(crate) struct Heartbeat {
     /// The machines that it watches and exchanges no hints with, in ascending order.
     #[serde(default)]
     pub links_down: Vec<u64>,
-    /// The latest epoch that it has seen. The next eleven fields speak of that epoch.
+    /// The latest epoch that it has seen. The next twelve fields speak of that epoch.
     pub epoch: u64,
     /// `None` until its ranks are built.
     pub step: Option<Step>,
@@ -50,6 +50,9 @@ pub(crate) struct Heartbeat {
     /// A repair has replaced the state that it was loading.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub must_load_again: bool,
+    /// One of its ranks could not read a file.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub must_build_again: bool,
     #[serde(default)]
     pub standstill: Standstill,
     /// The ranks to which a connection has broken.
@@ -135,6 +138,7 @@ impl Heartbeat {
             is_stalled: false,
             is_still_building: false,
             must_load_again: false,
+            must_build_again: false,
             standstill: Standstill::default(),
             unreachable: Vec::new(),
             unanswered: Vec::new(),
@@ -163,7 +167,8 @@ impl Heartbeat {
 
     pub fn enter(&mut self, epoch: u64) {
         (self.epoch, self.step, self.waiting_for, self.is_stalled) = (epoch, None, None, false);
-        (self.standstill, self.must_load_again) = (Standstill::default(), false);
+        (self.standstill, self.must_load_again, self.must_build_again) =
+            (Standstill::default(), false, false);
         self.unreachable.clear();
         self.unanswered.clear();
         self.dismissed.clear();

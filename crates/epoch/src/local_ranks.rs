@@ -247,6 +247,13 @@ pub enum RankEvent {
         /// The other end.
         peer: Rank,
     },
+    /// A rank that cannot be restarted could not read a file for its build. It waits for the next epoch.
+    BuildFailed {
+        /// From the assignment.
+        epoch: u64,
+        /// Names the rank and the file.
+        reason: String,
+    },
     /// The result of a [`Probe`].
     Probed {
         /// From the probe.
@@ -282,6 +289,7 @@ impl RankEvent {
             | Self::Position { epoch, .. }
             | Self::Progress { epoch, .. }
             | Self::LinkBroken { epoch, .. }
+            | Self::BuildFailed { epoch, .. }
             | Self::Probed { epoch, .. } => Some(*epoch),
             Self::Ready(_)
             | Self::Refused { .. }

@@ -140,6 +140,29 @@ fn a_signal_does_not_wait_for_a_build() {
 }
 
 #[test]
+fn a_job_outlasts_a_list_that_is_away_for_a_moment() {
+    let lab = lab_with_list();
+    let earlier = lab.start_run("store", "");
+    lab.await_commit("store");
+    let mut job = under_way(&mpirun(&lab, "-n 3"), "");
+    eventually("the job's notice", || lab.status("store")["machines"].as_array().unwrap().len() == 2);
+
+    let files = [first_file(&lab, "store/connection-lists"), lab.path("list.parquet")];
+    let hidden = ["copy", "original"].map(|name| lab.path(name));
+    files.iter().zip(&hidden).for_each(|(file, hidden)| fs::rename(file, hidden).unwrap());
+    drop(earlier);
+    eventually("a failed build", || {
+        fs::read_to_string(lab.path("complaints")).unwrap().contains("cannot be built")
+    });
+    files.iter().zip(&hidden).for_each(|(file, hidden)| fs::rename(hidden, file).unwrap());
+    lab.await_commit("store");
+
+    job.signal(Signal::SIGUSR1);
+    assert_eq!(job.exit_code(), Some(75));
+    lab.finish_and_compare("store", "");
+}
+
+#[test]
 fn a_library_that_allows_no_threads_is_refused() {
     const NO_THREADS: &str = "#include <mpi.h>
         int MPI_Init_thread(int *argc, char ***argv, int required, int *provided) {

@@ -87,6 +87,10 @@ impl FailureDiagnosis {
             return Diagnosis::Over("a repair replaced the state that was being loaded".into());
         }
 
+        if let Some(Heartbeat { process, .. }) = heartbeats(view, epoch).find(|it| it.must_build_again) {
+            return Diagnosis::Over(format!("{process} could not read a connection list"));
+        }
+
         let cuts = links(view, epoch, |heartbeat| heartbeat.cut_off_from().collect());
         if cuts.is_empty() {
             self.cut_since = None;

@@ -278,6 +278,14 @@ impl Membership {
                     self.count_failure(&format!("rank {peer} cannot be reached from its own machine"))?;
                 }
             }
+            (RankEvent::BuildFailed { reason, .. }, Some(_)) => {
+                // Its other ranks are likely to say the same.
+                if !std::mem::replace(&mut known.heartbeat.must_build_again, true) {
+                    known.news.is_unwritten = true;
+                    self.count_failure(&reason)?;
+                    known.report(Event::Warning(format!("{reason}; trying again")));
+                }
+            }
             (RankEvent::Probed { unanswered, .. }, Some(current)) => {
                 if current.stall.was_probed() && unanswered != known.heartbeat.unanswered {
                     (known.heartbeat.unanswered, known.news.is_unwritten) = (unanswered, true);

@@ -126,6 +126,8 @@ struct MpiFabric {
 }
 
 impl Fabric for MpiFabric {
+    const RESTARTS: bool = false;
+
     fn connect(
         &mut self,
         setup: &Setup,

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
-use std::{iter, mem};
+use std::{iter, mem, thread};
 
 use ranvier_engine::{BuildError, Config, CpuEngine, Engine};
 use ranvier_epoch::{Assignment, Command, Origin, RankEvent, WindowTracker};
@@ -25,6 +25,9 @@ use crate::resources::lead_bytes;
 /// The wait for a handover counts as part of its cost, but only this much of it. A rank that has stood still for longer
 /// had run ahead, and held nobody up.
 const LONGEST_STANDSTILL: Duration = Duration::from_secs(1);
+
+/// A rank that is dismissed meanwhile is waited for.
+const LONGEST_PAUSE_BETWEEN_BUILDS: Duration = Duration::from_secs(4);
 
 /// Ends when the rank's handle is dropped.
 pub fn serve(context: &RankContext, fabric: &mut impl Fabric) -> Option<()> {
@@ -70,10 +73,10 @@ enum EngineSource {
 impl Beginning<'_> {
     /// Gives the command that ends the epoch, or `None` if the rank is dismissed. It takes what it can from the
     /// `computation` of an earlier epoch, and leaves its own there.
-    fn take_part(
+    fn take_part<F: Fabric>(
         mut self,
         computation: &mut Option<Computation>,
-        fabric: &mut impl Fabric,
+        fabric: &mut F,
     ) -> Option<Command> {
         let (context, assignment) = (self.context, self.assignment);
         let (Setup { network, .. }, rank) = (&context.setup, assignment.ranks.start);
@@ -81,7 +84,7 @@ impl Beginning<'_> {
         let routes = assignment.plan.routes(network, rank);
         let (source, began) = match self.source(computation.take(), &routes, fabric) {
             Ok(source) => source,
-            Err(interruption) => return self.sit_out(interruption),
+            Err(interruption) => return self.sit_out::<F>(interruption),
         };
         let neighbours = pace_neighbours(&assignment.working, rank);
         let mut peers = BTreeSet::from_iter(routes.peers());
@@ -91,7 +94,7 @@ impl Beginning<'_> {
         }
         let mut links = match fabric.connect(&context.setup, assignment, &routes, &Vec::from_iter(peers)) {
             Ok(links) => links,
-            Err(reason) => return self.sit_out(Interruption::Failed(reason)),
+            Err(reason) => return self.sit_out::<F>(Interruption::Failed(reason)),
         };
         let forwards_inline = routes.forwards() && matches!(links, Links::Inline(_));
         let working = assignment.working.iter().map(ExactSizeIterator::len).sum();
@@ -108,7 +111,7 @@ impl Beginning<'_> {
             Err(interruption) => interruption,
         };
         // The links stay open meanwhile. Closing them would make the peers report a failure too, and then their peers.
-        self.sit_out(interruption)
+        self.sit_out::<F>(interruption)
     }
 
     /// Also gives the moment from which the rank has not been computing.
@@ -239,7 +242,7 @@ impl Beginning<'_> {
         }
     }
 
-    fn sit_out(&self, interruption: Interruption) -> Option<Command> {
+    fn sit_out<F: Fabric>(&self, interruption: Interruption) -> Option<Command> {
         let (context, epoch) = (self.context, self.assignment.epoch);
         context.rank_progress.clear();
         let event = match interruption {
@@ -247,7 +250,12 @@ impl Beginning<'_> {
             Interruption::Dismissed => return None,
             Interruption::LinkBroken(peer) => RankEvent::LinkBroken { epoch, peer },
             Interruption::DeadEnd(dead_end) => RankEvent::DeadEnd(dead_end),
-            Interruption::FileFailed(reason) => RankEvent::Lost { reason },
+            Interruption::FileFailed(reason) if F::RESTARTS => RankEvent::Lost { reason },
+            Interruption::FileFailed(reason) => {
+                // A machine has only a few tries, which must not all fall into the same moment.
+                thread::sleep((context.setup.timeout / 2).min(LONGEST_PAUSE_BETWEEN_BUILDS));
+                RankEvent::BuildFailed { epoch, reason }
+            }
             Interruption::Failed(reason) => RankEvent::Fatal { reason },
         };
         context.send(Message::Event(event));

@@ -32,6 +32,9 @@ impl Links<'_> {
 
 /// Gives a rank its links, anew for each epoch, or says why it never can.
 pub trait Fabric {
+    /// Whether a rank that gives up is started afresh.
+    const RESTARTS: bool = true;
+
     /// The `peers` are those of its `routes`, and those with whom it only keeps pace or exchanges neurons.
     fn connect(
         &mut self,
