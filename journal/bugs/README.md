@@ -219,6 +219,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [After an upgrade, the loss of one rank ended its machine](an-upgrade-under-a-live-run.md)
 - [The run waited for machines that could not use the store, if they were most or passed their trials](most-machines-could-not-use-the-store.md)
 - [A machine passed its trials, although its large calls failed](a-trial-was-smaller-than-the-fault.md)
+- [A store that was slow for all evicted a machine that had paused its parts](a-slow-store-evicted-a-machine-that-paused.md)
 - [A NaN ended only the machine that met it](a-nan-ends-one-machine-only.md)
 - [A fixed degree with a very narrow profile was not drawn in ten minutes](a-narrow-profile-takes-for-ever.md)
 - [A repair made a run that was loading its state wait for ever](a-repair-beside-a-loading-run.md)

@@ -38,6 +38,8 @@ after 690 s, against 9 MiB before, and needed 264 s for all if the store was slo
 | three with uneven calls, before | 265 | 1,537 | over 2,000 | 138 | over 2,000 | 1,871 |
 | now | 48 | 68 | 37 | 101 | 60 | 42 |
 
+On Ceph, once each, three machines at 7 s a call then took 311 s, and one at 9 s took 345 s. In the simulation, where calls differ by a factor of four and take up to 12 s, a run got a fifth less far with the further pauses than without.
+
 The test is `a_store_that_turns_very_slow_takes_at_most_twice_as_long_as_one_that_always_was`. The cost is more pauses: for one heartbeat where a lone machine is late at its lowest limit, and for all machines that save while calls take over 3.2 s and four times what they did before.
 
 **Tried in vain.** Judging a pause by its mean delay, and letting the delay pass its bound by a quarter for one round. With either, machines on one slow link outbid each other, to delays of 27 s and of 7 s.

@@ -11,7 +11,7 @@ The first that fails is named in the heartbeat, and whoever watches the machine 
 
 Trials grow only while they take less than a quarter of their limit, beside the machine's own parts. So they stay small on a store that is merely slow, and none fails for its size alone. That answers both objections to trials that move whole parts.
 
-**Test.** `large_parts.rs` in the simulation, where neurons now can carry ballast, and `so_is_one_that_can_read_all_of_a_part_but_its_middle`. `such_a_fault_of_all_machines_evicts_and_deposes_nobody` is the other side. No real store was tried.
+**Test.** `large_parts.rs` in the simulation, where neurons now can carry ballast, and `so_is_one_that_can_read_all_of_a_part_but_its_middle`. `such_a_fault_of_all_machines_evicts_and_deposes_nobody` is the other side. On Ceph, behind proxies that refused writes above 500 kB, one machine went on without two others after 80 s, and nobody was evicted when it struck all three.
 
 **Cost.** One more field in the heartbeat. While such a fault lasts, the machine and its watchers each move up to two parts a second more. Finding it takes a second for each doubling, so up to 10 s.
 A machine that is killed in a trial can leave a part's worth in each folder, until its epoch is collected. As before, nobody is judged while the store is too slow for a prompt trial. So a fault that begins only at a size which takes a sound machine over 4 s is taken for the store's.

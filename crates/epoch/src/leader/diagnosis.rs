@@ -143,6 +143,11 @@ impl FailureDiagnosis {
         if saved.len() < late.len() {
             return Vec::new();
         }
+        // On a store that is slow for all, a machine may be late because it holds its parts back to measure that.
+        let has_trouble = |id: &u64| view.heartbeat(*id).is_some_and(|it| it.store_trouble.is_some());
+        if 2 * saved.iter().filter(|id| has_trouble(id)).count() > saved.len() {
+            window.mostly_saved = None;
+        }
         let since = *window.mostly_saved.get_or_insert(now);
         // The late ones get as long as a machine whose hints arrive and whose heartbeats do not. On a slow store they
         // get as long as the others took, since going on without them means computing and saving the window again.
@@ -150,7 +155,7 @@ impl FailureDiagnosis {
         if !is_overdue || !may_do_without(view, &late, quarantine) {
             return Vec::new();
         }
-        late.retain(|&id| view.heartbeat(id).is_some_and(|it| it.store_trouble.is_some()));
+        late.retain(has_trouble);
         late
     }
 }

@@ -79,8 +79,7 @@ impl Saver {
 
     /// Parts are made only shortly before they are written, so that they have the size that suits the store by then.
     pub fn has_room(&self) -> bool {
-        let bytes: u64 = self.unwritten.values().map(|(_, part)| part.bytes()).sum();
-        let most_bytes = self.limit.most_bytes();
+        let (bytes, most_bytes) = (self.unwritten_bytes(), self.limit.most_bytes());
         bytes < if self.deferred.is_some() { most_bytes } else { most_bytes.min(2 * self.limit.bytes()) }
     }
 
@@ -91,7 +90,7 @@ impl Saver {
 
     /// Takes note of when a recent small call on the store began and ended, and of whether a part `is_on_its_way`.
     pub fn observe(&mut self, small_call: Range<Instant>, is_on_its_way: bool, now: Instant) {
-        if is_on_its_way || !(self.unwritten.is_empty() || self.limit.is_paused()) {
+        if is_on_its_way || !(self.unwritten.is_empty() || self.is_paused()) {
             self.limit.set_busy(now);
         }
         self.limit.observe(small_call);
@@ -134,7 +133,7 @@ impl Saver {
         let parts =
             self.unwritten().filter(move |(_, part)| !(part.is_state() && Some(part.step()) == deferred));
         let mut bytes_before = 0;
-        parts.take(if self.limit.is_paused() { 0 } else { MOST_WRITES }).take_while(move |(_, part)| {
+        parts.take(if self.is_paused() { 0 } else { MOST_WRITES }).take_while(move |(_, part)| {
             // A part goes if the greater half of it fits, and the first always.
             let has_room = bytes_before == 0 || bytes_before + part.bytes() / 2 <= self.limit.bytes();
             bytes_before += part.bytes();
@@ -161,6 +160,15 @@ impl Saver {
         saved
             .filter_map(|(_, it)| if let Window::Finished(saved) = it { Some(*saved) } else { None })
             .collect()
+    }
+
+    fn unwritten_bytes(&self) -> u64 {
+        self.unwritten().map(|(_, part)| part.bytes()).sum()
+    }
+
+    /// A pause is for finding a better limit, which is of no use if the lowest has room for all.
+    fn is_paused(&self) -> bool {
+        self.limit.is_paused() && self.unwritten_bytes() > self.limit.least_bytes()
     }
 
     fn queue(&mut self, start: Step, parts: Vec<EncodedPart>) {

@@ -225,7 +225,7 @@ impl UploadLimit {
         (step * steps.saturating_add(1)).min(MOST_TIMEOUTS_OF_DELAY * self.timeout)
     }
 
-    fn least_bytes(&self) -> u64 {
+    pub fn least_bytes(&self) -> u64 {
         self.full_part_bytes.div_ceil(SMALLEST_PART_DIVISOR)
     }
 }

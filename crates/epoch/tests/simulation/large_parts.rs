@@ -4,13 +4,14 @@ use std::rc::Rc;
 
 use ranvier_epoch::Settings;
 use ranvier_plan::Options;
+use rayon::prelude::*;
 use tokio::time::sleep;
 
 use crate::lopsided::{handicap, handicap_one_meanwhile, play_all};
 use crate::machines::{Fate, Machine};
 use crate::medium::Handicap;
 use crate::recovery::{CLUSTER, SECOND, running, settings, sizes};
-use crate::world::{World, scenario};
+use crate::world::{Physics, World, scenario, simulate};
 
 const OF_WRITES: [Handicap; 2] = [Handicap::LargestWrite(100_000), Handicap::LargestCall(100_000)];
 const OF_READS: [Handicap; 2] = [Handicap::LargestRead(100_000), Handicap::CannotReadBytes(150_000, 150_001)];
@@ -90,6 +91,20 @@ fn such_a_fault_of_all_machines_evicts_and_deposes_nobody() {
             });
         }
     }
+}
+
+/// Its machines pause their parts at different times, so one can be far behind the others.
+#[test]
+fn nor_does_a_store_that_turns_very_slow_for_all() {
+    (1..=16).into_par_iter().for_each(|seed| {
+        let aftermath = simulate(seed, Physics { tick: SECOND / 4, ..CLUSTER }, None, async |world| {
+            running_with_ballast(world, Settings { part_bytes: 256 << 10, ..settings(4) }).await;
+            world.medium.disk().weather.latency_ms = 12_000;
+            sleep(400 * SECOND).await;
+            sizes(world).await
+        });
+        assert_eq!((aftermath.value, aftermath.breaches), (Some(vec![4]), vec![]), "{seed}");
+    });
 }
 
 #[test]
