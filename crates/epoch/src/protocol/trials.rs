@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ranvier_store::Trial;
 
-use super::FailingTransfers;
+use super::fault_search::FailingTransfers;
 use super::knowledge::Knowledge;
 use crate::heartbeat::Heartbeat;
 
