@@ -6,10 +6,10 @@
 
 **Cause.** Machines pause their parts at different times, so one can save long after the others. The leader held that against it because it reported trouble with the store, although the others reported the same.
 
-**Fix.** A late machine's time counts only while most of those who have saved have no trouble. And parts are not paused if the lowest limit has room for all of them.
+**Fix.** A late machine's time counts only while the heartbeats of most who have saved take under a quarter of the timeout. And parts are not paused if the lowest limit has room for all of them.
 
 **Test.** `large_parts::nor_does_a_store_that_turns_very_slow_for_all`. Nobody was evicted in 120 runs with calls of up to 6, 8 and 12 s.
 
-**Cost.** A machine that really cannot save is waited for as long as the store troubles most others too.
+**Cost.** A machine that really cannot save is waited for as long as the store is that slow for most others. One more field in the heartbeat.
 
-**Tried in vain.** Not pausing small parts, alone. Large ones were still evicted.
+**Tried in vain.** Not pausing small parts, alone. Large ones were still evicted. And stopping its time for any trouble of the others, which kept a stuck machine on a store that was slow only for parts.

@@ -69,6 +69,9 @@ pub(crate) struct Heartbeat {
     pub saved: Vec<Saved>,
     /// Why its calls on the store do not succeed.
     pub store_trouble: Option<String>,
+    /// Even its heartbeats take so long that a machine would pause its parts for it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_slow_calls: bool,
     /// It fails a trial of the store, or its calls on the log do. See [`StoreAccess`](crate::detector::StoreAccess).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub cannot_use_store: bool,
@@ -144,6 +147,7 @@ impl Heartbeat {
             unanswered: Vec::new(),
             saved: Vec::new(),
             store_trouble: None,
+            has_slow_calls: false,
             cannot_use_store: false,
             trial: Trial::default(),
             waiting: None,

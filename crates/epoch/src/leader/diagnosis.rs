@@ -144,8 +144,8 @@ impl FailureDiagnosis {
             return Vec::new();
         }
         // On a store that is slow for all, a machine may be late because it holds its parts back to measure that.
-        let has_trouble = |id: &u64| view.heartbeat(*id).is_some_and(|it| it.store_trouble.is_some());
-        if 2 * saved.iter().filter(|id| has_trouble(id)).count() > saved.len() {
+        let is_slow = |id: &&u64| view.heartbeat(**id).is_some_and(|it| it.has_slow_calls);
+        if 2 * saved.iter().filter(is_slow).count() > saved.len() {
             window.mostly_saved = None;
         }
         let since = *window.mostly_saved.get_or_insert(now);
@@ -155,7 +155,7 @@ impl FailureDiagnosis {
         if !is_overdue || !may_do_without(view, &late, quarantine) {
             return Vec::new();
         }
-        late.retain(has_trouble);
+        late.retain(|&id| view.heartbeat(id).is_some_and(|it| it.store_trouble.is_some()));
         late
     }
 }

@@ -96,6 +96,10 @@ impl Saver {
         self.limit.observe(small_call);
     }
 
+    pub fn has_slow_calls(&self) -> bool {
+        self.limit.has_slow_calls()
+    }
+
     /// Gives the end of the piece's window, if all ranks have now finished it.
     pub fn push(&mut self, RankPiece { epoch, rank, start, piece, phase_times }: RankPiece) -> Option<Step> {
         let (share, ranks) = self.roles.get(&epoch)?.clone();

@@ -106,6 +106,11 @@ impl UploadLimit {
         self.pause.is_some()
     }
 
+    /// Whether a small call takes longer than is put down to the store without a pause.
+    pub fn has_slow_calls(&self) -> bool {
+        self.delay > self.timeout / BASE_DELAY_DIVISOR
+    }
+
     pub fn most_bytes(&self) -> u64 {
         PARTS_IN_FLIGHT * self.full_part_bytes
     }
