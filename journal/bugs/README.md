@@ -276,6 +276,10 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A run with a torn first record could not be removed](a-torn-header-kept-a-run-from-removal.md)
 - [Commits stayed rare after an outage of the store](an-outage-made-commits-rare.md)
 - [Assignments and drawn weights of drives took memory that no plan counted](assignments-and-drives-take-uncounted-memory.md)
+- [Short-term plasticity with many spikes in flight took twice its plan](the-factors-of-spikes-in-flight-were-not-counted.md)
+- [Thousands of small projections took four times their plan](thousands-of-projections-took-uncounted-memory.md)
+- [A dense in-degree without multapses passed its plan while it was built](replacements-were-copied-whole.md)
+- [The room of earlier snapshots added up](the-room-of-snapshots-added-up.md)
 - [Choosing one neuron took memory for all](choosing-one-neuron.md)
 - [Each rank of a sheet kept the territory of every other](every-territory-of-a-sheet.md)
 - [A part of plastic state held 170 MB in place of 16](huge-parts-of-plastic-state.md)

@@ -100,6 +100,16 @@ pub fn return_freed_blocks(least_bytes: i32) {
     }
 }
 
+/// Has the allocator give back the pages of all freed blocks, also of those that lie between others.
+pub fn return_freed_pages() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    #[expect(unsafe_code, reason = "no safe call trims the allocator's pools")]
+    // SAFETY: it takes a plain number, and touches no block that is in use.
+    unsafe {
+        nix::libc::malloc_trim(0);
+    }
+}
+
 /// Zeros that take memory only where they are written, in huge pages.
 pub struct Zeroed<T> {
     items: Vec<T>,

@@ -452,3 +452,82 @@ fn a_rank_of_a_sheet_keeps_no_boxes_of_the_ranks_that_are_out_of_its_reach() {
     let (among_few, among_many) = (peak_mib(64), peak_mib(8192));
     assert!(among_many < among_few + 16.0, "{among_many} MiB against {among_few}");
 }
+
+/// Each spike of these `sources` carries a factor for each of 8 projections.
+fn depressing(sources: u32, rate_hz: u32, delay_ms: u32) -> Lab {
+    let input =
+        json!({"name": "in", "size": sources, "model": "poisson_source", "params": {"rate": rate_hz}});
+    let projection = |nth: u32| {
+        json!({
+            "source": "in", "target": "cells", "rule": {"fixed_indegree": 10}, "weight": 1e-4, "delay": delay_ms,
+            "synapse_model": "tsodyks2_synapse", "params": {"U": 0.1 * f64::from(nth)},
+        })
+    };
+    let projections = Value::from_iter((1..=8).map(projection));
+    let model = json!({"populations": [input, neurons("cells", 100)], "projections": projections});
+    Lab::with_model(&model.to_string())
+}
+
+#[test]
+fn the_plan_counts_the_factors_of_spikes_in_flight() {
+    assert_foretold(
+        &depressing(5000, 200, 100),
+        "--threads 1 --window 50 --memory 1GiB",
+        0.0,
+        "800,000 factors",
+    );
+}
+
+/// 60 small populations with all 3,600 projections. The `nth` of those has this `weight`.
+fn many_projections(weight: impl Fn(u32) -> Value, delay: &Value) -> Lab {
+    let projection = |nth: u32| {
+        json!({
+            "source": format!("P{}", nth / 60), "target": format!("P{}", nth % 60), "rule": {"fixed_indegree": 10},
+            "weight": weight(nth), "delay": delay,
+        })
+    };
+    let populations = Value::from_iter((0..60).map(|nth| neurons(&format!("P{nth}"), 30)));
+    let projections = Value::from_iter((0..3600).map(projection));
+    Lab::with_model(&json!({"populations": populations, "projections": projections}).to_string())
+}
+
+/// How many copies of the model the machine's process holds at once varies a little with the timing.
+#[test]
+fn a_machine_stays_within_the_plan_of_many_small_projections() {
+    let drawn = |nth| json!({"uniform": {"min": 0, "max": 1e-9 * f64::from(nth + 1)}});
+    let spread = json!({"uniform": {"min": 0.5, "max": 3}});
+    for lab in [many_projections(|_| json!(1e-5), &json!(1)), many_projections(drawn, &spread)] {
+        let options = "--threads 1 --synapses drawn --window 50 --memory 1GiB";
+        let planned_mib = number(&plan(&lab, options), "memory_per_rank_mib");
+        let taken_mib = private_peak_mib(&settled_run(&lab, options, 0.0));
+        let report = format!("{planned_mib:.0} MiB were planned and {taken_mib:.0} taken");
+        println!("{report}");
+        assert!(taken_mib < 1.5 * planned_mib && planned_mib < 2.0 * taken_mib, "{report}");
+    }
+}
+
+/// The room that the plan has for a block's replacements is no room for a copy of them.
+#[test]
+fn a_dense_indegree_without_multapses_is_built_within_its_plan() {
+    let projection = json!({
+        "source": "all", "target": "all", "rule": {"fixed_indegree": 3000}, "weight": 0, "delay": 1,
+        "allow_multapses": false,
+    });
+    let population = json!({"name": "all", "size": 4000, "model": "iaf_psc_exp"});
+    let lab = Lab::with_model(&json!({"populations": [population], "projections": [projection]}).to_string());
+    let options = "--threads 1 --synapses drawn --memory 1GiB";
+    let planned_mib = number(&plan(&lab, options), "memory_per_rank_mib");
+    let built_mib = number(&plan(&lab, &format!("{options} --dry-run 0")), "peak_rss_mib");
+    assert!(built_mib < planned_mib, "{planned_mib:.0} MiB were planned and {built_mib:.0} taken");
+}
+
+/// This state is saved in thousands of small columns, with their names in between.
+#[test]
+fn the_room_of_earlier_snapshots_does_not_add_up() {
+    let lab = depressing(300_000, 0, 1);
+    let options = "--threads 4 --window 0.5 --memory 2GiB";
+    let planned_mib = number(&plan(&lab, options), "memory_per_rank_mib");
+    let taken_mib = peak_mib(settled_run(&lab, options, 4.0).workers()[0]);
+    println!("{planned_mib:.0} MiB were planned and {taken_mib:.0} taken");
+    assert!(taken_mib < 1.2 * planned_mib, "{planned_mib:.0} MiB were planned and {taken_mib:.0} taken");
+}

@@ -1,6 +1,7 @@
 //! Wiring up blocks: their tiles, which are quick to draw, and their stored rows, which are not.
 
 use std::collections::BTreeMap;
+use std::iter;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -172,9 +173,7 @@ impl SynapseBuilder {
                 &common.ends.targets,
                 &(block.start - first..block.end - first),
             );
-            let replaced =
-                block.tiles.iter().flat_map(|tile| replacements(tile, common.ends.sources.own(), &block));
-            wired.stored = self.store_any(common, replaced.collect());
+            wired.stored = self.store_replacements(common, &block);
             wired.synapses = count_synapses(&common.ends, &block);
             wired.drawn = Some(Rows::Procedural(block));
         } else if let Some(spatial) = &common.spatial {
@@ -298,17 +297,37 @@ impl SynapseBuilder {
             let source = ends.sources.position(synapse.source - first_source);
             TileSynapse { source, number, delay: synapse.delay_steps, entry }
         });
-        wired.stored = self.store_any(&wired.common, synapses.collect());
+        let mut synapses = Vec::from_iter(synapses);
+        synapses.sort_unstable();
+        let groups = synapses.chunk_by(|a, b| group_of(a) == group_of(b));
+        wired.stored = self.store_any(&wired.common, synapses.len(), groups);
         Ok(repeats)
     }
 
-    /// Stores synapses that follow no rule, if there are any.
+    /// They may be a third of all synapses, so only those of a few sources are copied at a time.
+    fn store_replacements(&self, common: &ProjectionCommon, block: &BlockTiles) -> Option<Arc<StoredRows>> {
+        let by_tile = || block.tiles.iter().map(|tile| replacements(tile, common.ends.sources.own(), block));
+        let mut unread = Vec::from_iter(by_tile().map(Iterator::peekable));
+        let groups = iter::from_fn(|| {
+            let next = unread.iter_mut().filter_map(|tile| tile.peek().map(group_of)).min()?;
+            let mut near = Vec::new();
+            for tile in &mut unread {
+                near.extend(iter::from_fn(|| tile.next_if(|synapse| group_of(synapse) == next)));
+            }
+            near.sort_unstable();
+            Some(near)
+        });
+        self.store_any(common, by_tile().flatten().count(), groups)
+    }
+
+    /// Stores so many synapses that follow no rule, if there are any. They come in order, in `groups` of a few sources.
     fn store_any(
         &self,
         common: &ProjectionCommon,
-        mut synapses: Vec<TileSynapse>,
+        count: usize,
+        groups: impl Iterator<Item = impl AsRef<[TileSynapse]>>,
     ) -> Option<Arc<StoredRows>> {
-        if synapses.is_empty() {
+        if count == 0 {
             return None;
         }
         let mut builder = StoredBuilder::new(
@@ -316,10 +335,10 @@ impl SynapseBuilder {
             &common.spec,
             common.ends.sources.own().end,
             common.spec.sources.into(),
-            synapses.len() as f64,
+            count as f64,
         );
-        synapses.sort_unstable();
-        for near in synapses.chunk_by(|a, b| a.source / 256 == b.source / 256) {
+        for near in groups {
+            let near = near.as_ref();
             builder.begin(near[0].source..near[near.len() - 1].source + 1);
             near.iter().for_each(|synapse| builder.add_one(synapse));
         }
@@ -351,6 +370,11 @@ fn count_synapses(ends: &Ends, block: &BlockTiles) -> u64 {
     let is_counted =
         |tile: &&Arc<Tile>| ends.sources.before == 0 && block.targets.contains(&tile.targets.start);
     block.tiles.iter().filter(is_counted).map(|tile| tile.synapses).sum()
+}
+
+/// Synapses that follow no rule are stored a group at a time.
+fn group_of(synapse: &TileSynapse) -> u32 {
+    synapse.source / 256
 }
 
 /// A tile's replacements of `sources` onto a `block`, with their targets as places in it.

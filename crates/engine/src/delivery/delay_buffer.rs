@@ -50,6 +50,12 @@ impl DelayBuffer {
         (8 * neurons).max(4 * BATCH)
     }
 
+    /// What a buffer of this `reach` comes to take with the fewest events, if they have so many different `delays`.
+    pub fn least_bytes(reach: Step, delays: f64) -> f64 {
+        let of_buckets = (reach as usize).next_power_of_two() * (size_of::<usize>() + size_of::<u32>());
+        of_buckets as f64 + delays * (Self::chunk_len(0.0, reach) * size_of::<u32>()) as f64
+    }
+
     /// For about so many `events` a step onto so many `neurons`, which are due at most `reach` steps ahead.
     pub fn new(neurons: usize, reach: Step, events: f64) -> Self {
         let buckets = (reach as usize).next_power_of_two();

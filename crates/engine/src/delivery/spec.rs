@@ -31,6 +31,8 @@ pub struct InputSpec {
     pub reach: Step,
     /// If so, a stored entry needs no more than its target.
     pub has_one_weight: bool,
+    /// Inputs that differ in this share no table of weights and no delay buffer.
+    pub typical_weight: f64,
     /// Whether its synapses have a state of their own. They are then always stored, and not by this module.
     pub is_ordered: bool,
     /// Whether its weights differ from spike to spike.
@@ -71,6 +73,7 @@ impl InputSpec {
             // Synapses that fail are told apart by the rest of their entries.
             has_one_weight: matches!(projection.weight, Value::Constant(_))
                 && projection.p_transmit().is_none(),
+            typical_weight: projection.weight.quantile(0.75),
             is_scaled: Scaling::applies_to(projection),
         }
     }

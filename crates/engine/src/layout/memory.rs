@@ -1,8 +1,9 @@
 //! The memory that a layout will take.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use ranvier_model::{Network, NeuronId, Synapse};
+use ranvier_model::{Network, NeuronId, Payload, Spike, Synapse};
 use ranvier_wiring::{Patch, RowIndex, RowLengths, TargetRule, TileSynapse, Tiling};
 
 use super::{BlockLayout, EngineLayout, Target};
@@ -15,6 +16,12 @@ use crate::{Config, SynapseMode, ordered};
 /// Buffers and histories take this many times their mean contents, since activity comes in waves and the
 /// allocator keeps what the busiest moment needed.
 const SURGE: f64 = 1.6;
+/// What an engine's blocks share of a projection, with the descriptions of it that are made on the way.
+const PROJECTION_BYTES: f64 = 3072.0;
+/// The table of one distribution of weights, and the key by which it is found.
+const WEIGHTS_BYTES: f64 = 2048.0;
+/// A payload in a history: an entry of a B-tree whose nodes are about half full.
+const KNOWN_PAYLOAD_BYTES: f64 = 36.0;
 /// A projection's tables and bookkeeping on one block.
 const INPUT_BYTES: f64 = 2048.0;
 /// A thread's stack and working space.
@@ -37,8 +44,9 @@ pub struct Footprint {
     pub always_stored_share: f64,
     /// How many synapses these are shares of.
     pub synapses: f64,
-    /// How many spikes of other engines it is given for a step. The bytes leave out those that come before they are due.
-    pub received_spikes: f64,
+    /// The spikes and payloads of other engines that it is given for a step. The figures above leave out those that come
+    /// before they are due.
+    pub received_bytes: f64,
 }
 
 /// Predicts an engine's memory without building it.
@@ -64,7 +72,7 @@ pub fn footprint(network: &Network, owned: &[Range<NeuronId>], config: &Config) 
         auto_stored_share,
         always_stored_share,
         synapses,
-        received_spikes: layout.received_spikes(network),
+        received_bytes: layout.received_bytes(network),
     }
 }
 
@@ -99,12 +107,16 @@ impl EngineLayout {
             spikes_a_step * ordered::archive_bytes(network, onto_it, awaited_ms)
         });
         let specs = self.targets.values().flat_map(|target| &target.inputs);
-        let positions = specs
-            .map(|spec| SourcePositions::bytes(&network.ends(&network.projections[spec.projection]).sources));
+        let projections = specs.map(|spec| {
+            PROJECTION_BYTES
+                + SourcePositions::bytes(&network.ends(&network.projections[spec.projection]).sources)
+        });
+        let weights = self.blocks.iter().map(|block| self.weights_bytes(block));
         // A ring of spikes has room for up to twice what it holds, and the rings that it outgrew take as much again.
         let histories = self.sources().into_iter().map(|(population, [_, reach])| {
             let spikes = self.spikes_each[population] * self.heard(network, population);
-            SURGE * 3.0 * 8.0 * spikes * f64::from(reach + 2 * STEPS_AHEAD)
+            let slots = network.populations[population].spike_factors.len() as f64;
+            (SURGE * 3.0 * 8.0 + slots * KNOWN_PAYLOAD_BYTES) * spikes * f64::from(reach + 2 * STEPS_AHEAD)
         });
         let building = self
             .all_inputs()
@@ -112,19 +124,46 @@ impl EngineLayout {
         let mut building = Vec::from_iter(building);
         building.sort_by(f64::total_cmp);
         neurons.sum::<usize>() as f64
-            + inputs.chain(archives).chain(positions).chain(histories).sum::<f64>()
+            + inputs.chain(archives).chain(projections).chain(weights).chain(histories).sum::<f64>()
+            + self.own_payload_bytes(network)
             + self.threads() as f64 * THREAD_BYTES
             + building.iter().rev().take(self.config.threads).sum::<f64>()
     }
 
-    /// The spikes of a step that it hears from neurons that are not its own.
-    fn received_spikes(&self, network: &Network) -> f64 {
+    /// The payloads that its neurons keep while their spikes are in flight. To be saved they are copied, and a sort
+    /// takes half as much again.
+    fn own_payload_bytes(&self, network: &Network) -> f64 {
+        let a_step = self.blocks.iter().map(|BlockLayout { population, neurons, .. }| {
+            let slots = network.populations[*population].spike_factors.len();
+            self.spikes_each[*population] * (neurons.len() * slots * size_of::<Payload>()) as f64
+        });
+        (SURGE + 1.5) * a_step.sum::<f64>() * f64::from(network.memory_steps())
+    }
+
+    /// Inputs with the same weights share a table and a delay buffer. This is what a `block` takes for each such set.
+    fn weights_bytes(&self, block: &BlockLayout) -> f64 {
+        let mut sets = BTreeMap::new();
+        for (spec, targets, is_stored) in self.inputs_onto(block).filter(|(spec, ..)| !spec.is_ordered) {
+            let table = if spec.has_one_weight { 0.0 } else { WEIGHTS_BYTES };
+            let delays = spec.common_delays.min(spec.synapses(targets.len()));
+            let buffer =
+                spec.bands(is_stored).rest().map_or(0.0, |_| DelayBuffer::least_bytes(spec.reach, delays));
+            let most = sets.entry(spec.typical_weight.to_bits()).or_insert(0.0);
+            *most = (table + SURGE * buffer).max(*most);
+        }
+        sets.into_values().sum()
+    }
+
+    /// The spikes of a step that it hears from neurons that are not its own, with their payloads.
+    fn received_bytes(&self, network: &Network) -> f64 {
         let mut own = vec![0; network.populations.len()];
         self.blocks.iter().for_each(|block| own[block.population] += block.neurons.len());
         let shared = self.sources().into_keys().filter(|&it| own[it] < network.populations[it].neurons.len());
         shared.fold(0.0, |sum, population| {
             let others = (network.populations[population].neurons.len() - own[population]) as f64;
-            sum + self.spikes_each[population] * self.heard(network, population).min(others)
+            let slots = network.populations[population].spike_factors.len();
+            let each = (size_of::<Spike>() + slots * size_of::<Payload>()) as f64;
+            sum + each * self.spikes_each[population] * self.heard(network, population).min(others)
         })
     }
 

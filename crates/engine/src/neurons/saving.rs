@@ -31,10 +31,11 @@ impl StateSchema {
     }
 }
 
-/// The size of one neuron's state in a checkpoint.
-pub fn state_bytes(population: &Population) -> usize {
-    StateSchema::of(&population.dynamics).bytes_each()
-        + SourceFactors::bytes_each(population.spike_factors.len())
+/// The size of one neuron's state in a checkpoint, if it has so many spikes `in_flight`.
+pub fn state_bytes(population: &Population, in_flight: f64) -> f64 {
+    let slots = population.spike_factors.len();
+    (StateSchema::of(&population.dynamics).bytes_each() + SourceFactors::bytes_each(slots)) as f64
+        + in_flight * SourceFactors::saved_spike_bytes(slots) as f64
 }
 
 impl Neurons {

@@ -51,6 +51,11 @@ impl SourceFactors {
         if slots == 0 { 0 } else { slots * ResourceColumns::BYTES_EACH + 2 * size_of::<u64>() }
     }
 
+    /// What a spike in flight with so many `slots` adds to that.
+    pub fn saved_spike_bytes(slots: usize) -> usize {
+        if slots == 0 { 0 } else { slots * size_of::<f64>() + size_of::<Step>() }
+    }
+
     /// Appends the `payloads` of what the neurons have `fired` in `step`, which is in order.
     pub fn follow(&mut self, step: Step, fired: &[Spike], payloads: &mut Vec<Payload>) {
         while self.in_flight.pop_front_if(|oldest| oldest.spike.step + self.memory_steps <= step).is_some() {}
@@ -75,8 +80,7 @@ impl SourceFactors {
         let neurons = self.ids.start.max(wanted.start)..self.ids.end.min(wanted.end);
         let payloads = self.in_flight().filter(|it| neurons.contains(&it.spike.neuron)).count();
         neurons.len() * Self::bytes_each(self.slots.len())
-            + payloads * size_of::<f64>()
-            + payloads / self.slots.len() * size_of::<Step>()
+            + payloads / self.slots.len() * Self::saved_spike_bytes(self.slots.len())
     }
 
     /// The state of some of its `neurons`.

@@ -14,3 +14,13 @@ pub fn keep_no_freed_output() {
 pub fn keep_no_freed_tables() {
     hints::return_freed_blocks(1 << 20);
 }
+
+/// For a rank that copies so many `bytes` of state, to save or to encode it. The columns of an earlier copy have left holes
+/// in the pools of other threads, so the room of both would add up. Says whether it was worth giving that back.
+pub fn keep_no_freed_state(bytes: usize) -> bool {
+    let is_much = bytes >= 16 << 20;
+    if is_much {
+        hints::return_freed_pages();
+    }
+    is_much
+}

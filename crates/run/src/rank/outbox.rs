@@ -12,6 +12,7 @@ use ranvier_store::RankOutput;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
 use super::watchdog::WatchHandle;
+use crate::host;
 
 /// Output that has not been encoded. The fields are those of [`RankPiece`].
 pub struct Unencoded {
@@ -49,7 +50,7 @@ impl Outbox {
             while let Some(Unencoded { epoch, rank, start, output, mut phase_times }) =
                 watch.receive(&unencoded)
             {
-                let mut unencoded_bytes = output.bytes();
+                let (mut unencoded_bytes, mut unreturned_bytes) = (output.bytes(), 0);
                 let mut outputs = split(output, piece_bytes).into_iter().peekable();
                 while let Some(output) = outputs.next() {
                     let is_last = outputs.peek().is_none();
@@ -58,6 +59,10 @@ impl Outbox {
                     let piece = output.encode(&network);
                     drop(output);
                     unencoded_bytes -= freed_bytes;
+                    unreturned_bytes += freed_bytes;
+                    if host::keep_no_freed_state(unreturned_bytes) {
+                        unreturned_bytes = 0;
+                    }
                     held.fetch_add(piece.bytes(), Relaxed);
                     held.fetch_sub(freed_bytes, Relaxed);
                     let phase_times = phase_times.take_if(|_| is_last);

@@ -7,6 +7,7 @@ use ranvier_engine::{Engine, NeuronFault};
 use ranvier_model::{Network, NeuronId, Spike, Step};
 use ranvier_store::{RankOutput, SavedState};
 
+use crate::host;
 use crate::resources::sample_bytes_a_step;
 
 pub struct Recorder {
@@ -87,6 +88,7 @@ impl Recorder {
         }
         let now;
         (now, unsaved) = split_at(&unsaved, count);
+        host::keep_no_freed_state(engine.state_bytes(&now));
         output.states = engine.save(&now);
         self.unsaved = Some(unsaved).filter(|unsaved| !unsaved.is_empty());
         (output, self.unsaved.is_none())

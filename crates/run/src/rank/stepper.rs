@@ -114,10 +114,11 @@ impl<'a> Stepper<'a> {
         let fired = recorder.advance(engine, limit.min(step.saturating_add(self.stride)));
         let (fired, until) = (fired?, engine.step());
         let load = stopwatch.lap(Phase::Advance, until).div_duration_f64(self.stride_time);
-        let load = load.max(size_of_val(fired) as f64 / self.piece_bytes as f64);
         *stepped_at = stopwatch.now();
 
         engine.take_payloads(&mut self.payloads);
+        let load =
+            load.max((size_of_val(fired) + size_of_val(&self.payloads[..])) as f64 / self.piece_bytes as f64);
         let mut exchange = lock(self.exchange);
         exchange.spend(*stepped_at - mem::replace(&mut self.free_since, *stepped_at));
         exchange.attach(&self.payloads);

@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use ranvier_engine::ARCHIVED_SPIKE_BYTES;
 use ranvier_epoch::PARTS_IN_FLIGHT;
-use ranvier_model::{Network, NeuronId, Sample, Spike, Step};
+use ranvier_model::{Network, NeuronId, Payload, Sample, Spike, Step};
 use ranvier_plan::Machine;
 use ranvier_store::PART_BYTES;
 
@@ -31,6 +31,9 @@ const LEAST_PIECE_BYTES: u64 = 64 << 10;
 pub const PIECES_IN_OUTBOX: usize = 4;
 /// One is being filled, and may grow to twice the size. Encoding copies one twice, and so does the socket.
 const PIECES_IN_RANK: f64 = PIECES_IN_OUTBOX as f64 + 6.0;
+
+/// The payloads of the steps that are taken at once lie in the blocks, the histories, the engine, the rank's loop and the exchange.
+const PAYLOAD_COPIES: f64 = 6.0;
 
 /// The size of a machine's files.
 pub fn part_bytes(machine: &Machine) -> u64 {
@@ -53,7 +56,9 @@ pub struct StateSizes(Vec<f64>);
 impl StateSizes {
     /// At these `rates_hz`, and with the spikes of `awaited_ms`. Both have an entry for each population.
     pub fn of(network: &Network, rates_hz: &[f64], awaited_ms: &[f64]) -> Self {
-        let own = network.populations.iter().map(|population| ranvier_engine::state_bytes(population) as f64);
+        let flight_s = network.time_ms(network.memory_steps()) / 1e3;
+        let own = network.populations.iter().zip(rates_hz);
+        let own = own.map(|(population, hz)| ranvier_engine::state_bytes(population, hz * flight_s));
         let awaited =
             rates_hz.iter().zip(awaited_ms).map(|(hz, ms)| hz * ms / 1e3 * ARCHIVED_SPIKE_BYTES as f64);
         Self(own.collect()).plus(ranvier_engine::saved_bytes_each(network)).plus(awaited)
@@ -96,12 +101,18 @@ impl OutputMemory {
         owned: &[Range<NeuronId>],
         window_steps: Step,
     ) -> Self {
-        let (state_bytes, mut spike_bytes_a_step) = (sizes.bytes(network, owned), 0.0);
+        let state_bytes = sizes.bytes(network, owned);
+        let (mut spike_bytes_a_step, mut payload_bytes_a_step) = (0.0, 0.0);
         for (population, neurons) in owned.iter().flat_map(|range| network.pieces(range.clone())) {
-            let count = neurons.len() as f64;
-            spike_bytes_a_step +=
-                count * rates_hz[population] * network.dt_ms / 1e3 * size_of::<Spike>() as f64;
+            let spikes = neurons.len() as f64 * rates_hz[population] * network.dt_ms / 1e3;
+            let slots = network.populations[population].spike_factors.len();
+            spike_bytes_a_step += spikes * size_of::<Spike>() as f64;
+            payload_bytes_a_step += spikes * (slots * size_of::<Payload>()) as f64;
         }
+        // A rank takes as many steps at once as fill a piece, but at least two.
+        let payload_bytes = (payload_bytes_a_step * f64::from(window_steps))
+            .min(piece_bytes(machine) as f64)
+            .max(2.0 * payload_bytes_a_step);
         // The spikes that are still on their way along a synapse are held, and copied at a window's end.
         let in_flight_bytes = spike_bytes_a_step * f64::from(network.memory_steps());
         let bytes_a_step = spike_bytes_a_step + sample_bytes_a_step(network, owned);
@@ -109,7 +120,9 @@ impl OutputMemory {
         let piece_bytes = window_bytes.min(piece_bytes(machine) as f64).max(bytes_a_step);
         let part_bytes = window_bytes.min(part_bytes(machine) as f64 / f64::from(machine.ranks));
         Self {
-            rank_bytes: (PIECES_IN_RANK * piece_bytes + 2.0 * in_flight_bytes) as u64,
+            rank_bytes: (PIECES_IN_RANK * piece_bytes
+                + 2.0 * in_flight_bytes
+                + PAYLOAD_COPIES * payload_bytes) as u64,
             machine_bytes: (PARTS_IN_MACHINE as f64 * part_bytes) as u64,
             snapshot_bytes: state_bytes as u64,
         }

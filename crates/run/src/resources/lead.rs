@@ -1,7 +1,6 @@
 //! The memory for the spikes of ranks that are ahead, which wait in the slower ones.
 
 use ranvier_exchange::{LONGEST_LEAD, SHORTEST_LEAD};
-use ranvier_model::Spike;
 use ranvier_plan::Machine;
 
 /// Those of all other ranks together may take this share of a rank's memory.
@@ -15,9 +14,9 @@ pub fn lead_bytes(machine: &Machine, ranks: usize) -> usize {
     (share_bytes(machine) / COPIES) as usize / ranks.max(1)
 }
 
-/// The most that waits in a rank of this machine, if it receives so many `spikes` for a step.
-pub fn waiting_bytes(machine: &Machine, spikes: f64) -> u64 {
-    let bytes_in = |steps| COPIES * spikes * size_of::<Spike>() as f64 * f64::from(steps);
+/// The most that waits in a rank of this machine, if it receives so many `bytes` for a step.
+pub fn waiting_bytes(machine: &Machine, bytes: f64) -> u64 {
+    let bytes_in = |steps| COPIES * bytes * f64::from(steps);
     share_bytes(machine).min(bytes_in(LONGEST_LEAD)).max(bytes_in(SHORTEST_LEAD)) as u64
 }
 

@@ -1,6 +1,7 @@
 //! How a machine's cores and memory are shared among its ranks.
 
 mod buffers;
+mod description;
 mod handover;
 mod lead;
 mod memory;
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use self::buffers::{OutputMemory, PIECES_IN_OUTBOX, StateSizes};
 pub use self::buffers::{kept_state_bytes, part_bytes, piece_bytes, sample_bytes_a_step};
+use self::description::DescriptionMemory;
 pub use self::handover::HandoverEstimate;
 pub use self::lead::lead_bytes;
 use self::lead::waiting_bytes;
@@ -29,8 +31,6 @@ const PROCESS_BYTES: u64 = 3 << 20;
 const PROGRAM_BYTES: u64 = 8 << 20;
 /// The share of the memory that `auto` may fill with synapses. The rest is for bursts and for saving.
 const AUTO_SHARE: f64 = 0.8;
-/// A rank has the network as a message from its machine, and as what that is decoded to.
-const NETWORK_COPIES: u64 = 2;
 /// A thread with fewer neurons than this spends more time on synchronising than it saves.
 const LEAST_NEURONS_A_THREAD: u32 = 64;
 
@@ -74,8 +74,7 @@ pub struct Resources {
     pub own_cores: bool,
     /// The length of the longest possible window.
     window_steps: Step,
-    /// What each rank's copies of the network take. That is little, unless it has values by neuron or given spikes.
-    network_bytes: u64,
+    description: DescriptionMemory,
     /// For each population, how much of its past the plastic synapses onto it will await by the end of the run.
     awaited_ms: Vec<f64>,
 }
@@ -85,7 +84,7 @@ pub struct Resources {
 pub struct Need {
     /// What its machine must have for it to run at all.
     pub least_bytes: u64,
-    /// Its resident size, with the synapses that it will choose to store.
+    /// Its resident size, with the synapses that it will choose to store, and its share of its machine's copies of the model.
     pub expected_bytes: u64,
     /// Its share of what the process of its machine holds.
     pub machine_bytes: u64,
@@ -119,11 +118,10 @@ impl Resources {
         let threads = layout.threads.unwrap_or((cores.min(useful) / ranks).max(1));
         let memory_bytes = layout.memory_bytes.unwrap_or_else(host::memory_bytes);
         let machine = Machine::new(ranks, threads, cores, memory_bytes);
-        let network_bytes =
-            NETWORK_COPIES * postcard::experimental::serialized_size(network).unwrap_or(0) as u64;
+        let description = DescriptionMemory::of(network);
         let own_cores = ranks.saturating_mul(threads) <= cores;
         let awaited_ms = awaited_ms_each(network, end);
-        Ok(Self { machine, synapses, own_cores, window_steps, network_bytes, awaited_ms })
+        Ok(Self { machine, synapses, own_cores, window_steps, description, awaited_ms })
     }
 
     /// The plan that a run begins with on as many machines like this one as `layout` expects.
@@ -184,8 +182,8 @@ impl Resources {
             SynapseMode::Drawn => (engine.drawn_bytes, engine.drawn_bytes, engine.always_stored_share),
         };
         let machine = &plan.machines()[plan.machine_of(rank)];
-        let beside_engine =
-            waiting_bytes(machine, engine.received_spikes).saturating_add(PROCESS_BYTES + self.network_bytes);
+        let beside_engine = waiting_bytes(machine, engine.received_bytes)
+            .saturating_add(PROCESS_BYTES + self.description.bytes_a_rank(machine));
         let least_bytes = least.saturating_add(beside_engine).saturating_add(output.least_bytes());
         let spare_bytes = (machine.memory_bytes / u64::from(machine.ranks)).saturating_sub(least_bytes);
         let snapshot_bytes = output.snapshot_bytes.min(spare_bytes / 2);
@@ -220,7 +218,7 @@ impl Resources {
             threads: machine.threads as usize,
             synapses: self.synapses,
             memory_bytes: (even_share as u64)
-                .saturating_sub(PROCESS_BYTES)
+                .saturating_sub(PROCESS_BYTES + self.description.bytes_a_rank(machine))
                 .saturating_sub(output.least_bytes().saturating_add(output.snapshot_bytes)),
             rates_hz: plan.rates_hz().to_vec(),
             awaited_ms: self.awaited_ms.clone(),
