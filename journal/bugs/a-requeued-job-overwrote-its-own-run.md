@@ -25,6 +25,7 @@ Both now rest on [the job's notes](a-requeued-job-took-another-model.md), and on
 **Later stages.** [The job's note](a-requeued-job-replaced-a-newer-run.md) counts its overwritings of a store. If the last start made only one, then the next start's first is that very launch, and a `Simulation` keeps the later stages.
 It does not if the script has used the state of a stage that the run has passed since, by `weights`, `save`, `open`, `diff` or a fork, since only a new run has that state again. PyNN no longer removes its other segments then.
 `tests/package/test_requeueing.py` and `test_a_requeued_script_that_overwrites_keeps_all_its_segments` show it. The cost: a script whose later stages differ from one start to the next is now refused there, as it is without `overwrite`.
+And as there, what reads the store by its path in any other way between two stages finds the later ones too.
 
 **Still open.** A shell script, or several calls of `rv.run`. Their readers do not end at a stage, so after the first command `ranvier spikes` would print the later stages too, and `ranvier weights` would replace the first stage's file
 by the last one's. The state that they need is gone, and nothing tells a launch whether the next line of its script reads. Beginning afresh only costs time. `tests/known_issues/test_requeueing.py` shows it.

@@ -12,7 +12,7 @@ The note lies in the user's folder of state, since a store may be deleted or mov
 
 **Test.** `a_requeued_job_spares_what_was_computed_in_its_store_while_it_waited` and the three after it in `requeueing.rs`.
 
-**Cost.** A small synced file for each job and store, which nothing deletes. The nodes must share that folder. If they do not, a job on another node spares only a run that it has begun and others have taken further.
+**Cost.** A small synced file for each job and store, which nothing deletes. The nodes must share that folder. If they do not, a job on another node spares only a run that it has begun and others have taken further. That is a known issue, with an expected failure in `tests/known_issues/test_requeueing.py`.
 A store in which the job had yet to overwrite is replaced as at a first start. Launches that a script makes without Slurm's variables, as by `ssh`, count as those of others.
 
 **Tried in vain.** On paper: a mark in the store, which `mv` and `rm -r` take with them. Refusing every run of others after a requeue, which would stop a loop over old stores at the first one that it had not yet reached.

@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 from .expecting import fails, require
-from .lab import Lab, ranvier
+from .lab import Lab, call, ranvier
 from .models import cells, network
 
 
@@ -24,3 +24,27 @@ def test_a_requeued_shell_script_that_overwrites_keeps_its_own_work(
             ranvier(*launch, "--duration", 10 * (stage + 1), *([] if stage else ["--overwrite"]))
         headers.add((lab.store / "log/0000000000.json").read_bytes())
     require(len(headers) == 1, "the job began its run again")
+
+
+@pytest.mark.parametrize(
+    "next_node", [pytest.param("first", id="control"), pytest.param("other", marks=fails)]
+)
+def test_a_requeued_job_spares_a_newer_run_though_each_node_has_its_own_home(
+    lab: Lab, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, next_node: str
+) -> None:
+    """The job's note is on another node, and the store says nothing of it."""
+    model = lab.file_of(network([cells("E", 1)], []))
+    launch = ["run", model, "--out", lab.store, "--duration", 10, "--threads", 1, "--overwrite"]
+
+    def start(restarts: int, node: str) -> None:
+        with monkeypatch.context() as job:
+            job.setenv("XDG_STATE_HOME", str(tmp_path / node))
+            job.setenv("SLURM_JOB_ID", "7")
+            job.setenv("SLURM_RESTART_COUNT", str(restarts))
+            call(*launch)
+
+    start(0, "first")
+    ranvier(*launch, "--seed", 2)
+    header = (lab.store / "log/0000000000.json").read_bytes()
+    start(1, next_node)
+    require((lab.store / "log/0000000000.json").read_bytes() == header, "the job replaced the run")
