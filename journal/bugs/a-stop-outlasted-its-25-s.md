@@ -13,4 +13,4 @@
 **Cost.** Half a second less for the last window. A machine that has used up its time may leave its heartbeat behind on a slow store.
 
 **Found later,** by the author of another fix and a tester of this one, who measured 35 and 31 s. The command then waited up to 10 s more if the record of its launch was still being written, and 3 s for each time that it had joined again. The first now counts from the signal
-(`a_write_that_hangs_does_not_prolong_a_slow_stop`), and the second ends with the grace, which only the tester's script shows: 24.9 s after two new secrets.
+(`a_write_that_hangs_does_not_prolong_a_slow_stop`), and the second ends with the grace, which only a trial by hand shows: 24.9 s after two new secrets.

@@ -20,7 +20,7 @@ the next run deletes it. A lost `log/` is still told from that, since the copy l
 directory, and for an overwrite on Ceph. `so_do_schedules_that_replace_a_run_whose_processes_go_on` plays 2,000 schedules of faults beside the machines and the late deletions of an earlier run, and
 `names_without_the_identity_of_their_run_are_caught` plants the old bug. `a_launch_whose_store_was_moved_away_ends_and_leaves_the_next_run_alone` has real processes.
 
-The reproducers that wait for a record by its old name, such as `log/0000000005.json`, pass once they wait for `log/*0000000005.json`. The project's tests that spelt out names were changed in the same way.
+Tests that spelt out the name of a record, such as `log/0000000005.json`, now allow for the identity in it.
 
 **Cost.** Scripts that spell out a file's name must change. The folders are the same, and a sorted `log/*.json` still gives the log unless an earlier run has left a record. Each record costs one more read and one more
 listing, in one more round trip, and each look for news one more small read. On S3 a run of 100 windows made 742 calls in place of 480, one of a single window 63 in place of 38, and `status` 24 in place of 19. With 50 ms a call,

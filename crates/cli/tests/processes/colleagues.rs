@@ -9,7 +9,7 @@ use std::process::{Command, Output};
 use nix::sys::stat::Mode;
 use nix::unistd::{geteuid, mkfifo};
 
-use crate::lab::{FOR_EVER_MS, Job, Lab};
+use crate::lab::{FOR_EVER_MS, Job, Lab, eventually};
 
 const OWNER: u32 = 61_001;
 const COLLEAGUE: u32 = 61_002;
@@ -149,6 +149,26 @@ fn the_secret_of_a_live_run_is_not_replaced() {
     fs::set_permissions(lab.path("store"), Permissions::from_mode(0o775)).unwrap();
     assert!(refusal(&lab, COLLEAGUE).contains("is live"));
     lab.await_commit("store");
+}
+
+/// The colleague is refused if the run has not renewed its secret yet, and otherwise stands by.
+#[test]
+fn a_colleague_does_not_disturb_a_live_run_that_is_opened_to_the_group() {
+    let Some(lab) = lab_with_store(0o755) else { return };
+    let owner = Job::of(&mut run_as(&lab, OWNER, "022", FOR_EVER_MS));
+    lab.await_commit("store");
+    let_the_group_write(&lab);
+    let complaints = File::create(lab.path("complaints")).unwrap();
+    let colleague = Job::of(run_as(&lab, COLLEAGUE, "022", FOR_EVER_MS).stderr(complaints));
+    eventually("the colleague to be refused or seen", || {
+        colleague.processes().is_empty() || lab.status("store")["machines"][1].is_object()
+    });
+    let words = fs::read_to_string(lab.path("complaints")).unwrap();
+    assert!(!colleague.processes().is_empty() || words.contains("is live"), "{words}");
+    lab.await_commit("store");
+    assert!(!owner.processes().is_empty());
+    drop((owner, colleague));
+    lab.finish_and_compare("store", "");
 }
 
 /// There, root and all colleagues are one and the same user.

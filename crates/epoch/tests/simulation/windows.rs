@@ -290,10 +290,13 @@ fn after_a_loss_the_survivors_fetch_only_the_state_of_the_machine_that_was_lost(
 /// Ranks that have slowed down since then propose an earlier one.
 #[test]
 fn a_spare_is_relieved_however_the_speed_changes_while_the_end_of_its_last_window_is_agreed() {
-    for seed in 0..32 {
+    for (seed, has_room) in (0..32).flat_map(|seed| [(seed, true), (seed, false)]) {
         let aftermath = simulate(seed, Physics { store_latency_ms: 200, ..QUICK }, None, async |world| {
             let window = WindowLength { steps: Some(100), ..by_clock(2).window };
-            let settings = Settings { window, ..by_clock(2) };
+            let mut settings = Settings { window, ..by_clock(2) };
+            if !has_room {
+                settings.handover_memory = Some(std::sync::Arc::new(NoRoom));
+            }
             let machines = running(world, &settings).await;
             world.launch(&Settings { spare: true, ..settings.clone() });
             machines[1].end(Fate::Vanished);
