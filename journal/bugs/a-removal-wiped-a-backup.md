@@ -17,3 +17,4 @@ The second test had shown the mark and had been loosened; it is strict again. No
 `the_mark_of_an_old_removal_does_not_make_a_run_pass_for_removed`. That costs a launch a few small reads. On S3 it gives them 2 s, so on a very slow one the mark waits for a repair.
 
 **What is left.** On S3, or in a directory that is filled file by file, a removal still takes what is put back before the headers are, and up to 32 objects after that.
+No fix is possible for that. `rsync`, `cp -n` and `aws s3 sync` skip a file that is still there, so the removal then deletes the very object that it listed, and nothing in the store shows that a restore has begun.

@@ -68,6 +68,11 @@ impl Store {
         if found == *history { Ok(tied) } else { Err(self.gone()) }
     }
 
+    /// For a launch that ends, and has dropped its calls. If a copy has replaced its run, this deletes what they wrote there.
+    pub async fn take_back_late_writes(&self) {
+        self.backend.take_back_late_writes().await
+    }
+
     /// The same store, for a caller that has too much to lose. Its calls wait for as long as the medium is away or full,
     /// and tell `on_wait` why when they begin to.
     pub fn with_patience(&self, on_wait: impl Fn(&str) + Send + Sync + 'static) -> Self {

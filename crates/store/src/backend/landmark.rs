@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 
 use bytes::Bytes;
+use tokio::sync::RwLock;
 
 use crate::layout::{LOG, name_in, owner_of};
 
@@ -19,6 +20,10 @@ pub struct Landmark {
     holder: u64,
     /// The keys of its holder's writes after which it has not been seen. Their calls may have been given up.
     unconfirmed: Mutex<BTreeSet<String>>,
+    /// Each such write shares this lock until it is answered, so that whoever takes them back can wait for them.
+    pub sending: RwLock<()>,
+    /// What was found in its place on S3. No write begins after that.
+    pub loss: OnceLock<String>,
 }
 
 #[derive(Clone, Debug)]
@@ -29,7 +34,8 @@ pub struct KnownRecord {
 
 impl Default for Landmark {
     fn default() -> Self {
-        Self { record: Mutex::default(), holder: fastrand::u64(..), unconfirmed: Mutex::default() }
+        let (record, unconfirmed, sending, loss) = Default::default();
+        Self { record, holder: fastrand::u64(..), unconfirmed, sending, loss }
     }
 }
 

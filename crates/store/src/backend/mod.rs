@@ -70,6 +70,9 @@ pub trait Backend: fmt::Display + Send + Sync {
         None
     }
 
+    /// Deletes what the dropped calls of such a handle have written, if a copy has replaced their run.
+    async fn take_back_late_writes(&self) {}
+
     /// A handle on the folder that is in this place now, whatever takes its name later. `None` if the medium has no such.
     async fn pinned(&self) -> Result<Option<Arc<dyn Backend>>, BackendError> {
         Ok(None)

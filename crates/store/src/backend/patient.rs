@@ -133,6 +133,10 @@ impl Backend for Patient {
         self.insist(|| self.medium.delete(key)).await
     }
 
+    async fn take_back_late_writes(&self) {
+        self.medium.take_back_late_writes().await
+    }
+
     async fn touch(&self, key: &str) {
         self.medium.touch(key).await
     }

@@ -3,17 +3,26 @@
 //! The landmark is checked before each change, but the request can arrive any time after that. So a new object is taken
 //! back if the landmark is gone afterwards, and a deletion names the date of its object, which Ceph heeds.
 
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
 use futures::future::join_all;
 use object_store::{Attribute, Attributes, Error, ObjectStoreExt, PutPayload};
+use tokio::time::sleep;
 
 use super::clock::UNMODIFIED_SINCE_UNIX_S;
 use super::{S3, if_found};
-use crate::backend::landmark::{HEAD, KnownRecord};
+use crate::backend::landmark::{HEAD, KnownRecord, Landmark};
 use crate::layout::HEARTBEATS;
 use crate::{Backend, BackendError, Creation};
 
 /// Parts are a function of the run, so their bytes do not tell who wrote them.
 const WRITER: Attribute = Attribute::Metadata(std::borrow::Cow::Borrowed("writer"));
+
+/// So long a write may still be on its way after its call has been given up.
+const LAST_ARRIVAL: Duration = Duration::from_secs(2);
 
 impl S3 {
     /// Heartbeats can do no harm, and are too frequent.
@@ -27,9 +36,13 @@ impl S3 {
         let Some((landmark, record)) = self.landmark.as_ref().zip(self.record_guarding(key)) else {
             return Ok(());
         };
-        let Err(why) = record.check(self.get_range(&record.key, HEAD).await?) else { return Ok(()) };
-        let (keys, writer) = (landmark.unconfirmed().clone(), landmark.holder());
-        join_all(keys.iter().map(|key| self.take_back(key, &writer))).await;
+        if landmark.loss.get().is_none()
+            && let Err(why) = record.check(self.get_range(&record.key, HEAD).await?)
+        {
+            _ = landmark.loss.set(why);
+        }
+        let Some(why) = landmark.loss.get() else { return Ok(()) };
+        self.clone().with_retries().take_back_all(landmark).await;
         Err(BackendError::Permanent(format!("in {self}, {why}")))
     }
 
@@ -42,22 +55,45 @@ impl S3 {
         let Some(landmark) = self.landmark.as_ref().filter(|_| self.record_guarding(key).is_some()) else {
             return self.put_if_absent(key, payload, Attributes::new()).await;
         };
-        self.check_landmark(key).await?;
+        let sending = loop {
+            self.check_landmark(key).await?;
+            let sending = landmark.sending.read().await;
+            if landmark.loss.get().is_none() {
+                break sending;
+            }
+        };
         landmark.unconfirmed().insert(key.into());
-        let creation =
-            self.put_if_absent(key, payload, [(WRITER, landmark.holder())].into_iter().collect()).await?;
+        let outcome =
+            self.put_if_absent(key, payload, [(WRITER, landmark.holder())].into_iter().collect()).await;
+        drop(sending);
+        let creation = outcome?;
         self.check_landmark(key).await?;
         landmark.unconfirmed().remove(key);
         Ok(creation)
     }
 
-    async fn take_back(&self, key: &str, writer: &str) -> Result<(), BackendError> {
-        match self.head(key).await? {
-            Some(found) if found.attributes.get(&WRITER).is_some_and(|it| it.as_ref() == writer) => {
-                self.delete_object(key).await
+    /// Waits for the writes that are under way, and deletes all that are unconfirmed. Only the first caller has work to do.
+    async fn take_back_all(&self, landmark: &Landmark) {
+        let _alone = landmark.sending.write().await;
+        let take_back = async |key: String| {
+            let writer = landmark.holder();
+            if self.take_back(&key, &writer).await != Ok(true) {
+                sleep(LAST_ARRIVAL).await;
+                _ = self.take_back(&key, &writer).await;
             }
-            _ => Ok(()),
+            landmark.unconfirmed().remove(&key);
+        };
+        let keys = landmark.unconfirmed().clone();
+        join_all(keys.into_iter().map(take_back)).await;
+    }
+
+    /// Deletes an object if it is of this `writer`. Tells whether there was one of any writer.
+    async fn take_back(&self, key: &str, writer: &str) -> Result<bool, BackendError> {
+        let Some(found) = self.head(key).await? else { return Ok(false) };
+        if found.attributes.get(&WRITER).is_some_and(|it| it.as_ref() == writer) {
+            self.delete_object(key).await?;
         }
+        Ok(true)
     }
 
     /// Deletes an object. On Ceph that spares one which is put back under its key after the landmark has been seen.

@@ -286,6 +286,13 @@ impl Backend for S3 {
         Some(Arc::new(Self { landmark: Some(Arc::default()), ..self.clone() }))
     }
 
+    async fn take_back_late_writes(&self) {
+        let unconfirmed = self.landmark.as_ref().and_then(|it| it.unconfirmed().first().cloned());
+        if let Some(key) = unconfirmed {
+            _ = self.check_landmark(&key).await;
+        }
+    }
+
     fn unix_ms(&self) -> Option<u64> {
         Some(self.clock.unix_ms())
     }

@@ -33,31 +33,32 @@ struct Service {
     requests: Arc<Mutex<Vec<(usize, String)>>>,
 }
 
+/// A client of a `service` with so many gateways.
+pub fn client_of(gateways: usize, service: impl HttpConnector + Clone) -> S3 {
+    let clients = (0..gateways).map(|index| {
+        let settings = AmazonS3Builder::new()
+            .with_bucket_name("bucket")
+            .with_endpoint(format!("https://gateway:{index}"))
+            .with_skip_signature(true)
+            .with_http_connector(service.clone());
+        (format!("gateway {index}"), for_failover(settings).build().unwrap())
+    });
+    S3 {
+        bucket: "bucket".into(),
+        prefix: Path::default(),
+        gateways: Gateways::new(clients.collect(), "ping".into()).into(),
+        clock: Arc::default(),
+        has_key: true,
+        fences_versions: Arc::default(),
+        patience: Duration::ZERO,
+        landmark: None,
+    }
+}
+
 impl Service {
     fn with(gateways: usize, behaviour: impl Fn(usize, &str) -> Reply + Send + Sync + 'static) -> (Self, S3) {
         let service = Self { behaviour: Arc::new(behaviour), requests: Arc::default() };
-        let clients = (0..gateways).map(|index| {
-            let settings = AmazonS3Builder::new()
-                .with_bucket_name("bucket")
-                .with_endpoint(format!("https://gateway:{index}"))
-                .with_skip_signature(true)
-                .with_http_connector(service.clone());
-            (format!("gateway {index}"), for_failover(settings).build().unwrap())
-        });
-        let gateways = Gateways::new(clients.collect(), "ping".into());
-        (
-            service,
-            S3 {
-                bucket: "bucket".into(),
-                prefix: Path::default(),
-                gateways: gateways.into(),
-                clock: Arc::default(),
-                has_key: true,
-                fences_versions: Arc::default(),
-                patience: Duration::ZERO,
-                landmark: None,
-            },
-        )
+        (service.clone(), client_of(gateways, service))
     }
 
     fn take_requests(&self) -> (Vec<usize>, Vec<String>) {
