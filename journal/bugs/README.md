@@ -259,6 +259,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A handover that failed dropped a finished window](a-failed-handover-dropped-a-finished-window.md)
 - [A weight that was a formula could not become a number](a-formula-cannot-become-a-number.md)
 - [A full store refused the removal that would have made room](a-full-store-refused-a-removal.md)
+- [A power cut brought back the records of a removed run](a-power-cut-undid-a-removal.md)
 - [A handover took far more memory than a machine was given](a-handover-doubled-the-memory.md)
 - [A killed machine without links took the whole timeout](a-killed-machine-without-links.md)
 - [A part could not be set where the rest had a default](a-part-beside-a-default.md)

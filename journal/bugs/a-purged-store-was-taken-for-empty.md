@@ -17,10 +17,14 @@ e943d4d refused such a store, so this came with [format 3](one-run-ruined-the-ne
 **Tried in vain.** At first any failure to write the mark was passed over, and the records were listed only once. In 14 of 2,000 schedules a reader then took a removal for a loss.
 Now only a full store excuses the mark, and the records are listed again once the header has gone. In one more schedule, late records formed a row.
 
-**What is left.** A purge that leaves no two such records is not noticed. The next launch then computes the run again.
-And in 1 of 3,000 later schedules, `SEED=3070000523`, a power cut just after a removal left records without their mark, so that the next launch was refused. The cause has not been traced. A removal that is repeated does not sync
-the records that its first try deleted, which matters in the simulation, where each name is synced alone.
-
 **Found later,** by a tester of that fix. A fork, or a sweep of forks, no longer resumed once its parent had been purged so. A parent whose log is lost or damaged now counts as deleted
 (`a_fork_resumes_though_its_parent_has_lost_records` and `a_sweep_goes_on_after_its_warm_up_has_lost_its_oldest_files`). And `sweep --overwrite` failed for such a store, which `list` and `prune` passed over in silence.
 The sweep now replaces it, and the others warn of it (`a_run_that_has_lost_its_oldest_files_is_replaced_only_with_overwrite`). `prune` still leaves it to `remove`, since no filter can judge a run without its header.
+
+**Found later,** by the author of that fix. A purge that left only the last record was not noticed, and the next launch deleted that window with its state. Now a record also proves a loss if the first part of a share of its state is there.
+No late record can do that: a writer looks for the header once that part is durable, and a removal lists the parts again once the header has gone. The first test has that case now, and
+`a_commit_that_a_removed_run_still_got_does_not_pass_for_the_rest_of_a_purge` shows the other side. It costs each machine one more small read in each window, and a removal lists the store twice.
+At first the leader made that read before each commit. That lengthened the chain of commits by a third, and failed `windows_are_saved_side_by_side_when_the_store_is_slower_than_they_are`.
+A place still counts as empty if no record has such a part, and no two are in a row by one writer. A purge by age has then left no state to go on from, and no spikes of a whole window.
+
+A removal that was repeated [could leave records without its mark](a-power-cut-undid-a-removal.md).

@@ -6,18 +6,6 @@ import quantities as pq
 import ranvier as rv
 
 from .expecting import fails, require
-from .lab import Lab, call, ranvier
-from .models import cells, network
-
-
-@fails
-def test_a_store_of_which_a_purge_has_left_one_record_is_not_taken_for_empty(lab: Lab) -> None:
-    """A process of a removed run may have written that record late."""
-    launch = ["run", lab.file_of(network([cells("E", 1)], [])), "--out", lab.store, "--duration", 5]
-    ranvier(*launch)
-    for file in [*lab.store.glob("headers/*"), *sorted(lab.store.glob("log/*"))[:-1]]:
-        file.unlink()
-    require(call(*launch).returncode == 1, "the rest of the run was deleted")
 
 
 @fails

@@ -28,6 +28,8 @@ pub const FIRST_RECORD: &str = "log/0000000000.json";
 pub const NOTE: &str = "note";
 /// The last note that came with a launch. If the run's note is another, it was written by hand.
 pub const LAUNCH_NOTE: &str = "launch-note";
+/// An earlier launch's note. While the run's note has this text, that of the last launch counts in its place.
+pub const OUTDATED_NOTE: &str = "outdated-note";
 /// Begins the name of the word that a machine has left, in that folder too.
 pub const FAREWELL: &str = "left-";
 pub const SECRET: &str = "secret";
@@ -178,6 +180,14 @@ pub fn part_key(folder: &str, author: Author, name: &str) -> String {
 /// A pattern for the parts at a window's end, for messages.
 pub fn window_glob(run: RunId, folder: &str, author: Author, end: Step) -> String {
     part_key(folder, author, &run.name(&format!("{end:010}-*.part")))
+}
+
+/// The first part of each share of a window's state is a *witness*: beside its record it proves that this run has not been
+/// removed. `None` for any other key.
+pub fn witnessed_run(key: &str) -> Option<RunId> {
+    let (author, name) = key.strip_prefix(STATE)?.strip_prefix('/')?.split_once('/')?;
+    let is_of_a_window = matches!(author.parse(), Ok(Author::Epoch(_) | Author::Repair(_)));
+    owner_of(name).filter(|_| is_of_a_window && bare(name).matches('-').count() == 1)
 }
 
 /// The step in a part's name.

@@ -1,14 +1,12 @@
 //! Who launched a run, how and why. No result depends on any of it, so it is kept beside the log and not in it.
 
-use bytes::Bytes;
-use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::backend::CALLS_IN_FLIGHT;
-use crate::layout::{LAUNCH_NOTE, NOTE, PROVENANCE, bare, parse_record_name, record_name};
+use crate::layout::{NOTE, PROVENANCE, bare, parse_record_name, record_name};
 use crate::seal::{seal, unseal};
-use crate::{Creation, Result, RunId, Store};
+use crate::{Result, RunId, Store};
 
 /// One launch that took a run further.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -66,65 +64,17 @@ impl Store {
         Ok(())
     }
 
-    /// Replaces the run's note. An empty one removes it.
-    pub async fn set_note(&self, run: RunId, note: &str) -> Result<()> {
-        self.write_note(&run.key(PROVENANCE, NOTE), note).await
-    }
-
-    /// Gives the run the note that came with a launch, unless it has one that was written by hand. Launches are repeated,
-    /// so there is a warning for the user only the first time that this note is turned down.
-    pub async fn offer_note(&self, run: RunId, note: &str) -> Result<Option<String>> {
-        let [key, key_of_last] = [NOTE, LAUNCH_NOTE].map(|name| run.key(PROVENANCE, name));
-        let (present, last) =
-            try_join(self.backend.get_text(&key), self.backend.get_text(&key_of_last)).await?;
-        let offered = text_of(note);
-        // A repeated note may have been removed by hand since, and one that is there already may have been written so.
-        if offered == last || offered == present {
-            return Ok(None);
-        }
-        let is_taken = match (&present, &offered) {
-            (None, Some(text)) => self.backend.create(&key, text.clone()).await? == Creation::Created,
-            _ if present == last => self.write_note(&key, note).await.map(|()| true)?,
-            _ => false,
-        };
-        self.write_note(&key_of_last, note).await?;
-        // Several machines may offer one note at once.
-        let is_turned_down = !is_taken && self.backend.get_text(&key).await? != offered;
-        Ok(is_turned_down.then(|| {
-            format!(
-                "the run keeps its note, which was written by hand; `ranvier note {self} TEXT` replaces it"
-            )
-        }))
-    }
-
-    async fn write_note(&self, key: &str, note: &str) -> Result<()> {
-        match text_of(note) {
-            Some(text) => Ok(self.backend.put(key, vec![text]).await?),
-            None => Ok(self.backend.delete(key).await?),
-        }
-    }
-
     /// Reads the launches and the note. A launch whose record is damaged is left out.
     pub async fn provenance(&self, run: RunId) -> Result<Provenance> {
         let mut names = self.names_of(run, PROVENANCE).await?;
-        names.retain(|name| bare(name) == NOTE || parse_record_name(name).is_some());
+        let has_note = names.iter().any(|name| bare(name) == NOTE);
+        names.retain(|name| parse_record_name(name).is_some());
         names.sort_unstable();
-        let read = async |name: String| {
-            self.backend.get_text(&format!("{PROVENANCE}/{name}")).await.map(|it| (name, it))
-        };
-        let objects: Vec<_> = stream::iter(names).map(read).buffered(CALLS_IN_FLIGHT).try_collect().await?;
-        let mut provenance = Provenance::default();
-        for (name, bytes) in objects.into_iter().filter_map(|(name, bytes)| Some((name, bytes?))) {
-            match bare(&name) {
-                NOTE => provenance.note = Some(String::from_utf8_lossy(&bytes).trim_end().to_owned()),
-                _ => provenance.launches.extend(unseal(&bytes).ok()),
-            }
-        }
-        Ok(provenance)
+        let read = async |name: String| self.backend.get_text(&format!("{PROVENANCE}/{name}")).await;
+        let records: Vec<_> = stream::iter(names).map(read).buffered(CALLS_IN_FLIGHT).try_collect().await?;
+        Ok(Provenance {
+            launches: records.iter().flatten().filter_map(|bytes| unseal(bytes).ok()).collect(),
+            note: if has_note { self.note(run).await? } else { None },
+        })
     }
-}
-
-/// What the file of a note holds. An empty note has none.
-fn text_of(note: &str) -> Option<Bytes> {
-    (!note.is_empty()).then(|| format!("{note}\n").into())
 }

@@ -17,8 +17,8 @@ use crate::backend::CALLS_IN_FLIGHT;
 use crate::drafts::is_draft;
 use crate::layout::{
     BEING_REMOVED, FAREWELL, FIRST_RECORD, HEADERS, HEARTBEATS, LAUNCH_NOTE, LISTS, LOG, LOG_CHECKPOINTS,
-    NOTE, PROBES, PROVENANCE, REMOVED, SECRET, SILENT_MARK, SPIKES, STATE, TEMP_MARK, bare, header_key,
-    is_copy_of, name_in, owner_of, parse_part_name, parse_record_name, record_key, record_name,
+    NOTE, OUTDATED_NOTE, PROBES, PROVENANCE, REMOVED, SECRET, SILENT_MARK, SPIKES, STATE, TEMP_MARK, bare,
+    header_key, is_copy_of, name_in, owner_of, parse_part_name, parse_record_name, record_key, record_name,
     removal_mark_key,
 };
 use crate::seal::unseal;
@@ -92,7 +92,10 @@ impl Store {
         Self { backend, ..*self }.remove_objects(objects).await
     }
 
-    async fn remove_objects(&self, RunObjects { run, headers, mut keys, folders }: RunObjects) -> Result<()> {
+    async fn remove_objects(
+        &self,
+        RunObjects { run, headers, mut keys, mut folders }: RunObjects,
+    ) -> Result<()> {
         self.backend.check_removal().await?;
         if run.is_some_and(|run| run.is_old()) {
             self.delete_all(std::mem::take(&mut keys)).await?;
@@ -112,18 +115,15 @@ impl Store {
             self.backend.delete(key).await?;
         }
         // Otherwise a power cut could bring back a run without its parts. An earlier try may not have got this far.
-        let owners: BTreeSet<_> = keys.iter().filter_map(|key| owner_of(name_in(key))).chain(run).collect();
-        let copies = owners.into_iter().filter(|owner| !owner.is_old()).map(header_key);
-        for key in copies.chain([FIRST_RECORD.into()]) {
-            self.make_deletion_durable(&key).await?;
-        }
-        // A machine that was taken for dead may have added records since they were listed.
+        self.make_deletions_durable([HEADERS, LOG]).await?;
+        // A machine that was taken for dead may have added records and parts since they were listed.
         if let Some(run) = run.filter(|run| begun.contains(run)) {
-            keys.retain(|key| !key.starts_with(&run.key(LOG, "")));
-            keys.extend(self.keys_where(LOG, |name| run.owns(name) && is_record(final_name(name))).await?);
+            let present;
+            (present, folders) = self.objects_of_runs().await?;
+            let is_result = |key: &String| run.owns(name_in(key)) && holds_results(key);
+            keys.retain(|key| !is_result(key));
+            keys.extend(present.into_iter().filter(is_result));
         }
-        let records: Vec<_> =
-            keys.iter().filter(|key| key.starts_with(&format!("{LOG}/"))).cloned().collect();
         // A run that has begun is never created again. Its records go after its drafts, since they show that it has ended.
         let (drafts, others): (Vec<_>, _) = keys.into_iter().partition(|key| is_draft(key));
         let (spent, open) =
@@ -131,7 +131,12 @@ impl Store {
         self.delete_unless_put_back(spent, run).await?;
         self.delete_unless_put_back(others, run).await?;
         self.discard(open).await?;
-        self.take_down(marks, &records).await?;
+        // Records and parts that a power cut brought back without the marks would pass for a run that has lost its header.
+        if !marks.is_empty() {
+            self.make_deletions_durable(folders.iter().map(String::as_str).filter(|it| holds_results(it)))
+                .await?;
+            self.delete_all(Vec::from_iter(marks)).await?;
+        }
         if lacks_marker {
             // The run is gone, even if the store is still too full for this.
             self.mark_unless_full(REMOVED).await?;
@@ -140,14 +145,6 @@ impl Store {
             self.backend.remove_empty_folder(&folder).await;
         }
         Ok(())
-    }
-
-    /// Deletes the `marks` of a removal. Records that a power cut brought back without them would pass for a run that has
-    /// lost its header.
-    async fn take_down(&self, marks: BTreeSet<String>, records: &[String]) -> Result<()> {
-        let syncs: Vec<_> = records.iter().map(|key| self.make_deletion_durable(key)).collect();
-        stream::iter(syncs).buffered(CALLS_IN_FLIGHT).try_collect::<()>().await?;
-        self.delete_all(Vec::from_iter(marks)).await.map(drop)
     }
 
     /// Deletes the mark of a removal that has not ended the run in this place. With it, a later loss of the run's headers
@@ -186,12 +183,9 @@ impl Store {
         Ok(())
     }
 
-    async fn make_deletion_durable(&self, key: &str) -> Result<()> {
-        let Err(error) = self.backend.make_durable(key).await else { return Ok(()) };
-        // Another removal may have taken the whole folder.
-        let folder = key.split('/').next().unwrap_or_default();
-        let is_gone = self.is_directory() && !self.backend.list("").await?.iter().any(|name| name == folder);
-        if is_gone { Ok(()) } else { Err(error.into()) }
+    async fn make_deletions_durable(&self, folders: impl IntoIterator<Item = &str>) -> Result<()> {
+        let syncs: Vec<_> = folders.into_iter().map(|it| self.backend.make_deletions_durable(it)).collect();
+        Ok(stream::iter(syncs).buffered(CALLS_IN_FLIGHT).try_collect().await?)
     }
 
     /// Deletes what other runs have left beside this one, but for the files from which `reader` takes its lists. That
@@ -256,6 +250,11 @@ impl Store {
     }
 }
 
+/// Whether a key or a folder is among those of the records and the parts.
+fn holds_results(key: &str) -> bool {
+    key.split('/').next().is_some_and(|top| [LOG, SPIKES, STATE].contains(&top))
+}
+
 /// In a place without a run, keeps the keys of those runs that must have had a header once. Others may belong to a
 /// launch that is about to create its run.
 fn keep_only_of_ended_runs(keys: &mut Vec<String>) {
@@ -282,8 +281,7 @@ fn is_record(name: &str) -> bool {
 }
 
 fn is_provenance(name: &str) -> bool {
-    name == NOTE
-        || name == LAUNCH_NOTE
+    [NOTE, LAUNCH_NOTE, OUTDATED_NOTE].contains(&name)
         || is_record(name)
         || name.strip_prefix(FAREWELL).is_some_and(is_random_id)
 }

@@ -49,11 +49,12 @@ fn a_store_without_its_log_is_not_taken_for_empty() {
 /// As when a scratch file system is purged by age.
 #[test]
 fn nor_is_a_store_that_has_lost_its_oldest_files() {
-    for lost_records in [1, 3] {
+    for lost_records in [1, 3, usize::MAX] {
         let lab = Lab::new();
         lab.run("store", 100.0, "--window 20");
         let before = contents(&lab);
         let within = |folder| before.iter().filter(move |(path, _)| path.parent().unwrap().ends_with(folder));
+        let lost_records = lost_records.min(within("log").count() - 1);
         let lost: Vec<_> = within("headers").chain(within("log").take(lost_records)).collect();
         let lose = || lost.iter().for_each(|(path, _)| fs::remove_file(path).unwrap());
         lose();

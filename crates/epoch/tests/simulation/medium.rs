@@ -111,7 +111,7 @@ impl Medium {
         Self::holding(seed, BTreeMap::new())
     }
 
-    fn holding(seed: u64, objects: BTreeMap<String, Bytes>) -> Self {
+    pub fn holding(seed: u64, objects: BTreeMap<String, Bytes>) -> Self {
         let (rng, weather, synced) = (Rng::with_seed(seed), Weather::default(), objects.clone());
         Self(Arc::new(Mutex::new(Disk {
             rng,
@@ -460,6 +460,22 @@ impl Backend for Client {
 
     async fn make_durable(&self, key: &str) -> Result<(), BackendError> {
         self.read(|disk| disk.sync(key)).await
+    }
+
+    /// A folder goes with its last object, so that too is a deletion in the folder above it.
+    async fn make_deletions_durable(&self, folder: &str) -> Result<(), BackendError> {
+        let prefix = format!("{folder}/");
+        self.read(|Disk { visible, synced, .. }| {
+            synced.retain(|key, _| match key.strip_prefix(&prefix).map(|rest| rest.split_once('/')) {
+                None => true,
+                Some(None) => visible.contains_key(key),
+                Some(Some((below, _))) => {
+                    let below = format!("{prefix}{below}/");
+                    visible.range(below.clone()..).next().is_some_and(|(key, _)| key.starts_with(&below))
+                }
+            })
+        })
+        .await
     }
 
     async fn get(&self, key: &str) -> Result<Option<Bytes>, BackendError> {

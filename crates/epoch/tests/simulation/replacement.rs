@@ -98,7 +98,7 @@ fn has_opened(machine: &Machine) -> bool {
     machine.events.borrow().iter().any(|event| matches!(event, Event::Epoch { .. }))
 }
 
-async fn remove(store: &Store) -> Result<(), StoreError> {
+pub async fn remove(store: &Store) -> Result<(), StoreError> {
     match store.run_objects(&[]).await? {
         Some(objects) => store.remove_run(objects).await,
         None => Ok(()),

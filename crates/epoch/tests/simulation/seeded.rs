@@ -69,13 +69,6 @@ fn so_do_schedules_that_replace_a_run_whose_processes_go_on() {
     play_all(seeds(REPLACEMENTS, 2_000), &REPLACEMENT_OUTCOMES);
 }
 
-/// A known issue. A change of the schedule's timing can hide it.
-#[test]
-#[should_panic(expected = "has lost the start of its log")]
-fn a_power_cut_just_after_a_removal_leaves_a_place_in_which_a_run_can_begin() {
-    assert_eq!(play(3_070_000_523, None).breaches, []);
-}
-
 #[test]
 fn so_do_schedules_whose_ranks_no_spikes_keep_together() {
     play_all(seeds(DRIFT, 1_000), &LOG_FEATURES);

@@ -1,4 +1,4 @@
-//! Repairs and the collection of garbage, beside a live run. All times are simulated.
+//! Repairs, the collection of garbage, and removals. All times are simulated.
 
 use ranvier_epoch::Settings;
 use ranvier_store::{Appended, Author, Parts, Record, Repair};
@@ -6,8 +6,9 @@ use tokio::time::sleep;
 
 use crate::lopsided::handicap;
 use crate::machines::Fate;
-use crate::medium::Handicap;
+use crate::medium::{Handicap, Medium};
 use crate::recovery::{CLUSTER, SECOND, running, settings};
+use crate::replacement::remove;
 use crate::world::{World, scenario};
 
 /// Gives the last window new parts, and collects the old ones.
@@ -100,5 +101,24 @@ fn a_run_without_a_reserve_deletes_unfinished_writes_to_make_room() {
         let committed = world.committed();
         world.launch(&settings(1));
         assert!(world.within(20 * SECOND, || world.committed() > committed).await, "it waits for room");
+    });
+}
+
+/// Each round has other calls fail, and other deletions undone.
+#[test]
+fn a_power_cut_just_after_a_removal_leaves_a_place_in_which_a_run_can_begin() {
+    scenario(CLUSTER, async |world| {
+        let machine = running(world, &settings(1)).await.remove(0);
+        world.pass(world.committed() + 50).await;
+        machine.end(Fate::Killed);
+        sleep(SECOND).await;
+        for seed in 0..100 {
+            let medium = Medium::holding(seed, world.medium.disk().visible.clone());
+            medium.disk().weather.flakiness = 0.02;
+            while remove(&medium.store(0)).await.is_err() {}
+            medium.disk().weather.flakiness = 0.0;
+            medium.cut_power();
+            assert_eq!(medium.store(0).summary().await, Ok(None), "in round {seed}");
+        }
     });
 }

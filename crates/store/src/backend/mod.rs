@@ -114,9 +114,13 @@ pub trait Backend: fmt::Display + Send + Sync {
     /// Replaces an object cheaply. A power cut may undo or garble the write.
     async fn overwrite(&self, key: &str, bytes: Bytes) -> Result<(), BackendError>;
 
-    /// Makes sure that an object which someone is creating, and which we have seen, outlives a power cut. The same
-    /// goes for its deletion.
+    /// Makes sure that an object which someone is creating, and which we have seen, outlives a power cut.
     async fn make_durable(&self, key: &str) -> Result<(), BackendError>;
+
+    /// Makes all deletions so far in a folder outlive a power cut, whoever has made them. The folder need not exist.
+    async fn make_deletions_durable(&self, _folder: &str) -> Result<(), BackendError> {
+        Ok(())
+    }
 
     /// Reads an object, if it exists.
     async fn get(&self, key: &str) -> Result<Option<Bytes>, BackendError>;

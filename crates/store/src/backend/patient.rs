@@ -97,6 +97,10 @@ impl Backend for Patient {
         self.insist(|| self.medium.make_durable(key)).await
     }
 
+    async fn make_deletions_durable(&self, folder: &str) -> Outcome<()> {
+        self.insist(|| self.medium.make_deletions_durable(folder)).await
+    }
+
     async fn get(&self, key: &str) -> Outcome<Option<Bytes>> {
         self.insist(|| self.medium.get(key)).await
     }

@@ -9,15 +9,15 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use futures::future::{try_join, try_join_all};
 use serde::Deserialize;
 
-use super::LogSummary;
 use super::access::damaged;
+use super::{Commit, LogSummary, Record, Repair};
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::layout::{
     LOG, SPIKES, STATE, owner_of, parse_part_name, parse_record_name, record_key, record_name,
-    removal_mark_key,
+    removal_mark_key, witnessed_run,
 };
 use crate::seal::unseal;
-use crate::{Author, BackendError, Result, RunId, Store, StoreError};
+use crate::{Author, BackendError, Parts, Result, RunId, Store, StoreError};
 
 /// With more epochs than this, the folders in `spikes` are not listed, but only those of the next few are tried.
 const MOST_EPOCHS_LISTED: u64 = 64;
@@ -126,11 +126,8 @@ impl Store {
         {
             return Ok(());
         }
-        // Each process of a removed run may have added one record late, but not a second.
-        for &number in numbers.iter().filter(|&number| numbers.contains(&(number - 1))) {
-            let (before, writer) =
-                try_join(self.writer_of(run, number - 1), self.writer_of(run, number)).await?;
-            if writer.is_some() && writer == before {
+        for &number in numbers.iter().rev() {
+            if !self.may_be_late(run, number).await? {
                 let why = format!(
                     "has lost the start of its log, but still holds `{}`; restore what is missing from a backup, or \
                      delete the rest with `ranvier remove`",
@@ -140,6 +137,24 @@ impl Store {
             }
         }
         Ok(())
+    }
+
+    /// Whether a record can have been written after the removal of its run. Each process may have added one, but not a
+    /// second, and none that names a [witness](witnessed_run) which is still there.
+    async fn may_be_late(&self, run: RunId, number: u64) -> Result<bool> {
+        let (before, writer) = try_join(self.writer_of(run, number - 1), self.writer_of(run, number)).await?;
+        if number > 1 && writer.is_some() && writer == before {
+            return Ok(false);
+        }
+        let state = match self.record(run, number).await {
+            Ok(Some(
+                Record::Commit(Commit { state, .. }) | Record::Repair(Repair { state: Some(state), .. }),
+            )) => state,
+            Ok(_) | Err(StoreError::DamagedLog { .. }) => return Ok(true),
+            Err(error) => return Err(error),
+        };
+        let present = self.keys_beside(&state).await?;
+        Ok(!state.files(STATE).any(|(key, _)| witnessed_run(&key).is_some() && present.contains(&key)))
     }
 
     /// `None` if the record is missing or damaged.
@@ -206,9 +221,12 @@ impl Store {
     /// The key of a part of the last commit's state that is not in the store.
     async fn missing_state(&self, log: &LogSummary) -> Result<Option<String>> {
         let Some(commit) = log.last_commit() else { return Ok(None) };
-        let folder = format!("{STATE}/{}", commit.state.author);
-        let names = self.backend.list(&folder).await?;
-        let present: HashSet<_> = names.iter().map(|name| format!("{folder}/{name}")).collect();
+        let present = self.keys_beside(&commit.state).await?;
         Ok(commit.state.files(STATE).map(|(key, _)| key).find(|key| !present.contains(key)))
+    }
+
+    /// The keys of all state that has the same author as this.
+    async fn keys_beside(&self, state: &Parts) -> Result<HashSet<String>> {
+        Ok(self.keys_where(&format!("{STATE}/{}", state.author), |_| true).await?.into_iter().collect())
     }
 }

@@ -82,6 +82,11 @@ impl Backend for Gate {
         self.medium.make_durable(key).await
     }
 
+    async fn make_deletions_durable(&self, folder: &str) -> Result<(), BackendError> {
+        let _turn = self.pass().await;
+        self.medium.make_deletions_durable(folder).await
+    }
+
     async fn get(&self, key: &str) -> Result<Option<Bytes>, BackendError> {
         let _turn = self.pass().await;
         self.medium.get(key).await
@@ -688,6 +693,61 @@ async fn records_that_a_removed_run_still_got_are_no_damage() {
     assert_eq!(store.append(&mut second, claim).await, Err(gone.clone()));
     assert_eq!(store.append(&mut first, commit).await, Err(gone.clone()));
     assert_eq!(store.read_through(&mut reader, 3).await, Err(gone));
+}
+
+/// A machine goes on while the removal is paused, and is then paused itself before each call of its commit in turn.
+#[tokio::test]
+async fn a_commit_that_a_removed_run_still_got_does_not_pass_for_the_rest_of_a_purge() {
+    let script = Script::small();
+    for calls in 0.. {
+        let place = directory();
+        let (store, gate) = (Store::new(place(), 1), Gate::new(place(), calls));
+        let mut history = script.run(&store, 1).await;
+        let listed = store.run_objects(&[]).await.unwrap().unwrap();
+        let gated = Store::new(gate.clone(), 2);
+        let mut committing = Box::pin(async {
+            let commit = script.save(&gated, &history, 1).await?;
+            gated.append(&mut history, commit).await
+        });
+        tokio::select! {
+            _ = &mut committing => break,
+            () = gate.paused.notified() => {}
+        }
+        store.remove_run(listed).await.unwrap();
+        gate.woken.notify_one();
+        _ = committing.await;
+        assert_eq!(store.summary().await, Ok(None), "after {calls} calls");
+    }
+}
+
+#[tokio::test]
+async fn a_note_by_hand_outlasts_that_of_a_launch_whenever_it_is_written() {
+    let cases = [&[][..], &["first"], &["first", "second"]].map(|it| [(it, "mine"), (it, "first")]);
+    for (earlier, by_hand) in cases.concat() {
+        for calls in 0.. {
+            let place = directory();
+            let (store, gate) = (Store::new(place(), 1), Gate::new(place(), calls));
+            let note = async || store.provenance(RUN).await.unwrap().note;
+            for offered in earlier {
+                assert_eq!(store.offer_note(RUN, offered).await, Ok(None));
+                assert_eq!(note().await.as_deref(), Some(*offered));
+            }
+            let gated = Store::new(gate.clone(), 2);
+            let mut offering = Box::pin(gated.offer_note(RUN, "new"));
+            tokio::select! {
+                _ = &mut offering => {
+                    assert_eq!(note().await.as_deref(), Some("new"));
+                    break;
+                }
+                () = gate.paused.notified() => {}
+            }
+            store.set_note(RUN, by_hand).await.unwrap();
+            gate.woken.notify_one();
+            offering.await.unwrap();
+            assert!(store.offer_note(RUN, "last").await.unwrap().is_some());
+            assert_eq!(note().await.as_deref(), Some(by_hand), "after {earlier:?} and {calls} calls");
+        }
+    }
 }
 
 /// A known issue. The gate lets a deletion through without another look at the place, as any S3 service but Ceph does with one

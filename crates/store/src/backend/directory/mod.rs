@@ -381,6 +381,11 @@ impl Backend for Directory {
         .await
     }
 
+    async fn make_deletions_durable(&self, folder: &str) -> Result<(), BackendError> {
+        let sync = |this: &Self, names: &[&str]| if_found(this.open_folder(names).and_then(|it| it.sync()));
+        self.at("sync", folder, sync).await.map(drop)
+    }
+
     async fn get(&self, key: &str) -> Result<Option<Bytes>, BackendError> {
         self.get_range(key, 0..u64::MAX).await
     }
