@@ -37,6 +37,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A requeued job replaced a run that was made while it waited](a-requeued-job-replaced-a-newer-run.md)
 - [After a short outage of its store, a requeued job overwrote its own run](an-outage-made-a-requeue-overwrite.md)
 - [A store that had lost its oldest files was taken for empty](a-purged-store-was-taken-for-empty.md)
+- [A removal without the right to delete all of a run destroyed it](a-removal-without-rights-destroyed-the-run.md)
 - [A removal wiped a backup that had been put back](a-removal-wiped-a-backup.md)
 - [A request that was on its way damaged a backup on S3](a-late-request-damaged-a-backup.md)
 - [A repair ruined a backup that had been put back](a-repair-ruined-a-backup.md)
@@ -92,6 +93,8 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A run resumed with another record of a union](another-record-of-a-union.md)
 - [An edited script or sweep got the results of the old one](another-runs-results.md)
 - [A reader spliced its run with a backup that had gone another way](a-reader-spliced-a-backup.md)
+- [A mirror mixed two branches of a run](a-mirror-mixed-two-branches.md)
+- [A mirror showed a run that had been overwritten](a-mirror-showed-an-overwritten-run.md)
 - [A variable that one simulation had set was set again in other runs](assignments-in-the-model.md)
 - [A variable that was set between stages reached only one simulation of its model](a-variable-reached-one-simulation.md)
 - [A bit that flipped between two ranks was committed](damaged-frames.md)
@@ -214,6 +217,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A store that was away while ranks read a list ended their machine](a-list-that-was-away-ended-a-machine.md)
 - [A sweep over a value for each neuron panicked before it wrote its table](a-long-cell-made-a-sweep-panic.md)
 - [A machine that could not use the store halted the run](a-machine-that-cannot-use-the-store.md)
+- [A trial of the store passed on a state that was gone](a-trial-passed-on-a-superseded-state.md)
 - [A machine that could not save its windows was kept, though a spare waited](a-machine-that-could-not-save-was-kept.md)
 - [A stop during a launch's checks on S3 printed a panic](a-panic-at-an-early-stop.md)
 - [After an upgrade, the loss of one rank ended its machine](an-upgrade-under-a-live-run.md)

@@ -10,4 +10,8 @@
 
 **Test.** `a_part_with_a_bad_sector_is_damaged_and_can_be_repaired` in `crates/cli/tests/processes/bad_sectors.rs`.
 
-**Cost.** None. A file that cannot even be opened, a record of the log and the copy of a connection list still end `verify` with the error, which names the file.
+**Cost.** None. A file that cannot even be opened still ends `verify` with the error, which names the file.
+
+**Found later,** by the author of that fix. A bad sector in a record, a header, a checkpoint or the copy of a list still ended `verify`, and `EBADMSG` and `EUCLEAN` did not count. Now `verify` and `--repair` read any such object as
+damaged, which the checksums then show. All but a later record can be mended, and that is named as one to restore. A first record that was damaged also failed every reader, though its copy was sound. The copy now stands in, and `--repair` makes the record anew.
+The tests are the others in `bad_sectors.rs`, and `so_is_a_damaged_first_record_for_which_the_copy_stands_in_meanwhile`. A repair no longer waits if a file opens and twice gives such an error.

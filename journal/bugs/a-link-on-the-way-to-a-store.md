@@ -17,3 +17,4 @@ and `colleagues::in_a_container_root_s_link_leads_to_a_store_but_no_run_is_remov
 So is a colleague's link to their group's folder on a host that does not know their groups, unless the link itself has that group.
 
 **What is left.** Nothing in a container tells root's link from a colleague's, so no fix is possible there. Neither leads to a removal, and either can have a run or an export written to a folder of yours.
+The link's folder is no evidence either. If only we may write it now, it may have been open when the link was made, and outside a container such a link is refused for that reason. Trusting it would trade a refusal that names its remedy for a run that a colleague can have deleted.

@@ -28,3 +28,7 @@ At first the leader made that read before each commit. That lengthened the chain
 A place still counts as empty if no record has such a part, and no two are in a row by one writer. A purge by age has then left no state to go on from, and no spikes of a whole window.
 
 A removal that was repeated [could leave records without its mark](a-power-cut-undid-a-removal.md).
+
+**Found later,** by a tester of the operator's tools. A move that was cut short after `headers/` and `log/` left all parts and no record, and the next launch deleted them. Now spikes of two or more windows without a header or a mark are a lost log too
+(`nor_is_one_whose_move_was_cut_short`). A landmark keeps the machines of a removed run from writing that much, so the simulation's medium, which has none, is exempt. It costs a listing of the folders in `spikes/` of a place without a run.
+The parts of a single window still count as leftovers, since a machine that was paused can leave just those.

@@ -16,3 +16,5 @@ new run finishes, and by any other removal. Its name has the identity of the run
 no test.
 
 **Cost.** One more write, and one more read whenever a store is named as a model or removed.
+
+**Found later,** by a reader of the code. The kept model had no checksum, so a changed digit gave another seed or model. It has one now, and one without is still read: `a_kept_model_that_is_damaged_is_not_believed`.

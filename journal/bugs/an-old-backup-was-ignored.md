@@ -8,6 +8,6 @@
 
 **Fix.** It needs none once it has a record 2. The first record then decides, as it does for a backup of format 3.
 
-**Test.** `a_backup_that_is_unpacked_over_a_later_run_counts_in_any_format`.
+**Test.** `a_backup_that_is_unpacked_over_a_later_run_counts_unless_it_may_be_what_was_copied_over`.
 
 **Cost.** None.

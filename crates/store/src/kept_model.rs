@@ -1,10 +1,12 @@
 //! The model of a run that is being replaced by a new run of that very model. Between the removal of the one and the
 //! first record of the other, the store has no other copy.
 
+use bytes::Bytes;
 use ranvier_model::Step;
 use serde::{Deserialize, Serialize};
 
 use crate::layout::{KEPT_MODEL, TEMP_MARK, kept_model_key};
+use crate::seal::{seal, unseal};
 use crate::{History, ModelChange, Result, RunHeader, RunId, Store, StoreError};
 
 /// What a log says of the latest model of its run.
@@ -79,7 +81,10 @@ impl Store {
             (None, _) => return logged,
         };
         let kept = self.backend.get_text(&key).await?;
-        let Some(kept) = kept.and_then(|bytes| serde_json::from_slice::<LatestModel>(&bytes).ok()) else {
+        // Earlier releases kept it without a checksum.
+        let parse =
+            |bytes: Bytes| unseal::<LatestModel>(&bytes).or_else(|_| serde_json::from_slice(&bytes)).ok();
+        let Some(kept) = kept.and_then(parse) else {
             return logged;
         };
         // The removal of a store of format 1 or 2 may leave a damaged log, or a shorter one with an earlier model.
@@ -99,9 +104,8 @@ impl Store {
     }
 
     async fn keep_in_place_of(&self, mut earlier: Vec<String>, model: &LatestModel) -> Result<()> {
-        let (key, json) =
-            (kept_model_key(model.run), serde_json::to_vec(model).expect("it was read from JSON"));
-        self.backend.put(&key, vec![json.into()]).await?;
+        let key = kept_model_key(model.run);
+        self.backend.put(&key, vec![seal(model)]).await?;
         earlier.retain(|it| *it != key);
         self.delete_all(earlier).await.map(drop)
     }

@@ -234,6 +234,11 @@ pub fn is_secret(name: &str) -> bool {
     bare(target_of(name)) == SECRET
 }
 
+/// The same, but not for the plain name of formats 1 and 2, which a user's file may have.
+pub fn is_secret_of_a_run(name: &str) -> bool {
+    owner_of(name).is_some() && is_secret(name)
+}
+
 /// The name that a temporary file was meant to take. Any other name is returned unchanged.
 pub fn target_of(name: &str) -> &str {
     name.split_once(TEMP_MARK).map_or(name, |(target, _)| target)

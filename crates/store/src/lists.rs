@@ -138,7 +138,10 @@ impl Store {
     pub(crate) async fn has_sound_list(&self, run: RunId, id: &ListId) -> Result<bool> {
         let key = list_key(run, id);
         match self.plain_file(&key).await? {
-            Some(copy) => holds(&copy, id),
+            Some(copy) => match holds(&copy, id) {
+                Err(_) if self.backend.has_bad_sector(&key).await => Ok(false),
+                outcome => outcome,
+            },
             None => {
                 Ok(self.download_list(&key, id, &env::temp_dir(), &Downloads::default()).await?.is_some())
             }

@@ -27,11 +27,20 @@ pub(crate) struct Headers {
     is_contested: bool,
     /// Those that have a record 1. Nobody has looked unless there are several runs.
     begun: Vec<RunId>,
+    /// The same for a record 2.
+    gone_on: Vec<RunId>,
 }
 
 impl Headers {
     pub fn has(&self, run: RunId) -> bool {
         self.first == Some(run) || self.copied.contains(&run)
+    }
+
+    /// The runs that have a copy and the records 1 and 2, if there are several. Only copying one store over another
+    /// leads to that, and the first record may be of either, since some tools skip a file that has the same size.
+    pub fn mixed_runs(&self) -> Option<Vec<RunId>> {
+        let is_whole = |run: &RunId| self.begun.contains(run) && self.gone_on.contains(run);
+        Some(self.copied.iter().copied().filter(is_whole).collect::<Vec<_>>()).filter(|runs| runs.len() > 1)
     }
 
     /// Whether the record with this `number` counts, which `run` has just written. Two runs that were both created may
@@ -110,19 +119,41 @@ impl Store {
         Ok(is_missing)
     }
 
-    /// What is wrong with the copy of the header, if the first record is there to compare it with.
-    pub(crate) async fn fault_of_header_copy(&self, log: &LogSummary) -> Result<Option<&'static str>> {
-        let Some(original) = self.original_header(log.run()).await? else { return Ok(None) };
-        Ok(match self.backend.get_text(&header_key(log.run())).await? {
-            Some(copy) => (copy != original).then_some("is not a copy of the run header"),
-            None => (log.records() > 1).then_some("is missing"),
+    /// The key of the first record or of its copy, if something is wrong with that one, and what.
+    pub(crate) async fn fault_of_headers(&self, log: &LogSummary) -> Result<Option<(String, &'static str)>> {
+        let key = header_key(log.run());
+        let Some(original) = self.original_header(log.run()).await? else {
+            let is_damaged = self.has_damaged_first_record().await?;
+            return Ok(is_damaged.then(|| (FIRST_RECORD.into(), "is not a run header")));
+        };
+        Ok(match self.backend.get_text(&key).await? {
+            Some(copy) => (copy != original).then_some((key, "is not a copy of the run header")),
+            None => (log.records() > 1).then_some((key, "is missing")),
         })
     }
 
-    /// Makes the copy of the header anew, from the first record.
-    pub async fn repair_header_copy(&self, run: RunId) -> Result<()> {
-        let original = self.original_header(run).await?.ok_or_else(|| self.gone())?;
-        Ok(self.backend.put(&header_key(run), vec![original]).await?)
+    async fn has_damaged_first_record(&self) -> Result<bool> {
+        Ok(self.backend.get_text(FIRST_RECORD).await?.is_some_and(|bytes| run_of(&bytes).is_none()))
+    }
+
+    /// Makes the copy of the header anew from the first record, or that from the copy if it is damaged.
+    pub async fn repair_headers(&self, run: RunId) -> Result<()> {
+        let key = header_key(run);
+        if let Some(original) = self.original_header(run).await? {
+            return Ok(self.backend.put(&key, vec![original]).await?);
+        }
+        let copy = self.backend.get_text(&key).await?.filter(|bytes| run_of(bytes) == Some(run));
+        let copy = copy.ok_or_else(|| self.gone())?;
+        // A deletion and a creation do no harm if they come late, as a write over the next run's record would.
+        if self.has_damaged_first_record().await? {
+            self.backend.delete(FIRST_RECORD).await?;
+        }
+        let is_created = self.backend.create(FIRST_RECORD, copy).await? == Creation::Created;
+        if is_created && self.backend.get_range(&key, 0..1).await?.is_none() {
+            self.backend.delete(FIRST_RECORD).await?;
+            return Err(self.gone());
+        }
+        Ok(())
     }
 
     /// The first record, if it is that of a `run` which keeps a copy. A removal takes it before the copy. So if it is
@@ -157,7 +188,7 @@ impl Store {
         };
         let (occupant, is_contested) =
             (rivals.into_iter().max_by_key(rank), copied.len() > 1 && begun.is_empty());
-        Ok(Headers { first_record, first, copied, occupant, is_contested, begun })
+        Ok(Headers { first_record, first, copied, occupant, is_contested, begun, gone_on })
     }
 
     async fn those_with_record(&self, runs: &[RunId], number: u64) -> Result<Vec<RunId>> {

@@ -18,8 +18,8 @@ use crate::drafts::is_draft;
 use crate::layout::{
     BEING_REMOVED, FAREWELL, FIRST_RECORD, HEADERS, HEARTBEATS, LAUNCH_NOTE, LISTS, LOG, LOG_CHECKPOINTS,
     NOTE, OUTDATED_NOTE, PROBES, PROVENANCE, REMOVED, SECRET, SILENT_MARK, SPIKES, STATE, TEMP_MARK, bare,
-    header_key, is_copy_of, name_in, owner_of, parse_part_name, parse_record_name, record_key, record_name,
-    removal_mark_key,
+    header_key, is_copy_of, is_secret_of_a_run, name_in, owner_of, parse_part_name, parse_record_name,
+    record_key, record_name, removal_mark_key,
 };
 use crate::seal::unseal;
 use crate::{Author, BackendError, Result, RunId, Store};
@@ -96,19 +96,21 @@ impl Store {
         &self,
         RunObjects { run, headers, mut keys, mut folders }: RunObjects,
     ) -> Result<()> {
-        self.backend.check_removal().await?;
+        self.backend.check_removal(&[&headers[..], &keys].concat()).await?;
         if run.is_some_and(|run| run.is_old()) {
             self.delete_all(std::mem::take(&mut keys)).await?;
         }
         // A new run is refused in a place that holds foreign files and no run. This marker makes an exception for a
         // place where a run has been.
-        let needs_marker = run.is_some() && self.first_foreign_name().await?.is_some();
+        let has_held_a_run = run.is_some() || keys.iter().any(|key| is_secret_of_a_run(key));
+        let needs_marker = has_held_a_run && self.first_foreign_name().await?.is_some();
         let records = keys.iter().filter(|key| key.starts_with(LOG));
         let begun: HashSet<_> = records.filter_map(|key| owner_of(name_in(key))).collect();
         let mut marks: BTreeSet<_> = begun.iter().map(|&run| removal_mark_key(run)).collect();
         // A full store takes neither, and a removal is what makes room there. If it is then cut short, the next launch is
-        // refused until it has been repeated.
+        // refused until it has been repeated. The run's secret stands in for the marker until there is room.
         let lacks_marker = needs_marker && !self.mark_unless_full(REMOVED).await?;
+        let stand_ins = keys.extract_if(.., |key| lacks_marker && is_secret_of_a_run(key)).collect();
         try_join_all(marks.iter().map(|mark| self.mark_unless_full(mark))).await?;
         marks.extend(keys.extract_if(.., |key| bare(name_in(key)) == BEING_REMOVED));
         for key in &headers {
@@ -137,9 +139,9 @@ impl Store {
                 .await?;
             self.delete_all(Vec::from_iter(marks)).await?;
         }
-        if lacks_marker {
-            // The run is gone, even if the store is still too full for this.
-            self.mark_unless_full(REMOVED).await?;
+        // The run is gone, even if the store is still too full for this.
+        if lacks_marker && self.mark_unless_full(REMOVED).await? {
+            self.delete_all(stand_ins).await?;
         }
         for folder in folders {
             self.backend.remove_empty_folder(&folder).await;

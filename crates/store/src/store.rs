@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 
 use crate::backend::{Directory, Patient, S3};
-use crate::layout::{FOLDERS, PROBES, REMOVED, is_secret, record_key, target_of};
+use crate::layout::{FOLDERS, PROBES, REMOVED, is_secret, is_secret_of_a_run, record_key, target_of};
 use crate::{Backend, BackendError, Creation, ExpectedRun, History, Result, RunId, StoreError};
 
 const RACES_ON_SUSPICION: usize = 16;
@@ -68,6 +68,12 @@ impl Store {
         if found == *history { Ok(tied) } else { Err(self.gone()) }
     }
 
+    /// The same store, for a caller that looks for damage or mends it. To that, an object with a bad sector is damaged. Others
+    /// must take it for an outage, which it may be.
+    pub fn past_bad_sectors(&self) -> Self {
+        Self { backend: self.backend.past_bad_sectors().unwrap_or_else(|| self.backend.clone()), ..*self }
+    }
+
     /// For a launch that ends, and has dropped its calls. If a copy has replaced its run, this deletes what they wrote there.
     pub async fn take_back_late_writes(&self) {
         self.backend.take_back_late_writes().await
@@ -98,14 +104,17 @@ impl Store {
 
     async fn refuse_foreign_files(&self) -> Result<()> {
         match self.first_foreign_name().await? {
-            Some(name)
-                if self.header().await?.is_none()
-                    && self.backend.get_range(REMOVED, 0..1).await?.is_none() =>
-            {
+            Some(name) if self.header().await?.is_none() && !self.has_held_a_run().await? => {
                 Err(self.unfit(format!("it holds `{name}` and no run; choose a new or empty place")))
             }
             _ => Ok(()),
         }
+    }
+
+    /// A removal leaves a marker, or else the run's secret if there is no room for that.
+    async fn has_held_a_run(&self) -> Result<bool> {
+        Ok(self.backend.get_range(REMOVED, 0..1).await?.is_some()
+            || self.backend.list("").await?.iter().any(|name| is_secret_of_a_run(name)))
     }
 
     /// The name of a file or a folder at the top of the store that is no part of a run, and is not hidden.

@@ -89,16 +89,26 @@ impl Store {
         read?.map(drop).ok_or_else(|| self.vanished(&key))
     }
 
-    /// A part that is missing has been superseded.
+    /// A part that is missing has been superseded, which shows nothing of whether it could be read. So its successor is tried.
     async fn read_ends(&self, log: &LogSummary, places: &[usize]) -> Result<()> {
+        const MOST_STATES: usize = 3;
+        let mut log = log.clone();
+        for _ in 0..MOST_STATES {
+            if self.finds_ends(&log, places).await? || !self.refresh(&mut log).await? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    async fn finds_ends(&self, log: &LogSummary, places: &[usize]) -> Result<bool> {
         let parts = Vec::from_iter(log.state().into_iter().flat_map(|state| state.files(STATE)));
         let count = parts.len();
         let ends = (parts.into_iter().enumerate())
             .filter(|(place, _)| places.iter().any(|named| named % count == *place))
             .flat_map(|(_, (key, part))| [(key.clone(), 0), (key, part.bytes.saturating_sub(1))]);
-        try_join_all(ends.map(|(key, at)| async move { self.backend.get_range(&key, at..at + 1).await }))
-            .await?;
-        Ok(())
+        let reads = ends.map(|(key, at)| async move { self.backend.get_range(&key, at..at + 1).await });
+        Ok(try_join_all(reads).await?.iter().all(Option::is_some))
     }
 
     async fn read_excerpts(

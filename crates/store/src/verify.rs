@@ -4,7 +4,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use ranvier_model::{Digest, NeuronId, NeuronStates, Sample, Spike, Step};
 use serde::Serialize;
 
-use crate::layout::{SPIKES, STATE, checkpoint_key, header_key, list_key, window_glob};
+use crate::layout::{SPIKES, STATE, checkpoint_key, list_key, window_glob};
 use crate::log::Restored;
 use crate::part::{RecordedEvent, Section, SectionFilter, SectionKind, malformed};
 use crate::{Activity, Commit, History, Parts, Result, RunHeader, Store, StoreError};
@@ -52,7 +52,7 @@ pub enum PartContent {
     List,
     /// A checkpoint of the log that readers would use, though it does not sum up the log's records.
     LogCheckpoint,
-    /// The copy of the run header, which stands in if the first record is lost.
+    /// The first record or its copy. Each stands in for the other.
     HeaderCopy,
 }
 
@@ -67,6 +67,21 @@ impl Store {
     /// Checks every record and part, and recomputes counts and digests. A log that is damaged or has lost
     /// whole epochs is an error.
     pub async fn verify(&self) -> Result<Verification> {
+        let mut outcome = self.past_bad_sectors().find_damage().await;
+        let faults = match &mut outcome {
+            Ok(found) => found.damage.iter_mut().map(|it| (&it.key, &mut it.why)).collect(),
+            Err(StoreError::DamagedLog { key, why }) => vec![(&*key, why)],
+            Err(_) => Vec::new(),
+        };
+        for (key, why) in faults {
+            if self.backend.has_bad_sector(key).await {
+                *why = "cannot be read, for an input/output error".into();
+            }
+        }
+        outcome
+    }
+
+    async fn find_damage(&self) -> Result<Verification> {
         let (history, wrong_checkpoints, unusable_checkpoints) = self.verify_log().await?;
         self.check_no_epoch_is_lost(&history).await?;
         let header = history.header();
@@ -79,8 +94,8 @@ impl Store {
             damage.extend(self.verify_state(header, first, PartContent::FirstState).await?);
         }
         damage.extend(wrong_checkpoints);
-        damage.extend(self.fault_of_header_copy(&history).await?.map(|why| Damage {
-            key: header_key(header.id),
+        damage.extend(self.fault_of_headers(&history).await?.map(|(key, why)| Damage {
+            key,
             why: why.into(),
             end: header.start(),
             content: PartContent::HeaderCopy,
@@ -248,10 +263,6 @@ impl Store {
             });
             match outcome {
                 Err(StoreError::DamagedPart { key, why }) => {
-                    damage.push(Damage { key, why, end: parts.end, content })
-                }
-                Err(error) if error.is_transient() && self.backend.has_bad_sector(&key).await => {
-                    let why = "cannot be read, for an input/output error".into();
                     damage.push(Damage { key, why, end: parts.end, content })
                 }
                 outcome => outcome?,

@@ -64,7 +64,10 @@ pub async fn prune(PruneArgs { folder, delete, trust_clocks, conditions }: Prune
     for CatalogEntry { store, .. } in &to_delete {
         match delete_if_still_chosen(store, &filter, trust_clocks).await {
             Ok(()) => deleted += 1,
-            Err(error) => note(format_args!("keeping {store}: {error}")),
+            Err(error) if Store::open(store)?.run_id().await.is_ok_and(|run| run.is_some()) => {
+                note(format_args!("keeping {store}: {error}"))
+            }
+            Err(error) => note(format_args!("{store} may be deleted in part: {error}")),
         }
         if *store != place && !store.contains("://") {
             // This fails, as it should, if anything is left in it.

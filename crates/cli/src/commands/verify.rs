@@ -23,7 +23,7 @@ struct Findings<'a> {
 }
 
 pub async fn verify(args: VerifyArgs) -> Result<Exit> {
-    let store = Store::open(&args.store)?.expecting(args.run_id);
+    let store = Store::open(&args.store)?.expecting(args.run_id).past_bad_sectors();
     let mut verification = store.verify().await?;
     let mut repaired = Vec::new();
     if args.repair {

@@ -1,5 +1,7 @@
 //! Changing the model between two runs in one store.
 
+use std::process::Command;
+
 use std::fs;
 
 use crate::lab::{Lab, results};
@@ -166,4 +168,67 @@ fn a_run_resumes_with_a_default_spelt_out_or_other_spaces_in_a_formula() {
     lab.run("store", 2.0, "--set populations.E.initial.V_m=-70 --set projections.0.delay=0.5+distance");
     let message = lab.refusal("run model --out store --duration 3 --set populations.E.initial.V_m=0");
     assert!(message.contains("initial.V_m is -70, not 0"), "{message}");
+}
+
+/// It deletes nothing, like `aws s3 sync`.
+fn copy(lab: &Lab, from: &str, to: &str) {
+    assert!(Command::new("cp").arg("-aT").args([lab.path(from), lab.path(to)]).status().unwrap().success());
+}
+
+/// A run is mirrored, restored from a backup and taken another way, and mirrored again.
+fn mixed_mirror(second_end_ms: f64, second_window_ms: f64) -> Lab {
+    let lab = Lab::new();
+    lab.run("store", 40.0, "--window 20");
+    copy(&lab, "store", "backup");
+    lab.run("store", 80.0, &format!("--window 1 --change-at 40 {SLOWER}"));
+    copy(&lab, "store", "mirror");
+    lab.run("backup", second_end_ms, &format!("--window {second_window_ms} --change-at 40 {KICKED}"));
+    copy(&lab, "backup", "mirror");
+    lab
+}
+
+#[test]
+fn a_mirror_that_mixes_two_branches_of_a_run_is_refused() {
+    let lab = mixed_mirror(80.0, 10.0);
+    for line in ["status mirror", "spikes mirror --from 79", "run mirror --out mirror --duration 90"] {
+        assert!(lab.refusal(line).contains("the log record"), "{line}");
+    }
+}
+
+/// The records that the last checkpoint names are all of the abandoned branch.
+fn mirror_with_an_old_seam() -> Lab {
+    let lab = mixed_mirror(50.0, 1.0);
+    lab.run("store", 100.0, "--window 1 --change-at 80");
+    copy(&lab, "store", "mirror");
+    copy(&lab, "backup", "mirror");
+    lab
+}
+
+#[test]
+fn nor_is_an_old_seam_read_across_or_built_on() {
+    let lab = mirror_with_an_old_seam();
+    for line in ["spikes mirror", "run mirror --out mirror --duration 110"] {
+        assert!(lab.refusal(line).contains("the log record"), "{line}");
+    }
+}
+
+/// A known issue. Only reading the whole log would show the seam.
+#[test]
+#[should_panic(expected = "gave exit status: 0")]
+fn nor_is_anything_read_before_an_old_seam() {
+    mirror_with_an_old_seam().refusal("spikes mirror --from 41 --to 45");
+}
+
+/// `aws s3 sync` skips a file that has the same size, as the first record may well have.
+#[test]
+fn a_mirror_that_holds_a_run_and_its_replacement_is_refused_and_can_be_replaced() {
+    let lab = Lab::new();
+    lab.run("mirror", 10.0, "--seed 1");
+    lab.run("store", 10.0, "--seed 2");
+    std::fs::remove_file(lab.path("store/log/0000000000.json")).unwrap();
+    copy(&lab, "store", "mirror");
+    for line in ["spikes mirror", "verify mirror", "run model --out mirror --duration 20 --seed 1"] {
+        assert!(lab.refusal(line).contains("copied over another"), "{line}");
+    }
+    lab.run("mirror", 10.0, "--overwrite --seed 3");
 }

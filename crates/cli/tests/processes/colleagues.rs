@@ -185,3 +185,25 @@ fn in_a_container_root_s_link_leads_to_a_store_but_no_run_is_removed_through_it(
     assert!(String::from_utf8_lossy(&refused.stderr).contains("this container"), "{refused:?}");
     assert_eq!(lab.committed_ms("store"), 10.0);
 }
+
+#[test]
+fn a_run_stays_whole_if_not_all_of_it_may_be_deleted() {
+    for (mode, remover, is_extended_by_root) in
+        [(0o555, OWNER, false), (0o3775, COLLEAGUE, false), (0o755, OWNER, true)]
+    {
+        let Some(lab) = lab_with_store(mode | 0o200) else { return };
+        assert!(run_as(&lab, OWNER, "002", 10.0).output().unwrap().status.success());
+        if is_extended_by_root {
+            assert_extends(&lab, 0, "022");
+        }
+        fs::set_permissions(lab.path("store"), Permissions::from_mode(mode)).unwrap();
+        let spikes = lab.stdout("spikes store");
+        for line in
+            ["remove store", "run model --out store --duration 5 --overwrite", "prune . --user '*' --delete"]
+        {
+            let refused = as_user(&lab, remover, "002", &format!("./ranvier {line}")).output().unwrap();
+            assert_eq!(refused.status.code(), Some(1), "{refused:?}");
+            assert!(lab.stdout("spikes store") == spikes, "{mode:o}: {line}");
+        }
+    }
+}

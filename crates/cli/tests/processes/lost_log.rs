@@ -71,6 +71,27 @@ fn nor_is_a_store_that_has_lost_its_oldest_files() {
     }
 }
 
+/// `mv` goes by name, and spends its time on the spikes.
+#[test]
+fn nor_is_one_whose_move_was_cut_short() {
+    let lab = Lab::new();
+    lab.run("store", 40.0, "--window 20");
+    let move_log = |from: &str, to: &str| {
+        for name in ["headers", "log"] {
+            fs::rename(lab.path(from).join(name), lab.path(to).join(name)).unwrap();
+        }
+    };
+    move_log("store", "");
+    for line in ["run model --out store --duration 60", "status store"] {
+        assert!(refusal_without_a_write(&lab, line).contains("has lost its log"), "{line}");
+    }
+    move_log("", "store");
+    lab.finish_and_compare("store", "");
+
+    move_log("store", "");
+    lab.run("store", 10.0, "--overwrite");
+}
+
 /// A removal was killed, and the run was still whole or was restored.
 #[test]
 fn the_mark_of_an_old_removal_does_not_make_a_run_pass_for_removed() {
@@ -88,7 +109,6 @@ fn the_mark_of_an_old_removal_does_not_make_a_run_pass_for_removed() {
 }
 
 fn remove_from_full_store(lab: &Lab) {
-    lab.run("store", 40.0, "--window 20");
     let full = "strace -fqq -o /dev/null -e trace=fdatasync -e inject=fdatasync:error=ENOSPC";
     fs::write(lab.path("store/report.html"), "").unwrap();
     let output = lab.wrapped(full, "remove store").output().unwrap();
@@ -96,17 +116,32 @@ fn remove_from_full_store(lab: &Lab) {
 }
 
 #[test]
-fn a_run_is_removed_from_a_store_that_takes_no_new_file() {
-    let lab = Lab::new();
-    remove_from_full_store(&lab);
-    assert_eq!(contents(&lab), [(lab.path("store/report.html"), Vec::new())]);
+fn a_run_is_removed_from_a_store_that_takes_no_new_file_and_the_next_begins_once_there_is_room() {
+    for is_removed_again in [false, true] {
+        let lab = Lab::new();
+        lab.run("store", 40.0, "--window 20");
+        let (secret, report) = (lab.of_run("store", "secret"), lab.path("store/report.html"));
+        let names = || Vec::from_iter(contents(&lab).into_iter().map(|(path, _)| path));
+        for _ in 0..2 {
+            remove_from_full_store(&lab);
+            assert_eq!(names(), [secret.clone(), report.clone()]);
+        }
+        if is_removed_again {
+            lab.stdout("remove store");
+            assert_eq!(names(), [lab.path("store/probes/run-removed"), report.clone()]);
+        }
+        lab.run("store", 10.0, "");
+        assert!(report.exists() && !secret.exists());
+    }
 }
 
-/// A known issue.
+/// A known issue. A run of format 1 or 2 has no secret of its own name either.
 #[test]
 #[should_panic(expected = "it holds `report.html` and no run")]
-fn the_next_run_begins_there_once_there_is_room() {
+fn so_it_does_after_a_copy_that_has_no_secret() {
     let lab = Lab::new();
+    lab.run("store", 10.0, "");
+    fs::remove_file(lab.of_run("store", "secret")).unwrap();
     remove_from_full_store(&lab);
     lab.run("store", 10.0, "");
 }
@@ -186,6 +221,20 @@ fn a_copy_of_the_header_that_is_damaged_or_missing_is_found_and_made_anew() {
         lab.stdout("verify store --repair");
         assert_eq!(fs::read(&copy).unwrap(), sound);
     }
+}
+
+#[test]
+fn so_is_a_damaged_first_record_for_which_the_copy_stands_in_meanwhile() {
+    let lab = Lab::new();
+    lab.run("store", 10.0, "");
+    let (first, spikes) = (lab.path("store/log/0000000000.json"), lab.stdout("spikes store"));
+    let sound = fs::read(&first).unwrap();
+    fs::write(&first, &sound[1..]).unwrap();
+    assert!(lab.stdout("spikes store") == spikes);
+    lab.run("store", 20.0, "");
+    assert!(lab.refusal("verify store").contains("damaged: log/0000000000.json"));
+    lab.stdout("verify store --repair");
+    assert_eq!(fs::read(&first).unwrap(), sound);
 }
 
 #[test]

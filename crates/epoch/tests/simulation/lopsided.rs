@@ -17,7 +17,7 @@ use crate::neurons::changed;
 use crate::recovery::{CLUSTER, SECOND, recovery, running, settings, sizes};
 use crate::schedule::{BY_CLOCK, Fault, Story, play_with};
 use crate::seeded::{number, seeds};
-use crate::world::{Physics, World, scenario, simulate};
+use crate::world::{Physics, World, scenario, scenario_with, simulate};
 
 pub const HANDICAPS: [Handicap; 3] =
     [Handicap::CannotWrite, Handicap::CannotRead, Handicap::LargestCall(1000)];
@@ -104,8 +104,8 @@ fn a_machine_that_cannot_load_its_state_is_left_out() {
 
 #[test]
 fn so_is_one_that_can_read_all_but_the_state_whether_it_leads_or_not() {
-    for victim in [0, 1] {
-        scenario(CLUSTER, async |world| {
+    for (seed, victim) in (1..=8).flat_map(|seed| [(seed, 0), (seed, 1)]) {
+        scenario_with(seed, CLUSTER, async |world| {
             let machines = running(world, &settings(3)).await;
             handicap(world, &machines[victim], Handicap::CannotReadState);
             machines[2].end(Fate::Killed);

@@ -126,7 +126,11 @@ pub fn simulate_with<T>(
 
 /// A story with its own assertions, during which the promises must hold too.
 pub fn scenario(physics: Physics, story: impl AsyncFnOnce(&Rc<World>)) {
-    let Aftermath { breaches, trace, .. } = simulate(1, physics, None, story);
+    scenario_with(1, physics, story);
+}
+
+pub fn scenario_with(seed: u64, physics: Physics, story: impl AsyncFnOnce(&Rc<World>)) {
+    let Aftermath { breaches, trace, .. } = simulate(seed, physics, None, story);
     assert!(breaches.is_empty(), "{trace}\n{breaches:#?}");
 }
 

@@ -32,7 +32,7 @@ pub async fn repair(
     store.replace_log_checkpoints(history).await?;
     let has = |content| damage.iter().any(|damage| damage.content == content);
     if has(PartContent::HeaderCopy) {
-        store.repair_header_copy(header.id).await?;
+        store.repair_headers(header.id).await?;
     }
     let changes = history.changes().iter().map(|change| (change.step, Some(change)));
     let stages: Vec<_> = iter::once((header.start(), None)).chain(changes).collect();

@@ -106,8 +106,9 @@ pub trait Backend: fmt::Display + Send + Sync {
         Ok(None)
     }
 
-    /// Fails if a run in this place may be another one than the user means to remove.
-    async fn check_removal(&self) -> Result<(), BackendError> {
+    /// Fails if a run in this place may be another one than the user means to remove, or if the medium can tell that not
+    /// all of its `keys` may be deleted.
+    async fn check_removal(&self, _keys: &[String]) -> Result<(), BackendError> {
         Ok(())
     }
 
@@ -136,6 +137,11 @@ pub trait Backend: fmt::Display + Send + Sync {
     /// Whether the medium still finds an object, but says that it has lost some of its contents. That is no outage.
     async fn has_bad_sector(&self, _key: &str) -> bool {
         false
+    }
+
+    /// A handle on the same medium that reads such an object as one zero byte. `None` if the medium has none.
+    fn past_bad_sectors(&self) -> Option<Arc<dyn Backend>> {
+        None
     }
 
     /// The bare names of the objects and folders directly in `folder` (`""` is the root), in any order.

@@ -85,8 +85,8 @@ impl Backend for Patient {
         self.insist(|| self.medium.touches(key)).await
     }
 
-    async fn check_removal(&self) -> Outcome<()> {
-        self.insist(|| self.medium.check_removal()).await
+    async fn check_removal(&self, keys: &[String]) -> Outcome<()> {
+        self.insist(|| self.medium.check_removal(keys)).await
     }
 
     async fn overwrite(&self, key: &str, bytes: Bytes) -> Outcome<()> {

@@ -176,11 +176,18 @@ impl Store {
 
     async fn header_and_key(&self) -> Result<Option<(RunHeader, String)>> {
         let headers = self.headers().await?;
+        if let Some(runs) = headers.mixed_runs() {
+            let keys: Vec<_> = runs.into_iter().map(header_key).collect();
+            return Err(self.unfit(format!(
+                "one run has been copied over another, and nothing tells which is meant; copy it again into an empty \
+                 place, or delete `{FIRST_RECORD}` and all but one of `{}`, which hold their models",
+                keys.join("`, `")
+            )));
+        }
         let (key, bytes) = match (headers.first_record, headers.occupant) {
             (None, None) => return Ok(None),
-            (Some(bytes), occupant) if headers.first.is_none() || headers.first == occupant => {
-                (FIRST_RECORD.into(), bytes)
-            }
+            // A damaged one has no run, and is the occupant's only if there is no copy.
+            (Some(bytes), occupant) if headers.first == occupant => (FIRST_RECORD.into(), bytes),
             (_, occupant) => {
                 let key = header_key(occupant.unwrap_or_default());
                 let bytes = self.backend.get_text(&key).await?.ok_or_else(|| self.gone())?;
@@ -237,7 +244,7 @@ impl Store {
     }
 
     /// Once a run is removed its numbers are free again, and what its machines still write need not fit together.
-    async fn apply_read(&self, log: &mut impl LogFold, record: Record) -> Result<()> {
+    pub(super) async fn apply_read(&self, log: &mut impl LogFold, record: Record) -> Result<()> {
         match apply_to(log, record) {
             Ok(()) => Ok(()),
             Err(error) => Err(self.unless_gone(log.summary().run(), error).await),

@@ -19,6 +19,12 @@ impl LogSummary {
         let of_change = change.filter(|it| it.record == last).map(|it| checksum(&*it.content));
         (last, of_epoch.or(of_commit).or(of_change).unwrap_or(0))
     }
+
+    /// A checksum of the epochs, the commit and the change that it holds.
+    pub(super) fn checksum(&self) -> u32 {
+        let epochs = [&self.epoch, &self.epoch_with_members].map(|it| it.as_ref().map(|it| &*it.content));
+        checksum(&(epochs, self.last_commit().map(checksum_of_commit), self.change()))
+    }
 }
 
 impl Store {

@@ -1,8 +1,8 @@
 //! Checkpoints of the log, so that its [`LogSummary`] takes a few reads however long it is.
 //!
 //! A checkpoint copies nothing from the log. It only gives the numbers of the records that still matter, which are then
-//! read from the log itself and checked against each other. It also has the checksum of the last record that it covers,
-//! which ties it to this log and no other. What it says of a prefix stays true for ever, so anybody may write one at
+//! read from the log itself and checked against each other. It also has checksums of those and of the last record that it covers,
+//! which tie it to this log and no other. What it says of a prefix stays true for ever, so anybody may write one at
 //! any time, even a former leader. Readers skip a checkpoint that fails these checks.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,6 +34,9 @@ struct LogCheckpoint {
     records: u64,
     /// The CRC-32 of all bytes of the last of them.
     last_record_crc32: u32,
+    /// The [checksum](LogSummary::checksum) of the records that it names. Older checkpoints have none.
+    #[serde(default)]
+    named_records_crc32: Option<u32>,
     /// The number of the record that holds the latest epoch. The next three are such numbers too.
     epoch: Option<u64>,
     epoch_with_members: Option<u64>,
@@ -94,6 +97,7 @@ impl Store {
             format: format_of(run),
             records,
             last_record_crc32: crc32fast::hash(&last_record),
+            named_records_crc32: Some(log.checksum()),
             epoch: log.epoch.as_ref().map(|it| it.record),
             epoch_with_members: log.epoch_with_members.as_ref().map(|it| it.record),
             commit: log.commit.as_ref().map(|it| it.record),
@@ -196,6 +200,10 @@ impl Store {
         let Some(mut log) = checkpoint.assemble(header.clone(), &found).filter(is_consistent) else {
             return unusable("contradicts the log");
         };
+        // A copy that deletes nothing can put the start of one log before the end of another.
+        if checkpoint.named_records_crc32.is_some_and(|crc32| crc32 != log.checksum()) {
+            return unusable("was made of records that this log does not have");
+        }
         if let Some(last) = &mut log.commit {
             let last = std::slice::from_mut(Arc::make_mut(&mut last.content));
             self.apply_repairs(run, &checkpoint.repairs, last).await?;

@@ -13,7 +13,7 @@ use super::access::damaged;
 use super::{Commit, LogSummary, Record, Repair};
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::layout::{
-    LOG, SPIKES, STATE, owner_of, parse_part_name, parse_record_name, record_key, record_name,
+    LOG, SPIKES, STATE, bare, owner_of, parse_part_name, parse_record_name, record_key, record_name,
     removal_mark_key, witnessed_run,
 };
 use crate::seal::unseal;
@@ -31,28 +31,35 @@ const RECORDS_A_LISTING: usize = 900;
 
 impl Store {
     /// Checks the old records that a log checkpoint lets a launch skip, since readers need them all. Call it before
-    /// adding anything to a run. The records of a short log are read and checked, and those of a long one only have to
+    /// adding anything to a run. The records of a short log are read and held to the rules, and those of a long one only have to
     /// exist.
     pub async fn check_old_records(&self, log: &LogSummary) -> Result<()> {
         let run = log.run();
-        let mut to_read: Vec<u64> = (1..log.records()).collect();
-        if log.records() > MOST_RECORDS_READ {
-            let borders = (0..log.records())
-                .step_by(RECORDS_A_LISTING)
-                .skip(1)
-                .map(|number| run.name(&record_name(number)));
-            let names = self.backend.list_in_pieces(LOG, &borders.collect::<Vec<_>>()).await?;
-            let listed: HashSet<u64> = names
-                .iter()
-                .filter(|name| run.owns(name))
-                .filter_map(|name| parse_record_name(name))
-                .collect();
-            to_read.retain(|number| !listed.contains(number));
+        if log.records() <= MOST_RECORDS_READ {
+            let mut whole = LogSummary::new(log.header().clone());
+            for numbers in Vec::from_iter(1..log.records()).chunks(CALLS_IN_FLIGHT) {
+                for record in self.existing_records(run, numbers).await? {
+                    self.apply_read(&mut whole, record).await?;
+                }
+            }
+            return Ok(());
         }
-        for numbers in to_read.chunks(CALLS_IN_FLIGHT) {
-            try_join_all(numbers.iter().map(|&number| self.existing_record(run, number))).await?;
+        let borders = (0..log.records())
+            .step_by(RECORDS_A_LISTING)
+            .skip(1)
+            .map(|number| run.name(&record_name(number)));
+        let names = self.backend.list_in_pieces(LOG, &borders.collect::<Vec<_>>()).await?;
+        let listed: HashSet<u64> =
+            names.iter().filter(|name| run.owns(name)).filter_map(|name| parse_record_name(name)).collect();
+        let unlisted: Vec<_> = (1..log.records()).filter(|number| !listed.contains(number)).collect();
+        for numbers in unlisted.chunks(CALLS_IN_FLIGHT) {
+            self.existing_records(run, numbers).await?;
         }
         Ok(())
+    }
+
+    async fn existing_records(&self, run: RunId, numbers: &[u64]) -> Result<Vec<Record>> {
+        try_join_all(numbers.iter().map(|&number| self.existing_record(run, number))).await
     }
 
     /// Checks, before anything is added to a run, that its parts show no sign of records that the log has lost.
@@ -114,16 +121,55 @@ impl Store {
             self.check_run_was_removed(run.ok_or_else(|| damaged(old_run, 0, "is missing"))?, numbers)
                 .await?;
         }
+        self.check_no_results_are_left().await?;
         self.lost_log(old_run).await?.map_or(Ok(()), Err)
+    }
+
+    /// Spikes of several windows are no leftovers, where a landmark keeps the machines of a removed run from writing on.
+    async fn check_no_results_are_left(&self) -> Result<()> {
+        if self.backend.with_landmark().is_none() {
+            return Ok(());
+        }
+        for run in self.runs_with_several_windows().await? {
+            if !self.is_present_or_being_removed(run).await?
+                && self.runs_with_several_windows().await?.contains(&run)
+            {
+                let why = format!(
+                    "has lost its log, but still holds results in `{SPIKES}`; restore what is missing, or delete the \
+                     rest with `ranvier remove`"
+                );
+                return Err(StoreError::LostLog { run, location: self.to_string(), why });
+            }
+        }
+        Ok(())
+    }
+
+    /// Parts whose names differ only in their step are of different windows.
+    async fn runs_with_several_windows(&self) -> Result<BTreeSet<RunId>> {
+        let (mut seen, mut runs) = (HashSet::new(), BTreeSet::new());
+        for author in self.backend.list(SPIKES).await?.iter().filter(|name| name.parse::<Author>().is_ok()) {
+            for name in self.backend.list(&format!("{SPIKES}/{author}")).await? {
+                if let Some((run, (_, rest))) = owner_of(&name).zip(bare(&name).split_once('-'))
+                    && parse_part_name(&name).is_some()
+                    && !seen.insert((run, rest.to_owned()))
+                {
+                    runs.insert(run);
+                }
+            }
+        }
+        Ok(runs)
+    }
+
+    /// The run may have been created since no header was found. A removal writes its mark before it takes the header, and
+    /// deletes it after the records and parts, so these are looked for in that order.
+    async fn is_present_or_being_removed(&self, run: RunId) -> Result<bool> {
+        Ok(self.headers().await?.has(run)
+            || self.backend.get_range(&removal_mark_key(run), 0..1).await?.is_some())
     }
 
     /// For a run whose records with these `numbers` have been listed, though no header was found before.
     async fn check_run_was_removed(&self, run: RunId, numbers: &BTreeSet<u64>) -> Result<()> {
-        // The run may have been created since. A removal writes its mark before it takes the header, and deletes it
-        // after the records, so these are looked for in that order.
-        if self.headers().await?.has(run)
-            || self.backend.get_range(&removal_mark_key(run), 0..1).await?.is_some()
-        {
+        if self.is_present_or_being_removed(run).await? {
             return Ok(());
         }
         for &number in numbers.iter().rev() {

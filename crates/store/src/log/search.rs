@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use futures::future::try_join_all;
-use ranvier_model::Step;
+use ranvier_model::{Digest, Step};
 
 use super::access::{broken_rule, damaged};
 use super::summary::{RepairEntry, check_recomputed};
@@ -24,6 +24,8 @@ pub(crate) struct CommitCursor {
     record: Option<u64>,
     /// How many records to read at once. It starts from a guess, and grows.
     reach: u64,
+    /// The digest of all spikes through `after`, once a commit has been read.
+    digest: Option<Digest>,
 }
 
 impl CommitCursor {
@@ -31,7 +33,12 @@ impl CommitCursor {
     pub fn new(log: &LogSummary, span: Range<Step>) -> Self {
         let windows =
             span.len() as u64 / log.last_commit().map_or(1, |last| (last.end() - last.start).into());
-        Self { after: span.start, record: None, reach: windows.clamp(1, CALLS_IN_FLIGHT as u64) }
+        Self {
+            after: span.start,
+            record: None,
+            reach: windows.clamp(1, CALLS_IN_FLIGHT as u64),
+            digest: None,
+        }
     }
 }
 
@@ -71,12 +78,15 @@ impl Store {
         log: &LogSummary,
         cursor: &mut CommitCursor,
     ) -> Result<Vec<Commit>> {
-        let CommitCursor { after, reach, .. } = *cursor;
+        let CommitCursor { after, reach, digest, .. } = *cursor;
         let Some(last) = log.commit.as_ref().filter(|last| last.content.end() > after) else {
             return Ok(Vec::new());
         };
         if last.content.start <= after {
-            *cursor = CommitCursor { after: last.content.end(), record: Some(last.record + 1), reach };
+            let digest = digest_after(log.run(), last.record, &last.content, digest);
+            let digest = if digest.is_ok() { digest } else { self.unless_replaced(log, digest).await }?;
+            *cursor =
+                CommitCursor { after: last.content.end(), record: Some(last.record + 1), reach, digest };
             return Ok(vec![Commit::clone(&last.content)]);
         }
         let earlier = self.earlier_commits(log, last.record, *cursor).await;
@@ -90,7 +100,7 @@ impl Store {
         &self,
         log: &LogSummary,
         last: u64,
-        CommitCursor { mut after, record, mut reach }: CommitCursor,
+        CommitCursor { mut after, record, mut reach, mut digest }: CommitCursor,
     ) -> Result<(Vec<Commit>, CommitCursor)> {
         let mut next = match record {
             Some(record) => record,
@@ -115,12 +125,12 @@ impl Store {
                         format!("does not hold the window after step {after}"),
                     ));
                 }
-                after = commit.end();
+                (after, digest) = (commit.end(), digest_after(log.run(), number, &commit, digest)?);
                 commits.push(commit);
             }
         }
         self.apply_repairs(log.run(), &log.repairs, &mut commits).await?;
-        Ok((commits, CommitCursor { after, record: Some(next), reach }))
+        Ok((commits, CommitCursor { after, record: Some(next), reach, digest }))
     }
 
     /// Reads those of `repairs` that concern `commits`, which are in order, and applies them.
@@ -177,5 +187,13 @@ impl Store {
             }
         }
         Ok((log.header.start(), 0))
+    }
+}
+
+/// Gives the digest through the `commit` in this record, which must follow one with the digest `before`, if that is known.
+fn digest_after(run: RunId, record: u64, commit: &Commit, before: Option<Digest>) -> Result<Option<Digest>> {
+    match before.is_none_or(|before| before + commit.activity.digest == commit.totals.digest) {
+        true => Ok(Some(commit.totals.digest)),
+        false => Err(damaged(run, record, "does not follow the window before it")),
     }
 }

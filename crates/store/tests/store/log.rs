@@ -128,16 +128,21 @@ async fn a_lost_or_damaged_record_is_not_the_end_of_the_log() {
     let ((folder, store), script) = (temporary(), Script::small());
     let history = script.run(&store, 3).await;
     let log = files(&folder.path().join("log"));
+    let copy = files(&folder.path().join("headers")).remove(0);
     for (number, path) in log.iter().enumerate().take(log.len() - 1) {
         let sound = fs::read(path).unwrap();
         let mut flipped = sound.clone();
         flipped[sound.len() / 2] ^= 1;
         for spoilt in [None, Some(flipped), Some(Vec::new()), Some(fs::read(&log[number + 1]).unwrap())] {
-            spoilt.map_or_else(|| fs::remove_file(path), |bytes| fs::write(path, bytes)).unwrap();
-            if number == 0 && !path.exists() {
-                // The copy of the header stands in.
+            spoilt.as_ref().map_or_else(|| fs::remove_file(path), |bytes| fs::write(path, bytes)).unwrap();
+            let mut path = path;
+            if number == 0 {
+                // The copy of the header stands in, unless it is spoilt too.
+                fs::write(&copy, &sound).unwrap();
                 assert_eq!(store.existing_history().await.unwrap(), history);
-                continue;
+                let Some(bytes) = spoilt else { continue };
+                fs::write(&copy, bytes).unwrap();
+                path = &copy;
             }
             let names_it =
                 |error| matches!(error, StoreError::DamagedLog { key, .. } if path.ends_with(&key));

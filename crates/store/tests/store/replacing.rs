@@ -418,7 +418,7 @@ async fn a_run_that_begins_late_does_not_hide_one_that_has_gone_on() {
 }
 
 #[tokio::test]
-async fn a_backup_that_is_unpacked_over_a_later_run_counts_in_any_format() {
+async fn a_backup_that_is_unpacked_over_a_later_run_counts_unless_it_may_be_what_was_copied_over() {
     for id in [RunId::default(), RunId::new(0xb2)] {
         let (place, backup) = (directory(), directory());
         let history = Script { id, ..Script::small() }.run(&Store::new(backup(), 1), 2).await;
@@ -426,6 +426,15 @@ async fn a_backup_that_is_unpacked_over_a_later_run_counts_in_any_format() {
         Script::small().run(&store, 2).await;
         for (key, bytes) in objects(&*backup()).await {
             place().put(&key, vec![bytes]).await.unwrap();
+        }
+        // A copy of the later run that skipped the first record would have left just these files.
+        if id != RunId::default() {
+            let (refusal, other) =
+                (store.history().await.unwrap_err(), format!("headers/{RUN}-0000000000.json"));
+            assert!(refusal.to_string().contains(&other), "{refusal}");
+            for key in [record_key(0), other] {
+                place().delete(&key).await.unwrap();
+            }
         }
         assert_eq!(store.existing_history().await, Ok(history));
     }
@@ -658,6 +667,22 @@ async fn a_launch_that_ends_late_spares_the_model_that_the_next_has_kept() {
         _ = forgetting.await;
         assert_eq!(store.latest_model().await.unwrap().header.seed, 2);
     }
+}
+
+#[tokio::test]
+async fn a_kept_model_that_is_damaged_is_not_believed() {
+    let ((folder, store), script) = (temporary(), Script::small());
+    script.run(&store, 1).await;
+    store.keep_model().await.unwrap();
+    remove(&store).await;
+    let file = files(folder.path()).remove(0);
+    let sound = std::fs::read_to_string(&file).unwrap();
+    std::fs::write(&file, sound.replace("\"seed\":1", "\"seed\":3")).unwrap();
+    assert_eq!(store.latest_model().await.err(), Some(StoreError::NoRun(store.to_string())));
+    // Earlier releases wrote only the body.
+    let body = serde_json::from_str::<serde_json::Value>(&sound).unwrap()["body"].to_string();
+    std::fs::write(&file, body).unwrap();
+    assert_eq!(store.latest_model().await.unwrap().header.seed, 1);
 }
 
 #[tokio::test]

@@ -19,7 +19,9 @@ use nix::sys::statfs::{
     OVERLAYFS_SUPER_MAGIC, TMPFS_MAGIC, fstatfs,
 };
 use nix::sys::statvfs::FsFlags;
-use nix::unistd::{UnlinkatFlags, linkat, unlinkat};
+use nix::unistd::{AccessFlags, UnlinkatFlags, faccessat, geteuid, linkat, unlinkat};
+
+use super::sharing::STICKY;
 
 const XFS_SUPER_MAGIC: FsType = FsType(0x5846_5342);
 const ZFS_SUPER_MAGIC: FsType = FsType(0x2fc1_2fc1);
@@ -95,6 +97,20 @@ impl Folder {
 
     pub fn remove_file(&self, name: &str) -> io::Result<()> {
         Ok(unlinkat(&self.0, name, UnlinkatFlags::NoRemoveDir)?)
+    }
+
+    /// Fails if this user's rights do not allow deleting the files with these `names`.
+    pub fn check_right_to_delete(&self, names: &[String]) -> io::Result<()> {
+        // Some containers refuse the call that asks about the effective user.
+        let may_write = |flags| faccessat(&self.0, ".", AccessFlags::W_OK | AccessFlags::X_OK, flags);
+        may_write(AtFlags::AT_EACCESS).or_else(|_| may_write(AtFlags::empty()))?;
+        let (folder, user) = (self.0.metadata()?, geteuid());
+        let is_anothers = |name: &String| {
+            fstatat(&self.0, name.as_str(), AtFlags::AT_SYMLINK_NOFOLLOW)
+                .is_ok_and(|it| it.st_uid != user.as_raw())
+        };
+        let is_restricted = folder.mode() & STICKY != 0 && !user.is_root() && folder.uid() != user.as_raw();
+        if is_restricted && names.iter().any(is_anothers) { Err(Errno::EPERM.into()) } else { Ok(()) }
     }
 
     /// Fails unless it is empty.

@@ -12,7 +12,7 @@ mod stamp;
 mod temp_file;
 mod way;
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::ops::Range;
@@ -43,6 +43,9 @@ use crate::layout::{LOG, is_secret, name_in};
 /// Linux's number for the error that ceph-fuse gives once its server has evicted it.
 const ESHUTDOWN: i32 = 108;
 
+/// What a read gives for a bad sector, and for a file system's own checksum or structure that is wrong.
+const LOSSES: [Errno; 3] = [Errno::EIO, Errno::EBADMSG, Errno::EUCLEAN];
+
 const HAS_FAILED: &str = "its file system has turned read-only after an error, and may show what the disk never got; \
                           have it checked and mounted again";
 
@@ -64,6 +67,7 @@ pub struct Directory {
     landmark: Option<Arc<Landmark>>,
     /// The root, if it is not to be looked up again.
     pinned: Option<Arc<Folder>>,
+    reads_past_bad_sectors: bool,
 }
 
 impl Directory {
@@ -77,6 +81,7 @@ impl Directory {
             way: Arc::default(),
             landmark: None,
             pinned: None,
+            reads_past_bad_sectors: false,
         }
     }
 
@@ -155,6 +160,19 @@ impl Directory {
 
     fn open_file(&self, names: &[&str]) -> io::Result<File> {
         self.locate(names).and_then(|(folder, name)| folder.open_file(name))
+    }
+
+    async fn read_with(
+        &self,
+        key: &str,
+        read: impl FnOnce(File) -> io::Result<Bytes> + Send + 'static,
+    ) -> Result<Option<Bytes>, BackendError> {
+        match self.at("read", key, |this, names| if_found(this.open_file(names).and_then(read))).await {
+            Err(_) if self.reads_past_bad_sectors && self.has_bad_sector(key).await => {
+                Ok(Some(vec![0].into()))
+            }
+            outcome => outcome,
+        }
     }
 
     fn anchored(&self) -> MutexGuard<'_, HashSet<PathBuf>> {
@@ -347,12 +365,24 @@ impl Backend for Directory {
         self.at("read", key, move |this, names| if_found(this.open_file(names).and_then(count))).await
     }
 
-    async fn check_removal(&self) -> Result<(), BackendError> {
+    async fn check_removal(&self, keys: &[String]) -> Result<(), BackendError> {
         let check = |this: &Self, _: &[&str]| match if_found(this.open_root())? {
             Some(root) => this.way.check(&root, &this.root, Intent::Replacing),
             None => Ok(()),
         };
-        self.at("remove", "", check).await
+        self.at("remove", "", check).await?;
+        let mut folders = BTreeMap::<_, Vec<String>>::new();
+        for key in keys {
+            let (folder, name) = key.rsplit_once('/').unwrap_or(("", key));
+            folders.entry(folder).or_default().push(name.into());
+        }
+        for (folder, files) in folders {
+            let check = move |this: &Self, names: &[&str]| {
+                if_found(this.open_folder(names).and_then(|it| it.check_right_to_delete(&files)))
+            };
+            self.at("remove the run, which is left as it was, from", folder, check).await?;
+        }
+        Ok(())
     }
 
     async fn overwrite(&self, key: &str, bytes: Bytes) -> Result<(), BackendError> {
@@ -391,22 +421,24 @@ impl Backend for Directory {
     }
 
     async fn get_text(&self, key: &str) -> Result<Option<Bytes>, BackendError> {
-        self.at("read", key, |this, names| if_found(this.open_file(names).and_then(read_text))).await
+        self.read_with(key, read_text).await
     }
 
     async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Bytes>, BackendError> {
-        self.at("read", key, move |this, names| {
-            if_found(this.open_file(names).and_then(|file| read(file, range)))
-        })
-        .await
+        self.read_with(key, |file| read(file, range)).await
     }
 
     async fn has_bad_sector(&self, key: &str) -> bool {
         let read_all = |this: &Self, names: &[&str]| {
             let outcome = io::copy(&mut this.open_file(names)?, &mut io::sink());
-            Ok(outcome.is_err_and(|error| error.raw_os_error() == Some(Errno::EIO as i32)))
+            Ok(outcome
+                .is_err_and(|error| LOSSES.iter().any(|&loss| error.raw_os_error() == Some(loss as i32))))
         };
         self.at("read", key, read_all).await == Ok(true)
+    }
+
+    fn past_bad_sectors(&self) -> Option<Arc<dyn Backend>> {
+        Some(Arc::new(Self { reads_past_bad_sectors: true, ..self.clone() }))
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<String>, BackendError> {
