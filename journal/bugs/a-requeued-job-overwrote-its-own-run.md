@@ -22,10 +22,10 @@ Another tester found that this took the run's latest model, so that a first stag
 
 Both now rest on [the job's notes](a-requeued-job-took-another-model.md), and on that record only if those are lost.
 
-**Later stages.** [The job's note](a-requeued-job-replaced-a-newer-run.md) counts its overwritings of a store. If the last start made only one, then the next start's first is that very launch, and a `Simulation` keeps the later stages.
-It does not if the script has used the state of a stage that the run has passed since, by `weights`, `save`, `open`, `diff` or a fork, since only a new run has that state again. PyNN no longer removes its other segments then.
-`tests/package/test_requeueing.py` and `test_a_requeued_script_that_overwrites_keeps_all_its_segments` show it. The cost: a script whose later stages differ from one start to the next is now refused there, as it is without `overwrite`.
-And as there, what reads the store by its path in any other way between two stages finds the later ones too.
+**Tried in vain, for later stages.** A `Simulation` and PyNN kept them for a while, since their results end at each stage. The job's note recorded when the script had used a stage's state,
+by `weights`, `save`, `open`, `diff` or a fork, and only then did it begin afresh. A tester of that fix found that all else which uses the store between two stages got the later one without a word:
+the store as the model of a run or a sweep, `rv.Run(path)`, a command in a subprocess, a copy. A later stage with a random value was refused at every start. No note can see a copy, and the old bug
+only costs time, so that fix was undone. `test_what_uses_the_store_between_two_stages_gets_the_earlier` and the test after it in `tests/package/test_requeueing.py` fail with it.
 
-**Still open.** A shell script, or several calls of `rv.run`. Their readers do not end at a stage, so after the first command `ranvier spikes` would print the later stages too, and `ranvier weights` would replace the first stage's file
-by the last one's. The state that they need is gone, and nothing tells a launch whether the next line of its script reads. Beginning afresh only costs time. `tests/known_issues/test_requeueing.py` shows it.
+**Still open.** Any script whose first stage overwrites begins afresh if it is requeued in a later one. The state that it may need between them is gone, and nothing tells a launch whether the next line
+of its script reads. `tests/known_issues/test_requeueing.py` shows it for a shell script and for a `Simulation`.

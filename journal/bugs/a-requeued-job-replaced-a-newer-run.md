@@ -10,10 +10,14 @@
 that is just what it asks for, and otherwise fails. The same holds for `sweep --overwrite`. A requeued job that cannot write its note replaces only its own runs.
 The note lies in the user's folder of state, since a store may be deleted or moved away as a whole.
 
-**Test.** `a_requeued_job_spares_what_was_computed_in_its_store_while_it_waited` and the three after it in `requeueing.rs`.
+**Test.** `a_requeued_job_spares_what_was_computed_in_its_store_while_it_waited` and the five after it in `requeueing.rs`.
 
 **Cost.** A small synced file for each job and store, which nothing deletes. The nodes must share that folder. If they do not, a job on another node spares only a run that it has begun and others have taken further. That is a known issue, with an expected failure in `tests/known_issues/test_requeueing.py`.
 A store in which the job had yet to overwrite is replaced as at a first start. Launches that a script makes without Slurm's variables, as by `ssh`, count as those of others.
+
+**Found later.** A tester of that fix found two faults. The note did not say how far a run had come, so a sweep deleted one that it had marked and that was then extended. It now does (`but_not_if_that_run_was_taken_further_while_it_waited`).
+And the tasks of the job's own `sweep --slurm` counted as others. They now record the job of their sweep, as they do its command (`a_requeued_job_replaces_the_runs_that_the_tasks_of_its_own_sweep_have_made`).
+A job that the script submits with `sbatch` itself still counts as another.
 
 **Tried in vain.** On paper: a mark in the store, which `mv` and `rm -r` take with them. Refusing every run of others after a requeue, which would stop a loop over old stores at the first one that it had not yet reached.
 And asking `squeue` for the time of the requeue, which compares the clocks of two hosts, and is not possible in most containers.

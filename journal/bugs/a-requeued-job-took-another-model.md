@@ -7,10 +7,16 @@
 
 **Cause.** A launch was known by the text of its command, and its model was worked out again from the run that it had made.
 
-**Fix.** [The job's note](a-requeued-job-replaced-a-newer-run.md) keeps the model that each overwriting took from the store, by its number within the start. The launch with that number in a later start takes the same.
+**Fix.** [The job's note](a-requeued-job-replaced-a-newer-run.md) keeps the model that each overwriting took from the store, with the options that decide its results. The first launch that overwrites there in a later start takes the one with
+its own options. Any further launch takes what this start has put into the store, and so does the first if this start has made the run. If several models have those options, or none has and the store's own differs from
+those in the note, the launch is refused before it deletes anything.
 
-**Test.** `each_launch_of_a_requeued_job_takes_the_model_that_it_took_from_its_store_before` and the two after it in `requeueing.rs`, and `test_a_store_that_is_its_own_model_gives_its_latest_after_a_requeue`.
+**Test.** `each_launch_of_a_requeued_job_takes_the_model_that_it_took_from_its_store_before` and the four after it in `requeueing.rs`, and `test_a_store_that_is_its_own_model_gives_its_latest_after_a_requeue`.
 
-**Cost.** The note of such a job holds those models. Each start has to overwrite in the same order. Where the note is lost, the text of a typed command still decides.
+**Cost.** The note of such a job holds those models. A job is refused if it is requeued in a second such step with the same options, or skips to one that it had not begun. Where the note is lost, the text of a typed command still decides.
 
-**Tried in vain.** Nothing.
+**Tried in vain.** Knowing a launch by its number within the start. A tester of that fix found that a script which skips finished steps then got the first step's model for its second, and deleted that step's run.
+A second step also took the noted model although its first had just run an edited file.
+
+**Still open.** Two steps with the same options, if the job is requeued just between them and then skips the first. It gives the same words to the same store as a job that repeats its one step, which has to resume.
+`tests/known_issues/test_requeueing.py` shows it.

@@ -12,7 +12,7 @@ import sys
 from time import sleep
 from typing import NamedTuple, TypeAlias
 
-from ranvier import _command, _native
+from ranvier import _command
 from ranvier.errors import NoRunError, StoreError, StoreUnavailableError
 from ranvier.reading import Run
 
@@ -100,12 +100,6 @@ def check_parent(parent: Run, time: float | None, *, has_begun: bool) -> None:
         parent._check_state_is_kept()
     elif not has_begun or _run_in(parent.store):
         parent._log.refresh()
-
-
-def note_fork(parent: Parent, time: float | None) -> None:
-    """A requeued job needs this state of its `parent` again, whatever later stages that gets."""
-    if parent and time is not None:
-        _native.note_state_read(parent.store if isinstance(parent, Run) else _command.location(parent), time)
 
 
 def began_at(store: str | None, time: float | None) -> bool:

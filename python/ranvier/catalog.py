@@ -73,4 +73,3 @@ def _check_whole(runs: list[Run]) -> None:
                 f"this run ended at {run._end:g} ms, but its store has come to {run.committed:g} ms; give "
                 "`run.store` to compare all of that, or compare `models()` and `spikes()` yourself"
             )
-        run._note_state_read()

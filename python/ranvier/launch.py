@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any, Literal, TypeAlias, TypedDict, Unpack
 
 from ranvier import _command, _native
-from ranvier._parents import began_at, check_parent, note_fork, start_of, time_meant
+from ranvier._parents import began_at, check_parent, start_of, time_meant
 from ranvier._process import Spare
 from ranvier._temporary import TemporaryStore
 from ranvier._time_grid import on_grid
@@ -191,7 +191,6 @@ def _launch(
     from_time = time_meant(parent_run, resumed, in_stages=in_stages)
     if isinstance(parent_run, Run):
         check_parent(parent_run, from_time, has_begun=began_at(resumed, from_time))
-    note_fork(parent_run, from_time)
     if isinstance(model, Model) and model._waiting:
         model = model._for_run(plain(options.get("change_at") or start_of(parent_run, resumed), "ms"))
     is_cleared_here = bool(launcher) and options.pop("overwrite", False)
@@ -202,7 +201,6 @@ def _launch(
         "from_id": parent_run._identity() if isinstance(parent_run, Run) else None,
         "from_time": None if "change_at" in options else from_time,
         "run_id": continued and continued._identity(),
-        "reads_to_duration": in_stages and resumed is None,
     }
     flags = _command.flags({"out": store, "duration": duration, **origin, **options, **_command.caller()})
     # Other machines must see the model file, and may not share this one's temporary folder.

@@ -537,11 +537,6 @@ class Run:
                 "with a new store or overwrite=True, or record weights for `weight_traces`, "
                 "or use `ranvier.open` for the latest state"
             )
-        self._note_state_read()
-
-    def _note_state_read(self) -> None:
-        """A requeued job has to find the store as it is now, and not with later stages."""
-        _native.note_state_read(self.store, self._clock.ms(self._log.committed))
 
     def _weights(self, source: Selection, target: Selection, projection: int | None) -> _native.ChosenWeights:
         self._log.refresh()
@@ -679,12 +674,11 @@ def open(store: str | os.PathLike[str], *, wait: bool = False) -> Run:
         store: A directory, or an `s3://` URL with the usual `AWS_` variables set.
         wait: Whether to wait for a run that has not begun, in the place of raising `NoRunError`.
     """
-    while True:
-        with contextlib.suppress(*(NoRunError, StoreUnavailableError) if wait else ()):
-            run = Run(store)
-            run._note_state_read()
-            return run
+    while wait:
+        with contextlib.suppress(NoRunError, StoreUnavailableError):
+            return Run(store)
         time.sleep(POLL_S)
+    return Run(store)
 
 
 def _reopened(store: str, identity: str, _temporary: object, bookmark: tuple[int, int] = (0, 0)) -> Run:

@@ -16,7 +16,7 @@ import numpy as np
 
 from ranvier import _command, _native, _progress
 from ranvier._lists import Lists
-from ranvier._parents import check_parent, note_fork, start_of, time_meant
+from ranvier._parents import check_parent, start_of, time_meant
 from ranvier._table import Table
 from ranvier._time_grid import on_grid
 from ranvier._tree import Tree, parse, to_json
@@ -87,7 +87,6 @@ def sweep(
     from_time = time_meant(start_from)
     if isinstance(start_from, Run):
         check_parent(start_from, from_time, has_begun=start_from._is_passed() and _has_runs(out))
-    note_fork(start_from, from_time)
     if isinstance(model, Run):
         seeds, trials = [model.seed] if seeds is None else seeds, [model.trial] if trials is None else trials
         model = model.model

@@ -4,6 +4,8 @@ from pathlib import Path
 
 import pytest
 
+import ranvier as rv
+
 from .expecting import fails, require
 from .lab import Lab, call, ranvier
 from .models import cells, network
@@ -24,6 +26,43 @@ def test_a_requeued_shell_script_that_overwrites_keeps_its_own_work(
             ranvier(*launch, "--duration", 10 * (stage + 1), *([] if stage else ["--overwrite"]))
         headers.add((lab.store / "log/0000000000.json").read_bytes())
     require(len(headers) == 1, "the job began its run again")
+
+
+@pytest.mark.parametrize("stages", [pytest.param(1, id="control"), pytest.param(2, marks=fails)])
+def test_a_requeued_simulation_that_overwrites_keeps_its_own_work(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, stages: int
+) -> None:
+    model = rv.Model("cells")
+    model.add_population("E", 10)
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    monkeypatch.setenv("SLURM_JOB_ID", "7")
+    headers = set()
+    for restarts in range(2):
+        monkeypatch.setenv("SLURM_RESTART_COUNT", str(restarts))
+        simulation = rv.Simulation(
+            model.copy(), tmp_path / "store", overwrite=True, threads=1, progress=False
+        )
+        for _ in range(stages):
+            simulation.run(10)
+        headers.add((tmp_path / "store/log/0000000000.json").read_bytes())
+    require(len(headers) == 1, "the job began its run again")
+
+
+@pytest.mark.parametrize("restarts", [pytest.param(0, id="control"), pytest.param(1, marks=fails)])
+def test_a_requeued_job_tells_a_step_from_the_one_before_with_the_same_options(
+    lab: Lab, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, restarts: int
+) -> None:
+    """The script skips its first step after the requeue, and so looks like one that repeats it."""
+    options = ["--out", lab.store, "--duration", 10, "--threads", 1]
+    ranvier("run", lab.file_of(network([cells("E", 1)], [])), *options)
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    monkeypatch.setenv("SLURM_JOB_ID", "7")
+    headers = set()
+    for count in (0, restarts):
+        monkeypatch.setenv("SLURM_RESTART_COUNT", str(count))
+        ranvier("run", lab.store, *options, "--overwrite", "--scale", 2)
+        headers.add((lab.store / "log/0000000000.json").read_bytes())
+    require(len(headers) == 2, "the second step was taken for the first")
 
 
 @pytest.mark.parametrize(

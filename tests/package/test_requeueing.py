@@ -1,5 +1,6 @@
 """Scripts that overwrite, in a job that Slurm starts again."""
 
+import shutil
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -45,15 +46,29 @@ def stages(
 
 
 @pytest.mark.parametrize("launcher", [[], ["env"]])
-def test_a_requeued_script_keeps_its_later_stages(start: Starting, launcher: list[str]) -> None:
-    start(0)
-    first = stages(2000, launcher=launcher)
-    first[-1].weights()
-    for restarts in (1, 2):
+def test_what_uses_the_store_between_two_stages_gets_the_earlier(
+    start: Starting, launcher: list[str]
+) -> None:
+    found: list[tuple[float, int, str]] = []
+
+    def use(_: rv.Run) -> None:
+        copy = shutil.copytree("store", f"copy{len(found)}")
+        baseline = rv.run("store", 30, **QUIET)
+        found.append((rv.Run(copy).committed, len(rv.Run("store").spikes().times), baseline.digest))
+
+    for restarts in range(2):
         start(restarts)
-        again = stages(2000, 3000, launcher=launcher)
-        # Results cannot be read any more once their run has been replaced.
-        assert [it.digest for it in again[:2]] == [it.digest for it in first]
+        stages(2000, between=use, launcher=launcher)
+    assert found[0][0] == 20
+    assert found[1] == found[0]
+
+
+def test_a_later_stage_may_differ_from_one_start_to_the_next(start: Starting) -> None:
+    expected = stages(3000)[-1].digest
+    start(0)
+    stages(2000)
+    start(1)
+    assert stages(3000)[-1].digest == expected
 
 
 def test_it_still_puts_several_simulations_with_one_first_stage_into_one_store(start: Starting) -> None:

@@ -65,25 +65,6 @@ def test_overwrite_removes_all_old_segments_once_the_new_script_runs() -> None:
     assert stores() == ["segment000", "segment001", "segment007"]
 
 
-def test_a_requeued_script_that_overwrites_keeps_all_its_segments(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    def script(current: float, **options: object) -> list[bytes]:
-        staged((current, 10), (2, 10), **options)
-        sim.reset()
-        sim.run(10)
-        return [it.read_bytes() for it in sorted(Path("store").glob("*/log/0000000000.json"))]
-
-    old = script(1)
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
-    monkeypatch.setenv("SLURM_JOB_ID", "7")
-    first = script(3, overwrite=True)
-    assert len(first) == 2
-    assert not set(first) & set(old)
-    monkeypatch.setenv("SLURM_RESTART_COUNT", "1")
-    assert script(3, overwrite=True) == first
-
-
 @pytest.mark.parametrize("options", [{}, {"launcher": ["env"]}])
 def test_a_script_that_reads_learnt_weights_between_runs_resumes(options: dict[str, object]) -> None:
     def script(store: str, stages: int) -> list[Any]:

@@ -49,13 +49,6 @@ mod native {
         Ok(ranvier_run::stop_with_parent(pid)?)
     }
 
-    /// Tells a job of Slurm that its script uses the state that a store has at this time.
-    #[pyfunction]
-    fn note_state_read(store: &str, time_ms: f64) -> crate::error::Result<()> {
-        ranvier_run::note_state_read(&ranvier_store::Store::open(store)?, time_ms);
-        Ok(())
-    }
-
     /// The path of a folder without links. It is an error if another user's link leads to one that they may not write.
     #[pyfunction]
     fn follow_links_to(folder: PathBuf) -> PyResult<PathBuf> {

@@ -63,12 +63,6 @@ impl Log {
         self.identity.into()
     }
 
-    /// The committed step, as far as the log has been read.
-    #[getter]
-    fn committed(&self, py: Python) -> Step {
-        self.summary(py).committed()
-    }
-
     /// Tells the log that has been read from that of a copy which is older, or has gone another way.
     #[getter]
     fn bookmark(&self, py: Python) -> Bookmark {

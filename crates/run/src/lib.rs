@@ -34,7 +34,7 @@ pub use host::{
 };
 pub use launch::{
     CheckedLaunch, ClusterOptions, Invocation, Launch, Launcher, Overwrite, ProvenanceWriter, has_begun_with,
-    model_taken_before, note_overwriting, note_state_read,
+    models_meant, note_overwriting, this_job,
 };
 pub use local_ranks::{MpiNode, work};
 pub use mpi::MpiJob;

@@ -67,9 +67,10 @@ impl Sweep {
             tokio::task::yield_now().await;
         }
         if sweep.request.overwrite {
-            let marked = sweep.runs.iter().filter_map(|run| Some((&run.store, run.overwrites?)));
-            let marked: Result<Vec<_>, StoreError> =
-                marked.map(|(store, run)| Ok((Store::open(store)?, run))).collect();
+            let marked = sweep.runs.iter().filter_map(|run| Some((run, run.overwrites?)));
+            let marked: Result<Vec<_>, StoreError> = marked
+                .map(|(run, old)| Ok((Store::open(&run.store)?, old, run.overwrites_through)))
+                .collect();
             note_overwriting(&Store::open(&sweep.request.out)?, &marked?, None).await?;
         }
         Ok(sweep)

@@ -33,7 +33,6 @@ class Segment:
     def __init__(self, store: str | None, options: dict[str, Any]) -> None:
         self._store, self._options = store, options
         self._simulations: list[Simulation] = []
-        self._is_overwritten = False
         self._again: Segment | None = None
         # Sources that were added on the way, each with its projection, and a run with room for the latest.
         self._added: list[tuple[Tree, Tree]] = []
@@ -63,8 +62,7 @@ class Segment:
     def run_until(self, time: float, model: Model | None) -> None:
         """Go on to this time, with a new `model` if the network was edited."""
         if model and not self.runs:
-            options = self._options | {"overwrite": False} if self._is_overwritten else self._options
-            self._simulations = [Simulation(model, self._store, **options)]
+            self._simulations = [Simulation(model, self._store, **self._options)]
         elif model and _recording(model) != _recording(self.model):
             parent, self._with_room = self._with_room or self.runs[-1], None
             store = self._store and f"{self._store}-from-{self.time:.15g}ms"
@@ -87,7 +85,7 @@ class Segment:
     def make_room_for(self, model: Model) -> None:
         """Prepare a script's first run. With `overwrite` it also replaces the segments beyond its own."""
         if self._store and self._options.get("overwrite"):
-            self._is_overwritten = stores.remove_all_but(self._store, model, self._options)
+            stores.remove_all_but(self._store, model, self._options)
 
     def present_state(self) -> Run:
         """Return a run whose last commit is at the present time, since only that has the learnt weights.

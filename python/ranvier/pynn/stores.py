@@ -7,11 +7,10 @@ import re
 from pathlib import Path
 from typing import Any
 
-from ranvier import _command
+from ranvier import _command, launch
 from ranvier.catalog import list_runs
 from ranvier.errors import StoreError, UsageError
 from ranvier.model import Model
-from ranvier.simulation import Simulation
 
 _NAME = re.compile(r"segment\d{3,}(-again|-to-[\d.e+-]+ms)?(-from-[\d.e+-]+ms)?")
 
@@ -21,16 +20,15 @@ def place_of(folder: str | os.PathLike[str] | None, segment: int) -> str | None:
     return f"{os.fspath(folder).rstrip('/')}/segment{segment:03}" if folder else None
 
 
-def remove_all_but(store: str, model: Model, options: dict[str, Any]) -> bool:
+def remove_all_but(store: str, model: Model, options: dict[str, Any]) -> None:
     """Remove the other segments of the script that `model` is about to overwrite in `store`.
 
     One step shows that the model runs, so that a script with a mistake deletes nothing. Waiting for the end
-    of its first run would leave two networks in the folder if that is cut short. This returns whether
-    that step has been taken, and so has overwritten `store`.
+    of its first run would leave two networks in the folder if that is cut short.
     """
     folder, _, own = _command.location(store).rpartition("/")
     if "://" not in folder and not Path(folder).is_dir():
-        return False
+        return
     others = {}
     for row in list_runs(folder):
         name = row["store"].removeprefix(f"{folder}/")
@@ -39,8 +37,7 @@ def remove_all_but(store: str, model: Model, options: dict[str, Any]) -> bool:
     for other, state in others.items():
         if state in ("running", "waiting"):
             raise UsageError(f"{other} is live, so it cannot be overwritten; stop it, or give another store")
-    # A requeued job that has done all this before finds its run further on. The others are then its own.
-    if others and Simulation(model.copy(), store, **options).run(model.dt).committed < 2 * model.dt:
-        for other in others:
-            _command.call(["remove", other], StoreError)
-    return bool(others)
+    if others:
+        launch.run(model, store, model.dt, **options)
+    for other in others:
+        _command.call(["remove", other], StoreError)

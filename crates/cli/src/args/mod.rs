@@ -225,12 +225,6 @@ pub struct CallerArgs {
     // it skips the checks, so only Python turns it on, once they have passed. The same entry has it.
     #[arg(long, hide = true, requires = "check_overwrite")]
     pub only_clear: bool,
-    /// The caller reads the results only as far as --duration
-    // Lets a requeued job keep the later stages of a run whose first stage overwrites, which saves all their time.
-    // It is off because a shell script would read them as the first stage's. A `Simulation` turns it on with `overwrite`
-    // (journal/bugs/a-requeued-job-overwrote-its-own-run.md).
-    #[arg(long, hide = true)]
-    pub reads_to_duration: bool,
     /// MODEL is a sweep's copy, whose connection lists this store has, unless their own files still hold them
     #[arg(long, hide = true, value_name = "STORE")]
     pub copy_with_lists_in: Option<String>,
@@ -253,6 +247,9 @@ pub struct ProvenanceArgs {
     /// What the git repository of that file held when the sweep began, as JSON
     #[arg(long, hide = true)]
     pub called_at: Option<String>,
+    /// The job of Slurm in which that sweep was given, as JSON
+    #[arg(long, hide = true)]
+    pub called_in: Option<String>,
 }
 
 #[derive(Debug, Args)]

@@ -4,7 +4,7 @@ use std::ffi::OsString;
 use std::io;
 use std::path::Path;
 
-use ranvier_run::Invocation;
+use ranvier_run::{Invocation, this_job};
 
 use crate::args::ProvenanceArgs;
 
@@ -19,17 +19,22 @@ impl ProvenanceArgs {
             command: self.called_as.unwrap_or_else(own_command),
             source: self.called_from.unwrap_or_else(|| model.to_owned()),
             git: self.called_at.and_then(|json| serde_json::from_str(&json).ok()),
+            job: self.called_in.and_then(|json| serde_json::from_str(&json).ok()).or_else(this_job),
             note: self.note,
         }
     }
 }
 
-/// The options that make the runs of a sweep record the sweep's command, and the git commit as it is now.
+/// The options that make the runs of a sweep record the sweep's command and job, and the git commit as it is now.
 pub(super) fn options_for_runs(invocation: &Invocation) -> io::Result<Vec<String>> {
-    Ok(vec![
+    let mut options = vec![
         format!("--called-as={}", invocation.command),
         format!("--called-at={}", serde_json::to_string(&invocation.git_state())?),
-    ])
+    ];
+    if let Some(job) = &invocation.job {
+        options.push(format!("--called-in={}", serde_json::to_string(job)?));
+    }
+    Ok(options)
 }
 
 fn quoted(word: &str) -> String {

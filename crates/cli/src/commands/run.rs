@@ -11,7 +11,7 @@ use ranvier_epoch::{Ending, Event, Interrupt};
 use ranvier_model::{Network, Seeds};
 use ranvier_run::{
     CheckedLaunch, Invocation, Launch, Launcher, LayoutRequest, ModelSource, MpiJob, MpiNode, Overwrite,
-    ProvenanceWriter, RunSummary, has_begun_with, model_taken_before,
+    ProvenanceWriter, RunSummary, has_begun_with, models_meant,
 };
 use ranvier_store::{Downloads, RunId, Store};
 use serde::Serialize;
@@ -118,6 +118,7 @@ async fn prepare(
     })
     .await;
     let (source, network, _downloads) = loaded?;
+    let wording = wording(&args);
     let mut layout: LayoutRequest = args.layout.into();
     let (is_reporter, node) = match started_by {
         StartedBy::Tcp(None) => (true, None),
@@ -176,7 +177,7 @@ async fn prepare(
         seeds: Seeds { seed: args.model.seed(&source), trial },
         store: store.clone(),
         overwrite,
-        reads_to_duration: args.caller.reads_to_duration,
+        wording,
         parent: args.from,
         run_id: args.caller.run_id,
         parent_id: args.caller.from_id,
@@ -253,13 +254,29 @@ async fn model_to_overwrite_with(
     if !source.is_run_in(store) {
         return args.model.apply_to(source);
     }
+    let meant = models_meant(store, &wording(args)).await?;
+    let meant: Vec<_> = meant.into_iter().map(|it| args.model.apply_to(it)).collect::<Result<_>>()?;
+    let run_of =
+        |it: &ModelSource| json!([it.model, args.model.seed(it), args.trial.or(it.seeds.map(|it| it.trial))]);
+    if meant.windows(2).any(|pair| run_of(&pair[0]) != run_of(&pair[1])) {
+        let refusal = format!(
+            "this requeued job has replaced the run in {store} by one of its own model before, and nothing tells which \
+             model this launch means; give each step a store of its own, or submit the remaining steps as a new job"
+        );
+        return Err(ranvier_run::Error::Refused(refusal).into());
+    }
     // All launches of a script have the command of that script.
     let is_typed = args.provenance.called_as.is_none();
-    match model_taken_before(store)? {
-        Some(earlier) => args.model.apply_to(earlier),
+    match meant.into_iter().next() {
+        Some(source) => Ok(source),
         None if is_typed && has_begun_with(store, command).await? => Ok(source.before_changes(store).await?),
         None => args.model.apply_to(source),
     }
+}
+
+/// The options that decide the results. Others, such as a note with the date, may differ from one start to the next.
+fn wording(RunArgs { model, trial, duration, .. }: &RunArgs) -> String {
+    json!([model.set, model.scale, model.seed, trial, duration]).to_string()
 }
 
 async fn take_part(machine: Machine, interrupts: impl Stream<Item = Interrupt>) -> Result<Exit> {

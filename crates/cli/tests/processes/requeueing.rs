@@ -1,7 +1,8 @@
 //! Slurm starts a job's script again with the same words, `--overwrite` among them.
 
 use std::fs;
-use std::process::Command;
+use std::os::unix::fs::PermissionsExt;
+use std::process::{Command, Output};
 
 use serde_json::Value;
 
@@ -15,6 +16,15 @@ fn overwrite(lab: &Lab, job: u32, restarts: u32, duration_ms: f64, options: &str
 fn in_job(lab: &Lab, job: u32, restarts: u32) -> Lab {
     let count = if restarts > 0 { format!("SLURM_RESTART_COUNT={restarts}") } else { String::new() };
     lab.under(&format!("env XDG_STATE_HOME={} SLURM_JOB_ID={job} {count}", lab.path("state").display()))
+}
+
+/// What a command gives there, with the programs in `bin` in the place of Slurm's.
+fn output_in_job(lab: &Lab, job: u32, restarts: u32, line: &str) -> Output {
+    let state = lab.path("state");
+    let job =
+        format!("env XDG_STATE_HOME={} SLURM_JOB_ID={job} SLURM_RESTART_COUNT={restarts}", state.display());
+    let path = format!("{}:{}", lab.path("bin").display(), std::env::var("PATH").unwrap());
+    lab.wrapped(&job, line).env("PATH", path).output().unwrap()
 }
 
 #[test]
@@ -115,6 +125,26 @@ fn a_requeued_job_replaces_the_run_that_it_was_cut_off_from_removing() {
 }
 
 #[test]
+fn but_not_if_that_run_was_taken_further_while_it_waited() {
+    let lab = Lab::new();
+    let launches = ["run model --out all/seed=1", "sweep model --out all --seeds 1"];
+    for (job, launch) in (7..).zip(launches) {
+        let line = format!("{launch} --duration 5 --threads 1 --overwrite --scale 0.5");
+        lab.run("all/seed=1", 5.0, "--overwrite");
+        assert!(
+            Command::new("cp").arg("-r").args([lab.path("all"), lab.path("old")]).status().unwrap().success()
+        );
+        assert!(output_in_job(&lab, job, 0, &line).status.success());
+        fs::remove_dir_all(lab.path("all")).unwrap();
+        fs::rename(lab.path("old"), lab.path("all")).unwrap();
+        let extended = lab.run("all/seed=1", 10.0, "");
+        let said = String::from_utf8(output_in_job(&lab, job, 1, &line).stderr).unwrap();
+        assert!(said.contains("while this job waited"), "{launch}: {said}");
+        assert_eq!(results(&lab.status("all/seed=1")), results(&extended));
+    }
+}
+
+#[test]
 fn a_job_that_can_keep_no_notes_replaces_only_its_own_runs_once_it_is_requeued() {
     let lab = Lab::new();
     fs::write(lab.path("state"), "no folder").unwrap();
@@ -130,12 +160,7 @@ fn a_job_that_can_keep_no_notes_replaces_only_its_own_runs_once_it_is_requeued()
 fn a_requeued_sweep_spares_the_runs_that_were_made_while_it_waited() {
     let lab = Lab::new();
     let line = "sweep model --out all --duration 5 --seeds 1 --threads 1 --overwrite";
-    let in_job = |restarts| {
-        let state = lab.path("state");
-        let job =
-            format!("env XDG_STATE_HOME={} SLURM_JOB_ID=7 SLURM_RESTART_COUNT={restarts}", state.display());
-        lab.wrapped(&job, line).output().unwrap()
-    };
+    let in_job = |restarts| output_in_job(&lab, 7, restarts, line);
     let other = format!("{line} --set populations.*/E.params.I_e=900");
     lab.stdout(&other);
     assert!(in_job(0).status.success() && in_job(1).status.success());
@@ -146,16 +171,73 @@ fn a_requeued_sweep_spares_the_runs_that_were_made_while_it_waited() {
 }
 
 #[test]
+fn a_requeued_job_replaces_the_runs_that_the_tasks_of_its_own_sweep_have_made() {
+    let lab = Lab::new();
+    fs::create_dir(lab.path("bin")).unwrap();
+    let task = "SLURM_JOB_ID=99 SLURM_RESTART_COUNT=0 SLURM_ARRAY_JOB_ID=99 SLURM_ARRAY_TASK_ID=0";
+    let sbatch = format!("for last; do :; done; {task} bash \"$last\"; echo 99");
+    for (name, text) in [("squeue", ""), ("srun", "shift; exec \"$@\""), ("sbatch", sbatch.as_str())] {
+        fs::write(lab.path("bin").join(name), format!("#!/bin/sh\n{text}\n")).unwrap();
+        fs::set_permissions(lab.path("bin").join(name), fs::Permissions::from_mode(0o755)).unwrap();
+    }
+    for (restarts, scale) in [(0, 0.25), (1, 0.5)] {
+        let line = "sweep model --out all --duration 5 --seeds 1 --threads 1 --overwrite --slurm --detach";
+        let output = output_in_job(&lab, 7, restarts, &format!("{line} --scale {scale}"));
+        assert!(output.status.success(), "{output:?}");
+        let expected = lab.run("expected", 5.0, &format!("--overwrite --scale {scale}"));
+        assert_eq!(results(&lab.status("all/seed=1")), results(&expected));
+    }
+}
+
+#[test]
 fn each_launch_of_a_requeued_job_takes_the_model_that_it_took_from_its_store_before() {
     let lab = Lab::new();
     let small = lab.run("store", 5.0, "--scale 0.125")["neurons"].as_u64().unwrap();
-    for (restarts, factors) in [&[2][..], &[2, 4], &[2, 4, 8]].into_iter().enumerate() {
+    for (restarts, factors) in [&[2][..], &[2], &[2, 4, 8]].into_iter().enumerate() {
         for factor in factors {
             let line = format!(
                 "run store --out store --duration 5 --threads 1 --overwrite --scale 2 --note {restarts}"
             );
             assert_eq!(in_job(&lab, 7, restarts as u32).json(&line)["neurons"], factor * small);
         }
+    }
+    // A script that skips what it has done would mean the last of the three, and any other the first.
+    let before = lab.status("store");
+    for scale in [2, 3] {
+        let line = format!("run store --out store --duration 5 --threads 1 --overwrite --scale {scale}");
+        assert!(in_job(&lab, 7, 3).refusal(&line).contains("nothing tells which"));
+    }
+    assert_eq!(results(&lab.status("store")), results(&before));
+}
+
+#[test]
+fn a_requeued_script_may_skip_the_steps_that_it_has_done() {
+    let lab = Lab::new();
+    lab.run("store", 5.0, "");
+    let step = |restarts, set: &str| {
+        let line = "run store --out store --duration 5 --threads 1 --overwrite";
+        in_job(&lab, 7, restarts).json(&format!("{line} --set populations.*/E.params.{set}"))["run_id"]
+            .clone()
+    };
+    step(0, "I_e=900");
+    let second = step(0, "t_ref=5");
+    assert_eq!([step(1, "t_ref=5"), step(2, "t_ref=5")], [second.clone(), second]);
+}
+
+#[test]
+fn a_step_takes_the_model_that_its_own_start_has_put_into_the_store() {
+    let lab = Lab::new();
+    for (restarts, scale) in [(0, 0.125), (1, 0.25), (2, 0.5)] {
+        let job = in_job(&lab, 7, restarts);
+        let how = if restarts < 2 {
+            "--overwrite"
+        } else {
+            job.stdout("remove store");
+            ""
+        };
+        let pilot = job.run("store", 5.0, &format!("--scale {scale} {how}"))["neurons"].as_u64().unwrap();
+        let large = job.json("run store --out store --duration 5 --threads 1 --overwrite --scale 2");
+        assert_eq!(large["neurons"], 2 * pilot);
     }
 }
 

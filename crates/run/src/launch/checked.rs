@@ -38,8 +38,8 @@ pub struct CheckedLaunch {
     pub(super) replaces: bool,
     /// Whether the model, or a connection list whose file is gone, comes from the store.
     pub(super) relies_on_store: bool,
-    /// The model as it was read, if it comes from the store.
-    pub(super) own_model: Option<LatestModel>,
+    /// The model as it was read, if it comes from the store, and the wording of the launch.
+    pub(super) own_model: Option<(String, LatestModel)>,
     /// What the user is told once the launch runs.
     pub(super) warnings: Vec<String>,
 }

@@ -29,7 +29,7 @@ pub use self::cluster::ClusterOptions;
 pub use self::launcher::Launcher;
 pub use self::overwrite::Overwrite;
 pub use self::provenance::{Invocation, ProvenanceWriter};
-pub use self::requeueing::{has_begun_with, model_taken_before, note_overwriting, note_state_read};
+pub use self::requeueing::{has_begun_with, models_meant, note_overwriting, this_job};
 use crate::control::TraceFile;
 use crate::host::address;
 use crate::local_ranks::MpiNode;
@@ -47,8 +47,8 @@ pub struct Launch {
     pub run_id: Option<ExpectedRun>,
     /// Whether to remove the run that is in the store, in the place of resuming it.
     pub overwrite: Overwrite,
-    /// Whether the caller ends its results at the duration, however far the store has come.
-    pub reads_to_duration: bool,
+    /// What tells this launch from others of its script that take their model from the store.
+    pub wording: String,
     /// The store of a run whose last commit this one starts from.
     pub parent: Option<String>,
     /// The identity that this run has to have.
@@ -110,7 +110,8 @@ impl Launch {
             Overwrite::Never => source.open_to_continue(&self.store, self.run_id)?,
             _ => Store::open(&self.store)?,
         };
-        let (relies_on_store, own_model) = (source.relies_on(&store), source.as_read_from(&store));
+        let relies_on_store = source.relies_on(&store);
+        let own_model = source.as_read_from(&store).map(|model| (self.wording.clone(), model));
         let experiment = self.experiment(&store, source, network.clone(), settings.until)?;
         let addresses = node.as_ref().map_or_else(|| self.addresses(), |node| Ok(vec![node.ip]))?;
         if self.is_alone() {
@@ -125,8 +126,7 @@ impl Launch {
         }
         self.trace.as_deref().map(TraceFile::check).transpose().map_err(Error::Refused)?;
 
-        let replaces =
-            self.overwrite.check(&store, &experiment, settings.until, self.reads_to_duration).await?;
+        let replaces = self.overwrite.check(&store, &experiment, settings.until).await?;
         let checked = CheckedLaunch {
             request: self,
             node,
@@ -150,16 +150,17 @@ impl Launch {
     /// for the user.
     pub async fn clear_store(self, source: ModelSource, network: Arc<Network>) -> Result<Vec<String>, Error> {
         let (store, until) = (Store::open(&self.store)?, end_step(&network, self.duration_ms)?);
-        let (relies_on_store, own_model) = (source.relies_on(&store), source.as_read_from(&store));
+        let relies_on_store = source.relies_on(&store);
+        let own_model = source.as_read_from(&store).map(|model| (self.wording.clone(), model));
         let experiment = self.experiment(&store, source, network, until)?;
-        let resumes = requeueing::resumes(&store, &experiment, until, self.reads_to_duration).await?;
-        requeueing::note_overwriting_of(&store, !resumes, own_model.as_ref()).await?;
+        let resumes = requeueing::resumes(&store, &experiment, until).await?;
+        requeueing::note_overwriting_of(&store, !resumes, own_model.clone()).await?;
         if resumes {
             return Ok(Vec::new());
         }
         let warnings = self.overwrite.make_room(&store, &experiment, until, relies_on_store).await?;
         // Those launches read the model from the store again, and a requeued job may mean an earlier one than was kept.
-        if let Some(model) = own_model.filter(|it| it.run().is_none()) {
+        if let Some((_, model)) = own_model.filter(|(_, it)| it.run().is_none()) {
             store.keep_only_model(&model).await?;
         }
         Ok(warnings)

@@ -46,7 +46,6 @@ impl Overwrite {
         store: &Store,
         experiment: &Experiment,
         until: Step,
-        reads_to_duration: bool,
     ) -> Result<bool, Error> {
         let is_spared = match self {
             Self::Never => true,
@@ -54,7 +53,7 @@ impl Overwrite {
                 store.run_id().await? != Some(run) && store.headless_run().await? != Some(run)
                     || has_gone_beyond(store, committed).await?
             }
-            Self::Always | Self::ByCaller => resumes(store, experiment, until, reads_to_duration).await?,
+            Self::Always | Self::ByCaller => resumes(store, experiment, until).await?,
         };
         if is_spared {
             return Ok(false);
@@ -113,7 +112,7 @@ impl CheckedLaunch {
     /// Removes the run that is to be overwritten, if there is one. This comes before [`CheckedLaunch::run`].
     pub async fn clear_store(&mut self) -> Result<(), Error> {
         if self.request.overwrite == Overwrite::Always {
-            note_overwriting_of(&self.store, self.replaces, self.own_model.as_ref()).await?;
+            note_overwriting_of(&self.store, self.replaces, self.own_model.clone()).await?;
         }
         if self.replaces {
             let Self { request, store, experiment, settings, relies_on_store, .. } = &*self;

@@ -5,13 +5,12 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use ranvier_epoch::{Ending, Event, Outcome};
-use ranvier_store::{GitState, LaunchRecord, RunId, Store, StoreError};
+use ranvier_store::{BatchJob, GitState, LaunchRecord, RunId, Store, StoreError};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout_at};
 
 use super::CheckedLaunch;
 use super::git::git_state;
-use super::requeueing::this_job;
 use crate::host;
 
 /// A short run waits this long at its end for the repository and the store. A stop has a deadline of its own, so there
@@ -27,6 +26,8 @@ pub struct Invocation {
     pub source: PathBuf,
     /// What that repository held when a sweep took its model from there. Otherwise it is read now.
     pub git: Option<Option<GitState>>,
+    /// The job of Slurm in which the command was given. That of a sweep counts, and not those of its tasks.
+    pub job: Option<BatchJob>,
     /// Replaces the run's note, unless that was written by hand.
     pub note: Option<String>,
 }
@@ -115,7 +116,7 @@ impl Invocation {
             command: self.command,
             directory: directory.display().to_string(),
             version: env!("CARGO_PKG_VERSION").into(),
-            job: this_job(),
+            job: self.job,
         }
     }
 }
@@ -127,8 +128,13 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_write_that_hangs_does_not_prolong_a_slow_stop() {
         for (stop_s, total_s) in [(1, 10), (24, 24)] {
-            let invocation =
-                Invocation { command: String::new(), source: PathBuf::new(), git: None, note: None };
+            let invocation = Invocation {
+                command: String::new(),
+                source: PathBuf::new(),
+                git: None,
+                job: None,
+                note: None,
+            };
             let writing = Some(tokio::spawn(std::future::pending()));
             let writer =
                 ProvenanceWriter { store: Store::open("unused").unwrap(), invocation, record: None, writing };

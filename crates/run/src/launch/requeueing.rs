@@ -15,52 +15,43 @@ pub fn this_job() -> Option<BatchJob> {
 
 /// Whether a launch that was told to overwrite goes on with the run in `store` instead, since that has come there after
 /// an earlier start of its job, and is just the beginning of a run of `experiment` to the step `until`.
+/// A script may well put several runs into one store, each in the place of the last.
 ///
-/// For a caller that `reads_to_duration` it may also have later stages, if those are known to follow this very launch. A
-/// script may well put several runs with one first stage into one store, each in the place of the last.
-pub async fn resumes(
-    store: &Store,
-    experiment: &Experiment,
-    until: Step,
-    reads_to_duration: bool,
-) -> Result<bool, Error> {
+/// Later stages are not kept, since whatever uses the store next would take them for the first.
+pub async fn resumes(store: &Store, experiment: &Experiment, until: Step) -> Result<bool, Error> {
     let Some(now) = requeued_job() else { return Ok(false) };
     let Some(run) = store.run_id().await? else { return Ok(false) };
-    let earlier =
-        Visit::last(now, store).filter(|it| it.restarts != now.restarts && !it.replaces.contains(&run));
+    let earlier = Visit::last(now, store)
+        .filter(|it| it.restarts != now.restarts && it.replaces.iter().all(|old| old.0 != run));
     if earlier.is_none() && creation_by(now, &store.provenance(run).await?.launches).is_none() {
         return Ok(false);
     }
     let Some(log) = store.summary().await? else { return Ok(false) };
-    let reached_ms = experiment.network.time_ms(log.committed());
-    let has_own_stages =
-        earlier.is_some_and(|it| it.number == 0 && it.state_read_ms.is_none_or(|ms| ms >= reached_ms));
     match experiment.recognise(store, &log, until).await {
-        Ok(_) => {
-            Ok(reads_to_duration && has_own_stages || log.committed() <= until && log.change().is_none())
-        }
+        Ok(_) => Ok(log.committed() <= until && log.change().is_none()),
         Err(ranvier_epoch::Error::Different(_)) => Ok(false),
         Err(error) => Err(error.into()),
     }
 }
 
 /// Notes that this job has come to overwrite in a `place`, which is a store or the folder of a sweep, and is about to
-/// remove these `runs`. It fails if others have made one of them, or taken it further, since an earlier start was there.
+/// remove these `runs`, which have come to these steps. It fails if others have made one of them, or taken it further,
+/// since an earlier start was there.
 ///
-/// The new run's `model` is given if it was taken from there.
+/// The new run's `model` is given if it was taken from there, with the wording of its launch.
 pub async fn note_overwriting(
     place: &Store,
-    runs: &[(Store, RunId)],
-    model: Option<&LatestModel>,
+    runs: &[(Store, RunId, Option<Step>)],
+    model: Option<(String, LatestModel)>,
 ) -> Result<(), Error> {
     let Some(now) = this_job() else { return Ok(()) };
     let last = Visit::last(now, place);
-    let number = last.as_ref().map_or(0, |it| it.next_number(now));
+    let is_first = is_first_visit(now, last.as_ref());
     let mut of_others = None;
     // Once this start has overwritten here, it is like any first start.
-    for (store, run) in runs.iter().filter(|_| now.restarts > 0 && number == 0) {
+    for (store, run, step) in runs.iter().filter(|_| now.restarts > 0 && is_first) {
         let launches = store.provenance(*run).await?.launches;
-        if last.as_ref().is_some_and(|it| it.replaces.contains(run))
+        if last.as_ref().is_some_and(|it| it.replaces.iter().any(|(old, then)| old == run && step <= then))
             || !has_work_of_others(now, store, &launches).await
         {
             continue;
@@ -73,11 +64,11 @@ pub async fn note_overwriting(
         }
         of_others = Some(store);
     }
-    let replaces = runs.iter().map(|(_, run)| *run).collect();
-    let mut models = last.map(|it| it.models).unwrap_or_default();
-    models.extend(model.map(|model| (number, model.clone())));
-    let noted =
-        Visit { restarts: now.restarts, number, replaces, state_read_ms: None, models }.write(now, place);
+    let replaces = runs.iter().map(|&(_, run, step)| (run, step)).collect();
+    // Whatever this start goes on to take comes from its first run here, so earlier models are of no more use.
+    let mut models = last.filter(|_| !is_first).map(|it| it.models).unwrap_or_default();
+    models.extend(model);
+    let noted = Visit { restarts: now.restarts, replaces, models }.write(now, place);
     // An earlier start would have failed here too, so nothing shows whether there was one.
     match noted.err().zip(of_others) {
         Some((error, store)) => Err(Error::Refused(format!(
@@ -92,39 +83,60 @@ pub async fn note_overwriting(
 pub async fn note_overwriting_of(
     store: &Store,
     replaces: bool,
-    model: Option<&LatestModel>,
+    model: Option<(String, LatestModel)>,
 ) -> Result<(), Error> {
-    let run = if replaces && this_job().is_some() { store.run_id().await? } else { None };
-    note_overwriting(store, run.map(|run| (store.clone(), run)).as_slice(), model).await
-}
-
-/// Notes that this job's script uses the state that `store` has at `time_ms`. Once the run has gone further, a next start
-/// has to begin it afresh to get that state again.
-pub fn note_state_read(store: &Store, time_ms: f64) {
-    if let Some(now) = this_job()
-        && let Some(last) =
-            Visit::last(now, store).filter(|it| it.state_read_ms.is_none_or(|ms| time_ms < ms))
+    let mut runs = Vec::new();
+    if replaces
+        && this_job().is_some()
+        && let Some(run) = store.run_id().await?
     {
-        // Without the note, that start is refused the state.
-        _ = Visit { state_read_ms: Some(time_ms), ..last }.write(now, store);
+        let step = match store.summary().await {
+            Err(error) if error.is_transient() => return Err(error.into()),
+            log => log.ok().flatten().map(|log| log.committed()),
+        };
+        runs.push((store.clone(), run, step));
     }
+    note_overwriting(store, &runs, model).await
 }
 
-/// The model that this same launch took from `store` in an earlier start of its job. What is there now is its own result,
-/// or that of a later command, and must not be scaled or changed once more.
-pub fn model_taken_before(store: &Store) -> Result<Option<ModelSource>, Error> {
-    let Some(now) = requeued_job() else { return Ok(None) };
-    let model = Visit::last(now, store).and_then(|mut last| last.models.remove(&last.next_number(now)));
-    model.map(|model| ModelSource::of_latest(store, model)).transpose()
+/// The models that a launch with this `wording` may mean by the `store` that it overwrites, if an earlier start of its job
+/// took any from there. What is there now may be its own result, which must not be scaled or changed once more.
+///
+/// A script may skip the steps that it has done, so a launch is known by its wording and not by its place in the script.
+pub async fn models_meant(store: &Store, wording: &str) -> Result<Vec<ModelSource>, Error> {
+    let Some(now) = requeued_job() else { return Ok(Vec::new()) };
+    let Some(last) =
+        Visit::last(now, store).filter(|it| it.restarts != now.restarts && !it.models.is_empty())
+    else {
+        return Ok(Vec::new());
+    };
+    if let Some(run) = store.run_id().await?
+        && store.provenance(run).await?.launches.first().is_some_and(|it| it.job == Some(now))
+    {
+        return Ok(Vec::new());
+    }
+    let is_known = last.models.iter().any(|(then, _)| then == wording);
+    let taken = last.models.into_iter().filter(|(then, _)| !is_known || then == wording);
+    let mut models: Vec<_> = taken.map(|(_, model)| model).collect();
+    // It is either the next step of the script, or an earlier one with other values.
+    if !is_known {
+        models.insert(0, store.model_for_new_runs().await?);
+    }
+    models.into_iter().map(|model| ModelSource::of_latest(store, model)).collect()
 }
 
 /// Whether an earlier start of this job created the run in `store` with this very `command`, which this start is giving for
 /// the first time. That is all there is to go by if the job's notes are lost.
 pub async fn has_begun_with(store: &Store, command: &str) -> Result<bool, Error> {
-    let is_first = |&job: &BatchJob| Visit::last(job, store).is_none_or(|it| it.next_number(job) == 0);
+    let is_first = |&job: &BatchJob| is_first_visit(job, Visit::last(job, store).as_ref());
     let Some(now) = requeued_job().filter(is_first) else { return Ok(false) };
     let Some(run) = store.run_id().await? else { return Ok(false) };
     Ok(creation_by(now, &store.provenance(run).await?.launches).is_some_and(|it| it.command == command))
+}
+
+/// Whether this start of the `job` has yet to overwrite in the place of its `last` visit.
+fn is_first_visit(job: BatchJob, last: Option<&Visit>) -> bool {
+    last.is_none_or(|it| it.restarts != job.restarts)
 }
 
 fn requeued_job() -> Option<BatchJob> {

@@ -1,11 +1,11 @@
 //! What a job of Slurm remembers of a store in which it overwrites. That is kept among the user's own files, since it
 //! matters most when the store has been deleted or moved away, and made anew.
 
-use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::{env, fs};
 
+use ranvier_model::Step;
 use ranvier_store::{BatchJob, LatestModel, RunId, Store};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
@@ -15,25 +15,16 @@ use tempfile::NamedTempFile;
 pub struct Visit {
     /// How often the job had been requeued.
     pub restarts: u32,
-    /// How often that start had overwritten there before.
-    pub number: u32,
-    /// The runs that it was about to remove.
-    pub replaces: Vec<RunId>,
-    /// The earliest time at which the script has used the run's state since.
-    pub state_read_ms: Option<f64>,
-    /// What the visits of any start have taken from the store itself as their model, by their number.
-    pub models: BTreeMap<u32, LatestModel>,
+    /// The runs that it was about to remove, each with the step that it had come to, if its log could be read.
+    pub replaces: Vec<(RunId, Option<Step>)>,
+    /// What the launches of that start have taken from the store itself as their model, each with its wording.
+    pub models: Vec<(String, LatestModel)>,
 }
 
 impl Visit {
     /// The latest of any start of this `job`.
     pub fn last(job: BatchJob, store: &Store) -> Option<Self> {
         serde_json::from_slice(&fs::read(folder().ok()?.join(name(job, store))).ok()?).ok()
-    }
-
-    /// The number of the visit that comes after this one, in this start of its `job`.
-    pub fn next_number(&self, job: BatchJob) -> u32 {
-        if self.restarts == job.restarts { self.number + 1 } else { 0 }
     }
 
     /// Makes this the latest. It is synced, since a job is also requeued when its node has crashed.
