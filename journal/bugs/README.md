@@ -255,6 +255,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 
 - [A current was refused because it had no effect on the first neuron](a-current-is-judged-by-the-first-neuron.md)
 - [The record of a launch was written where its store had been](a-launchs-record-made-a-second-store.md)
+- [A stop advised a command that was refused](false-advice-after-a-stop.md)
 - [Stages that took their model from their own store could not be given again](stages-on-their-own-store-did-not-resume.md)
 - [A spare waited for machines, with "1 of 1" there](a-spare-waited-for-one-of-one.md)
 - [A sweep did not resume after it was killed while it removed an old run](a-sweep-stuck-after-a-cut-removal.md)

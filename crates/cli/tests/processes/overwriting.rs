@@ -452,3 +452,17 @@ fn a_model_that_was_kept_for_overwriting_does_not_stand_in_for_that_of_a_backup(
     copy("backup/.");
     assert_eq!(results(&lab.json("run store --out again --duration 20 --threads 1")), results(&expected));
 }
+
+#[test]
+fn a_stopped_run_that_has_replaced_its_own_model_says_how_it_resumes() {
+    let lab = Lab::new();
+    let old = lab.run("store", 1.0, "")["neurons"].clone();
+    let mut command = lab.command("run store --out store --overwrite --scale 2 --duration 1e8 --threads 1");
+    let mut job = Job::of(command.stderr(fs::File::create(lab.path("said")).unwrap()).stdout(Stdio::null()));
+    eventually("the new run", || lab.status("store")["neurons"].as_u64() > old.as_u64());
+    job.signal(Signal::SIGTERM);
+    assert_eq!(job.exit_code(), Some(75));
+    let said = fs::read_to_string(lab.path("said")).unwrap();
+    assert!(said.contains("without --overwrite, --set and --scale resumes"), "{said}");
+    lab.stdout(&format!("run store --out store --duration {} --threads 1", lab.committed_ms("store") + 1.0));
+}
