@@ -18,3 +18,7 @@ So is a colleague's link to their group's folder on a host that does not know th
 
 **What is left.** Nothing in a container tells root's link from a colleague's, so no fix is possible there. Neither leads to a removal, and either can have a run or an export written to a folder of yours.
 The link's folder is no evidence either. If only we may write it now, it may have been open when the link was made, and outside a container such a link is refused for that reason. Trusting it would trade a refusal that names its remedy for a run that a colleague can have deleted.
+
+**Found later.** A reviewer of the pages showed that in a container such a link had a report *replace* a private file. Now it leads only to a name that is free, and the same goes for exports and for what Python saves
+(`in_a_container_no_file_is_replaced_through_a_link_that_may_be_a_colleague_s`). A link in `/` is trusted, since no colleague can write there, and clusters keep their scratch folders behind one. That rule has no test.
+The cost: in a container, an export or a sweep's table that is written a second time through any other link of root's is refused, until the folder is named itself.

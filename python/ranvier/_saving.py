@@ -17,7 +17,7 @@ def save_copy(log: Log, target: Path) -> None:
     """Copy a run to a new or empty directory. It appears whole or not at all, and is durable on return."""
     try:
         named_anew = [target, *(folder for folder in target.parents if not folder.exists())]
-        follow_links_to(named_anew[-1].parent)
+        follow_links_to(named_anew[-1].parent, named_anew[-1].name)
         target.parent.mkdir(parents=True, exist_ok=True)
         if target.exists() and any(target.iterdir()):
             raise StoreError(f"{target} is not empty; choose a new place")
@@ -42,7 +42,7 @@ def save_text(text: str, path: Path) -> None:
 
     def opener(name: str, flags: int) -> int:
         for _ in range(MOST_LINKS):
-            place = follow_links_to(Path(name).parent) / Path(name).name
+            place = follow_links_to(Path(name).parent, Path(name).name)
             try:
                 return os.open(place, flags | os.O_NOFOLLOW, 0o666)
             except OSError as error:

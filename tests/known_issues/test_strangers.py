@@ -45,3 +45,16 @@ def test_in_a_container_a_run_is_removed_through_root_s_link(lab: Lab) -> None:
     os.lchown("link", 61_001, 61_001)
     removal = subprocess.run([*container, RANVIER, "remove", "link"], capture_output=True, timeout=300)
     require(removal.returncode == 0, removal.stderr)
+
+
+@fails
+def test_in_a_container_no_run_is_written_through_a_colleague_s_link(lab: Lab) -> None:
+    container = ["unshare", "--map-root-user"]
+    if os.geteuid() != 0 or subprocess.run([*container, "true"]).returncode:
+        pytest.skip("this takes root and user namespaces")
+    Path("private").mkdir(0o700)
+    Path("link").symlink_to("private")
+    os.lchown("link", 61_001, 61_001)
+    launch = [RANVIER, "run", lab.file_of(pair(20)), "--out", "link/run", "--duration=1", "--threads=1"]
+    subprocess.run([*container, *launch], capture_output=True, timeout=300)
+    require(not Path("private/run").exists(), "a run was written into the private folder")

@@ -86,7 +86,7 @@ impl AtomicFile {
 fn follow_own_links(mut path: PathBuf) -> io::Result<(PathBuf, Option<Metadata>)> {
     for _ in 0..MOST_LINKS {
         if let Some(name) = path.file_name().filter(|_| !path.as_os_str().as_bytes().ends_with(b"/")) {
-            path = follow_links_to(folder_of(&path))?.join(name);
+            path = follow_links_to(folder_of(&path), name)?;
         }
         match fs::symlink_metadata(&path) {
             Ok(found) if !found.is_symlink() => return Ok((path, Some(found))),

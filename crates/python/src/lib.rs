@@ -49,10 +49,11 @@ mod native {
         Ok(ranvier_run::stop_with_parent(pid)?)
     }
 
-    /// The path of a folder without links. It is an error if another user's link leads to one that they may not write.
+    /// The place of a `name` in a folder, without links. It is an error if another user's link leads to a folder that
+    /// they may not write.
     #[pyfunction]
-    fn follow_links_to(folder: PathBuf) -> PyResult<PathBuf> {
-        Ok(ranvier_store::backend::follow_links_to(&folder)?)
+    fn follow_links_to(folder: PathBuf, name: OsString) -> PyResult<PathBuf> {
+        Ok(ranvier_store::backend::follow_links_to(&folder, &name)?)
     }
 
     /// Carries out the command line `args`, where `command` starts this same command again.

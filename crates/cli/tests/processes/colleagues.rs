@@ -207,3 +207,23 @@ fn a_run_stays_whole_if_not_all_of_it_may_be_deleted() {
         }
     }
 }
+
+#[test]
+fn in_a_container_no_file_is_replaced_through_a_link_that_may_be_a_colleague_s() {
+    let Some(lab) = lab_with_store(0o755) else { return };
+    assert_extends(&lab, OWNER, "022");
+    fs::create_dir(lab.path("private")).unwrap();
+    chown(lab.path("private"), Some(OWNER), Some(OWNER)).unwrap();
+    fs::set_permissions(lab.path("private"), Permissions::from_mode(0o700)).unwrap();
+    symlink("private", lab.path("figures")).unwrap();
+    std::os::unix::fs::lchown(lab.path("figures"), Some(COLLEAGUE), Some(COLLEAGUE)).unwrap();
+    let report = |file: &str| {
+        let line = format!("unshare --map-current-user ./ranvier report store {file}");
+        as_user(&lab, OWNER, "022", &line).output().unwrap()
+    };
+    assert!(report("private/page.html").status.success());
+    fs::write(lab.path("private/page.html"), "dear").unwrap();
+    let refused = report("figures/page.html");
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("this container"), "{refused:?}");
+    assert_eq!(fs::read_to_string(lab.path("private/page.html")).unwrap(), "dear");
+}

@@ -50,9 +50,17 @@ pub fn check_links_to(folder: &Path) -> io::Result<()> {
     }
 }
 
-/// The same for a `folder` that exists. Gives its path without links, so that none can be swapped afterwards.
-pub fn follow_links_to(folder: &Path) -> io::Result<PathBuf> {
-    fs::read_link(path_of(&walk_to(&path::absolute(folder)?, Intent::Adding)?))
+/// The same for a `folder` that exists, in which something of this `name` is to be made or replaced. Gives that place
+/// without the links to it, so that none can be swapped afterwards.
+pub fn follow_links_to(folder: &Path, name: &OsStr) -> io::Result<PathBuf> {
+    let folder = path::absolute(folder)?;
+    let place = |intent| io::Result::Ok(fs::read_link(path_of(&walk_to(&folder, intent)?))?.join(name));
+    place(Intent::Replacing).or_else(|refusal| {
+        let place = place(Intent::Adding)?;
+        // What /dev/fd leads to is this process's own.
+        let replaces = fs::symlink_metadata(&place).is_ok() && !place.starts_with("/proc");
+        if replaces { Err(refusal) } else { Ok(place) }
+    })
 }
 
 /// The way to one store.
@@ -127,13 +135,19 @@ impl Walk {
         }
         let text = PathBuf::from(readlinkat(&entry, "")?);
         let is_trusted = [0, geteuid().as_raw()].contains(&link.uid())
-            || self.intent == Intent::Adding && *ANYBODY == Some(link.uid());
+            || *ANYBODY == Some(link.uid()) && (self.intent == Intent::Adding || is_closed_top(&folder));
         match self.along(folder, &text) {
             Ok(target) if is_trusted || may_change(&link, &target).unwrap_or(false) => Ok(target),
             Err(error) if is_trusted || error.kind() != ErrorKind::NotFound => Err(error),
             _ => Err(refusal(name, &link, &text)),
         }
     }
+}
+
+/// Whether this is `/`, where no colleague can have made a link. Clusters keep one to their scratch folders there.
+fn is_closed_top(folder: &File) -> bool {
+    fs::read_link(path_of(folder)).is_ok_and(|it| it == Path::new("/"))
+        && folder.metadata().is_ok_and(|it| it.mode() & 0o022 == 0)
 }
 
 fn refusal(name: &OsStr, link: &Metadata, target: &Path) -> io::Error {
