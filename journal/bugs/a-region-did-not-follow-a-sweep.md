@@ -16,3 +16,5 @@
 **Found later.** A tester of that fix found three flaws in it and one sibling. A part kept the script's own mask, so moving the anchor's array moved the part. It now keeps a copy. A new size changed a part's hash, and
 each use of a region searched it again. And values that `set` gives to a region are by neuron, so they cannot follow it: a change of the positions is then refused, in Python. A saved model no longer knows that they were a region's.
 The tests are `test_a_region_stays_where_it_was_chosen_when_its_anchor_is_moved`, `test_a_part_that_follows_a_new_size_stays_the_key_of_a_dictionary` and `test_positions_are_not_changed_under_the_values_of_a_region`.
+A second tester found that the refusal outlasted a `set` of the whole population, and that equal parts differed after a new size. Both are mended. A sweep of a saved model or of a run still passes the refusal by,
+which `tests/known_issues/test_believing.py` shows. To follow there, the model format would need values for regions, which is a new feature.

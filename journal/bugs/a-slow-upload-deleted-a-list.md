@@ -12,3 +12,6 @@ The run could then be neither resumed nor repaired.
 **Test.** `a_sound_copy_stays_if_its_file_is_written_again_during_a_slow_upload` in `crates/store/tests/store/lists.rs`, and `a_file_that_fails_its_check_is_never_shown`.
 
 **Cost.** None: the check has only moved.
+
+**Found later.** A tester of that fix changed a list of 300 MB and put it back while its pieces were sent, and a damaged copy was shown. The check now also compares the file's length and `ctime`, and the upload begins again if those differ.
+Only that trial shows it.

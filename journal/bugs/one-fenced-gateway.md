@@ -11,3 +11,5 @@
 **Test.** `a_refusal_by_one_gateway_is_not_final`. The table of errors in the same file now expects two tries for two of its rows, with the same verdicts.
 
 **Cost.** Wrong keys take a request to each gateway. If keys are revoked while one gateway is down, the run waits and gives both reasons.
+
+**Found later.** A tester of that fix found that a user who may only read waited for ever while one gateway was down. `AccessDenied` is final again if no gateway serves the call (`a_reader_is_denied_a_write_although_one_gateway_is_down`).

@@ -80,8 +80,8 @@ class Model:
     _other_wiring: str | None = None
     # The tree with which a run was made. It had its synapses, even if they would now be refused.
     _tree_of_run: Tree | None = None
-    # The populations in which a region was given values. Those are by neuron, and cannot follow it.
-    _with_fixed_regions: frozenset[str] = frozenset()
+    # What was set in a region, by its population and its name. Such values are by neuron, and cannot follow.
+    _set_in_regions: frozenset[tuple[str, str]] = frozenset()
     # That of its run, if it has one.
     _seed = 1
 
@@ -489,17 +489,22 @@ class Model:
             self._make_way_for(members, values)
         if not (len(members) == 1 and self._set_in_arrays(members[0], values)):
             self._set_in_tree(members, values)
-        self._with_fixed_regions |= {it.name for it in members if isinstance(it._choice, Mask)}
+        for member in members:
+            if isinstance(member._choice, Mask):
+                self._set_in_regions |= {(member.name, name) for name in values}
+            elif not member._whole:
+                self._set_in_regions -= {(member.name, name) for name in values}
         if self._now == 0 and self._addressees.any_has_run:
             initial = {name for it in members for name in self._entries[it.name].get("initial", {})}
             if initial & values.keys():
                 self._addressees = self._addressees.after_setting(0)
 
     def _check_fixed_regions(self, changed: Tree) -> None:
-        for entry in changed["populations"] if self._with_fixed_regions else ():
+        fixed = {population for population, _ in self._set_in_regions}
+        for entry in changed["populations"] if fixed else ():
             name, positions = entry["name"], entry.get("positions")
             is_moved = positions != self._entries.get(name, entry).get("positions")
-            if is_moved and name in self._with_fixed_regions:
+            if is_moved and name in fixed:
                 raise UsageError(
                     f'the values that were set in a region of "{name}" would stay with its old neurons; '
                     "change the positions first, or sweep a function that makes the model"

@@ -70,10 +70,12 @@ class Population:
     def __eq__(self, other: object) -> bool:
         if not isinstance(other, Population):
             return NotImplemented
-        return (self._key, self.neurons, self._whole) == (other._key, other.neurons, other._whole)
+        return (self.name, self.neurons, self._whole) == (other.name, other.neurons, other._whole)
 
     def __hash__(self) -> int:
-        return hash(self._key)
+        # It goes by what was first chosen, so that a key stays one when its neurons follow a new size.
+        whole = self._chosen_from
+        return hash((self.name, whole and (len(self._neurons), self._neurons[0] - whole[0])))
 
     def __setattr__(self, name: str, value: object) -> None:
         # It is frozen by hand, to tell those who come from NEST and Brian what to write instead.
@@ -165,12 +167,6 @@ class Population:
         if self._chosen_from and self._model and (whole := self._model._populations.get(self.name)):
             return range(whole.first, whole.first + whole.size)
         return self._chosen_from
-
-    @property
-    def _key(self) -> object:
-        """What it was when it was chosen, since its neurons follow its model when a size is changed."""
-        whole = self._chosen_from
-        return self.name, whole and (len(self._neurons), self._neurons[0] - whole[0])
 
     @property
     def _spelt(self) -> Indices:

@@ -121,7 +121,7 @@ def sweep(
         spelt = (model if isinstance(model, Model) else Model())._spelt
         all_points = list(map(spelt, all_points))
         paths = {path: [spelt({path: it})[path] for it in values] for path, values in paths.items()}
-    if isinstance(model, Model) and model._with_fixed_regions:
+    if isinstance(model, Model) and model._set_in_regions:
         for point in all_points:
             # Any other fault of a point is left to the command, which goes on with the rest.
             with contextlib.suppress(ModelError):

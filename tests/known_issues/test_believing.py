@@ -29,7 +29,9 @@ def test_a_run_stays_whole_if_one_of_its_files_cannot_be_deleted(lab: Lab) -> No
     ranvier("run", lab.file_of(network([cells("E", 1)], [])), "--out", lab.store, "--duration", 5)
     part = next(lab.store.glob("state/*/*.part"))
     fail = ["-e", "trace=unlinkat", "-e", "inject=unlinkat:error=EPERM", "-P", part.name]
-    removal = subprocess.run(["strace", "-f", "-o", os.devnull, *fail, RANVIER, "remove", lab.store], timeout=300)
+    removal = subprocess.run(
+        ["strace", "-f", "-o", os.devnull, *fail, RANVIER, "remove", lab.store], timeout=300
+    )
     assert removal.returncode == 1
     require(call("verify", lab.store).returncode == 0, "the run was deleted in part")
 
@@ -41,3 +43,15 @@ def test_a_lone_late_time_in_single_precision_falls_on_its_step_although_a_unit_
     model.add_spike_source("source", [np.array([70_000.1], np.float32) * pq.ms])
     times = rv.run(model, 70_001, threads=1, progress=False).spikes().times
     require(times.tolist() == [70_000.1], f"it came at {times}")
+
+
+@fails
+def test_the_values_of_a_region_follow_it_in_a_saved_model_or_new_positions_are_refused() -> None:
+    """A model file has only a value for each neuron."""
+    model, spot = rv.Model(), rv.spatial.Circular(0.3)
+    model.add_population("E", 500, positions=rv.spatial.Random((2, 2)))[spot].set(I_e=1000)
+    try:
+        cells = rv.Model.from_dict(model.to_dict()).set("populations.E.positions.seed", 5).populations["E"]
+    except rv.UsageError:
+        return
+    require(np.all(cells[spot].get("I_e") == 1000), "other neurons have the current")

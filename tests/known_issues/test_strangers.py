@@ -55,6 +55,13 @@ def test_in_a_container_no_run_is_written_through_a_colleague_s_link(lab: Lab) -
     Path("private").mkdir(0o700)
     Path("link").symlink_to("private")
     os.lchown("link", 61_001, 61_001)
-    launch = [RANVIER, "run", lab.file_of(pair(20)), "--out", "link/run", "--duration=1", "--threads=1"]
+    launch = [
+        str(RANVIER),
+        "run",
+        str(lab.file_of(pair(20))),
+        "--out=link/run",
+        "--duration=1",
+        "--threads=1",
+    ]
     subprocess.run([*container, *launch], capture_output=True, timeout=300)
     require(not Path("private/run").exists(), "a run was written into the private folder")

@@ -460,6 +460,7 @@ def test_a_part_that_follows_a_new_size_stays_the_key_of_a_dictionary() -> None:
     labels = dict.fromkeys(parts)
     model.set("populations.E.size", 900)
     assert all(part in labels for part in parts)
+    assert parts == [cells[SPOT], cells[::10]]
 
 
 def test_positions_are_not_changed_under_the_values_of_a_region() -> None:
@@ -471,3 +472,5 @@ def test_positions_are_not_changed_under_the_values_of_a_region() -> None:
     with pytest.raises(rv.UsageError, match="stay with its old neurons"):
         rv.sweep(model, "out", 1, vary={"populations.*.positions.seed": [5]})
     assert not Path("out").exists()
+    cells.set(I_e=0)
+    model.set("populations.E.positions.seed", 5)

@@ -171,15 +171,23 @@ impl Store {
         // opened once, and what is checked and then copied for all readers is that very file.
         let file = File::open(&list.path).map_err(|error| BackendError::unreadable(&list.path, &error))?;
         let opened = PathBuf::from(format!("/proc/self/fd/{}", file.as_raw_fd()));
+        let stamp = || file.metadata().ok().map(|it| (it.len(), it.ctime(), it.ctime_nsec()));
+        let first_stamp = stamp();
         if !holds(&opened, &list.id)? {
             return Err(self.lost(run, list));
         }
         // Someone may write to the file meanwhile, and another machine may have made a sound copy by then.
         let is_unchanged = || {
             let why =
-                "has changed while it was copied into the store; leave it as it is until the run has begun";
-            let changed = || BackendError::Permanent(format!("the list {} {why}", list.path.display()));
-            list.id.is_in(&opened).then_some(()).ok_or_else(changed)
+                format!("the list {} has changed while it was copied into the store", list.path.display());
+            match (list.id.is_in(&opened), stamp() == first_stamp) {
+                (true, true) => Ok(()),
+                // It may have been another for a while, and been put back.
+                (true, false) => Err(BackendError::Transient(why)),
+                (false, _) => {
+                    Err(BackendError::Permanent(format!("{why}; leave it until the run has begun")))
+                }
+            }
         };
         self.backend.upload(&key, &opened, &is_unchanged).await?;
         let Some(copy) = self.list_path(run, &list.id) else { return Ok(()) };

@@ -142,7 +142,10 @@ impl Gateways {
         if timed_out {
             self.ping_timeout_ms.store((ping_timeout_ms * 2).min(MOST_PING_TIMEOUT_MS), Relaxed);
         }
-        let is_final = refusals.len() == self.clients.len() || !self.has_served.load(Relaxed);
+        // A gateway that denies a key its rights has found that key.
+        let lacks_rights =
+            refusals.iter().any(|it| matches!(it, Failure::Denied(why) if why == "AccessDenied"));
+        let is_final = lacks_rights || refusals.len() == self.clients.len() || !self.has_served.load(Relaxed);
         Err(refusals.pop().filter(|_| is_final).unwrap_or_else(|| Failure::Unanswered(reasons.join("; "))))
     }
 

@@ -206,6 +206,17 @@ async fn a_refusal_by_one_gateway_is_not_final() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_reader_is_denied_a_write_although_one_gateway_is_down() {
+    let (_, s3) = Service::with(2, |at, request| match request {
+        _ if at == 0 => (0.0, 503, "SlowDown"),
+        "PUT key" => (0.0, 403, "AccessDenied"),
+        _ => OK,
+    });
+    assert!(s3.list("folder").await.is_ok());
+    assert!(matches!(s3.overwrite("key", Bytes::new()).await, Err(BackendError::Permanent(_))));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_file_that_fails_its_check_is_never_shown() {
     let file = tempfile::NamedTempFile::new().unwrap();
     for bytes in [1, multipart::PIECE_BYTES + 1] {
