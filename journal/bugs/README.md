@@ -94,6 +94,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [An edited script or sweep got the results of the old one](another-runs-results.md)
 - [A reader spliced its run with a backup that had gone another way](a-reader-spliced-a-backup.md)
 - [A mirror mixed two branches of a run](a-mirror-mixed-two-branches.md)
+- [A mirror kept a change that had been abandoned](a-mirror-kept-an-abandoned-change.md)
 - [A mirror showed a run that had been overwritten](a-mirror-showed-an-overwritten-run.md)
 - [A variable that one simulation had set was set again in other runs](assignments-in-the-model.md)
 - [A variable that was set between stages reached only one simulation of its model](a-variable-reached-one-simulation.md)

@@ -20,7 +20,7 @@ records were taken back in 7 of 7. Calls that passed their first check before th
 
 So once a call has missed the landmark, no further write begins. That call waits for those under way, and takes all back once, while the others wait for it. A write whose call was given up may still be on its way,
 so one that is not found is looked for again after 2 s. A launch that ends for another reason, as when it finds the place empty, looks for its landmark last of all if it has unconfirmed writes.
-The tests are `no_part_stays_in_a_backup_however_many_were_on_their_way` and `nor_does_one_whose_call_was_dropped_as_its_launch_ended`, in `backend/s3/copies/tests.rs`. With that tester's proxy, 16 of 16 backups now stayed sound, against 1 of 8 before.
+The tests are `no_part_stays_in_a_backup_however_many_were_on_their_way` and `nor_does_one_whose_call_was_dropped_as_its_launch_ended`, in `backend/s3/copies/tests.rs`. With that tester's proxy, 20 of 20 backups now stayed sound, against 1 of 8 before.
 It costs a launch that fails with writes under way one more read, for which it waits up to 20 s.
 
 **Tried in vain.** Our Ceph deletes in spite of `If-Match`, `If-Unmodified-Since` and `x-amz-if-match-last-modified-time`. Amazon documents the last for directory buckets only, and the first is no help, since the copy has the same bytes.

@@ -14,4 +14,4 @@
 **Cost.** One more field in a checkpoint, which earlier builds pass over. No further call on the store.
 
 **What is left.** If all that the last checkpoint names lies after the seam, or if an earlier build wrote it, only reading the whole log shows the seam. A read that does not cross it then gives one branch, and a launch on a log of over 128 records goes on.
-`nor_is_anything_read_before_an_old_seam` is expected to fail. A checksum of each record's predecessor would not help, since it too fails only at the seam.
+`nor_is_anything_read_before_an_old_seam` is expected to fail. A checksum of each record's predecessor would not help, since it too fails only at the seam. One does help with [a change that a copy has skipped](a-mirror-kept-an-abandoned-change.md).

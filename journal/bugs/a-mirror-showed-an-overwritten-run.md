@@ -14,3 +14,11 @@ that each have a header and two more records. The message names both. `remove` a
 **Cost.** A backup of format 3 that is unpacked over another run no longer counts by itself: two files have to be deleted first. The test of that case now demands the refusal, and that the backup counts after those deletions.
 
 **Tried in vain.** Nothing. Headers of different sizes would cure that one tool, but not `cp -n`.
+
+**Found later,** by a tester of this fix. It also refused a store in which an earlier release had extended such a backup. The run of the first record now counts if it was launched both before and after all launches of the other, and its last record is the newer file.
+A run that stayed replaced shows neither. Dates of files would not do alone, since a copy may give them in any order. Otherwise the refusal says which run earlier releases took.
+One mirror has those very files, and still gives the replaced run: the other run was made elsewhere between two launches of it, was moved into its place, and was copied with its dates by a tool that skipped the first record and deleted nothing.
+
+`--overwrite` was refused beside a user's file, since that check read the header, and `sweep --overwrite` failed the run. A sweep now replaces such a store unless one of its runs may be the one that is asked for.
+The tests are `a_run_that_has_outlived_the_one_that_it_was_copied_over_counts`, `so_it_can_among_other_files` and `runs_that_were_copied_over_each_other_are_overwritten_unless_one_may_be_the_right_one`. Only a mixed store costs more reads.
+The two cases that no file tells apart are expected to fail, beside those tests.

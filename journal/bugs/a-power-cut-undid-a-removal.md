@@ -9,7 +9,7 @@ and the power cut brought back the records alone. A real directory was spared, s
 
 **Fix.** A backend can now make all deletions in a folder durable, whoever has made them. A removal does that for the log and the parts before its mark goes.
 
-**Test.** `upkeep::a_power_cut_just_after_a_removal_leaves_a_place_in_which_a_run_can_begin`, which cuts the power after 100 removals on a flaky store, and so rests on no single seed.
+**Test.** `upkeep::a_power_cut_just_after_a_removal_leaves_a_place_in_which_a_run_can_begin`, which cuts the power after 100 removals on a flaky store, and so rests on no single seed. `seeded::a_run_begins_after_a_removal_and_a_power_cut` keeps the seed that showed it.
 
 **Cost.** One sync for each folder of parts, in place of one for each record.
 

@@ -32,3 +32,7 @@ A removal that was repeated [could leave records without its mark](a-power-cut-u
 **Found later,** by a tester of the operator's tools. A move that was cut short after `headers/` and `log/` left all parts and no record, and the next launch deleted them. Now spikes of two or more windows without a header or a mark are a lost log too
 (`nor_is_one_whose_move_was_cut_short`). A landmark keeps the machines of a removed run from writing that much, so the simulation's medium, which has none, is exempt. It costs a listing of the folders in `spikes/` of a place without a run.
 The parts of a single window still count as leftovers, since a machine that was paused can leave just those.
+
+A tester of that fix cut the move short in `state/`, and a launch deleted a fork's first state, which nothing can compute again once the parent is gone. That state beside any later part of its run now counts as a lost log too
+(`nor_is_a_fork_of_which_only_the_states_are_still_to_be_moved`), for a listing of the folders in `state/`. The first state alone is just what a launch has copied before it creates its run, and the last state alone what a paused machine leaves.
+So those still count as leftovers.

@@ -14,3 +14,6 @@
 **Cost.** Two calls for each folder, and one for each file under another user's sticky bit.
 
 **Tried in vain.** Nothing. S3 has no way to ask, so a policy that allows deleting the log and not the parts still ends a removal halfway. So does a single file that is immutable.
+
+**Found later,** by a tester of this fix. Root was exempt from the sticky bit even in a container, where it has no power over users whom that does not know. And the top of the store was only checked if it held a secret, which a copy may lack.
+Both are checked now: `so_it_does_for_the_root_of_a_container` and `so_does_a_protected_copy_that_has_no_secret`. So `remove` also refuses such a copy until its top may be written.

@@ -6,7 +6,7 @@
 
 **Cause.** Of two runs that have both gone on, one with a copy of its header ranked above the one in `log/0000000000.json`. A run of format 2 never has a copy.
 
-**Fix.** It needs none once it has a record 2. The first record then decides, as it does for a backup of format 3.
+**Fix.** It needs none once it has a record 2. The first record then decides. For a backup of format 3 [that is not enough](a-mirror-showed-an-overwritten-run.md).
 
 **Test.** `a_backup_that_is_unpacked_over_a_later_run_counts_unless_it_may_be_what_was_copied_over`.
 

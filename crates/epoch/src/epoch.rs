@@ -175,6 +175,7 @@ impl Epoch {
             members: members.collect(),
             start: log.committed(),
             change: log.change_record(),
+            change_fingerprint: log.change_fingerprint(),
             handover: self.handover,
             until: self.until,
             window_steps: self.window,

@@ -110,6 +110,7 @@ fn a_record_with_an_absurd_count_of_ranks_is_damaged() {
             members: members.iter().map(member).collect(),
             start: 0,
             change: None,
+            change_fingerprint: None,
             handover: None,
             until: 1,
             window_steps: None,

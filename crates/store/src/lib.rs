@@ -22,6 +22,7 @@ mod kept_model;
 mod layout;
 mod lists;
 mod log;
+mod mixed;
 mod note;
 mod occupant;
 mod part;

@@ -104,11 +104,16 @@ impl Store {
 
     async fn refuse_foreign_files(&self) -> Result<()> {
         match self.first_foreign_name().await? {
-            Some(name) if self.header().await?.is_none() && !self.has_held_a_run().await? => {
+            Some(name) if !self.holds_a_run().await? && !self.has_held_a_run().await? => {
                 Err(self.unfit(format!("it holds `{name}` and no run; choose a new or empty place")))
             }
             _ => Ok(()),
         }
+    }
+
+    /// It need not be one that can be read, since it may be about to be overwritten.
+    async fn holds_a_run(&self) -> Result<bool> {
+        Ok(self.run_id().await?.is_some() || self.header().await?.is_some())
     }
 
     /// A removal leaves a marker, or else the run's secret if there is no room for that.

@@ -6,7 +6,7 @@ use ranvier_engine::NUMERICS_VERSION;
 use ranvier_epoch::{Experiment, check_rate_limit};
 use ranvier_model::{Seeds, Step};
 use ranvier_run::Error;
-use ranvier_store::{Commit, LogSummary, RunId, Store};
+use ranvier_store::{Commit, LogSummary, RunHeader, RunId, Store};
 
 use crate::prepare::Sources;
 use crate::{RunState, Sweep, SweepEvent, SweepRun};
@@ -31,6 +31,11 @@ impl Sweep {
         {
             return mark_to_overwrite(run, headless, &store, sources).await;
         }
+        if self.request.overwrite
+            && let Some(other) = self.run_among_mixed_others(run, &store).await
+        {
+            return mark_to_overwrite(run, other, &store, sources).await;
+        }
         // `ranvier run` waits for a store that is away, and says what is wrong with any other.
         let Ok(Some(log)) = store.summary().await else { return Ok(RunState::Unfinished) };
         match self.last_commit_of(run, &store, &log).await {
@@ -52,6 +57,17 @@ impl Sweep {
     async fn run_with_other_seeds(&self, run: &SweepRun, store: &Store) -> Option<RunId> {
         let ((experiment, _), header) = (self.experiment(run)?, store.header().await.ok()??);
         (!experiment.other_seeds(&header).is_empty()).then_some(header.id)
+    }
+
+    /// The run in `store`, if several have been copied over each other there, and none of them can be the one asked for.
+    async fn run_among_mixed_others(&self, run: &SweepRun, store: &Store) -> Option<RunId> {
+        let ((experiment, _), headers) = (self.experiment(run)?, store.mixed_headers().await.ok()?);
+        let is_another = |header: &RunHeader| {
+            !experiment.other_seeds(header).is_empty() || !experiment.other_model(header, None).is_empty()
+        };
+        let occupant = store.run_id().await.ok()??;
+        (headers.iter().any(|header| header.id == occupant) && headers.iter().all(is_another))
+            .then_some(occupant)
     }
 
     /// Whether the store is known to hold this run, up to the sweep's end.

@@ -1,8 +1,9 @@
 //! Changing the model between two runs in one store.
 
-use std::process::Command;
-
 use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::{Duration, SystemTime};
 
 use crate::lab::{Lab, results};
 
@@ -231,4 +232,82 @@ fn a_mirror_that_holds_a_run_and_its_replacement_is_refused_and_can_be_replaced(
         assert!(lab.refusal(line).contains("copied over another"), "{line}");
     }
     lab.run("mirror", 10.0, "--overwrite --seed 3");
+}
+
+#[test]
+fn so_it_can_among_other_files() {
+    let lab = Lab::new();
+    lab.run("store", 10.0, "--seed 1");
+    lab.run("mirror", 10.0, "--seed 2");
+    copy(&lab, "store", "mirror");
+    fs::write(lab.path("mirror/report.html"), "").unwrap();
+    assert!(lab.refusal("status mirror").contains("earlier releases took the run"));
+    lab.run("mirror", 10.0, "--overwrite --seed 3");
+}
+
+fn records(lab: &Lab, store: &str) -> Vec<PathBuf> {
+    lab.path(store).join("log").read_dir().unwrap().map(|entry| entry.unwrap().path()).collect()
+}
+
+fn date(files: &[PathBuf], time: SystemTime) {
+    files.iter().for_each(|path| fs::File::open(path).unwrap().set_modified(time).unwrap());
+}
+
+/// These are the files that earlier releases left if they extended a backup which had been unpacked over another run.
+#[test]
+fn a_run_that_has_outlived_the_one_that_it_was_copied_over_counts() {
+    let lab = Lab::new();
+    lab.run("backup", 10.0, "");
+    lab.run("store", 10.0, "--seed 2");
+    let others = records(&lab, "store");
+    lab.run("backup", 20.0, "");
+    copy(&lab, "backup", "store");
+    date(&others, SystemTime::now() + Duration::from_secs(3600));
+    assert!(lab.refusal("status store").contains("copied over another"));
+    date(&others, SystemTime::now() - Duration::from_secs(3600));
+    lab.stdout("verify store --repair");
+    lab.finish_and_compare("store", "");
+}
+
+/// A known issue. It has the files of a mirror that holds a run and its replacement.
+#[test]
+#[should_panic(expected = "copied over another")]
+fn so_does_a_backup_that_has_only_been_unpacked() {
+    let lab = Lab::new();
+    lab.run("backup", 10.0, "");
+    lab.run("store", 10.0, "--seed 2");
+    copy(&lab, "backup", "store");
+    lab.stdout("verify store");
+}
+
+/// A known issue. It has the files of a backup that has outlived another run.
+#[test]
+#[should_panic(expected = "gave exit status: 0")]
+fn a_mirror_is_refused_if_its_run_was_replaced_by_one_made_between_two_of_its_launches() {
+    let lab = Lab::new();
+    lab.run("mirror", 10.0, "");
+    lab.run("store", 10.0, "--seed 2");
+    lab.run("mirror", 20.0, "");
+    date(&records(&lab, "store"), SystemTime::now() - Duration::from_secs(3600));
+    fs::remove_file(lab.path("store/log/0000000000.json")).unwrap();
+    copy(&lab, "store", "mirror");
+    lab.refusal("status mirror");
+}
+
+/// `aws s3 sync --delete` skips the record of a change that has the same size, and may skip that of its epoch.
+#[test]
+fn a_mirror_that_has_kept_an_abandoned_change_is_refused() {
+    for skipped in [3..=3, 3..=4] {
+        let lab = Lab::new();
+        lab.run("store", 20.0, "--window 20");
+        copy(&lab, "store", "mirror");
+        lab.run("store", 40.0, "--window 20 --change-at 20 --set projections.0.weight=20");
+        lab.run("mirror", 60.0, "--window 20 --change-at 20 --set projections.0.weight=30");
+        for name in skipped.map(|number| format!("{number:010}.json")) {
+            fs::copy(lab.of_run("store/log", &name), lab.of_run("mirror/log", &name)).unwrap();
+        }
+        for line in ["status mirror", "verify mirror", "run mirror --out mirror --duration 80"] {
+            assert!(lab.refusal(line).contains("follows another change"), "{line}");
+        }
+    }
 }

@@ -208,6 +208,30 @@ fn a_run_stays_whole_if_not_all_of_it_may_be_deleted() {
     }
 }
 
+fn assert_is_not_overwritten(lab: &Lab, user: u32, wrapper: &str) {
+    let spikes = lab.stdout("spikes store");
+    let line = format!("{wrapper} ./ranvier run model --out store --duration 5 --overwrite");
+    let refused = as_user(lab, user, "002", &line).output().unwrap();
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("left as it was"), "{refused:?}");
+    assert!(lab.stdout("spikes store") == spikes);
+}
+
+#[test]
+fn so_it_does_for_the_root_of_a_container() {
+    let Some(lab) = lab_with_store(0o3775) else { return };
+    assert_extends(&lab, OWNER, "002");
+    assert_is_not_overwritten(&lab, COLLEAGUE, "unshare --map-root-user");
+}
+
+#[test]
+fn so_does_a_protected_copy_that_has_no_secret() {
+    let Some(lab) = lab_with_store(0o755) else { return };
+    assert_extends(&lab, OWNER, "022");
+    fs::remove_file(lab.of_run("store", "secret")).unwrap();
+    fs::set_permissions(lab.path("store"), Permissions::from_mode(0o555)).unwrap();
+    assert_is_not_overwritten(&lab, OWNER, "");
+}
+
 #[test]
 fn in_a_container_no_file_is_replaced_through_a_link_that_may_be_a_colleague_s() {
     let Some(lab) = lab_with_store(0o755) else { return };

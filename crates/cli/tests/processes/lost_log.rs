@@ -92,6 +92,22 @@ fn nor_is_one_whose_move_was_cut_short() {
     lab.run("store", 10.0, "--overwrite");
 }
 
+/// Nothing can compute a fork's first state again once its parent is gone.
+#[test]
+fn nor_is_a_fork_of_which_only_the_states_are_still_to_be_moved() {
+    let lab = Lab::new();
+    lab.run("warm", 10.0, "");
+    lab.run("store", 40.0, "--from warm");
+    for name in ["headers", "log", "provenance", "spikes"] {
+        fs::rename(lab.path("store").join(name), lab.path(name)).unwrap();
+    }
+    for line in ["run model --out store --duration 60", "run model --out store --duration 60 --from warm"] {
+        assert!(refusal_without_a_write(&lab, line).contains("has lost its log"), "{line}");
+    }
+    lab.run("store", 20.0, "--overwrite --from warm");
+    assert_eq!(lab.path("store/state").read_dir().unwrap().count(), 2);
+}
+
 /// A removal was killed, and the run was still whole or was restored.
 #[test]
 fn the_mark_of_an_old_removal_does_not_make_a_run_pass_for_removed() {

@@ -475,6 +475,22 @@ fn a_run_whose_header_is_anothers_is_overwritten_whatever_is_left_of_its_log() {
 }
 
 #[test]
+fn runs_that_were_copied_over_each_other_are_overwritten_unless_one_may_be_the_right_one() {
+    let lab = Lab::with_model(MODEL);
+    lab.run("other", 30.0, "--seed 7");
+    lab.run("runs/seed=1", 30.0, &format!("--set {CURRENT}=90"));
+    lab.run("runs/seed=2", 30.0, "--seed 2");
+    for store in ["runs/seed=1", "runs/seed=2"] {
+        let copy =
+            std::process::Command::new("cp").arg("-aT").args([lab.path("other"), lab.path(store)]).status();
+        assert!(copy.unwrap().success());
+    }
+    let (table, _) = with_failures(&lab, "--duration 30 --seeds 1,2 --overwrite");
+    assert_eq!(table["runs"][0]["spike_digest"], lab.run("alone", 30.0, "")["spike_digest"]);
+    assert!(table["runs"][1]["error"].as_str().unwrap().contains("copied over another"), "{table}");
+}
+
+#[test]
 fn a_sweep_replaces_its_own_note_and_never_one_that_was_written_by_hand() {
     let lab = Lab::with_model(MODEL);
     let notes_after = |options: &str| {

@@ -33,7 +33,7 @@ impl Experiment {
     }
 
     /// What tells our model from that of a `change`, or else from the first one of the run.
-    pub(super) fn other_model(&self, theirs: &RunHeader, change: Option<&ModelChange>) -> Vec<String> {
+    pub fn other_model(&self, theirs: &RunHeader, change: Option<&ModelChange>) -> Vec<String> {
         match stored_model(theirs, change) {
             Ok(model) => model.differences(&self.model),
             Err(error) => vec![format!("its model cannot be read: {error}")],

@@ -82,6 +82,12 @@ fn schedules_that_need_the_memory_of_all_their_machines_finish() {
     }
 }
 
+/// In this one a power cut brought back the records of a run whose removal had been repeated.
+#[test]
+fn a_run_begins_after_a_removal_and_a_power_cut() {
+    assert_eq!(play(3_070_000_523, None).breaches, []);
+}
+
 /// Between them the schedules must meet every fault and every reason for an epoch, and have these `features`.
 fn play_all(seeds: Range<u64>, features: &[&str]) {
     let summarise = |seed| {

@@ -176,14 +176,7 @@ impl Store {
 
     async fn header_and_key(&self) -> Result<Option<(RunHeader, String)>> {
         let headers = self.headers().await?;
-        if let Some(runs) = headers.mixed_runs() {
-            let keys: Vec<_> = runs.into_iter().map(header_key).collect();
-            return Err(self.unfit(format!(
-                "one run has been copied over another, and nothing tells which is meant; copy it again into an empty \
-                 place, or delete `{FIRST_RECORD}` and all but one of `{}`, which hold their models",
-                keys.join("`, `")
-            )));
-        }
+        self.refuse_mixed_runs(&headers).await?;
         let (key, bytes) = match (headers.first_record, headers.occupant) {
             (None, None) => return Ok(None),
             // A damaged one has no run, and is the occupant's only if there is no copy.
@@ -291,7 +284,7 @@ pub(super) fn format_of(run: RunId) -> u32 {
     if run.is_old() { 2 } else { FORMAT_VERSION }
 }
 
-pub(super) fn decode(run: RunId, number: u64, bytes: &[u8]) -> Result<Record> {
+pub(crate) fn decode(run: RunId, number: u64, bytes: &[u8]) -> Result<Record> {
     parse(number, bytes).map_err(|why| damaged(run, number, why))
 }
 

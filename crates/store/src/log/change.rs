@@ -57,6 +57,11 @@ impl Store {
             return Ok(None);
         };
         match self.unless_replaced(log, self.existing_record(log.run(), number).await).await? {
+            Record::Change(change)
+                if commit.change_fingerprint.is_some_and(|it| it != change.fingerprint) =>
+            {
+                Err(damaged(log.run(), number, "is not the change that the later windows were computed with"))
+            }
             Record::Change(change) => Ok(Some(change)),
             _ => Err(damaged(log.run(), number, "is not a change")),
         }

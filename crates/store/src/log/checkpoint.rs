@@ -258,7 +258,10 @@ fn is_consistent(log: &LogSummary) -> bool {
     let change_agrees = if change_record > later {
         log.change().is_some_and(|change| change.step == log.committed())
     } else {
+        let commit = log.last_commit().filter(|_| commit_record > change_record);
         log.epoch().and_then(|epoch| epoch.change) == log.change_record()
+            && log.fits_change(log.epoch().and_then(|epoch| epoch.change_fingerprint))
+            && log.fits_change(commit.and_then(|commit| commit.change_fingerprint))
     };
     let later = later.max(change_record);
     let has_members = log.epoch().is_some_and(|epoch| !epoch.members.is_empty());

@@ -125,18 +125,18 @@ impl Store {
         self.lost_log(old_run).await?.map_or(Ok(()), Err)
     }
 
-    /// Spikes of several windows are no leftovers, where a landmark keeps the machines of a removed run from writing on.
+    /// Where a landmark keeps the machines of a removed run from writing on, only so much can be left over.
     async fn check_no_results_are_left(&self) -> Result<()> {
         if self.backend.with_landmark().is_none() {
             return Ok(());
         }
-        for run in self.runs_with_several_windows().await? {
+        for run in self.runs_with_more_than_leftovers().await? {
             if !self.is_present_or_being_removed(run).await?
-                && self.runs_with_several_windows().await?.contains(&run)
+                && self.runs_with_more_than_leftovers().await?.contains(&run)
             {
                 let why = format!(
-                    "has lost its log, but still holds results in `{SPIKES}`; restore what is missing, or delete the \
-                     rest with `ranvier remove`"
+                    "has lost its log, but still holds results in `{SPIKES}` or `{STATE}`; restore what is missing, or \
+                     delete the rest with `ranvier remove`"
                 );
                 return Err(StoreError::LostLog { run, location: self.to_string(), why });
             }
@@ -144,20 +144,34 @@ impl Store {
         Ok(())
     }
 
-    /// Parts whose names differ only in their step are of different windows.
-    async fn runs_with_several_windows(&self) -> Result<BTreeSet<RunId>> {
-        let (mut seen, mut runs) = (HashSet::new(), BTreeSet::new());
-        for author in self.backend.list(SPIKES).await?.iter().filter(|name| name.parse::<Author>().is_ok()) {
-            for name in self.backend.list(&format!("{SPIKES}/{author}")).await? {
-                if let Some((run, (_, rest))) = owner_of(&name).zip(bare(&name).split_once('-'))
-                    && parse_part_name(&name).is_some()
-                    && !seen.insert((run, rest.to_owned()))
-                {
-                    runs.insert(run);
-                }
-            }
+    /// The runs with spikes of several windows, or with a fork's first state beside a later part. A launch that was
+    /// paused leaves only that state, which it copies before there is a header, and a machine only the parts of a window.
+    async fn runs_with_more_than_leftovers(&self) -> Result<BTreeSet<RunId>> {
+        let (spikes, state) = try_join(self.parts_in(SPIKES), self.parts_in(STATE)).await?;
+        // Parts whose names differ only in their step are of different windows.
+        let mut seen = HashSet::new();
+        let repeated = spikes.iter().filter(|(run, _, name)| {
+            bare(name).split_once('-').is_some_and(|(_, rest)| !seen.insert((*run, rest.to_owned())))
+        });
+        let mut runs: BTreeSet<_> = repeated.map(|(run, ..)| *run).collect();
+        let (mut forked, mut computed) = (BTreeSet::new(), BTreeSet::new());
+        for (run, author, _) in spikes.into_iter().chain(state) {
+            if matches!(author, Author::Fork(_)) { &mut forked } else { &mut computed }.insert(run);
         }
+        runs.extend(forked.intersection(&computed));
         Ok(runs)
+    }
+
+    /// The run, the author and the name of each part below `folder` that has an identity.
+    async fn parts_in(&self, folder: &str) -> Result<Vec<(RunId, Author, String)>> {
+        let mut parts = Vec::new();
+        for author in self.backend.list(folder).await? {
+            let Ok(parsed) = author.parse::<Author>() else { continue };
+            let names = self.backend.list(&format!("{folder}/{author}")).await?.into_iter();
+            let names = names.filter(|name| parse_part_name(name).is_some());
+            parts.extend(names.filter_map(|name| Some((owner_of(&name)?, parsed, name))));
+        }
+        Ok(parts)
     }
 
     /// The run may have been created since no header was found. A removal writes its mark before it takes the header, and

@@ -14,6 +14,7 @@ mod search;
 mod summary;
 
 pub use access::Appended;
+pub(crate) use access::decode;
 pub use bookmark::Bookmark;
 pub use checkpoint::LOG_CHECKPOINT_INTERVAL;
 pub(crate) use checkpoint::Restored;

@@ -211,6 +211,10 @@ pub struct EpochRecord {
     /// The number of the record of the [`ModelChange`] whose model it simulates, unless that is the model of the header.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub change: Option<u64>,
+    /// The [fingerprint](ModelChange::fingerprint) of that change, since a copy can hold another under its number. Earlier
+    /// releases left it out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub change_fingerprint: Option<Digest>,
     /// Who owns which neurons. The crate `epoch` interprets it, and the store does not.
     pub plan: Value,
 }
@@ -250,6 +254,9 @@ pub struct Commit {
     /// Whether the epoch before that one computed it: see [`Handover`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_handed_over: bool,
+    /// As in [its epoch](EpochRecord::change_fingerprint), whose record a copy can have skipped too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub change_fingerprint: Option<Digest>,
     /// The window covers the steps after this one, up to and including [`Commit::end`].
     pub start: Step,
     /// Its spikes and samples, kept for ever.

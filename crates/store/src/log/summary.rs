@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use ranvier_model::Step;
+use ranvier_model::{Digest, Step};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -97,6 +97,16 @@ impl LogSummary {
         self.change.as_ref().map(|change| change.record)
     }
 
+    /// Its fingerprint, which each later epoch and commit repeats.
+    pub fn change_fingerprint(&self) -> Option<Digest> {
+        self.change().map(|change| change.fingerprint)
+    }
+
+    /// Whether a record with this fingerprint, or with none, can have been written after the latest change.
+    pub(super) fn fits_change(&self, fingerprint: Option<Digest>) -> bool {
+        fingerprint.is_none() || fingerprint == self.change_fingerprint()
+    }
+
     /// The model of the steps that are still to come.
     pub fn model(&self) -> &Value {
         self.change().map_or(&self.header.model, |change| &change.model)
@@ -160,7 +170,18 @@ impl LogSummary {
         totals += &activity;
         let (epoch, start, is_handed_over) =
             (self.epoch_count(), self.committed(), self.handover().is_some());
-        let commit = Commit { epoch, is_handed_over, start, spikes, state, activity, totals, timing };
+        let change_fingerprint = self.change_fingerprint();
+        let commit = Commit {
+            epoch,
+            is_handed_over,
+            change_fingerprint,
+            start,
+            spikes,
+            state,
+            activity,
+            totals,
+            timing,
+        };
         self.check_commit(&commit)?;
         Ok(commit)
     }
@@ -199,6 +220,10 @@ impl LogSummary {
         require!(until >= start, "epoch {number} ends before it starts");
         require!(epoch.window_steps != Some(0), "epoch {number} has empty windows");
         require!(epoch.change == self.change_record(), "epoch {number} does not simulate the latest model");
+        require!(
+            self.fits_change(epoch.change_fingerprint),
+            "epoch {number} follows another change of the model"
+        );
         let Some(Handover { step, members }) = epoch.handover else { return Ok(()) };
         let earlier = self.epoch().filter(|earlier| !earlier.members.is_empty() && self.handover().is_none());
         let earlier = earlier.filter(|earlier| earlier.change == epoch.change);
@@ -222,6 +247,10 @@ impl LogSummary {
         );
         let (start, end, committed) = (commit.start, commit.end(), self.committed());
         require!(start == committed, "a window starts at step {start}, but {committed} is committed");
+        require!(
+            self.fits_change(commit.change_fingerprint),
+            "the window after step {start} follows another change of the model"
+        );
         let (computing_epoch, members, until) = match self.handover() {
             Some(handover) => (epoch.number - 1, handover.members, handover.step),
             None => (epoch.number, epoch.members.len(), epoch.until),

@@ -51,3 +51,19 @@ async fn the_model_of_any_step_is_found_from_any_checkpoint() {
         assert_eq!(store.change_in_force(&log, step).await.unwrap().as_ref(), expected, "step {step}");
     }
 }
+
+/// A known issue. Such an epoch names its change only by number, which a mirror can have kept from another branch.
+#[tokio::test]
+#[should_panic(expected = "it was taken")]
+async fn an_epoch_of_an_earlier_release_does_not_follow_another_change() {
+    let (script, (_folder, store)) = (Script::small(), temporary());
+    let mut history = script.run(&store, 1).await;
+    let mut mirror = history.clone();
+    let abandoned = store.next_change(&mirror, json!({ "name": 0 }), &script.network).await.unwrap();
+    mirror.apply(Record::Change(abandoned)).unwrap();
+    change(&script, &store, &mut history, 1).await;
+    let next = epoch(&history, 1);
+    assert!(mirror.check(&Record::Epoch(next.clone())).is_err());
+    let earlier = EpochRecord { change_fingerprint: None, ..next };
+    assert!(mirror.check(&Record::Epoch(earlier)).is_err(), "it was taken");
+}

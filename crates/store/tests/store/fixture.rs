@@ -186,6 +186,7 @@ pub fn epoch(history: &History, machines: usize) -> EpochRecord {
         window_steps: Some(WINDOW),
         handover: None,
         change: history.change_record(),
+        change_fingerprint: history.change_fingerprint(),
         plan: Value::Null,
     }
 }

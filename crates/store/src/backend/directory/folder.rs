@@ -22,6 +22,7 @@ use nix::sys::statvfs::FsFlags;
 use nix::unistd::{AccessFlags, UnlinkatFlags, faccessat, geteuid, linkat, unlinkat};
 
 use super::sharing::STICKY;
+use super::way::ANYBODY;
 
 const XFS_SUPER_MAGIC: FsType = FsType(0x5846_5342);
 const ZFS_SUPER_MAGIC: FsType = FsType(0x2fc1_2fc1);
@@ -105,11 +106,13 @@ impl Folder {
         let may_write = |flags| faccessat(&self.0, ".", AccessFlags::W_OK | AccessFlags::X_OK, flags);
         may_write(AtFlags::AT_EACCESS).or_else(|_| may_write(AtFlags::empty()))?;
         let (folder, user) = (self.0.metadata()?, geteuid());
+        // The root of a container has no power over users whom that does not know.
+        let has_power_over = |owner| owner == user.as_raw() || user.is_root() && *ANYBODY != Some(owner);
         let is_anothers = |name: &String| {
             fstatat(&self.0, name.as_str(), AtFlags::AT_SYMLINK_NOFOLLOW)
-                .is_ok_and(|it| it.st_uid != user.as_raw())
+                .is_ok_and(|it| !has_power_over(it.st_uid))
         };
-        let is_restricted = folder.mode() & STICKY != 0 && !user.is_root() && folder.uid() != user.as_raw();
+        let is_restricted = folder.mode() & STICKY != 0 && folder.uid() != user.as_raw();
         if is_restricted && names.iter().any(is_anothers) { Err(Errno::EPERM.into()) } else { Ok(()) }
     }
 

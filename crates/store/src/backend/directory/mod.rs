@@ -371,7 +371,8 @@ impl Backend for Directory {
             None => Ok(()),
         };
         self.at("remove", "", check).await?;
-        let mut folders = BTreeMap::<_, Vec<String>>::new();
+        // The top counts even if it holds no key, as in a copy without the secret. The next run has to write there.
+        let mut folders = BTreeMap::from([("", Vec::<String>::new())]);
         for key in keys {
             let (folder, name) = key.rsplit_once('/').unwrap_or(("", key));
             folders.entry(folder).or_default().push(name.into());

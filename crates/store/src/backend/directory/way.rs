@@ -26,7 +26,7 @@ use super::sharing::STICKY;
 const MOST_LINKS: u32 = 40;
 
 /// The id that a container without root shows for root and for all other users alike. `None` outside such a container.
-static ANYBODY: LazyLock<Option<u32>> = LazyLock::new(|| {
+pub static ANYBODY: LazyLock<Option<u32>> = LazyLock::new(|| {
     let known = fs::read_to_string("/proc/self/uid_map").ok()?;
     let id = fs::read_to_string("/proc/sys/kernel/overflowuid").ok()?.trim().parse().ok();
     id.filter(|_| !known.contains(&u32::MAX.to_string()))
