@@ -78,6 +78,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A list that changed under a live run gave wrong spikes](a-list-changed-under-a-live-run.md)
 - [A run had the list that was in the file by then, and not the one that was connected](a-list-file-that-was-rewritten.md)
 - [A notebook got the fork of its old warm-up](a-notebook-got-its-old-fork.md)
+- [`rv.sweep` said nothing when it could not write its table](a-sweep-hid-its-old-table.md)
 - [An outage gave an edited script its old fork](an-outage-gave-a-script-its-old-fork.md)
 - [A split or a sparse git index counted as uncommitted changes](a-split-git-index.md)
 - [The summary of a stage had the totals of the whole store](a-stage-had-the-totals-of-its-store.md)

@@ -20,3 +20,5 @@ A second step also took the noted model although its first had just run an edite
 
 **Still open.** Two steps with the same options, if the job is requeued just between them and then skips the first. It gives the same words to the same store as a job that repeats its one step, which has to resume.
 `tests/known_issues/test_requeueing.py` shows it.
+A second tester found that in a loop of pilots from a file and large runs from the store, a large run got an earlier pilot's model or was refused. A model from a file now ends the use of the earlier ones
+(`in_a_loop_of_pilots_and_large_runs_each_large_one_has_the_model_of_its_pilot`). The refusals that remain are in the known issues.

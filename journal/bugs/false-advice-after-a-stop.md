@@ -11,3 +11,5 @@
 **Test.** `a_stopped_run_that_has_replaced_its_own_model_says_how_it_resumes` in `crates/cli/tests/processes/overwriting.rs`.
 
 **Cost.** None.
+
+**Found later.** A tester of that fix stopped the launch before the new run existed. Without `--scale` the command then ran the old model. So the advice now leaves the two out only if the command with them is refused.

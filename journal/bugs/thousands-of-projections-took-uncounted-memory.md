@@ -16,3 +16,5 @@ The two models are planned at 1,018 and 345 MiB, and their machines take 920 and
 **Cost.** No result changes. A rank of `examples/halvard-full.json` on 1,024 is planned at 2 MiB more, and `examples/microcircuit.json` at 2 MiB more. The sizes are measured constants.
 
 **Tried in vain.** Nothing.
+
+**Found later.** A tester of that fix found the count too careful for 3,600 projections that each have a weight of their own and long delays: 974 MiB for a peak of 529, where it had been 220. Such a run needs a larger `--memory` than it takes.

@@ -17,7 +17,8 @@ def save_copy(log: Log, target: Path) -> None:
     """Copy a run to a new or empty directory. It appears whole or not at all, and is durable on return."""
     try:
         named_anew = [target, *(folder for folder in target.parents if not folder.exists())]
-        follow_links_to(named_anew[-1].parent, named_anew[-1].name)
+        # Only a new or empty directory is replaced, so the name that counts is that of the draft.
+        follow_links_to(named_anew[-1].parent, ".ranvier-")
         target.parent.mkdir(parents=True, exist_ok=True)
         if target.exists() and any(target.iterdir()):
             raise StoreError(f"{target} is not empty; choose a new place")

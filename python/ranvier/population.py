@@ -73,9 +73,8 @@ class Population:
         return (self.name, self.neurons, self._whole) == (other.name, other.neurons, other._whole)
 
     def __hash__(self) -> int:
-        # It goes by what was first chosen, so that a key stays one when its neurons follow a new size.
-        whole = self._chosen_from
-        return hash((self.name, whole and (len(self._neurons), self._neurons[0] - whole[0])))
+        # Which neurons it has may follow its model. But there are often many single ones, which are told apart.
+        return hash((self.name, self.indices[0] if self._chosen_from and self.size == 1 else None))
 
     def __setattr__(self, name: str, value: object) -> None:
         # It is frozen by hand, to tell those who come from NEST and Brian what to write instead.

@@ -256,7 +256,9 @@ def _carry_out(arguments: list[str], progress: bool) -> Table:
             finally:
                 display.close()
         printed.seek(0)
-        if text := printed.read():
+        # Failed runs are rows of the table. Any other error, such as a results.csv that stays old, is raised.
+        has_other_error = process.returncode == 1 and "the table says why" not in "".join(other_lines)
+        if (text := printed.read()) and not has_other_error:
             return Table(parse(text)["runs"])
     failure = StoppedError if process.returncode == UNFINISHED else UsageError
     raise _command.complaint(process.returncode, "".join(other_lines), failure)

@@ -87,3 +87,20 @@ def test_a_requeued_job_spares_a_newer_run_though_each_node_has_its_own_home(
     header = (lab.store / "log/0000000000.json").read_bytes()
     start(1, next_node)
     require((lab.store / "log/0000000000.json").read_bytes() == header, "the job replaced the run")
+
+
+@fails
+def test_a_job_that_is_requeued_in_the_second_round_of_a_loop_begins_it_again(
+    lab: Lab, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Its notes do not tell whether the script repeats its first round or skips it."""
+    options = ["--out", lab.store, "--duration", 10, "--threads", 1]
+    ranvier("run", lab.file_of(network([cells("E", 1)], [])), *options)
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    monkeypatch.setenv("SLURM_JOB_ID", "7")
+    step = ["run", lab.store, *options, "--overwrite", "--scale", 2]
+    ranvier(*step)
+    ranvier(*step)
+    monkeypatch.setenv("SLURM_RESTART_COUNT", "1")
+    again = call(*step)
+    require(again.returncode == 0, again.stderr)

@@ -133,3 +133,11 @@ def test_a_measure_does_not_replace_the_column_of_a_parameter() -> None:
     with pytest.raises(rv.UsageError, match='the parameter "rate"'):
         sweep("rate")
     assert [(row["rate"], row["output"]) for row in sweep("output")] == [(8000, 1)]
+
+
+def test_a_table_that_cannot_be_written_is_an_error(model: rv.Model) -> None:
+    rv.sweep(model, "out", 1, progress=False)
+    Path("out/results.csv").unlink()
+    Path("out/results.csv").mkdir()
+    with pytest.raises(rv.RanvierError, match=r"results\.csv"):
+        rv.sweep(model, "out", 2, progress=False)

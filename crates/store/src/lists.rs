@@ -172,7 +172,8 @@ impl Store {
         let file = File::open(&list.path).map_err(|error| BackendError::unreadable(&list.path, &error))?;
         let opened = PathBuf::from(format!("/proc/self/fd/{}", file.as_raw_fd()));
         let stamp = || file.metadata().ok().map(|it| (it.len(), it.ctime(), it.ctime_nsec()));
-        let first_stamp = stamp();
+        // An upload that is tried again must find the file as the last check did.
+        let known = Mutex::new(stamp());
         if !holds(&opened, &list.id)? {
             return Err(self.lost(run, list));
         }
@@ -180,7 +181,9 @@ impl Store {
         let is_unchanged = || {
             let why =
                 format!("the list {} has changed while it was copied into the store", list.path.display());
-            match (list.id.is_in(&opened), stamp() == first_stamp) {
+            let (is_sound, now) = (list.id.is_in(&opened), stamp());
+            let before = std::mem::replace(&mut *known.lock().unwrap_or_else(PoisonError::into_inner), now);
+            match (is_sound, now == before) {
                 (true, true) => Ok(()),
                 // It may have been another for a while, and been put back.
                 (true, false) => Err(BackendError::Transient(why)),

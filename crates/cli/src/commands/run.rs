@@ -169,9 +169,9 @@ async fn prepare(
     };
     let how_to_resume = match (_new_store.is_some(), args.overwrite) {
         (true, _) => format!("the same command with --out {store} resumes"),
-        // Its model is the new one by then, and would be changed a second time.
+        // Once the new run exists, its model would be changed a second time. Until then the store has the old one.
         (_, true) if Store::open(&store).is_ok_and(|it| source.is_run_in(&it)) => {
-            "the same command without --overwrite, --set and --scale resumes".to_owned()
+            "the same command without --overwrite resumes; if that is refused, leave out --set and --scale too".to_owned()
         }
         (_, true) => "the same command without --overwrite resumes".to_owned(),
         _ => "the same command resumes".to_owned(),

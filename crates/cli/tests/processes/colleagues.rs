@@ -249,5 +249,9 @@ fn in_a_container_no_file_is_replaced_through_a_link_that_may_be_a_colleague_s()
     fs::write(lab.path("private/page.html"), "dear").unwrap();
     let refused = report("figures/page.html");
     assert!(String::from_utf8_lossy(&refused.stderr).contains("this container"), "{refused:?}");
+    // The owner of a project's folder looks like that of the link.
+    chown(lab.path("private"), Some(0), Some(OWNER)).unwrap();
+    fs::set_permissions(lab.path("private"), Permissions::from_mode(0o770)).unwrap();
+    assert!(!report("figures/page.html").status.success());
     assert_eq!(fs::read_to_string(lab.path("private/page.html")).unwrap(), "dear");
 }

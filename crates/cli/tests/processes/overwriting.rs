@@ -463,6 +463,6 @@ fn a_stopped_run_that_has_replaced_its_own_model_says_how_it_resumes() {
     job.signal(Signal::SIGTERM);
     assert_eq!(job.exit_code(), Some(75));
     let said = fs::read_to_string(lab.path("said")).unwrap();
-    assert!(said.contains("without --overwrite, --set and --scale resumes"), "{said}");
+    assert!(said.contains("if that is refused, leave out --set and --scale too"), "{said}");
     lab.stdout(&format!("run store --out store --duration {} --threads 1", lab.committed_ms("store") + 1.0));
 }

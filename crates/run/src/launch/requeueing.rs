@@ -66,9 +66,13 @@ pub async fn note_overwriting(
     }
     let replaces = runs.iter().map(|&(_, run, step)| (run, step)).collect();
     // Whatever this start goes on to take comes from its first run here, so earlier models are of no more use.
-    let mut models = last.filter(|_| !is_first).map(|it| it.models).unwrap_or_default();
+    let earlier = last.filter(|_| !is_first);
+    let began_with_own_model = earlier.as_ref().map_or(model.is_some(), |it| it.began_with_own_model);
+    // Nor are they after a model from a file, unless the script may begin again with one of them.
+    let mut models =
+        earlier.filter(|_| model.is_some() || began_with_own_model).map(|it| it.models).unwrap_or_default();
     models.extend(model);
-    let noted = Visit { restarts: now.restarts, replaces, models }.write(now, place);
+    let noted = Visit { restarts: now.restarts, replaces, models, began_with_own_model }.write(now, place);
     // An earlier start would have failed here too, so nothing shows whether there was one.
     match noted.err().zip(of_others) {
         Some((error, store)) => Err(Error::Refused(format!(

@@ -164,7 +164,9 @@ fn refusal(name: &OsStr, link: &Metadata, target: &Path) -> io::Error {
 /// Whether the owner of `link` may change what is in the folder `target`.
 fn may_change(link: &Metadata, target: &File) -> io::Result<bool> {
     let folder = target.metadata()?;
-    if folder.uid() == link.uid() {
+    // Two owners that a container does not know look the same there.
+    let is_same = |id: u32, other: u32| id == other && *ANYBODY != Some(id);
+    if is_same(folder.uid(), link.uid()) {
         return Ok(true);
     }
     if folder.mode() & STICKY != 0 {
@@ -173,8 +175,10 @@ fn may_change(link: &Metadata, target: &File) -> io::Result<bool> {
     // A file that was opened only as a path does not give its list.
     let (rights, _) = acl::read(&File::open(path_of(target))?)?;
     let is_writer = |who| match who {
-        Who::User(id) => id == link.uid(),
-        Who::Group(id) => id == link.gid() || is_member(link.uid(), id),
+        Who::User(id) => is_same(id, link.uid()),
+        Who::Group(id) => {
+            is_same(id, link.gid()) || *ANYBODY != Some(link.uid()) && is_member(link.uid(), id)
+        }
         Who::Others => true,
     };
     Ok(rights.into_iter().any(|(who, rights)| rights & WRITE != 0 && is_writer(who)))
