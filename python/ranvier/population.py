@@ -73,7 +73,7 @@ class Population:
         return (self.name, self.neurons, self._whole) == (other.name, other.neurons, other._whole)
 
     def __hash__(self) -> int:
-        # Which neurons it has may follow its model. But there are often many single ones, which are told apart.
+        # Its neurons may follow its model. Only single ones are told apart, since there are often many.
         return hash((self.name, self.indices[0] if self._chosen_from and self.size == 1 else None))
 
     def __setattr__(self, name: str, value: object) -> None:
