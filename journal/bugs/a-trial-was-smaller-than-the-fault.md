@@ -7,7 +7,7 @@
 **Cause.** A trial wrote 16 KiB, and read two bytes of a part.
 
 **Fix.** While a machine's transfers fail and its trials pass, each trial moves twice as much as the last, up to the size of what fails. Those for a load read on where the last one ended, and so cover every byte.
-The first that fails is named in the heartbeat, and whoever watches the machine makes that very transfer. All else is as before, with the same time limit: the machine is at fault only if the other's trials pass promptly for two timeouts.
+The first that fails is named in the heartbeat, and whoever watches the machine makes that very transfer, or [as much of it as its link allows](a-leader-on-a-narrow-link-failed-anothers-trial.md). All else is as before, with the same time limit: the machine is at fault only if the other's trials pass promptly for two timeouts.
 
 Trials grow only while they take less than a quarter of their limit, beside the machine's own parts. So they stay small on a store that is merely slow, and none fails for its size alone. That answers both objections to trials that move whole parts.
 

@@ -72,6 +72,9 @@ pub(crate) struct Heartbeat {
     /// Even its heartbeats take so long that a machine would pause its parts for it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_slow_calls: bool,
+    /// The store is full for one of its parts.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub finds_no_room: bool,
     /// It fails a trial of the store, or its calls on the log do. See [`StoreAccess`](crate::detector::StoreAccess).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub cannot_use_store: bool,
@@ -148,6 +151,7 @@ impl Heartbeat {
             saved: Vec::new(),
             store_trouble: None,
             has_slow_calls: false,
+            finds_no_room: false,
             cannot_use_store: false,
             trial: Trial::default(),
             waiting: None,

@@ -52,6 +52,30 @@ impl Transfer {
         });
         Self::Read(excerpts.filter(|(_, range)| !range.is_empty()).collect())
     }
+
+    /// How much it moves in all.
+    pub fn bytes(&self) -> u64 {
+        match self {
+            Self::Read(excerpts) => excerpts.iter().map(|(_, range)| range.end - range.start).sum(),
+            Self::Write(bytes) => 2 * bytes,
+        }
+    }
+
+    /// Its beginning, if it reads more than `most_bytes` or writes more than that to one folder.
+    pub fn cut_to(&self, most_bytes: u64) -> Self {
+        match self {
+            Self::Read(excerpts) => {
+                let mut left = most_bytes;
+                let cut = excerpts.iter().map(|(place, range)| {
+                    let bytes = left.min(range.end - range.start);
+                    left -= bytes;
+                    (*place, range.start..range.start + bytes)
+                });
+                Self::Read(cut.filter(|(_, range)| !range.is_empty()).collect())
+            }
+            Self::Write(bytes) => Self::Write(most_bytes.min(*bytes)),
+        }
+    }
 }
 
 impl Trial {

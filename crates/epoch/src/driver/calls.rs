@@ -82,6 +82,7 @@ struct CallFailure {
     since: Instant,
     retry: Instant,
     why: String,
+    is_full: bool,
 }
 
 impl<T> PendingCall<'_, T> {
@@ -95,7 +96,8 @@ impl<T> PendingCall<'_, T> {
         let last = self.failure.take();
         let (in_a_row, since) = last.map_or((1, self.started), |last| (last.in_a_row + 1, last.since));
         let retry = Instant::now() + (intervals.poll * (1 << (in_a_row - 1).min(8))).min(intervals.heartbeat);
-        self.failure = Some(CallFailure { in_a_row, since, retry, why: error.to_string() });
+        self.failure =
+            Some(CallFailure { in_a_row, since, retry, why: error.to_string(), is_full: error.is_full() });
         self.running = None;
     }
 }
@@ -238,6 +240,12 @@ impl<'a, T> PendingStoreCalls<'a, T> {
         let has_failed =
             |call: &PendingCall<T>| call.failure.as_ref().is_some_and(|it| it.since.elapsed() >= long);
         self.by_kind.iter().any(|(&kind, call)| chosen(kind) && has_failed(call))
+    }
+
+    /// Whether the store was full when some part was last tried.
+    pub fn finds_no_room_for_parts(&self) -> bool {
+        let mut writes = self.by_kind.iter().filter(|(kind, _)| matches!(kind, CallKind::Write(_)));
+        writes.any(|(_, call)| call.failure.as_ref().is_some_and(|it| it.is_full))
     }
 
     /// What is wrong with the store, once a call that the run needs has been failing for a heartbeat interval.

@@ -6,7 +6,7 @@ use futures::FutureExt;
 use futures::future::{join3, try_join, try_join_all};
 use ranvier_store::{
     BackendError, LogFold, LogSummary, LogViolation, Record, RunId, SavedState, StateReader, Store,
-    StoreError,
+    StoreError, Transfer,
 };
 use tokio::sync::Mutex;
 use tokio::time::Instant;
@@ -201,6 +201,7 @@ impl<'a> Requests<'a> {
         let fails_trial = calls.have_failed(Duration::ZERO, |kind| kind == Trial);
         let fails_log = calls.have_failed(intervals.heartbeat, |kind| matches!(kind, Log | ListHeartbeats));
         known.note_access(fails_trial, fails_log);
+        known.heartbeat.finds_no_room = calls.finds_no_room_for_parts();
         let batch_bytes = PARTS_IN_BATCH * known.settings.part_bytes;
         let fails = |call| calls.have_failed(Duration::ZERO, |kind| kind == call);
         let load = membership.state_to_load().filter(|_| fails(Load));
@@ -217,7 +218,10 @@ impl<'a> Requests<'a> {
         let is_heard = !calls.have_failed(Duration::ZERO, |kind| kind == WriteHeartbeat);
         if known.needs_trial(in_trouble) && is_heard && calls.is_due(Trial, intervals.heartbeat) {
             let (trial, log, began) = (known.choose_trial(), known.log.summary.clone(), Instant::now());
-            calls.start(Trial, async move {
+            // One that is left out has only to show that it can move as much, in the time that a part is given.
+            let is_left_out = fails_trial && !membership.is_member() && !known.leads();
+            let bytes = trial.transfer.as_ref().filter(|_| is_left_out).map_or(0, Transfer::bytes);
+            calls.start_transfer(Trial, bytes, async move {
                 // Whether a failure ends the launch is for the calls to tell that the run needs.
                 store
                     .trial(&log, &trial, batch_bytes)

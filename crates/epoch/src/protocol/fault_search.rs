@@ -2,6 +2,7 @@
 //!
 //! While its trials pass, each moves twice as much as the last, and reads on where that has ended. They grow only while
 //! they are quick. So on a store that is merely slow they stay small, and none fails for its size alone.
+//! The same goes for a transfer that the leader adopts from another machine, whose link may be much wider.
 
 use std::time::Duration;
 
@@ -28,6 +29,10 @@ pub(crate) struct FaultSearch {
     bytes: u64,
     /// Where it reads, in the parts of the load laid end to end.
     offset: u64,
+    /// How much the latest trial may move of another machine's transfer, or 0 if it has none.
+    adopted_bytes: u64,
+    /// Whether that is not all of it.
+    is_adopted_in_part: bool,
 }
 
 impl FaultSearch {
@@ -44,7 +49,7 @@ impl FaultSearch {
     }
 
     pub fn next_trial(&self) -> Trial {
-        let Self { failing: FailingTransfers { load, write_bytes }, bytes, offset } = self;
+        let Self { failing: FailingTransfers { load, write_bytes }, bytes, offset, .. } = self;
         let transfer = match write_bytes {
             _ if *bytes == 0 => None,
             Some(write_bytes) if load.is_empty() => Some(Transfer::Write(*bytes.min(write_bytes))),
@@ -54,14 +59,35 @@ impl FaultSearch {
         Trial { reads, writes_parts: write_bytes.is_some(), transfer }
     }
 
-    pub fn note_passed_trial(&mut self, time_taken: Duration, time_limit: Duration) {
+    /// As much of another machine's `transfer` as this one can expect to move promptly.
+    pub fn adopt(&mut self, transfer: Option<&Transfer>) -> Option<Transfer> {
+        self.adopted_bytes = transfer.map_or(0, |_| self.adopted_bytes.max(FIRST_BYTES));
+        let adopted = transfer.map(|it| it.cut_to(self.adopted_bytes));
+        self.is_adopted_in_part = adopted.as_ref() != transfer;
+        adopted
+    }
+
+    /// Gives whether the next trial will move more of another machine's transfer.
+    pub fn note_passed_trial(&mut self, time_taken: Duration, time_limit: Duration) -> bool {
         let load_bytes = self.failing.load.iter().map(|(_, bytes)| bytes).sum();
         self.offset = Some(self.offset + self.bytes).filter(|&end| end < load_bytes).unwrap_or(0);
-        let bytes = match time_taken {
-            _ if time_taken <= time_limit / QUICK_DIVISOR => (2 * self.bytes).max(FIRST_BYTES),
-            _ if time_taken <= time_limit / 2 => self.bytes.max(FIRST_BYTES),
-            _ => self.bytes / 2,
-        };
-        self.bytes = bytes.min(load_bytes.max(self.failing.write_bytes.unwrap_or(0)));
+        let most_bytes = load_bytes.max(self.failing.write_bytes.unwrap_or(0));
+        self.bytes = next_bytes(self.bytes, time_taken, time_limit).min(most_bytes);
+
+        let adopted_bytes = next_bytes(self.adopted_bytes, time_taken, time_limit);
+        let grows = adopted_bytes > self.adopted_bytes;
+        if self.is_adopted_in_part || !grows {
+            self.adopted_bytes = adopted_bytes;
+        }
+        self.is_adopted_in_part && grows
+    }
+}
+
+/// What a trial may move after one that has moved so many `bytes`.
+fn next_bytes(bytes: u64, time_taken: Duration, time_limit: Duration) -> u64 {
+    match time_taken {
+        _ if time_taken <= time_limit / QUICK_DIVISOR => (2 * bytes).max(FIRST_BYTES),
+        _ if time_taken <= time_limit / 2 => bytes.max(FIRST_BYTES),
+        _ => bytes / 2,
     }
 }

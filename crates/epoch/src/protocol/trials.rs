@@ -68,6 +68,7 @@ impl Knowledge<'_> {
         // could keep each other busy with it.
         let is_fit_to_judge = !self.fault_search.is_under_way()
             && (leads || trial.transfer.is_none() && !self.heartbeat.cannot_use_store);
+        let adopted = self.fault_search.adopt(of_another.as_ref().filter(|_| is_fit_to_judge && leads));
         self.is_trying_for_another = of_another.is_some() && is_fit_to_judge && !leads;
         if self.is_trying_for_another {
             return Trial { transfer: of_another, ..trial.clone() };
@@ -75,15 +76,14 @@ impl Knowledge<'_> {
         if of_another.is_some() && !is_fit_to_judge {
             self.access.note_own_trouble();
         }
-        let of_another = of_another.filter(|_| is_fit_to_judge);
-        trial.transfer = trial.transfer.take().or_else(|| own.transfer.clone()).or(of_another);
+        trial.transfer = trial.transfer.take().or_else(|| own.transfer.clone()).or(adopted);
         trial.clone()
     }
 
     pub fn handle_passed_trial(&mut self, time_taken: Duration) {
         self.heartbeat.trial = Trial::default();
         let timeout = self.intervals().timeouts.store;
-        self.fault_search.note_passed_trial(time_taken, timeout);
+        let is_growing = self.fault_search.note_passed_trial(time_taken, timeout);
         // A trial fails after a whole timeout. So on a store that is slow for all, some fail while others just pass.
         if time_taken > timeout / 2 {
             return self.access.note_own_trouble();
@@ -94,6 +94,8 @@ impl Knowledge<'_> {
         // That is as long as a machine gets whose hints arrive and whose heartbeats do not.
         let patience = 2 * timeout * (1 << doublings);
         let factor = if self.view().do_most_complain() { PATIENCE_WITH_MOST } else { 1 };
-        self.access.note_passed_trial(self.detector.store_time(), factor * patience);
+        // A larger trial may yet fail here too.
+        let patience = if is_growing { Duration::MAX } else { factor * patience };
+        self.access.note_passed_trial(self.detector.store_time(), patience);
     }
 }

@@ -107,6 +107,65 @@ fn nor_does_a_store_that_turns_very_slow_for_all() {
     });
 }
 
+/// Its link is wide enough for its parts, but not for the other's trial within the time that a trial has.
+#[test]
+fn a_leader_on_a_narrow_link_outlasts_a_machine_whose_large_writes_fail() {
+    scenario(CLUSTER, async |world| {
+        let machines = running_with_ballast(world, Settings { part_bytes: 256 << 10, ..settings(3) }).await;
+        world.medium.disk().weather.narrow_links.insert(machines[0].process.id, 30_000);
+        handicap(world, &machines[1], Handicap::LargestWrite(200_000));
+        sleep(100 * SECOND).await;
+        assert_eq!(sizes(world).await, [3, 2]);
+        world.medium.disk().weather.handicaps.clear();
+        sleep(100 * SECOND).await;
+        assert_eq!(sizes(world).await, [3, 2, 3]);
+    });
+}
+
+#[test]
+fn a_machine_that_was_left_out_comes_back_even_if_its_link_has_become_narrow() {
+    scenario(Physics { tick: SECOND / 4, ..CLUSTER }, async |world| {
+        let machines = running_with_ballast(world, Settings { part_bytes: 256 << 10, ..settings(3) }).await;
+        handicap(world, &machines[1], Handicap::LargestWrite(200_000));
+        sleep(60 * SECOND).await;
+        assert_eq!(sizes(world).await, [3, 2]);
+        world.medium.disk().weather.narrow_links.insert(machines[1].process.id, 30_000);
+        world.medium.disk().weather.handicaps.clear();
+        sleep(60 * SECOND).await;
+        assert_eq!(sizes(world).await, [3, 2, 3]);
+    });
+}
+
+#[test]
+fn a_disk_with_room_for_the_parts_of_only_some_machines_evicts_nobody() {
+    for (machines, tenths) in [(2, 6), (3, 7), (3, 9), (5, 7)] {
+        scenario(CLUSTER, async |world| {
+            running_with_ballast(world, settings(machines)).await;
+            let history = world.history().await;
+            let parts = history.commits().last().unwrap().state.shares.iter().flatten();
+            let state_bytes: u64 = parts.map(|part| part.bytes).sum();
+            world.medium.disk().weather.most_bytes = Some(state_bytes as usize * (10 + tenths) / 10);
+            sleep(10 * SECOND).await;
+            assert!(!commits_within(world, 200).await);
+            world.medium.disk().weather.most_bytes = None;
+            sleep(20 * SECOND).await;
+            assert!(commits_within(world, 300).await);
+            assert_eq!(sizes(world).await, [machines], "with room for {tenths} tenths of a state");
+        });
+    }
+}
+
+#[test]
+fn a_quota_of_its_own_still_gets_a_machine_left_out() {
+    for victim in [0, 1] {
+        scenario(CLUSTER, async |world| {
+            let machines = running_with_ballast(world, settings(3)).await;
+            handicap(world, &machines[victim], Handicap::Quota(100_000));
+            assert!(commits_within(world, 40).await, "it waits for {victim}");
+        });
+    }
+}
+
 #[test]
 fn schedules_with_such_faults_keep_the_promises_and_finish() {
     play_all(550_000_000, async |story| {

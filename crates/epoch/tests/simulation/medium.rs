@@ -76,6 +76,8 @@ pub struct Weather {
     pub cut_off: BTreeSet<u64>,
     /// Clients whose small writes reach it, and whose parts never do.
     pub stuck_uploads: BTreeSet<u64>,
+    /// Clients on a narrow link, with the bytes a second that each of their uploads moves.
+    pub narrow_links: BTreeMap<u64, u32>,
     /// Clients that get their heartbeats through, but not all else.
     pub handicaps: BTreeMap<u64, Handicap>,
     /// Calls that cannot reach it hang if their client's id has one of these bits, and are refused otherwise.
@@ -100,6 +102,8 @@ pub enum Handicap {
     LargestWrite(usize),
     /// The same for its reads.
     LargestRead(usize),
+    /// It has a quota of its own, which leaves room for so many bytes.
+    Quota(usize),
     /// Its deletions of state fail, and no others.
     CannotDeleteState,
     /// A call that moves more bytes than this hangs, as on a path with a wrong MTU.
@@ -297,6 +301,9 @@ impl Client {
         match handicap {
             Some(Handicap::LargestCall(most)) if bytes > most => std::future::pending().await,
             Some(Handicap::LargestWrite(most)) if bytes > most && fatal == Some(Handicap::CannotWrite) => {}
+            Some(Handicap::Quota(most)) if bytes > most && fatal == Some(Handicap::CannotWrite) => {
+                return Err(BackendError::Full("the quota is exceeded".into()));
+            }
             Some(_) if handicap == fatal => {}
             _ => return Ok(()),
         }
@@ -415,7 +422,12 @@ impl Backend for Client {
         if !part_time.is_zero() {
             tokio::time::sleep(part_time).await;
         }
-        self.write(key, Write::Put(chunks.concat().into())).await.map(drop)
+        let bytes = Bytes::from(chunks.concat());
+        let bytes_per_s = self.medium.disk().weather.narrow_links.get(&self.id).copied();
+        if let Some(bytes_per_s) = bytes_per_s {
+            tokio::time::sleep(Duration::from_secs(bytes.len() as u64) / bytes_per_s).await;
+        }
+        self.write(key, Write::Put(bytes)).await.map(drop)
     }
 
     async fn create(&self, key: &str, bytes: Bytes) -> Result<Creation, BackendError> {
