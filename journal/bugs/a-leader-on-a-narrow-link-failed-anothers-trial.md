@@ -9,7 +9,7 @@
 **Fix.** The leader grows an adopted transfer from 32 KiB, as it does its own, and only while its trials are quick. It judges nobody while the transfer still grows. And the trial of a machine that is left out gets as much time for its bytes as a part does.
 
 **Test.** `a_leader_on_a_narrow_link_outlasts_a_machine_whose_large_writes_fail` and `a_machine_that_was_left_out_comes_back_even_if_its_link_has_become_narrow`, in the simulation's `large_parts.rs`.
-On Ceph the leader now stays, and all three machines work at the end. At 600 kB/s it was once left out for 17 s by the older rule for parts that come long after the others'.
+In three runs on Ceph, at 600 and 900 kB/s, the leader was never deposed, and all three machines were members at the end. But in each it was left out for 16 to 33 s, once or twice, by the older rule for parts that come long after the others'.
 
 **Cost.** A leader on a narrow link judges by as much as it moves promptly. So it can blame another machine for a fault of all that strikes only larger calls. Where large calls hang, a machine that is left out notices later that they work again: by 8 s for each MB of a part.
 
