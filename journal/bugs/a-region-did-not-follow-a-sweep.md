@@ -18,3 +18,4 @@ each use of a region searched it again. And values that `set` gives to a region 
 The tests are `test_a_region_stays_where_it_was_chosen_when_its_anchor_is_moved`, `test_a_part_that_follows_a_new_size_stays_the_key_of_a_dictionary` and `test_positions_are_not_changed_under_the_values_of_a_region`.
 A second tester found that the refusal outlasted a `set` of the whole population, and that equal parts differed after a new size. Both are mended. A sweep of a saved model or of a run still passes the refusal by,
 which `tests/known_issues/test_believing.py` shows. To follow there, the model format would need values for regions, which is a new feature.
+No hash is at once stable, quick and the same for all equal parts. A coarse one took 24 s for a dictionary of 2,000 parts. So a part keeps its first hash: after a change, it finds its own entry, but an equal part that is chosen anew does not.

@@ -73,8 +73,9 @@ class Population:
         return (self.name, self.neurons, self._whole) == (other.name, other.neurons, other._whole)
 
     def __hash__(self) -> int:
-        # Its neurons may follow its model. Only single ones are told apart, since there are often many.
-        return hash((self.name, self.indices[0] if self._chosen_from and self.size == 1 else None))
+        # It goes by what was first chosen, so that a key stays one when its neurons follow the model.
+        whole = self._chosen_from
+        return hash((self.name, whole and (len(self._neurons), self._neurons[0] - whole[0])))
 
     def __setattr__(self, name: str, value: object) -> None:
         # It is frozen by hand, to tell those who come from NEST and Brian what to write instead.

@@ -227,16 +227,22 @@ fn a_requeued_script_may_skip_the_steps_that_it_has_done() {
 #[test]
 fn in_a_loop_of_pilots_and_large_runs_each_large_one_has_the_model_of_its_pilot() {
     let lab = Lab::new();
-    let pilot = |scale: f64| in_job(&lab, 7, 0).run("store", 5.0, &format!("--overwrite --scale {scale}"));
+    let pilot = |restarts, scale: f64| {
+        in_job(&lab, 7, restarts).run("store", 5.0, &format!("--overwrite --scale {scale}"))
+    };
     let large = |restarts| {
         in_job(&lab, 7, restarts).json("run store --out store --duration 5 --threads 1 --overwrite --scale 2")
     };
-    pilot(0.125);
-    let first = large(0)["neurons"].as_u64();
-    pilot(0.25);
-    let second = large(1);
-    assert!(second["neurons"].as_u64() > first, "{second}");
-    assert_eq!(large(2)["run_id"], second["run_id"]);
+    let mut neurons = None;
+    // It is requeued after each pilot, and in the last large run.
+    for (restarts, scale) in [(0, 0.125), (1, 0.25), (2, 0.5)] {
+        pilot(restarts, scale);
+        let now = large(restarts + 1)["neurons"].as_u64();
+        assert!(now > neurons, "{scale}");
+        neurons = now;
+    }
+    let run = lab.status("store")["run_id"].clone();
+    assert_eq!(large(4)["run_id"], run);
 }
 
 #[test]

@@ -66,8 +66,8 @@ pub async fn note_overwriting(
     }
     let replaces = runs.iter().map(|&(_, run, step)| (run, step)).collect();
     // Whatever this start goes on to take comes from its first run here, so earlier models are of no more use.
+    let began_with_own_model = last.as_ref().map_or(model.is_some(), |it| it.began_with_own_model);
     let earlier = last.filter(|_| !is_first);
-    let began_with_own_model = earlier.as_ref().map_or(model.is_some(), |it| it.began_with_own_model);
     // Nor are they after a model from a file, unless the script may begin again with one of them.
     let mut models =
         earlier.filter(|_| model.is_some() || began_with_own_model).map(|it| it.models).unwrap_or_default();
