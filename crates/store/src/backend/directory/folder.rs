@@ -21,8 +21,8 @@ use nix::sys::statfs::{
 use nix::sys::statvfs::FsFlags;
 use nix::unistd::{AccessFlags, UnlinkatFlags, faccessat, geteuid, linkat, unlinkat};
 
+use super::container::ANYBODY;
 use super::sharing::STICKY;
-use super::way::ANYBODY;
 
 const XFS_SUPER_MAGIC: FsType = FsType(0x5846_5342);
 const ZFS_SUPER_MAGIC: FsType = FsType(0x2fc1_2fc1);

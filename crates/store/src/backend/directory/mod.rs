@@ -5,6 +5,7 @@
 
 mod acl;
 mod beacon;
+mod container;
 mod folder;
 mod root;
 mod sharing;

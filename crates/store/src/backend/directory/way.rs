@@ -10,7 +10,7 @@ use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{self, Path, PathBuf};
-use std::sync::{LazyLock, Mutex, PoisonError};
+use std::sync::{Mutex, PoisonError};
 
 use nix::errno::Errno;
 use nix::fcntl::{OFlag, openat, readlinkat};
@@ -19,18 +19,12 @@ use nix::sys::statfs::{PROC_SUPER_MAGIC, fstatfs};
 use nix::unistd::{User, geteuid, getgrouplist};
 
 use super::acl::{self, WRITE, Who};
+use super::container::ANYBODY;
 use super::folder::Folder;
 use super::sharing::STICKY;
 
 /// As many as Linux follows.
 const MOST_LINKS: u32 = 40;
-
-/// The id that a container without root shows for root and for all other users alike. `None` outside such a container.
-pub static ANYBODY: LazyLock<Option<u32>> = LazyLock::new(|| {
-    let known = fs::read_to_string("/proc/self/uid_map").ok()?;
-    let id = fs::read_to_string("/proc/sys/kernel/overflowuid").ok()?.trim().parse().ok();
-    id.filter(|_| !known.contains(&u32::MAX.to_string()))
-});
 
 /// What is to be done at the end of the way.
 #[derive(Clone, Copy, PartialEq, Eq)]
