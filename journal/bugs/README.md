@@ -322,3 +322,4 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A test of Ctrl-C sent its signal several times](a-test-sent-its-signal-twice.md)
 - [A test stopped the wrong rank when process ids wrapped round](a-test-stopped-the-wrong-rank.md)
 - [The pretended nodes of an MPI test raced for one folder](pretended-nodes-raced-for-a-folder.md)
+- [The checker of fault tests needed a spike in the run's last steps](the-checker-needed-a-last-spike.md)

@@ -1,18 +1,21 @@
 """The checker can fail: a real record that passes is falsified in one way at a time."""
 
 import io
+import sys
 from collections.abc import Callable
 from contextlib import closing
-from copy import deepcopy
+from copy import copy, deepcopy
+from pathlib import Path
 
 import pytest
 
-from lab import Lab
+from lab import ENV, Lab
 from tools.faults.promises import broken_promises
 from tools.faults.record import Entry, answers, of_kind
 from tools.faults.reference import Reference
 from tools.faults.stream import slices
 from tools.faults.timing import late_recoveries
+from tools.simulators.commands import RANVIER, output_of
 
 Record = list[Entry]
 
@@ -196,3 +199,19 @@ def test_the_last_bit_of_a_sample_changes_its_slice() -> None:
         return found["hash"]
 
     assert hash_of("0.3") != hash_of("0.30000000000000004")
+
+
+def test_a_reference_whose_last_spikes_were_not_read_checks_nothing(sound: tuple[Record, Reference]) -> None:
+    record, reference = sound[0], copy(sound[1])
+    last = max(found["end"] for found in reference.slices)
+    reference.slices = [found for found in reference.slices if found["end"] <= last - 1000]
+    assert "nothing was checked" in broken_promises(record, reference)[0]
+
+
+def test_a_reference_is_read_to_its_end_although_its_last_steps_have_no_spike(tmp_path: Path) -> None:
+    model, store, record = (tmp_path / name for name in ("model.toml", "store", "record"))
+    model.write_text('populations = [{name = "S", size = 1, model = "spike_source", params.times = [[1.0]]}]')
+    output_of(RANVIER, "run", model, "--out", store, "--duration", 5.1, "--threads", 1)
+    output_of(sys.executable, "-m", "tools.faults", record, "follow", RANVIER, store, env=ENV)
+    reference = Reference(str(RANVIER), store, record)
+    assert [reference.is_read_through(step) for step in (50, 51, 52)] == [True, True, False]

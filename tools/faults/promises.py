@@ -20,7 +20,7 @@ _QUESTIONS = ("status", "verify", "weights")
 
 def broken_promises(record: list[Entry], reference: Reference) -> list[str]:
     reached = max(map(reference.committed, answers(record, "status")), default=0)
-    if reached > max((found["end"] for found in reference.slices), default=0):
+    if not reference.is_read_through(reached):
         return [f"the undisturbed run has not been read up to step {reached}, so nothing was checked"]
     checks = (
         same_spikes,

@@ -36,6 +36,13 @@ class Reference:
     def committed(self, entry: Entry) -> int:
         return self.step(float(entry["committed_ms"]))
 
+    def is_read_through(self, step: int) -> bool:
+        """Whether the slices lack no spike through a step. The last few steps may well have none."""
+        read = max((found["end"] for found in self.slices), default=0)
+        return step <= read or (
+            read > 0 and step <= self._last_step and self.totals(step) == self.totals(read)
+        )
+
     def totals(self, step: int) -> tuple[int, str] | None:
         """The number and digest of the spikes through a step, if the run got that far."""
         if step > self._last_step:
