@@ -22,4 +22,4 @@ A second step also took the noted model although its first had just run an edite
 `tests/known_issues/test_requeueing.py` shows it.
 A second tester found that in a loop of pilots from a file and large runs from the store, a large run got an earlier pilot's model or was refused. A model from a file now ends the use of the earlier ones
 (`in_a_loop_of_pilots_and_large_runs_each_large_one_has_the_model_of_its_pilot`). The refusals that remain are in the known issues.
-A third found that this failed after a second requeue, since each start judged anew how the script begins. That is now kept from the first start.
+A third found that this failed after a second requeue, since each start judged anew how the script begins. A script now counts as one that begins with its own model only if every start has.

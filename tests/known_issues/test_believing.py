@@ -55,3 +55,14 @@ def test_the_values_of_a_region_follow_it_in_a_saved_model_or_new_positions_are_
     except rv.UsageError:
         return
     require(np.all(cells[spot].get("I_e") == 1000), "other neurons have the current")
+
+
+@fails
+def test_equal_parts_have_equal_hashes_after_a_new_size() -> None:
+    """A hash cannot follow the model, or the part would lose its own entry."""
+    model = rv.Model()
+    cells = model.add_population("E", 100)
+    old = cells[::10]
+    model.set("populations.E.size", 200)
+    assert old == cells[::10]
+    require(hash(old) == hash(cells[::10]), "a dictionary does not find it")

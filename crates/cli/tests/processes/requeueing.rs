@@ -233,16 +233,18 @@ fn in_a_loop_of_pilots_and_large_runs_each_large_one_has_the_model_of_its_pilot(
     let large = |restarts| {
         in_job(&lab, 7, restarts).json("run store --out store --duration 5 --threads 1 --overwrite --scale 2")
     };
-    let mut neurons = None;
+    let (mut neurons, mut run) = (None, Value::Null);
+    // The script skips this step later.
+    lab.run("store", 5.0, "");
+    large(0);
     // It is requeued after each pilot, and in the last large run.
-    for (restarts, scale) in [(0, 0.125), (1, 0.25), (2, 0.5)] {
+    for (restarts, scale) in [(1, 0.125), (2, 0.25), (3, 0.5)] {
         pilot(restarts, scale);
-        let now = large(restarts + 1)["neurons"].as_u64();
-        assert!(now > neurons, "{scale}");
-        neurons = now;
+        let summary = large(restarts + 1);
+        assert!(summary["neurons"].as_u64() > neurons, "{scale}");
+        (neurons, run) = (summary["neurons"].as_u64(), summary["run_id"].clone());
     }
-    let run = lab.status("store")["run_id"].clone();
-    assert_eq!(large(4)["run_id"], run);
+    assert_eq!(large(5)["run_id"], run);
 }
 
 #[test]

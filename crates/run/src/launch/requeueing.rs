@@ -66,7 +66,8 @@ pub async fn note_overwriting(
     }
     let replaces = runs.iter().map(|&(_, run, step)| (run, step)).collect();
     // Whatever this start goes on to take comes from its first run here, so earlier models are of no more use.
-    let began_with_own_model = last.as_ref().map_or(model.is_some(), |it| it.began_with_own_model);
+    let began_with_own_model =
+        last.as_ref().is_none_or(|it| it.began_with_own_model) && (model.is_some() || !is_first);
     let earlier = last.filter(|_| !is_first);
     // Nor are they after a model from a file, unless the script may begin again with one of them.
     let mut models =

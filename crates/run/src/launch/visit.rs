@@ -19,7 +19,7 @@ pub struct Visit {
     pub replaces: Vec<(RunId, Option<Step>)>,
     /// What the launches of that start have taken from the store itself as their model, each with its wording.
     pub models: Vec<(String, LatestModel)>,
-    /// Whether the job's very first launch here took its model from the store.
+    /// Whether in each start so far, the first launch here took its model from the store.
     pub began_with_own_model: bool,
 }
 
