@@ -13,3 +13,6 @@
 **Cost.** One more field in the heartbeat. A machine with a quota is left out up to 10 s later, while its trials grow. One that cannot save the very window for which the disk was full is waited for as long again as that lasted.
 
 **Tried in vain.** Nothing.
+
+**Found later.** A reviewer of that fix found that a machine with a quota of its own is now waited for if its link is also very narrow, since its trials stop growing while they still fit. The simulation confirms it
+(`so_it_does_on_a_very_narrow_link`, an expected failure). The fix stays, since a disk fills far more often than both of these strike one machine. No cure has been tried yet.

@@ -166,6 +166,19 @@ fn a_quota_of_its_own_still_gets_a_machine_left_out() {
     }
 }
 
+/// A known issue. Its trials stop growing while they still fit its quota.
+#[test]
+#[should_panic(expected = "a panic at")]
+fn so_it_does_on_a_very_narrow_link() {
+    scenario(CLUSTER, async |world| {
+        let machines = running_with_ballast(world, Settings { part_bytes: 256 << 10, ..settings(3) }).await;
+        world.medium.disk().weather.narrow_links.insert(machines[1].process.id, 15_000);
+        handicap(world, &machines[1], Handicap::Quota(100_000));
+        sleep(10 * SECOND).await;
+        assert!(commits_within(world, 300).await, "the others wait");
+    });
+}
+
 #[test]
 fn schedules_with_such_faults_keep_the_promises_and_finish() {
     play_all(550_000_000, async |story| {
