@@ -33,6 +33,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A proxy's 404 passed for an absent object](a-proxys-404-passed-for-absence.md)
 - [A sweep's task that had waited in the queue deleted later runs](a-queued-task-deleted-later-runs.md)
 - [A repeated launch or sweep replaced a note that was written by hand](a-repeated-launch-replaced-a-note.md)
+- [A sweep replaced the table of another](a-sweep-replaced-anothers-table.md)
 - [A requeued job overwrote its own run](a-requeued-job-overwrote-its-own-run.md)
 - [A requeued job replaced a run that was made while it waited](a-requeued-job-replaced-a-newer-run.md)
 - [After a short outage of its store, a requeued job overwrote its own run](an-outage-made-a-requeue-overwrite.md)

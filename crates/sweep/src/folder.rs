@@ -81,7 +81,7 @@ fn name_of_copy(text: &str) -> String {
     format!("{}.json", &blake3::hash(text.as_bytes()).to_hex()[..32])
 }
 
-fn read_plain_file(path: &Path) -> io::Result<String> {
+pub fn read_plain_file(path: &Path) -> io::Result<String> {
     let mut bytes = Vec::new();
     File::options().read(true).custom_flags(O_NOFOLLOW | O_NONBLOCK).open(path)?.read_to_end(&mut bytes)?;
     Ok(String::from_utf8_lossy(&bytes).into_owned())

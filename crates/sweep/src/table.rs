@@ -1,17 +1,22 @@
 //! The results of a sweep, with a row for each run.
 
-use std::io::Write;
-use std::path::Path;
+use std::collections::HashSet;
+use std::fs;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
 
 use ranvier_export::{AtomicFile, ExportError};
 use ranvier_model::Step;
 use ranvier_run::{Error, Results};
 use ranvier_statistics::{Binning, NeuronGroup, Statistics};
 use ranvier_store::{LogSummary, Store, StoreError};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
+use crate::folder::read_plain_file;
 use crate::{RunState, Sweep, SweepRun};
+
+const FINISHED: &str = "finished";
 
 type TableRow = Map<String, Value>;
 
@@ -70,17 +75,47 @@ impl ResultTable {
 
     /// Writes it as CSV, in the place of any older file.
     pub async fn save(&self, path: &Path) -> Result<(), ExportError> {
+        self.draft(path)?.publish().await
+    }
+
+    /// The same, but an older file that has results which this table lacks is kept under another name, which is returned.
+    /// It may be all that is left of those runs.
+    pub async fn save_sparing_others(&self, path: &Path) -> Result<Option<PathBuf>, ExportError> {
+        let draft = self.draft(path)?;
+        let is_dear = read_plain_file(path).is_ok_and(|older| !self.supersedes(&older));
+        let kept = is_dear.then(|| set_aside(path)).transpose()?;
+        draft.publish().await?;
+        Ok(kept)
+    }
+
+    /// Whether this has results for each run that has some in the table `older`. The folder may have been moved since.
+    fn supersedes(&self, older: &str) -> bool {
+        let name_if_finished = |store: &str, state: &str| {
+            store.rsplit('/').next().filter(|_| state == FINISHED).map(str::to_owned)
+        };
+        let rows = self.runs.iter();
+        let finished: HashSet<_> = rows
+            .filter_map(|row| name_if_finished(&Self::cell(row, "store"), &Self::cell(row, "state")))
+            .collect();
+        csv::Reader::from_reader(older.as_bytes()).deserialize().all(|row| {
+            row.is_ok_and(|SavedRow { store, state }| {
+                name_if_finished(&store, &state).is_none_or(|name| finished.contains(&name))
+            })
+        })
+    }
+
+    fn draft(&self, path: &Path) -> Result<AtomicFile, ExportError> {
         let mut columns = keys_of(&self.runs);
         // A stable sort, which brings forward the parameters that only later points have.
         columns.sort_by_key(|column| !self.parameters.contains(column));
         let mut writer = csv::Writer::from_writer(Vec::new());
         let cells = |row: &TableRow| columns.iter().map(|column| Self::cell(row, column)).collect();
         for line in [columns.clone()].into_iter().chain(self.runs.iter().map(cells)) {
-            writer.write_record(line).map_err(std::io::Error::from)?;
+            writer.write_record(line).map_err(io::Error::from)?;
         }
         let output = AtomicFile::of(path)?;
         output.file().write_all(&writer.into_inner().map_err(|error| error.into_error())?)?;
-        output.publish().await
+        Ok(output)
     }
 
     /// A value as text, which is empty if there is none.
@@ -93,10 +128,25 @@ impl ResultTable {
     }
 }
 
+/// What tells the runs of a table that has been saved.
+#[derive(Deserialize)]
+struct SavedRow {
+    store: String,
+    state: String,
+}
+
+/// Gives `results.csv` the first free name of `results.1.csv`, `results.2.csv` and so on.
+fn set_aside(path: &Path) -> io::Result<PathBuf> {
+    let mut names = (1..u32::MAX).map(|number| path.with_extension(format!("{number}.csv")));
+    let free = names.find(|name| name.symlink_metadata().is_err()).ok_or(io::ErrorKind::AlreadyExists)?;
+    fs::rename(path, &free)?;
+    Ok(free)
+}
+
 fn row(SweepRun { parameters, seeds, state, store, .. }: &SweepRun, results: TableRow) -> TableRow {
     let (state, error) = match state {
         RunState::Unfinished | RunState::Running(_) => ("unfinished", None),
-        RunState::Finished => ("finished", None),
+        RunState::Finished => (FINISHED, None),
         RunState::Failed(why) => ("failed", Some(why)),
     };
     let mut row = parameters.clone();

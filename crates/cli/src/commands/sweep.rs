@@ -21,6 +21,7 @@ pub async fn sweep(args: args::SweepArgs, command: Vec<OsString>, typed: &[OsStr
     let has_time = args.statistics_from.is_none_or(|from_ms| from_ms < args.duration);
     ensure!(has_time, "the statistics would begin after the end; give an earlier --statistics-from");
     let SweepPlacementArgs { threads, cores, memory, slurm, sbatch, detach } = args.placement;
+    let is_table_named = args.table.is_some();
     let csv =
         args.table.or_else(|| (!args.out.contains("://")).then(|| Path::new(&args.out).join("results.csv")));
     let invocation = args.provenance.invocation(typed, &args.model.path);
@@ -77,7 +78,11 @@ pub async fn sweep(args: args::SweepArgs, command: Vec<OsString>, typed: &[OsStr
     };
     let printed = if args.json { print_json(&table) } else { print_briefly(&table) };
     if let Some(csv) = csv {
-        table.save(&csv).await?;
+        if is_table_named {
+            table.save(&csv).await?;
+        } else if let Some(kept) = table.save_sparing_others(&csv).await? {
+            note(format_args!("the older table has other results, and is now {}", kept.display()));
+        }
         note(format_args!("the whole table is in {}", csv.display()));
     }
     let tally = sweep.tally();

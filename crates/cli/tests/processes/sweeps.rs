@@ -32,6 +32,24 @@ fn with_failures(lab: &Lab, options: &str) -> (Value, String) {
 }
 
 #[test]
+fn a_table_with_results_that_the_next_one_lacks_is_kept() {
+    let lab = Lab::with_model(MODEL);
+    let table = |name: &str| fs::read_to_string(lab.path("runs").join(name)).ok();
+    lab.stdout(&sweep("--duration 10 --seeds 1"));
+    lab.stdout(&sweep("--duration 20 --seeds 1,2"));
+    let first = table("results.csv");
+    assert_eq!(table("results.1.csv"), None);
+
+    lab.stdout(&sweep("--duration 20 --seeds 3"));
+    let second = table("results.csv");
+    // These stores hold another model, so all rows are failures.
+    for _ in 0..2 {
+        with_failures(&lab, &format!("--duration 20 --seeds 3 --set {CURRENT}=50"));
+    }
+    assert_eq!(["results.1.csv", "results.2.csv", "results.3.csv"].map(table), [first, second, None]);
+}
+
+#[test]
 fn each_row_is_the_run_that_its_parameters_give() {
     let lab = Lab::with_model(MODEL);
     let options =
