@@ -258,6 +258,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 
 ## Other broken promises
 
+- [A `prune` that was killed hid the rest of a run](a-killed-prune-hid-the-rest-of-a-run.md)
 - [A current was refused because it had no effect on the first neuron](a-current-is-judged-by-the-first-neuron.md)
 - [The record of a launch was written where its store had been](a-launchs-record-made-a-second-store.md)
 - [A stop advised a command that was refused](false-advice-after-a-stop.md)

@@ -35,4 +35,14 @@ The parts of a single window still count as leftovers, since a machine that was 
 
 A tester of that fix cut the move short in `state/`, and a launch deleted a fork's first state, which nothing can compute again once the parent is gone. That state beside any later part of its run now counts as a lost log too
 (`nor_is_a_fork_of_which_only_the_states_are_still_to_be_moved`), for a listing of the folders in `state/`. The first state alone is just what a launch has copied before it creates its run, and the last state alone what a paused machine leaves.
-So those still count as leftovers.
+So readers take those for no run.
+
+**The rest of that,** for the parts of one window and for a last state. It is only the launch that deletes them, so that now asks before it creates a run: any part of an epoch or a repair without a header or a mark is refused, with the same remedy.
+`list` and `prune` warn of it, and `--overwrite` replaces it. A removal now marks each run that has such parts, and not only those with records. The test is `nor_does_a_launch_delete_a_single_window_or_a_lone_state`.
+The cost is a second listing of `spikes/` and `state/` for a new run, and a refusal until `remove` is repeated if a process of a removed run does leave a part. To keep that rare, a directory looks for its landmark again once a part's temporary file
+exists, which is one more small read. S3 takes such a part back, unless its process has ended when it arrives.
+
+**Tried in vain,** on paper. Having readers refuse those parts too, which would turn a harmless late write into damage. And a mark that stays after `remove --force`, which would pass a restored backup off as removed.
+
+**Still open.** A fork's first state with no other part. A launch that is killed while it copies that state leaves the very same files, and the same command has to go on after that. Only a new mark before each copy could tell the two apart.
+Earlier builds write none, and it would have to outlast each of the races in `drafts.rs`, so it was not tried. `nor_the_first_state_of_a_fork` is expected to fail.

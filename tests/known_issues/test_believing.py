@@ -14,16 +14,6 @@ from .models import cells, network
 
 
 @fails
-def test_a_store_of_one_window_whose_log_was_moved_away_is_not_taken_for_empty(lab: Lab) -> None:
-    """A process of a removed run may have written those parts late."""
-    launch = ["run", lab.file_of(network([cells("E", 1)], [])), "--out", lab.store, "--duration", 5]
-    ranvier(*launch, "--window", 5)
-    for file in [*lab.store.glob("headers/*"), *lab.store.glob("log/*")]:
-        file.unlink()
-    require(call(*launch).returncode == 1, "the rest of the run was deleted")
-
-
-@fails
 def test_a_run_stays_whole_if_one_of_its_files_cannot_be_deleted(lab: Lab) -> None:
     """Only a try tells that of such a file, or of a policy on S3."""
     ranvier("run", lab.file_of(network([cells("E", 1)], [])), "--out", lab.store, "--duration", 5)

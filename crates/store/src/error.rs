@@ -29,6 +29,11 @@ pub enum StoreError {
     /// The run that was being read or written is no longer in its place.
     #[error("this run is gone: it has been overwritten or removed from {0}, or moved away")]
     RunGone(String),
+    /// The place holds the rest of a run whose removal has not ended.
+    #[error(
+        "{0} holds the rest of a run whose removal was cut short, or is still at work; `ranvier remove {0}` deletes it"
+    )]
+    HalfRemoved(String),
     /// The place holds another run than the one that was [expected](crate::Store::expecting).
     #[error("the run that was in {0} has been overwritten; give each run its own store")]
     OtherRun(String),

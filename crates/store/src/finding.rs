@@ -3,7 +3,7 @@
 use futures::{StreamExt, stream};
 
 use crate::backend::CALLS_IN_FLIGHT;
-use crate::layout::{FIRST_RECORD, FOLDERS, HEADERS, LOG, is_header_copy};
+use crate::layout::{FIRST_RECORD, FOLDERS, HEADERS, LOG, PROBES, SPIKES, STATE, is_header_copy};
 use crate::{BackendError, Result, Store, StoreError};
 
 /// The outcome of a search.
@@ -11,7 +11,7 @@ use crate::{BackendError, Result, Store, StoreError};
 pub struct FoundStores {
     /// The sorted locations of the stores that were found. A folder is a store if it holds a run header.
     pub locations: Vec<String>,
-    /// Why some folders could not be searched, and which hold a run that has lost its header.
+    /// Why some folders could not be searched, and which hold the rest of a run without its header.
     pub errors: Vec<StoreError>,
 }
 
@@ -23,9 +23,11 @@ impl Store {
         while !level.is_empty() {
             let stores = level.iter().filter(|folder| folder.is_store);
             found.locations.extend(stores.map(|folder| folder.location(&root)));
-            for folder in level.iter().filter(|folder| folder.has_log && !folder.is_store) {
-                let checked = Self::open(&folder.location(&root))?.check_no_header_is_lost().await;
-                found.errors.extend(checked.err().filter(|it| matches!(it, StoreError::LostLog { .. })));
+            for folder in level.iter().filter(|folder| folder.may_have_held_a_run && !folder.is_store) {
+                let checked = Self::open(&folder.location(&root))?.check_no_run_is_left_over().await;
+                let is_a_rest =
+                    |it: &StoreError| matches!(it, StoreError::LostLog { .. } | StoreError::HalfRemoved(_));
+                found.errors.extend(checked.err().filter(is_a_rest));
             }
             let below: Vec<_> = level.drain(..).flat_map(|folder| folder.below).collect();
             let mut looks =
@@ -38,11 +40,17 @@ impl Store {
         Ok(found)
     }
 
+    async fn check_no_run_is_left_over(&self) -> Result<()> {
+        self.check_no_header_is_lost().await?;
+        self.check_holds_no_results().await?;
+        self.check_no_removal_is_unfinished().await
+    }
+
     async fn look_into(&self, prefix: String) -> Result<Folder, BackendError> {
         let mut names = self.backend.folders(prefix.trim_end_matches('/')).await?;
         let has = |folder| names.iter().any(|name| name == folder);
-        let has_log = has(LOG);
-        let is_store = has_log
+        let may_have_held_a_run = [LOG, SPIKES, STATE, PROBES].into_iter().any(has);
+        let is_store = has(LOG)
             && self.backend.get_range(&format!("{prefix}{FIRST_RECORD}"), 0..1).await?.is_some()
             || has(HEADERS)
                 && self
@@ -55,7 +63,7 @@ impl Store {
         Ok(Folder {
             below: names.iter().map(|name| format!("{prefix}{name}/")).collect(),
             prefix,
-            has_log,
+            may_have_held_a_run,
             is_store,
         })
     }
@@ -64,7 +72,7 @@ impl Store {
 struct Folder {
     /// What the keys in it begin with. It is empty or ends in `/`.
     prefix: String,
-    has_log: bool,
+    may_have_held_a_run: bool,
     is_store: bool,
     /// The prefixes of the folders in it that could hold other stores.
     below: Vec<String>,

@@ -22,7 +22,7 @@ use crate::layout::{
     record_key, record_name, removal_mark_key,
 };
 use crate::seal::unseal;
-use crate::{Author, BackendError, Result, RunId, Store};
+use crate::{Author, BackendError, Result, RunId, Store, StoreError};
 
 /// Whether a run could have given this name, after its identity, to an object in some folder.
 type IsOurs = fn(&str) -> bool;
@@ -106,7 +106,9 @@ impl Store {
         let needs_marker = has_held_a_run && self.first_foreign_name().await?.is_some();
         let records = keys.iter().filter(|key| key.starts_with(LOG));
         let begun: HashSet<_> = records.filter_map(|key| owner_of(name_in(key))).collect();
-        let mut marks: BTreeSet<_> = begun.iter().map(|&run| removal_mark_key(run)).collect();
+        let results = keys.iter().filter(|key| holds_results(key) && !is_draft(key));
+        let mut marks: BTreeSet<_> =
+            results.filter_map(|key| owner_of(name_in(key))).map(removal_mark_key).collect();
         // A full store takes neither, and a removal is what makes room there. If it is then cut short, the next launch is
         // refused until it has been repeated. The run's secret stands in for the marker until there is room.
         let lacks_marker = needs_marker && !self.mark_unless_full(REMOVED).await?;
@@ -158,6 +160,14 @@ impl Store {
             self.backend.delete(&mark).await?;
         }
         Ok(())
+    }
+
+    /// For a place without a header. Fails if a removal has begun there and has not ended.
+    pub(crate) async fn check_no_removal_is_unfinished(&self) -> Result<()> {
+        match self.backend.list(PROBES).await?.iter().any(|name| bare(name) == BEING_REMOVED) {
+            true => Err(StoreError::HalfRemoved(self.to_string())),
+            false => Ok(()),
+        }
     }
 
     /// Writes an empty object, and tells whether there was room for it.

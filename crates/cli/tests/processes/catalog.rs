@@ -227,6 +227,25 @@ fn pruning_deletes_only_what_was_shown_and_is_plainly_unwanted() {
 }
 
 #[test]
+fn the_rest_of_a_run_whose_pruning_was_killed_is_named_by_the_next() {
+    let lab = Lab::with_model(MODEL);
+    lab.run("runs/a", 20.0, "");
+    let folder = lab.path("runs/a/spikes/epoch-1").canonicalize().unwrap();
+    let killing = format!(
+        "strace -fqq -o /dev/null -P {} -e trace=unlinkat -e inject=unlinkat:error=EIO:signal=KILL",
+        folder.display()
+    );
+    let prune = "prune runs --name * --delete";
+    assert!(!lab.wrapped(&killing, prune).output().unwrap().status.success());
+    let said = |line| String::from_utf8(lab.command(line).output().unwrap().stderr).unwrap();
+    for line in ["list runs", prune] {
+        assert!(said(line).contains("runs/a holds the rest of a run"), "{line}: {}", said(line));
+    }
+    lab.stdout("remove runs/a");
+    assert!(!folder.exists() && !said(prune).contains("warning"));
+}
+
+#[test]
 fn a_comparison_says_what_differs_and_from_when() {
     let lab = Lab::with_model(MODEL);
     lab.run("a", 100.0, "--window 30");

@@ -108,6 +108,45 @@ fn nor_is_a_fork_of_which_only_the_states_are_still_to_be_moved() {
     assert_eq!(lab.path("store/state").read_dir().unwrap().count(), 2);
 }
 
+/// Leaves what `mv` has yet to move of a run, once it has come to the folder `next`.
+fn move_all_before(lab: &Lab, next: &str) {
+    fs::create_dir(lab.path("moved")).unwrap();
+    let names = lab.path("store").read_dir().unwrap().map(|entry| entry.unwrap().file_name());
+    for name in Vec::from_iter(names.filter(|name| name.to_str().unwrap() < next)) {
+        fs::rename(lab.path("store").join(&name), lab.path("moved").join(&name)).unwrap();
+    }
+}
+
+#[test]
+fn nor_does_a_launch_delete_a_single_window_or_a_lone_state() {
+    for (duration_ms, next, remedy) in [
+        (20.0, "spikes", "remove store"),
+        (40.0, "state", "run model --out store --duration 5 --threads 1 --overwrite"),
+    ] {
+        let lab = Lab::new();
+        lab.run("store", duration_ms, "--window 20");
+        move_all_before(&lab, next);
+        let message = refusal_without_a_write(&lab, "run model --out store --duration 60");
+        assert!(message.contains("has lost its log"), "{message}");
+        let listed = lab.command("list .").output().unwrap();
+        assert!(String::from_utf8(listed.stderr).unwrap().contains("store has lost its log"));
+        lab.stdout(remedy);
+        lab.run("store", 10.0, "");
+    }
+}
+
+/// A known issue. A launch that is killed while it copies that state leaves the same files.
+#[test]
+#[should_panic(expected = "gave exit status: 0")]
+fn nor_the_first_state_of_a_fork() {
+    let lab = Lab::new();
+    lab.run("warm", 10.0, "");
+    lab.run("store", 20.0, "--from warm");
+    move_all_before(&lab, "state");
+    fs::remove_dir_all(lab.path("store/state/epoch-1")).unwrap();
+    lab.refusal("run model --out store --duration 5 --threads 1");
+}
+
 /// A removal was killed, and the run was still whole or was restored.
 #[test]
 fn the_mark_of_an_old_removal_does_not_make_a_run_pass_for_removed() {

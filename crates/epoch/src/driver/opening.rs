@@ -267,6 +267,7 @@ impl<'a, S> Opening<'a, S> {
         }
         // A live parent's state may not last for as long as that takes, so it is not done for each copy.
         if self.forking.lock().await.is_none() {
+            store.check_holds_no_results().await?;
             store.probe().await?;
         }
         let created = self.create_with_copies(parent.as_ref()).await;

@@ -97,12 +97,12 @@ impl Store {
         Ok(listed > log.records())
     }
 
-    /// The run of which this place still holds records, though it has lost its header.
+    /// The run of which this place still holds records or results, though it has lost its header.
     pub async fn headless_run(&self) -> Result<Option<RunId>> {
         if self.run_id().await?.is_some() {
             return Ok(None);
         }
-        match self.check_no_header_is_lost().await {
+        match self.check_no_header_is_lost().await.and(self.check_holds_no_results().await) {
             Err(StoreError::LostLog { run, .. }) => Ok(Some(run)),
             checked => checked.map(|()| None),
         }
@@ -121,19 +121,32 @@ impl Store {
             self.check_run_was_removed(run.ok_or_else(|| damaged(old_run, 0, "is missing"))?, numbers)
                 .await?;
         }
-        self.check_no_results_are_left().await?;
+        self.check_runs_were_removed(|| self.runs_with_more_than_leftovers()).await?;
         self.lost_log(old_run).await?.map_or(Ok(()), Err)
     }
 
-    /// Where a landmark keeps the machines of a removed run from writing on, only so much can be left over.
-    async fn check_no_results_are_left(&self) -> Result<()> {
+    /// For a place without a header, in which a new run would delete what it finds. The parts of one window may have been
+    /// written after the removal of their run, but they may as well be the rest of a move, and only the user knows which.
+    pub async fn check_holds_no_results(&self) -> Result<()> {
+        self.check_runs_were_removed(|| async {
+            let (spikes, state) = try_join(self.parts_in(SPIKES), self.parts_in(STATE)).await?;
+            let computed = spikes.into_iter().chain(state).filter(|it| !matches!(it.1, Author::Fork(_)));
+            Ok(computed.map(|(run, ..)| run).collect())
+        })
+        .await
+    }
+
+    /// Fails if a run that `find` gives has neither a header nor the mark of a removal. That proves nothing on a medium
+    /// where no landmark keeps the machines of a removed run from writing on.
+    async fn check_runs_were_removed<F>(&self, find: impl Fn() -> F) -> Result<()>
+    where
+        F: Future<Output = Result<BTreeSet<RunId>>>,
+    {
         if self.backend.with_landmark().is_none() {
             return Ok(());
         }
-        for run in self.runs_with_more_than_leftovers().await? {
-            if !self.is_present_or_being_removed(run).await?
-                && self.runs_with_more_than_leftovers().await?.contains(&run)
-            {
+        for run in find().await? {
+            if !self.is_present_or_being_removed(run).await? && find().await?.contains(&run) {
                 let why = format!(
                     "has lost its log, but still holds results in `{SPIKES}` or `{STATE}`; restore what is missing, or \
                      delete the rest with `ranvier remove`"

@@ -39,7 +39,7 @@ use self::way::{Intent, Way};
 pub use self::way::{check_links_to, follow_links_to};
 use super::landmark::{HEAD, Landmark};
 use super::{Access, Backend, BackendError, Creation, FileCheck};
-use crate::layout::{LOG, is_secret, name_in};
+use crate::layout::{LOG, is_secret, name_in, parse_part_name};
 
 /// Linux's number for the error that ceph-fuse gives once its server has evicted it.
 const ESHUTDOWN: i32 = 108;
@@ -241,6 +241,10 @@ impl Directory {
         };
         let temp_file = TempFile::new(folder.map_or_else(|| root.try_clone(), Ok)?, target, mode)?;
         _ = share(temp_file.as_file(), root.as_file(), readers);
+        // If we have been paused, a removal may have ended meanwhile. One that comes from now on finds this file.
+        if parse_part_name(target).is_some() {
+            self.check_landmark(&root, target)?;
+        }
         Ok(temp_file)
     }
 }
