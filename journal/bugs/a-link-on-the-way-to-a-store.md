@@ -20,7 +20,7 @@ So is a colleague's link to their group's folder on a host that does not know th
 The link's folder is no evidence either. If only we may write it now, it may have been open when the link was made, and outside a container such a link is refused for that reason. Trusting it would trade a refusal that names its remedy for a run that a colleague can have deleted.
 
 **Found later.** A reviewer of the pages showed that in a container such a link had a report *replace* a private file. Now it leads only to a name that is free, and the same goes for exports and for what Python saves
-(`in_a_container_no_file_is_replaced_through_a_link_that_may_be_a_colleague_s`). A link in `/` is trusted, since no colleague can write there, and clusters keep their scratch folders behind one. That rule has no test.
+(`in_a_container_no_file_is_replaced_through_a_link_that_may_be_a_colleague_s`). A link in `/` is trusted, since no colleague can write there, and clusters keep their scratch folders behind one. `in_a_container_a_run_is_removed_through_a_link_in_the_top_folder_unless_others_may_write_there` shows that.
 The cost: in a container, an export or a sweep's table that is written a second time through any other link of root's is refused, until the folder is named itself.
 A tester of that fix found that a link to a folder of root's still passed, also for a removal, since both owners look the same in a container. Such owners no longer count as one, which the same test shows.
 So root's link to a folder of its own is refused there too, for a removal or a replacement.

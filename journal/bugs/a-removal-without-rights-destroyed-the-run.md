@@ -13,7 +13,16 @@
 
 **Cost.** Two calls for each folder, and one for each file under another user's sticky bit.
 
-**Tried in vain.** Nothing. S3 has no way to ask, so a policy that allows deleting the log and not the parts still ends a removal halfway. So does a single file that is immutable.
+**Tried in vain.** Nothing.
 
 **Found later,** by a tester of this fix. Root was exempt from the sticky bit even in a container, where it has no power over users whom that does not know. And the top of the store was only checked if it held a secret, which a copy may lack.
 Both are checked now: `so_it_does_for_the_root_of_a_container` and `so_does_a_protected_copy_that_has_no_secret`. So `remove` also refuses such a copy until its top may be written.
+
+**The rest of that.** An immutable file, or a policy on S3 that protects the parts and not the log, still ended a removal halfway. Now a directory asks `statx` for the attributes of each file and folder.
+S3 has no call that asks, but judges a deletion before it looks for the object. So for each folder a removal first deletes a key that has never existed, and that begins and ends like a real one.
+And if a deletion is refused all the same once the old run has gone, `--overwrite` warns and makes the new one.
+The tests are `so_does_one_with_an_immutable_file_or_a_folder_that_only_takes_more`, `a_run_stays_whole_if_a_policy_protects_some_of_it` on Ceph, and `the_new_run_is_made_although_a_part_of_the_old_one_turns_out_to_be_protected`.
+It costs one call for each file in a directory, and one for each folder on S3, where a bucket that keeps versions gets a delete marker for each.
+
+**Still open.** A policy that names single objects, or a file server whose protection `statx` does not show, still ends a removal halfway. Only the deletion itself tells of those, and it cannot be undone without a copy of all that went before it.
+A deletion with a false `If-Match` would ask about the very key, but a service that ignores the condition would carry it out. `tests/known_issues/test_believing.py` shows it.

@@ -15,7 +15,7 @@ from .models import cells, network
 
 @fails
 def test_a_run_stays_whole_if_one_of_its_files_cannot_be_deleted(lab: Lab) -> None:
-    """Only a try tells that of such a file, or of a policy on S3."""
+    """Only a try tells that of such a file, or of a policy on S3 that names it."""
     ranvier("run", lab.file_of(network([cells("E", 1)], [])), "--out", lab.store, "--duration", 5)
     part = next(lab.store.glob("state/*/*.part"))
     fail = ["-e", "trace=unlinkat", "-e", "inject=unlinkat:error=EPERM", "-P", part.name]

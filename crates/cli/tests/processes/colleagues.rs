@@ -4,12 +4,15 @@
 use std::fs::{self, File, Permissions};
 use std::io::Write;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink};
+use std::panic;
+use std::path::Path;
 use std::process::{Command, Output};
 
 use nix::sys::stat::Mode;
 use nix::unistd::{geteuid, mkfifo};
 
 use crate::lab::{FOR_EVER_MS, Job, Lab, eventually};
+use crate::lists::first_file;
 
 const OWNER: u32 = 61_001;
 const COLLEAGUE: u32 = 61_002;
@@ -230,6 +233,53 @@ fn so_does_a_protected_copy_that_has_no_secret() {
     fs::remove_file(lab.of_run("store", "secret")).unwrap();
     fs::set_permissions(lab.path("store"), Permissions::from_mode(0o555)).unwrap();
     assert_is_not_overwritten(&lab, OWNER, "");
+}
+
+/// Not every root may set these attributes, and not every file system has them.
+#[test]
+fn so_does_one_with_an_immutable_file_or_a_folder_that_only_takes_more() {
+    let Some(lab) = lab_with_store(0o755) else { return };
+    assert_extends(&lab, OWNER, "022");
+    let part = first_file(&lab, "store/state/epoch-1");
+    for (attribute, path) in [("i", part), ("a", lab.path("store/spikes/epoch-1"))] {
+        let set = |sign: char| Command::new("chattr").arg(format!("{sign}{attribute}")).arg(&path).output();
+        if set('+').is_ok_and(|it| it.status.success()) {
+            let outcome = panic::catch_unwind(|| assert_is_not_overwritten(&lab, OWNER, ""));
+            set('-').unwrap();
+            outcome.unwrap();
+        }
+    }
+    lab.stdout("verify store");
+}
+
+/// Clusters keep such a link to their scratch folders. The lab's folder is the `/` of this container.
+#[test]
+fn in_a_container_a_run_is_removed_through_a_link_in_the_top_folder_unless_others_may_write_there() {
+    let Some(lab) = lab_with_store(0o755) else { return };
+    assert_extends(&lab, OWNER, "022");
+    symlink("store", lab.path("scratch")).unwrap();
+    let mut script = String::new();
+    for name in ["usr", "lib", "lib64", "etc", "proc", "dev"] {
+        let outside = Path::new("/").join(name);
+        if let Ok(target) = outside.read_link() {
+            symlink(target, lab.path(name)).unwrap();
+        } else if outside.exists() {
+            fs::create_dir(lab.path(name)).unwrap();
+            script += &format!("mount --rbind /{name} {name} && ");
+        }
+    }
+    fs::write(lab.path("enter"), script + "exec unshare --root=. /ranvier remove /scratch").unwrap();
+    fs::set_permissions(lab.path("enter"), Permissions::from_mode(0o644)).unwrap();
+    let remove = |mode_of_top| {
+        fs::set_permissions(lab.path(""), Permissions::from_mode(mode_of_top)).unwrap();
+        let output =
+            as_user(&lab, OWNER, "022", "unshare --map-root-user --mount sh enter").output().unwrap();
+        String::from_utf8(output.stderr).unwrap()
+    };
+    for (mode_of_top, outcome) in [(0o775, "this container"), (0o755, "removed the run")] {
+        let said = remove(mode_of_top);
+        assert!(said.contains(outcome), "{mode_of_top:o}: {said}");
+    }
 }
 
 #[test]

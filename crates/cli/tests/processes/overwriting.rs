@@ -406,6 +406,24 @@ fn a_launch_that_cannot_start_its_ranks_keeps_the_old_run() {
     }
 }
 
+/// As with a policy on S3 that names one object, which no check beforehand can find.
+#[test]
+fn the_new_run_is_made_although_a_part_of_the_old_one_turns_out_to_be_protected() {
+    let lab = Lab::new();
+    lab.run("store", 10.0, "--seed 2");
+    let part = crate::lists::first_file(&lab, "store/state/epoch-1");
+    let name = part.file_name().unwrap().display();
+    let protecting =
+        format!("strace -fqq -o /dev/null -P {name} -e trace=unlinkat -e inject=unlinkat:error=EPERM");
+    for _ in 0..2 {
+        let line = "run model --out store --duration 5 --threads 1 --overwrite";
+        let output = lab.wrapped(&protecting, line).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success() && said.contains("some of its files stay"), "{output:?}");
+    }
+    lab.finish_and_compare("store", "");
+}
+
 #[test]
 fn a_parent_that_is_removed_once_the_old_run_has_gone_is_not_missed() {
     let lab = Lab::new();

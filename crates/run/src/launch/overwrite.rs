@@ -6,7 +6,7 @@ use std::io;
 use ranvier_epoch::{Experiment, LocalRanks, Parent, PreparedFork, RankEvent};
 use ranvier_exchange::pace_neighbours;
 use ranvier_model::Step;
-use ranvier_store::{RunId, Store, StoreError};
+use ranvier_store::{BackendError, RunId, Store, StoreError};
 
 use super::CheckedLaunch;
 use super::requeueing::{note_overwriting_of, resumes};
@@ -78,11 +78,22 @@ impl Overwrite {
         let only = if let Self::Only { run, .. } = self { Some(run) } else { None };
         // A sweep has its own copy of the model, and the old run's log may be beyond reading.
         let keeps_model = relies_on_store && only.is_none();
-        clear_for(store, &experiment.network, keeps_model, only, fork.as_ref().map(PreparedFork::run))
-            .await?;
-        let Some(fork) = fork else { return Ok(Vec::new()) };
-        // If that fails, the launch creates the run in its usual way, which waits for the store.
-        Ok(fork.create(store, experiment).await.unwrap_or_default())
+        let (old, next) = (store.run_id().await?, fork.as_ref().map(PreparedFork::run));
+        let mut warnings = match clear_for(store, &experiment.network, keeps_model, only, next).await {
+            Ok(()) => Vec::new(),
+            // To give up now would leave the user with neither run.
+            Err(Error::Store(StoreError::Backend(BackendError::Permanent(why))))
+                if old.is_some() && store.run_id().await == Ok(None) =>
+            {
+                vec![format!("the old run is gone, but some of its files stay: {why}")]
+            }
+            Err(error) => return Err(error),
+        };
+        if let Some(fork) = fork {
+            // If that fails, the launch creates the run in its usual way, which waits for the store.
+            warnings.extend(fork.create(store, experiment).await.unwrap_or_default());
+        }
+        Ok(warnings)
     }
 }
 

@@ -8,6 +8,7 @@ use futures::future::BoxFuture;
 use ranvier_model::{ListColumns, Model};
 use ranvier_store::backend::S3;
 use ranvier_store::*;
+use serde_json::json;
 use tokio::sync::RwLock;
 
 use crate::fixture::*;
@@ -53,6 +54,30 @@ async fn versioning_that_is_turned_on_under_a_writer_ends_it_at_its_next_creatio
         matches!(&refusal, Err(BackendError::Permanent(why)) if why.contains("keeps versions")),
         "{refusal:?}"
     );
+}
+
+#[tokio::test]
+#[ignore = "needs Ceph"]
+async fn a_run_stays_whole_if_a_policy_protects_some_of_it() {
+    let _shared = CLUSTER.read().await;
+    // The other gateways may hear of a policy a moment later.
+    let gateway = variable("AWS_ENDPOINT_URL").split(',').next().unwrap().to_owned();
+    for (pattern, is_protected) in [("run/state/*", true), ("*.part", true), ("other/*", false)] {
+        let name = format!("policy-{}", fastrand::u32(..));
+        ask(&name, &["--request", "PUT"]);
+        let store = Store::new(Arc::new(S3::at(&format!("{name}/run"), &gateway).unwrap().with_retries()), 1);
+        let script = Script::small();
+        script.run(&store, 2).await;
+        let resource = format!("arn:aws:s3:::{name}/{pattern}");
+        let denial =
+            json!({ "Effect": "Deny", "Principal": "*", "Action": "s3:DeleteObject", "Resource": resource });
+        let policy = json!({ "Version": "2012-10-17", "Statement": [denial] }).to_string();
+        ask(&format!("{name}?policy="), &["--request", "PUT", "--data", &policy]);
+
+        let removed = store.remove_run(store.run_objects(&[]).await.unwrap().unwrap()).await;
+        assert_eq!(removed.is_err(), is_protected, "{pattern}: {removed:?}");
+        assert_eq!(spikes(&store).await.ok(), is_protected.then(|| script.recorded(2 * WINDOW)), "{pattern}");
+    }
 }
 
 #[tokio::test]

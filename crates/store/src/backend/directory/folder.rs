@@ -20,6 +20,7 @@ use nix::sys::statfs::{
 };
 use nix::sys::statvfs::FsFlags;
 use nix::unistd::{AccessFlags, UnlinkatFlags, faccessat, geteuid, linkat, unlinkat};
+use rustix::fs::{StatxAttributes, StatxFlags, statx};
 
 use super::container::ANYBODY;
 use super::sharing::STICKY;
@@ -100,11 +101,15 @@ impl Folder {
         Ok(unlinkat(&self.0, name, UnlinkatFlags::NoRemoveDir)?)
     }
 
-    /// Fails if this user's rights do not allow deleting the files with these `names`.
+    /// Fails if this user's rights, or the files' attributes, do not allow deleting the files with these `names`.
     pub fn check_right_to_delete(&self, names: &[String]) -> io::Result<()> {
         // Some containers refuse the call that asks about the effective user.
         let may_write = |flags| faccessat(&self.0, ".", AccessFlags::W_OK | AccessFlags::X_OK, flags);
         may_write(AtFlags::AT_EACCESS).or_else(|_| may_write(AtFlags::empty()))?;
+        if let Some(name) = names.iter().map(String::as_str).chain(["."]).find(|it| self.is_protected(it)) {
+            let why = format!("`{name}` is immutable or append-only there, as `lsattr` shows");
+            return Err(io::Error::new(ErrorKind::InvalidData, why));
+        }
         let (folder, user) = (self.0.metadata()?, geteuid());
         // The root of a container has no power over users whom that does not know.
         let has_power_over = |owner| owner == user.as_raw() || user.is_root() && *ANYBODY != Some(owner);
@@ -114,6 +119,14 @@ impl Folder {
         };
         let is_restricted = folder.mode() & STICKY != 0 && folder.uid() != user.as_raw();
         if is_restricted && names.iter().any(is_anothers) { Err(Errno::EPERM.into()) } else { Ok(()) }
+    }
+
+    /// Whether `chattr` keeps even root from deleting a file, or what is in a folder. No file server is asked for news.
+    fn is_protected(&self, name: &str) -> bool {
+        let flags = rustix::fs::AtFlags::SYMLINK_NOFOLLOW | rustix::fs::AtFlags::STATX_DONT_SYNC;
+        statx(&self.0, name, flags, StatxFlags::empty()).is_ok_and(|it| {
+            it.stx_attributes.intersects(StatxAttributes::IMMUTABLE | StatxAttributes::APPEND)
+        })
     }
 
     /// Fails unless it is empty.

@@ -4,6 +4,7 @@ mod clock;
 mod copies;
 mod gateways;
 mod multipart;
+mod rights;
 #[cfg(test)]
 mod tests;
 mod versioning;
@@ -272,6 +273,10 @@ impl Backend for S3 {
         check: &FileCheck<'_>,
     ) -> Result<(), BackendError> {
         self.put_file(key, file, check).await
+    }
+
+    async fn check_removal(&self, keys: &[String]) -> Result<(), BackendError> {
+        self.check_right_to_delete(keys).await
     }
 
     async fn overwrite(&self, key: &str, bytes: Bytes) -> Result<(), BackendError> {

@@ -1,0 +1,36 @@
+//! Finding out whether a bucket's policy allows a removal, before that has deleted anything.
+//!
+//! S3 has no call that asks. But it judges a deletion by its key before it looks for the object, so deleting one that has
+//! never existed gives the answer for all keys that are like its own.
+
+use std::collections::BTreeMap;
+
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::S3;
+use crate::BackendError;
+use crate::backend::CALLS_IN_FLIGHT;
+use crate::layout::{TEMP_MARK, bare, name_in};
+
+impl S3 {
+    /// Fails if a policy protects a folder of these `keys`, or a kind of name in it.
+    pub(super) async fn check_right_to_delete(&self, keys: &[String]) -> Result<(), BackendError> {
+        let mut one_of_each_folder = BTreeMap::new();
+        for key in keys.iter().filter(|key| !key.contains(TEMP_MARK)) {
+            one_of_each_folder.insert(key.strip_suffix(name_in(key)), key);
+        }
+        let tries: Vec<_> = one_of_each_folder.into_values().map(|key| self.delete_one_like(key)).collect();
+        stream::iter(tries).buffered(CALLS_IN_FLIGHT).try_collect().await
+    }
+
+    /// The key keeps its beginning and its end, by which policies choose.
+    async fn delete_one_like(&self, key: &str) -> Result<(), BackendError> {
+        let (beginning, end) = key.split_at(key.len() - bare(name_in(key)).len());
+        match self.delete_object(&format!("{beginning}{:016x}-{end}", fastrand::u64(..))).await {
+            Err(BackendError::Permanent(why)) => Err(BackendError::Permanent(format!(
+                "cannot remove the run, which is left as it was, since {key} may not be deleted: {why}"
+            ))),
+            outcome => outcome,
+        }
+    }
+}
