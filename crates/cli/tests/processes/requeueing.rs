@@ -111,6 +111,28 @@ fn a_requeued_job_spares_what_was_computed_in_its_store_while_it_waited() {
     }
 }
 
+/// In a job that was submitted from the lab's folder, on a `node` that has a home of its own.
+fn on_node(lab: &Lab, node: &str, restarts: u32) -> Lab {
+    let (home, folder) = (lab.path(node), lab.path(""));
+    let places = format!("XDG_STATE_HOME={} SLURM_SUBMIT_DIR={}", home.display(), folder.display());
+    lab.under(&format!("env {places} SLURM_JOB_ID=7 SLURM_RESTART_COUNT={restarts}"))
+}
+
+#[test]
+fn so_it_does_if_each_node_has_its_own_home() {
+    let lab = Lab::new();
+    lab.run("store", 5.0, "--seed 3");
+    // It was requeued before it had come to the store.
+    let first = on_node(&lab, "a", 1).run("store", 5.0, "--overwrite");
+    assert_eq!(on_node(&lab, "b", 2).run("store", 10.0, "--overwrite")["run_id"], first["run_id"]);
+    fs::remove_dir_all(lab.path("store")).unwrap();
+    let made = lab.run("store", 5.0, "--seed 2");
+    let refusal =
+        on_node(&lab, "c", 3).refusal("run model --out store --duration 10 --threads 1 --overwrite");
+    assert!(refusal.contains("while this job waited"), "{refusal}");
+    assert_eq!(results(&lab.status("store")), results(&made));
+}
+
 #[test]
 fn a_requeued_job_replaces_the_run_that_it_was_cut_off_from_removing() {
     let lab = Lab::new();
@@ -168,6 +190,19 @@ fn a_requeued_sweep_spares_the_runs_that_were_made_while_it_waited() {
     let before = lab.stdout("list all --json");
     assert!(String::from_utf8(in_job(2).stderr).unwrap().contains("while this job waited"));
     assert_eq!(lab.stdout("list all --json"), before);
+}
+
+/// A known issue. The script skips its first sweep after the requeue, and its notes do not tell the two apart.
+#[test]
+#[should_panic(expected = "while this job waited")]
+fn a_job_that_is_requeued_between_two_sweeps_into_one_folder_goes_on_with_the_second() {
+    let lab = Lab::new();
+    let line = |seed| format!("sweep model --out all --duration 5 --seeds {seed} --threads 1 --overwrite");
+    lab.stdout(&format!("{} --scale 0.25", line("1,2")));
+    for (restarts, seed) in [(0, "1"), (1, "2")] {
+        let output = output_in_job(&lab, 7, restarts, &line(seed));
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    }
 }
 
 #[test]
