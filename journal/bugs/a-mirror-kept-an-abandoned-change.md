@@ -15,3 +15,4 @@
 **Tried in vain.** Nothing.
 
 **What is left.** The records of earlier releases have no fingerprint, and nothing else in them shows their model. `an_epoch_of_an_earlier_release_does_not_follow_another_change` is expected to fail.
+No fix is possible: those files are written, and the mirror differs from a sound store of the abandoned change only in spikes that it would take a simulation to tell from its own. Refusing every change without a fingerprint would refuse all old stores that have one.

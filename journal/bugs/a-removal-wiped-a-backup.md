@@ -18,3 +18,4 @@ The second test had shown the mark and had been loosened; it is strict again. No
 
 **What is left.** On S3, or in a directory that is filled file by file, a removal still takes what is put back before the headers are, and up to 32 objects after that.
 No fix is possible for that. `rsync`, `cp -n` and `aws s3 sync` skip a file that is still there, so the removal then deletes the very object that it listed, and nothing in the store shows that a restore has begun.
+`so_does_a_removal_that_is_at_work_while_the_files_are_put_back_one_by_one` is expected to fail.

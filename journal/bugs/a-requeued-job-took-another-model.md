@@ -19,7 +19,8 @@ those in the note, the launch is refused before it deletes anything.
 A second step also took the noted model although its first had just run an edited file.
 
 **Still open.** Two steps with the same options, if the job is requeued just between them and then skips the first. It gives the same words to the same store as a job that repeats its one step, which has to resume.
-`tests/known_issues/test_requeueing.py` shows it.
+`tests/known_issues/test_requeueing.py` shows it. No fix is possible: the two scripts have given the same launches and left the same store and note, and Ranvier sees nothing else of them.
+A refusal would hit every job that is requeued while it analyses the run of its one step.
 A second tester found that in a loop of pilots from a file and large runs from the store, a large run got an earlier pilot's model or was refused. A model from a file now ends the use of the earlier ones
 (`in_a_loop_of_pilots_and_large_runs_each_large_one_has_the_model_of_its_pilot`). The refusals that remain are in the known issues.
 A third found that this failed after a second requeue, since each start judged anew how the script begins. A script now counts as one that begins with its own model only if every start has.

@@ -14,5 +14,4 @@ The run could then be neither resumed nor repaired.
 **Cost.** None: the check has only moved.
 
 **Found later.** A tester of that fix changed a list of 300 MB and put it back while its pieces were sent, and a damaged copy was shown. The check now also compares the file's length and `ctime`, and the upload begins again if those differ.
-Only that trial shows it.
-A third tester found that a repair then tried again for ever, since each try was held to the first `ctime`. Each is now held to that of the check before it. That too was only shown by hand.
+A third tester found that a repair then tried again for ever, since each try was held to the first `ctime`. Each is now held to that of the check before it. `a_list_that_is_changed_and_put_back_during_its_upload_is_sent_once_more` shows both.

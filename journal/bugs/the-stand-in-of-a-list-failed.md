@@ -14,4 +14,4 @@ resume from the store refused although nothing had to be downloaded.
 **Cost.** After two losses without a commit, a list that takes over 16 s to read may be downloaded needlessly.
 
 **Found later.** A tester of that fix found that 4 of 50 stops during a download left its file, since the thread that owned it outlived the process. The machine now owns each download from its first byte.
-That race has no test of its own.
+`a_stop_deletes_a_download_whose_thread_has_yet_to_notice` shows it.

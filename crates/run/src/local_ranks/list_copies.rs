@@ -1,6 +1,9 @@
 //! Ranks cannot read S3, so they read the user's own files of connection lists. If one of those fails them, the
 //! machine downloads the store's copy. It does not do so beforehand, since that may not fit.
 
+#[cfg(test)]
+mod tests;
+
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;

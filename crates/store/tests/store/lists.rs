@@ -2,11 +2,13 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use ranvier_model::{ListColumns, Model, Network};
 use ranvier_store::*;
 use serde_json::{Value, json};
 use tempfile::TempDir;
+use tokio::time::timeout;
 
 use crate::fixture::*;
 use crate::tap::{Dials, Tap};
@@ -109,6 +111,19 @@ async fn a_sound_copy_stays_if_its_file_is_written_again_during_a_slow_upload() 
     tap.dials().emptied_by_put = Some(setup.original.clone());
     assert_eq!(store.keep_lists(RUN, &setup.network).await, Ok(()));
     assert_eq!(fs::read(&setup.copies()[0]).unwrap(), contents);
+}
+
+/// A repair repeats the very call, with the same check.
+#[tokio::test]
+async fn a_list_that_is_changed_and_put_back_during_its_upload_is_sent_once_more() {
+    let [setup, _] = Setup::on_each_medium();
+    let (tap, store) = Tap::on(&setup.folder.path().join("run"));
+    tap.dials().swapped_during_upload = Some(setup.original.clone());
+    let patient = store.with_patience(|why| assert!(why.contains("has changed"), "{why}"));
+    // The limit only turns a hang into a failure.
+    let kept = timeout(Duration::from_secs(60), patient.keep_lists(RUN, &setup.network)).await;
+    assert_eq!(kept, Ok(Ok(())));
+    assert!(fs::read(&setup.copies()[0]).unwrap() == fs::read(&setup.original).unwrap());
 }
 
 #[tokio::test]

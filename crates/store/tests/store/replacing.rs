@@ -799,3 +799,28 @@ async fn a_deletion_that_is_on_its_way_spares_a_backup_that_is_put_back() {
         assert_eq!(store.verify().await.unwrap().damage, []);
     }
 }
+
+/// A known issue. Until both headers are back, nothing tells the files of a backup from those that are to be deleted.
+#[tokio::test]
+#[should_panic(expected = "the removal took files of the backup")]
+async fn so_does_a_removal_that_is_at_work_while_the_files_are_put_back_one_by_one() {
+    for calls in 0.. {
+        let place = directory();
+        let (store, gate) = (Store::new(place(), 1), Gate::new(place(), calls));
+        Script::small().run(&store, 2).await;
+        let (backup, gated) = (objects(&*place()).await, Store::new(gate.clone(), 2));
+        let mut removing = Box::pin(remove(&gated));
+        tokio::select! {
+            () = &mut removing => break,
+            () = gate.paused.notified() => {}
+        }
+        if store.run_id().await.unwrap().is_none() {
+            let (parts, rest) = backup.clone().into_iter().partition(|(key, _)| key.ends_with(".part"));
+            put_all(&place, parts).await;
+            gate.woken.notify_one();
+            removing.await;
+            put_all(&place, rest).await;
+            assert!(objects(&*place()).await == backup, "the removal took files of the backup");
+        }
+    }
+}

@@ -2,14 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, Permissions};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::{fmt, ops::Range};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use ranvier_store::backend::Directory;
+use ranvier_store::backend::{Directory, FileCheck};
 use ranvier_store::{Access, Backend, BackendError, Creation, Store};
 
 use crate::fixture::record_key;
@@ -37,6 +37,8 @@ pub struct Dials {
     pub undo_put: bool,
     /// This file is emptied during the next put.
     pub emptied_by_put: Option<PathBuf>,
+    /// This file holds other bytes while the next upload reads it, and then its own again.
+    pub swapped_during_upload: Option<PathBuf>,
     /// It tells where its files are. Otherwise it stands for S3.
     pub shows_paths: bool,
     /// Creation overwrites, as on S3 services that ignore the condition.
@@ -71,6 +73,17 @@ impl Backend for Tap {
         self.dials().emptied_by_put.take().into_iter().for_each(|file| fs::write(file, "").unwrap());
         let is_undone = std::mem::take(&mut self.dials().undo_put);
         if is_undone { self.directory.delete(key).await } else { Ok(()) }
+    }
+
+    async fn upload(&self, key: &str, file: &Path, check: &FileCheck<'_>) -> Result<(), BackendError> {
+        let mut bytes = fs::read(file).unwrap();
+        let swapped = self.dials().swapped_during_upload.take();
+        if let Some(original) = swapped {
+            write_at_a_later_date(&original, &bytes);
+            bytes.reverse();
+        }
+        check()?;
+        self.put(key, vec![bytes.into()]).await
     }
 
     fn local_path(&self, key: &str) -> Option<PathBuf> {
@@ -149,6 +162,15 @@ impl Backend for Tap {
 
     async fn delete(&self, key: &str) -> Result<(), BackendError> {
         self.directory.delete(key).await
+    }
+}
+
+/// The clock of a file system goes in ticks.
+fn write_at_a_later_date(path: &Path, bytes: &[u8]) {
+    let date = || fs::metadata(path).map(|it| (it.ctime(), it.ctime_nsec())).unwrap();
+    let before = date();
+    while date() == before {
+        fs::write(path, bytes).unwrap();
     }
 }
 
