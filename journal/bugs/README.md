@@ -41,6 +41,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A removal without the right to delete all of a run destroyed it](a-removal-without-rights-destroyed-the-run.md)
 - [A removal wiped a backup that had been put back](a-removal-wiped-a-backup.md)
 - [A request that was on its way damaged a backup on S3](a-late-request-damaged-a-backup.md)
+- [One damaged answer from S3 deleted a committed record](a-damaged-answer-deleted-a-record.md)
 - [A repair ruined a backup that had been put back](a-repair-ruined-a-backup.md)
 - [A run that overwrote the store of its own model could lose that model](a-run-lost-its-own-model.md)
 - [A run on another host that could not write seemed dead](a-run-that-could-not-write-seemed-dead.md)
@@ -208,6 +209,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 
 ## Hangs and crashes
 
+- [One bit that flipped on the way to or from S3 ended a run](a-bit-flipped-on-the-way-to-s3.md)
 - [One connection that lost its packets halted the run](a-connection-that-loses-its-packets.md)
 - [A directory that was away ended a run, and one that was deleted hung a launch](a-directory-that-was-away-ended-a-run.md)
 - [A fork might never begin](a-fork-might-never-begin.md)

@@ -97,6 +97,17 @@ impl StoreError {
     }
 }
 
+/// The outcome of a `first` read, or of a second if that shows damage. Bytes may also be damaged on their way.
+pub(crate) async fn unless_damaged<T, F>(first: Result<T>, read_again: impl FnOnce() -> F) -> Result<T>
+where
+    F: Future<Output = Result<T>>,
+{
+    match first {
+        Err(StoreError::DamagedPart { .. } | StoreError::DamagedLog { .. }) => read_again().await,
+        outcome => outcome,
+    }
+}
+
 /// A rule of the log that a record breaks.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]

@@ -121,6 +121,14 @@ impl Store {
 
     /// The key of the first record or of its copy, if something is wrong with that one, and what.
     pub(crate) async fn fault_of_headers(&self, log: &LogSummary) -> Result<Option<(String, &'static str)>> {
+        match self.compare_headers(log).await? {
+            None => Ok(None),
+            // One of them may only have been damaged on its way.
+            Some(_) => self.compare_headers(log).await,
+        }
+    }
+
+    async fn compare_headers(&self, log: &LogSummary) -> Result<Option<(String, &'static str)>> {
         let key = header_key(log.run());
         let Some(original) = self.original_header(log.run()).await? else {
             let is_damaged = self.has_damaged_first_record().await?;

@@ -7,6 +7,7 @@ use serde_json::Number;
 
 use super::{FORMAT_VERSION, History, LogFold, Record, RunHeader};
 use crate::backend::CALLS_IN_FLIGHT;
+use crate::error::unless_damaged;
 use crate::layout::{FIRST_RECORD, LOG, header_key, parse_record_name, record_key, record_name};
 use crate::seal::{seal, unseal};
 use crate::{Creation, LogViolation, Result, RunId, Store, StoreError};
@@ -261,11 +262,11 @@ impl Store {
     }
 
     pub(super) async fn record(&self, run: RunId, number: u64) -> Result<Option<Record>> {
-        self.backend
-            .get_text(&record_key(run, number))
-            .await?
-            .map(|bytes| decode(run, number, &bytes))
-            .transpose()
+        let read = || async {
+            let bytes = self.backend.get_text(&record_key(run, number)).await?;
+            bytes.map(|bytes| decode(run, number, &bytes)).transpose()
+        };
+        unless_damaged(read().await, read).await
     }
 
     fn encode(&self, run: RunId, number: u64, record: &Record) -> Bytes {

@@ -9,6 +9,7 @@ use futures::future::try_join_all;
 use ranvier_model::{NeuronId, Step};
 
 use super::section::{Section, SectionHeader, SectionKind};
+use crate::error::unless_damaged;
 use crate::layout::{STATE, parse_part_name, part_key, part_name, witnessed_run};
 use crate::{Author, Part, Parts, Result, RunId, Store, StoreError};
 
@@ -173,9 +174,12 @@ impl Store {
     ) -> Result<Vec<Section>> {
         let index_bytes = u64::from(part.index_bytes);
         let head_bytes = if part.bytes <= CHEAP_BYTES { part.bytes.max(index_bytes) } else { index_bytes };
-        let head = self.read_exactly(key, 0..head_bytes).await?;
-        let headers = parse_index(&head[..index_bytes as usize], part)
-            .ok_or_else(|| damaged(key, "has a damaged index"))?;
+        let read_head = || async {
+            let head = self.read_exactly(key, 0..head_bytes).await?;
+            let headers = parse_index(&head[..index_bytes as usize], part);
+            Ok((headers.ok_or_else(|| damaged(key, "has a damaged index"))?, head))
+        };
+        let (headers, head) = unless_damaged(read_head().await, read_head).await?;
 
         let mut wanted = Vec::new();
         let mut offset = index_bytes;
@@ -189,20 +193,12 @@ impl Store {
         let head = &head;
         let runs = wanted.chunk_by(|(a, _), (b, _)| b.start - a.end <= CHEAP_BYTES).map(|run| async move {
             let whole = run[0].0.start..run[run.len() - 1].0.end;
-            let bytes = if whole.end <= head_bytes {
-                head.slice(whole.start as usize..)
-            } else {
-                self.read_exactly(key, whole.clone()).await?
+            let read = || async { cut_sections(key, run, self.read_exactly(key, whole.clone()).await?) };
+            let first = match whole.end <= head_bytes {
+                true => cut_sections(key, run, head.slice(whole.start as usize..)),
+                false => read().await,
             };
-            let cut = |(span, header): &(Range<u64>, SectionHeader)| {
-                let body =
-                    bytes.slice((span.start - whole.start) as usize..(span.end - whole.start) as usize);
-                if crc32fast::hash(&body) != header.crc32 {
-                    return Err(damaged(key, format!("fails its checksum in bytes {span:?}")));
-                }
-                Ok(Section { header: header.clone(), body: body.into() })
-            };
-            run.iter().map(cut).collect::<Result<Vec<_>>>()
+            unless_damaged(first, read).await
         });
         Ok(try_join_all(runs.collect::<Vec<_>>()).await?.into_iter().flatten().collect())
     }
@@ -217,6 +213,19 @@ impl Store {
             None => Err(damaged(key, "is missing")),
         }
     }
+}
+
+/// Checks the sections with these spans of a part. The `bytes` begin with the first.
+fn cut_sections(key: &str, spans: &[(Range<u64>, SectionHeader)], bytes: Bytes) -> Result<Vec<Section>> {
+    let start = spans[0].0.start;
+    let cut = |(span, header): &(Range<u64>, SectionHeader)| {
+        let body = bytes.slice((span.start - start) as usize..(span.end - start) as usize);
+        if crc32fast::hash(&body) != header.crc32 {
+            return Err(damaged(key, format!("fails its checksum in bytes {span:?}")));
+        }
+        Ok(Section { header: header.clone(), body: body.into() })
+    };
+    spans.iter().map(cut).collect()
 }
 
 pub(super) fn parse_index(index: &[u8], part: &Part) -> Option<Vec<SectionHeader>> {

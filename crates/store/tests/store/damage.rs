@@ -177,3 +177,20 @@ async fn a_repair_saves_state_only_for_the_last_window_and_frees_what_it_replace
         assert_eq!((count("spikes"), count("state")), (3 + 1, state_parts));
     }
 }
+
+#[tokio::test]
+async fn a_bit_that_flips_on_its_way_to_a_reader_is_no_damage() {
+    let (script, (folder, store)) = (Script::small(), temporary());
+    script.run(&store, 2).await;
+    let (tap, reader) = Tap::on(folder.path());
+    for is_early in [true, false] {
+        for sound in 0.. {
+            tap.dials().flip = Some((sound, is_early));
+            assert_eq!(spikes(&reader).await, Ok(script.recorded(2 * WINDOW)), "after {sound} answers");
+            assert_eq!(reader.verify().await.map(|it| it.damage), Ok(Vec::new()), "after {sound} answers");
+            if tap.dials().flip.is_some() {
+                break;
+            }
+        }
+    }
+}

@@ -50,6 +50,19 @@ pub struct Dials {
     /// Only so many records can be read, and one more after each sync, as if a writer kept pace with the reader.
     pub written_records: Option<usize>,
     pub reads: usize,
+    /// After so many more answers with bytes, one has a bit flipped: in its first bytes, or else in its last.
+    pub flip: Option<(usize, bool)>,
+}
+
+impl Dials {
+    fn carry(&mut self, bytes: Bytes) -> Bytes {
+        let Some((sound, is_early)) = self.flip.filter(|_| bytes.len() > 16) else { return bytes };
+        self.flip = sound.checked_sub(1).map(|sound| (sound, is_early));
+        let mut bytes = bytes.to_vec();
+        let at = if is_early { 16 } else { bytes.len() - 4 };
+        bytes[at] ^= u8::from(sound == 0);
+        bytes.into()
+    }
 }
 
 impl Tap {
@@ -133,7 +146,7 @@ impl Backend for Tap {
                 return Err(BackendError::Transient("away".into()));
             }
         }
-        self.directory.get(key).await
+        Ok(self.directory.get(key).await?.map(|bytes| self.dials().carry(bytes)))
     }
 
     async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Bytes>, BackendError> {
@@ -143,7 +156,7 @@ impl Backend for Tap {
         dials.bytes_read += bytes.as_ref().map_or(0, Bytes::len);
         match dials.failing_reads {
             Some(period) if dials.reads.is_multiple_of(period) => Err(BackendError::Transient("slow".into())),
-            _ => Ok(bytes),
+            _ => Ok(bytes.map(|bytes| dials.carry(bytes))),
         }
     }
 

@@ -8,7 +8,8 @@ mod tests;
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use bytes::Bytes;
+use futures::future::{join_all, try_join};
 use object_store::{Attribute, Attributes, Error, ObjectStoreExt, PutPayload};
 use tokio::time::sleep;
 
@@ -37,13 +38,26 @@ impl S3 {
             return Ok(());
         };
         if landmark.loss.get().is_none()
-            && let Err(why) = record.check(self.get_range(&record.key, HEAD).await?)
+            && record.check(self.get_range(&record.key, HEAD).await?).is_err()
+            && let Err(why) = record.check(self.certain_head_of(&record.key).await?)
         {
             _ = landmark.loss.set(why);
         }
         let Some(why) = landmark.loss.get() else { return Ok(()) };
         self.clone().with_retries().take_back_all(landmark).await;
         Err(BackendError::Permanent(format!("in {self}, {why}")))
+    }
+
+    /// The first bytes of a record have no checksum of their own, and may be damaged on their way. Committed records would
+    /// be taken back if that passed for a copy, so two reads have to agree.
+    pub(super) async fn certain_head_of(&self, key: &str) -> Result<Option<Bytes>, BackendError> {
+        for _ in 0..2 {
+            let (first, second) = try_join(self.get_range(key, HEAD), self.get_range(key, HEAD)).await?;
+            if first == second {
+                return Ok(first);
+            }
+        }
+        Err(BackendError::Transient(format!("the answers of {self} about {key} differ")))
     }
 
     /// Creates an object unless its key is taken, and leaves none in a copy.

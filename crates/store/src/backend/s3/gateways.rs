@@ -74,6 +74,8 @@ impl Failure {
             (Some(408 | 409 | 429), _) | (_, Some("RequestTimeout" | "IncompleteBody")) => {
                 Self::Unanswered(why())
             }
+            // The body was damaged on its way.
+            (_, Some("XAmzContentSHA256Mismatch" | "BadDigest")) => Self::Unanswered(why()),
             // A proxy or a load balancer says that when it has no route, whatever the store holds.
             (Some(404), _) => Self::Unanswered("a 404 that is not from S3".into()),
             (Some(401 | 403), _) => Self::Denied(why()),

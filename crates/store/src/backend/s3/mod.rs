@@ -27,7 +27,7 @@ use tokio::time::{Instant, sleep};
 
 use self::clock::ServiceClock;
 use self::gateways::{Failure, Gateways, root_cause};
-use super::landmark::{HEAD, Landmark};
+use super::landmark::Landmark;
 use super::{Backend, BackendError, Creation, FileCheck};
 use crate::backend::CALLS_IN_FLIGHT;
 
@@ -312,7 +312,7 @@ impl Backend for S3 {
     /// S3 shows an object only once it is durable. So there is only the landmark to move.
     async fn make_durable(&self, key: &str) -> Result<(), BackendError> {
         if let Some(landmark) = self.landmark.as_ref().filter(|_| Landmark::can_be(key)) {
-            let (head, _) = try_join(self.get_range(key, HEAD), self.check_landmark(key)).await?;
+            let (head, _) = try_join(self.certain_head_of(key), self.check_landmark(key)).await?;
             head.iter().for_each(|head| landmark.note(key, head));
         }
         Ok(())

@@ -130,6 +130,7 @@ async fn an_error_ends_the_run_only_if_waiting_cannot_help_and_fails_over_only_i
         (507, "InsufficientCapacity", true, "is full", 1),
         (404, "NoSuchUpload", true, "must begin again", 1),
         (400, "RequestTimeout", true, "gateway 1: RequestTimeout", 2),
+        (400, "XAmzContentSHA256Mismatch", true, "gateway 1: XAmzContentSHA256Mismatch", 2),
         (429, "TooManyRequests", true, "slow or unreachable", 2),
         (503, "SlowDown", true, "slow or unreachable", 2),
     ] {

@@ -20,7 +20,10 @@ const MARK: &str = "x-amz-meta-writer";
 /// Knows each object's writer. A part with the number `n` takes `100 n` ms to arrive, and does so even if its call is
 /// dropped. Each other request takes effect at once, and its answer takes 10 ms longer than the last.
 #[derive(Clone, Debug, Default)]
-struct Bucket(Arc<Mutex<(BTreeMap<String, String>, u64)>>);
+struct Bucket(Arc<Mutex<(BTreeMap<String, String>, u64)>>, Arc<ReadsBeforeDamage>);
+
+/// Once this has been counted down to zero, one read is answered with another byte.
+type ReadsBeforeDamage = Mutex<Option<u32>>;
 
 impl Bucket {
     async fn with_launch() -> (Self, Arc<dyn Backend>) {
@@ -64,7 +67,12 @@ impl HttpService for Bucket {
             };
             sleep(Duration::from_millis(delay_ms)).await;
         }
-        let body = if writer.is_some() { "x" } else { "<Error><Code>NoSuchKey</Code></Error>" };
+        let mut body = if writer.is_some() { "x" } else { "<Error><Code>NoSuchKey</Code></Error>" };
+        if request.method() == "GET" && writer.is_some() {
+            let mut reads = self.1.lock().unwrap();
+            body = if *reads == Some(0) { "y" } else { body };
+            *reads = reads.and_then(|reads| reads.checked_sub(1));
+        }
         let mut response = HttpResponse::new(body.to_owned().into());
         let found = if request.headers().contains_key("range") { 206 } else { 200 };
         *response.status_mut() = if writer.is_some() { found } else { 404 }.try_into().unwrap();
@@ -110,5 +118,21 @@ async fn nor_does_one_whose_call_was_dropped_as_its_launch_ended() {
         }
         launch.take_back_late_writes().await;
         assert_eq!(bucket.keys_in_the_end().await.len() as u64, if is_replaced { 0 } else { 1 + PARTS });
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_answer_that_is_damaged_on_its_way_does_not_pass_for_a_backup() {
+    let records = [2, 3].map(|number| RECORD.replace("1.json", &format!("{number}.json")));
+    for reads in 0.. {
+        let (bucket, launch) = Bucket::with_launch().await;
+        client_of(1, bucket.clone()).create(&records[0], "x".into()).await.unwrap();
+        *bucket.1.lock().unwrap() = Some(reads);
+        launch.make_durable(&records[0]).await.unwrap();
+        launch.create(&records[1], "x".into()).await.unwrap();
+        assert_eq!(bucket.keys_in_the_end().await.len(), 3);
+        if bucket.1.lock().unwrap().is_some() {
+            break;
+        }
     }
 }
