@@ -36,6 +36,8 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A sweep replaced the table of another](a-sweep-replaced-anothers-table.md)
 - [A requeued job overwrote its own run](a-requeued-job-overwrote-its-own-run.md)
 - [A requeued job replaced a run that was made while it waited](a-requeued-job-replaced-a-newer-run.md)
+- [An inherited count hid a job's first requeue](an-inherited-count-hid-a-requeue.md)
+- [A requeued job meant another time of its parent than it got](a-requeued-job-forked-from-another-time.md)
 - [After a short outage of its store, a requeued job overwrote its own run](an-outage-made-a-requeue-overwrite.md)
 - [A store that had lost its oldest files was taken for empty](a-purged-store-was-taken-for-empty.md)
 - [A removal without the right to delete all of a run destroyed it](a-removal-without-rights-destroyed-the-run.md)

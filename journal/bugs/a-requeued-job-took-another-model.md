@@ -24,3 +24,6 @@ A refusal would hit every job that is requeued while it analyses the run of its 
 A second tester found that in a loop of pilots from a file and large runs from the store, a large run got an earlier pilot's model or was refused. A model from a file now ends the use of the earlier ones
 (`in_a_loop_of_pilots_and_large_runs_each_large_one_has_the_model_of_its_pilot`). The refusals that remain are in the known issues.
 A third found that this failed after a second requeue, since each start judged anew how the script begins. A script now counts as one that begins with its own model only if every start has.
+
+A fourth, of the operator's tools, found the other side of that rule: a script with a pilot that it skips, a large run, and a third step from a file gave the large run the third step's model. If that step was cut off, the script cannot be past it, so the launch is now refused
+(`a_step_does_not_take_the_model_of_the_next_in_which_its_job_was_requeued`). If it had ended, the store and the note are those of the loop of pilots, which means the opposite, and no rule can serve both. `nor_that_of_one_which_had_ended` is expected to fail.

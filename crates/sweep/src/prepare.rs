@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use ranvier_epoch::{Parent, ParentPin};
 use ranvier_model::{Network, Seeds, TimeGrid};
-use ranvier_run::{Error, LayoutRequest, ModelSource, RunEstimate, note_overwriting};
+use ranvier_run::{
+    Error, LayoutRequest, ModelSource, RunEstimate, model_at_time_meant, note_overwriting, time_meant,
+};
 use ranvier_store::{RunHeader, Store, StoreError};
 
 use crate::folder::WorkFolder;
@@ -29,7 +31,14 @@ impl Sweep {
                 request.out
             )));
         }
-        let (points, shared) = (request.design.named_points(), ModelSource::open(&request.model, &[]).await?);
+        let (points, mut shared) =
+            (request.design.named_points(), ModelSource::open(&request.model, &[]).await?);
+        if request.overwrite {
+            shared = model_at_time_meant(shared, &Store::open(&request.out)?).await?;
+            if let (Some(parent), None) = (&request.parent, request.parent_time_ms) {
+                request.parent_time_ms = time_meant(&Store::open(parent)?).await?;
+            }
+        }
         let all_seeds = request.design.all_seeds(shared.seeds.unwrap_or(DEFAULT_SEEDS));
         let names =
             || points.iter().flat_map(|point| all_seeds.iter().map(|&seeds| point.name_of_run(seeds)));

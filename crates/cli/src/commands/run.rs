@@ -8,10 +8,10 @@ use std::time::Instant;
 use anyhow::{Result, ensure};
 use futures::{Stream, StreamExt};
 use ranvier_epoch::{Ending, Event, Interrupt};
-use ranvier_model::{Network, Seeds};
+use ranvier_model::{Network, Seeds, Step};
 use ranvier_run::{
     CheckedLaunch, Invocation, Launch, Launcher, LayoutRequest, ModelSource, MpiJob, MpiNode, Overwrite,
-    ProvenanceWriter, RunSummary, has_begun_with, models_meant,
+    ProvenanceWriter, RunSummary, has_begun_with, model_at_time_meant, models_meant, note_stage, time_meant,
 };
 use ranvier_store::{Downloads, RunId, Store};
 use serde::Serialize;
@@ -88,6 +88,8 @@ struct Machine {
     progress: RunProgress,
     invocation: Invocation,
     how_to_resume: String,
+    /// Its last step, unless it is one of a sweep's many runs, of which a job keeps no notes.
+    stage: Option<Step>,
     json: bool,
     _downloads: Downloads,
     _new_store: Option<NewStore>,
@@ -176,6 +178,13 @@ async fn prepare(
         (_, true) => "the same command without --overwrite resumes".to_owned(),
         _ => "the same command resumes".to_owned(),
     };
+    let parent_time_ms = match (&args.from, args.caller.from_time, overwrite) {
+        (Some(parent), None, Overwrite::Always | Overwrite::ByCaller) => {
+            time_meant(&Store::open(parent)?).await?
+        }
+        (_, given, _) => given,
+    };
+    let stage = args.caller.copy_with_lists_in.is_none().then(|| network.ceil_to_steps(args.duration).max(1));
     let ClusterArgs { min_machines, spare, timeout, interface, address, ports } = args.cluster;
     let launch = Launch {
         seeds: Seeds { seed: args.model.seed(&source), trial },
@@ -185,7 +194,7 @@ async fn prepare(
         parent: args.from,
         run_id: args.caller.run_id,
         parent_id: args.caller.from_id,
-        parent_time_ms: args.caller.from_time,
+        parent_time_ms,
         parent_fingerprint: args.caller.from_fingerprint,
         change_at_ms: args.change_at,
         duration_ms: args.duration,
@@ -218,6 +227,7 @@ async fn prepare(
         progress,
         invocation,
         how_to_resume,
+        stage,
         json: args.json,
         _downloads,
         _new_store,
@@ -256,7 +266,7 @@ async fn model_to_overwrite_with(
     command: &str,
 ) -> Result<ModelSource> {
     if !source.is_run_in(store) {
-        return args.model.apply_to(source);
+        return args.model.apply_to(model_at_time_meant(source, store).await?);
     }
     let meant = models_meant(store, &wording(args)).await?;
     let meant: Vec<_> = meant.into_iter().map(|it| args.model.apply_to(it)).collect::<Result<_>>()?;
@@ -284,7 +294,8 @@ fn wording(RunArgs { model, trial, duration, .. }: &RunArgs) -> String {
 }
 
 async fn take_part(machine: Machine, interrupts: impl Stream<Item = Interrupt>) -> Result<Exit> {
-    let Machine { launch, store, is_reporter, mut progress, invocation, how_to_resume, json, .. } = machine;
+    let Machine { launch, store, is_reporter, mut progress, invocation, how_to_resume, stage, json, .. } =
+        machine;
     let mut provenance = is_reporter.then(|| ProvenanceWriter::new(&launch, invocation));
     let on_event = |event| {
         provenance.iter_mut().for_each(|writer| writer.see(&event));
@@ -312,6 +323,11 @@ async fn take_part(machine: Machine, interrupts: impl Stream<Item = Interrupt>) 
     let exit = exit_at(outcome.ending);
     if !is_reporter {
         return Ok(exit);
+    }
+    if let Some(until) = stage.filter(|_| summary.finished)
+        && let Err(error) = note_stage(&Store::open(&store)?, &outcome, until).await
+    {
+        note(format_args!("warning: this requeued job cannot note how far its script has come: {error}"));
     }
     if let Some(few) = too_few(summary.fewest_machines_used, summary.machines_wanted) {
         let (used, wanted) = (summary.machines_used, summary.machines_wanted);

@@ -60,6 +60,99 @@ fn a_requeued_job_still_overwrites_any_other_run() {
     }
 }
 
+/// The script trains in stages, and probes each in one scratch store. It is requeued after the second training.
+fn assert_probes_each_stage(ends_ms: [f64; 3], skips_training: bool) {
+    let lab = Lab::new();
+    let mut restarts = 0;
+    for (round, end_ms) in (1..).zip(ends_ms) {
+        let train = |restarts| in_job(&lab, 7, restarts).run("train", f64::from(10 * round), "");
+        train(restarts);
+        if round == 2 {
+            restarts += 1;
+            _ = (!skips_training).then(|| train(restarts));
+        }
+        let probe = in_job(&lab, 7, restarts).run("store", end_ms, "--from train --overwrite");
+        let expected = lab.run("expected", end_ms, "--from train --overwrite");
+        assert_eq!(results(&probe), results(&expected), "it probed another stage in round {round}");
+    }
+}
+
+#[test]
+fn a_requeued_job_forks_anew_from_a_parent_that_it_has_taken_further() {
+    assert_probes_each_stage([40.0, 40.0, 40.0], false);
+    assert_probes_each_stage([15.0, 25.0, 35.0], true);
+}
+
+#[test]
+fn but_it_keeps_the_fork_of_a_step_that_it_repeats_although_its_user_has_extended_the_parent() {
+    let lab = Lab::new();
+    in_job(&lab, 7, 0).run("warm", 10.0, "");
+    let first = overwrite(&lab, 7, 0, 30.0, "--from warm");
+    lab.run("warm", 20.0, "");
+    assert_eq!(overwrite(&lab, 7, 1, 30.0, "--from warm"), first);
+    in_job(&lab, 7, 2).run("warm", 10.0, "");
+    assert_eq!(overwrite(&lab, 7, 2, 30.0, "--from warm"), first);
+}
+
+#[test]
+fn a_script_that_is_given_again_from_its_top_keeps_what_it_has_made_of_an_earlier_stage() {
+    let lab = Lab::new();
+    let start = |restarts| {
+        let give = |line: &str| {
+            let output = output_in_job(&lab, 7, restarts, &format!("{line} --threads 1"));
+            assert!(output.status.success(), "{line}: {output:?}");
+        };
+        give("run model --out train --duration 10");
+        give("run train --out small --scale 0.5 --duration 10 --overwrite");
+        give("run train --out fork --from train --duration 40 --overwrite");
+        give("sweep model --out forks --from train --seeds 1 --duration 40 --overwrite");
+        give("sweep train --out seeds --seeds 2 --duration 10 --overwrite");
+        give("run model --out train --change-at 10 --duration 20 --set populations.*/E.params.I_e=900");
+        let header = |store| fs::read(lab.path(store).join("log/0000000000.json")).unwrap();
+        ["small", "fork", "forks/seed=1", "seeds/seed=2"].map(header)
+    };
+    assert!(start(0) == start(1));
+}
+
+/// A known issue. It gives the same words to the same stores as a script that repeats its last fork.
+#[test]
+#[should_panic(expected = "it probed another stage in round 2")]
+fn nor_does_one_that_skips_the_training_keep_an_earlier_fork_with_the_same_end() {
+    assert_probes_each_stage([40.0, 40.0, 40.0], true);
+}
+
+/// `sbatch` passes on the count of the job that gives it, and Slurm sets another only from the first requeue on.
+fn is_requeue_noticed_with_an_inherited_count(has_scontrol: bool) -> bool {
+    let lab = Lab::new();
+    fs::create_dir(lab.path("bin")).unwrap();
+    let start = |restarts: u32| {
+        let answer =
+            format!("echo JobId=77 Restarts=5; echo JobId=7 Requeue=1 Restarts={restarts} BatchFlag=1");
+        let script = format!("#!/bin/sh\n{}\n", if has_scontrol { &answer } else { "exit 1" });
+        fs::write(lab.path("scontrol"), script).unwrap();
+        // A file that this process has written may still be open in a child, and could not be run then.
+        let installed = Command::new("install").args([lab.path("scontrol"), lab.path("bin")]).status();
+        assert!(installed.unwrap().success());
+        let (state, bin, path) = (lab.path("state"), lab.path("bin"), std::env::var("PATH").unwrap());
+        let places = format!("XDG_STATE_HOME={} PATH={}:{path}", state.display(), bin.display());
+        let job = lab.under(&format!("env {places} SLURM_JOB_ID=7 SLURM_RESTART_COUNT=1 SLURMD_NODENAME=a"));
+        job.run("store", 5.0, "--overwrite")["run_id"].clone()
+    };
+    start(0) == start(1)
+}
+
+#[test]
+fn a_job_that_a_requeued_job_has_submitted_notices_its_own_first_requeue() {
+    assert!(is_requeue_noticed_with_an_inherited_count(true));
+}
+
+/// A known issue. Both starts have the same variables.
+#[test]
+#[should_panic(expected = "it began anew")]
+fn so_it_does_where_slurm_cannot_be_asked() {
+    assert!(is_requeue_noticed_with_an_inherited_count(false), "it began anew");
+}
+
 #[test]
 fn a_requeued_job_does_not_scale_the_model_of_its_own_run_again() {
     let lab = Lab::new();
@@ -280,6 +373,40 @@ fn in_a_loop_of_pilots_and_large_runs_each_large_one_has_the_model_of_its_pilot(
         (neurons, run) = (summary["neurons"].as_u64(), summary["run_id"].clone());
     }
     assert_eq!(large(5)["run_id"], run);
+}
+
+/// A script skips its pilot, and so begins with a large run of the store's model. It was requeued in a third step.
+fn large_run_after(third_step: impl Fn(&Lab)) -> (Value, Output) {
+    let lab = Lab::new();
+    let large = "run store --out store --duration 5 --threads 1 --overwrite --scale 2 --json";
+    overwrite(&lab, 7, 0, 5.0, "--scale 0.125");
+    let first = serde_json::from_str(&in_job(&lab, 7, 0).stdout(large)).unwrap();
+    third_step(&in_job(&lab, 7, 0));
+    (first, output_in_job(&lab, 7, 1, large))
+}
+
+#[test]
+fn a_step_does_not_take_the_model_of_the_next_in_which_its_job_was_requeued() {
+    let (_, again) = large_run_after(|job| {
+        let _killed = job.start_run("store", "--overwrite --scale 0.5 --seed 2");
+        eventually("its first commit", || {
+            let status = job.status("store");
+            status["seed"] == 2
+                && status["committed_ms"].as_f64() > Some(0.0)
+                && status["launches"][0].is_object()
+        });
+    });
+    assert!(String::from_utf8_lossy(&again.stderr).contains("requeued in a later step"), "{again:?}");
+}
+
+/// A known issue. A loop of pilots and large runs leaves the same store and the same notes, and means the new model.
+#[test]
+#[should_panic(expected = "it has another model")]
+fn nor_that_of_one_which_had_ended() {
+    let (first, again) = large_run_after(|job| _ = job.run("store", 5.0, "--overwrite --scale 0.5"));
+    if let Ok(again) = serde_json::from_slice::<Value>(&again.stdout) {
+        assert_eq!(results(&again), results(&first), "it has another model");
+    }
 }
 
 #[test]

@@ -1,17 +1,13 @@
 //! Slurm starts a requeued job's script again with the same words. If `--overwrite` is among them, it has done its work.
 
-use ranvier_epoch::Experiment;
+use ranvier_epoch::{Epoch, Experiment};
 use ranvier_model::Step;
-use ranvier_store::{BatchJob, LatestModel, LaunchRecord, RunId, Store};
+use ranvier_store::{BatchJob, LatestModel, LaunchRecord, LogSummary, RunId, Store};
 
+use super::job::{requeued_job, this_job};
+use super::job_note::JobNote;
 use super::visit::Visit;
-use crate::host::number_in;
 use crate::{Error, ModelSource};
-
-/// The job that this process is a part of.
-pub fn this_job() -> Option<BatchJob> {
-    Some(BatchJob { id: number_in("SLURM_JOB_ID")?, restarts: number_in("SLURM_RESTART_COUNT").unwrap_or(0) })
-}
 
 /// Whether a launch that was told to overwrite goes on with the run in `store` instead, since that has come there after
 /// an earlier start of its job, and is just the beginning of a run of `experiment` to the step `until`.
@@ -27,11 +23,30 @@ pub async fn resumes(store: &Store, experiment: &Experiment, until: Step) -> Res
         return Ok(false);
     }
     let Some(log) = store.summary().await? else { return Ok(false) };
+    let is_later_step =
+        !is_first_visit(now, Visit::last(now, store).as_ref()) || has_ended(&log) && log.committed() < until;
+    if is_later_step && has_parent_gone_on(experiment, &log).await? {
+        return Ok(false);
+    }
     match experiment.recognise(store, &log, until).await {
         Ok(_) => Ok(log.committed() <= until && log.change().is_none()),
         Err(ranvier_epoch::Error::Different(_)) => Ok(false),
         Err(error) => Err(error.into()),
     }
+}
+
+/// Whether the run has come to the end that was asked of it.
+fn has_ended(log: &LogSummary) -> bool {
+    let epoch = log.epoch().and_then(|epoch| Epoch::of(epoch).ok());
+    epoch.is_some_and(|epoch| epoch.run_until() <= log.committed())
+}
+
+/// Whether a new fork would begin from a later state than the one with this `log` did.
+async fn has_parent_gone_on(experiment: &Experiment, log: &LogSummary) -> Result<bool, Error> {
+    let Some(parent) = experiment.parent.as_ref().filter(|it| it.pin.step.is_none()) else {
+        return Ok(false);
+    };
+    Ok(parent.remaining_log().await?.is_some_and(|its_log| its_log.committed() > log.header().start()))
 }
 
 /// Notes that this job has come to overwrite in a `place`, which is a store or the folder of a sweep, and is about to
@@ -110,15 +125,16 @@ pub async fn note_overwriting_of(
 /// A script may skip the steps that it has done, so a launch is known by its wording and not by its place in the script.
 pub async fn models_meant(store: &Store, wording: &str) -> Result<Vec<ModelSource>, Error> {
     let Some(now) = requeued_job() else { return Ok(Vec::new()) };
-    let Some(last) =
-        Visit::last(now, store).filter(|it| it.restarts != now.restarts && !it.models.is_empty())
-    else {
+    let Some(last) = Visit::last(now, store).filter(|it| it.restarts != now.restarts) else {
         return Ok(Vec::new());
     };
     if let Some(run) = store.run_id().await?
         && store.provenance(run).await?.launches.first().is_some_and(|it| it.job == Some(now))
     {
         return Ok(Vec::new());
+    }
+    if last.models.is_empty() {
+        return refuse_if_cut_off(now, &last, store).await.map(|()| Vec::new());
     }
     let is_known = last.models.iter().any(|(then, _)| then == wording);
     let taken = last.models.into_iter().filter(|(then, _)| !is_known || then == wording);
@@ -128,6 +144,21 @@ pub async fn models_meant(store: &Store, wording: &str) -> Result<Vec<ModelSourc
         models.insert(0, store.model_for_new_runs().await?);
     }
     models.into_iter().map(|model| ModelSource::of_latest(store, model)).collect()
+}
+
+/// For a `job` whose `last` visit put a model from elsewhere into the `store`. If that step did not come to its end, a script
+/// that now takes the store's model has gone back to an earlier step, and means a model that is gone.
+async fn refuse_if_cut_off(job: BatchJob, last: &Visit, store: &Store) -> Result<(), Error> {
+    let Some(log) = store.summary().await? else { return Ok(()) };
+    let launches = store.provenance(log.run()).await?.launches;
+    let has_yet_to_remove = last.replaces.iter().any(|old| old.0 == log.run());
+    if has_yet_to_remove || !has_ended(&log) && !has_work_of_others(job, store, &launches).await {
+        return Err(Error::Refused(format!(
+            "this job was requeued in a later step in {store}, and the model that this launch means is no longer \
+             there; give each step a store of its own, or submit the remaining steps as a new job"
+        )));
+    }
+    Ok(())
 }
 
 /// Whether an earlier start of this job created the run in `store` with this very `command`, which this start is giving for
@@ -142,10 +173,6 @@ pub async fn has_begun_with(store: &Store, command: &str) -> Result<bool, Error>
 /// Whether this start of the `job` has yet to overwrite in the place of its `last` visit.
 fn is_first_visit(job: BatchJob, last: Option<&Visit>) -> bool {
     last.is_none_or(|it| it.restarts != job.restarts)
-}
-
-fn requeued_job() -> Option<BatchJob> {
-    this_job().filter(|job| job.restarts > 0)
 }
 
 /// The first of a run's `launches`, if that was in an earlier start of this `job`.

@@ -1,0 +1,78 @@
+//! Which time of a run a requeued script means when it forks from that run, or takes its model.
+//!
+//! An earlier start may have taken the run further than this one has asked for yet. A launch that overwrites would then put a
+//! run of that later state in the place of the right one.
+
+use ranvier_epoch::Outcome;
+use ranvier_model::Step;
+use ranvier_store::{LogSummary, RunId, Store, StoreError};
+use serde::{Deserialize, Serialize};
+
+use super::job::requeued_job;
+use super::job_note::JobNote;
+use crate::{Error, ModelSource, host};
+
+/// The last launch into a store that a requeued job has seen to its end.
+#[derive(Serialize, Deserialize)]
+struct Stage {
+    restarts: u32,
+    run: RunId,
+    /// The end that it asked for.
+    until: Step,
+    /// The end that the run had then. Once that is another, a later launch has been there.
+    committed: Step,
+}
+
+impl JobNote for Stage {
+    const SUFFIX: &str = "-stage.json";
+
+    fn restarts(&self) -> u32 {
+        self.restarts
+    }
+
+    /// Another launch reads it, which may spell the store in another way.
+    fn place(store: &Store) -> String {
+        format!("{:?}", host::real_place(&store.to_string()))
+    }
+}
+
+/// Notes that a launch to the step `until` has finished with this `outcome`, if this job is requeued and has computed some
+/// of that run, which is older than this start.
+pub async fn note_stage(store: &Store, outcome: &Outcome, until: Step) -> Result<(), Error> {
+    let Some(now) = requeued_job() else { return Ok(()) };
+    let (run, committed) = (outcome.log.run(), outcome.log.committed());
+    let jobs = Vec::from_iter(store.provenance(run).await?.launches.into_iter().map(|launch| launch.job));
+    if jobs.first() != Some(&Some(now)) && jobs.iter().flatten().any(|job| job.id == now.id) {
+        Stage { restarts: now.restarts, run, until, committed }.write(now, store)?;
+    }
+    Ok(())
+}
+
+/// The time to which this start of a requeued job has taken the run in `store`, or has found it taken.
+pub async fn time_meant(store: &Store) -> Result<Option<f64>, Error> {
+    Ok(step_meant(store).await?.map(|(log, step)| log.header().time_grid().ms(step)))
+}
+
+/// The model that the run of a `source` had at that time, unless it is the run in `out`.
+pub async fn model_at_time_meant(source: ModelSource, out: &Store) -> Result<ModelSource, Error> {
+    let origin = source.lists_in.clone().filter(|it| source.is_run_in(it) && !source.is_run_in(out));
+    let Some(origin) = origin else { return Ok(source) };
+    match step_meant(&origin).await? {
+        Some((log, step)) if log.change().is_some_and(|change| change.step >= step) => {
+            ModelSource::of_latest(&origin, origin.model_for_new_runs_before(step).await?)
+        }
+        _ => Ok(source),
+    }
+}
+
+async fn step_meant(store: &Store) -> Result<Option<(LogSummary, Step)>, StoreError> {
+    let stage =
+        requeued_job().and_then(|now| Stage::last(now, store).filter(|it| it.restarts == now.restarts));
+    let Some(stage) = stage else { return Ok(None) };
+    let log = match store.summary().await {
+        Err(error) if error.is_transient() => return Err(error),
+        log => log.ok().flatten(),
+    };
+    let log = log.filter(|log| (log.run(), log.committed()) == (stage.run, stage.committed));
+    Ok(log.map(|log| (log, stage.until)))
+}
