@@ -18,3 +18,5 @@
 
 No fix is possible for that short of reading the whole log each time. A copy may have skipped any one record, and a reader that does not read that record gets the very bytes that a sound store would give it.
 Reading all would take one call for each window of the run, for every `status`, every poll of a follower and every entry of a `list`, on all stores. `verify` does just that, so give it once after each mirroring.
+
+A tester of the operator's tools found that the README's advice for `aws s3 sync` holds only for downloads, and it now says so.
