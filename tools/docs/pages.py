@@ -36,7 +36,7 @@ def text_of(cell: Cell) -> str:
 
 
 def markdown(name: str, table: Table, page: Path) -> str:
-    """The caption, the plot, the table and the command. The README gets no plot."""
+    """The caption, the plot, the table, the commit and the command. The README gets no plot."""
     columns = list(zip(*table["rows"], strict=True))
     rule = ["---" if all(isinstance(cell, str) for cell in column) else "--:" for column in columns]
     rows = [table["columns"], rule, *([text_of(cell) for cell in row] for row in table["rows"])]
@@ -44,8 +44,8 @@ def markdown(name: str, table: Table, page: Path) -> str:
     if "plot" in table and page.name != "README.md":
         picture = os.path.relpath(PLOTS / f"{name}.png", page.parent)
         parts.insert(1, f"![Bars of the {table['plot']['axis']}, as in the table below]({picture})")
-    if "command" in table:
-        parts.append(f"To measure it again: `{table['command']}`")
+    again = f" To measure it again: `{table['command']}`" if "command" in table else ""
+    parts.append(f"Measured at {table['commit']}.{again}")
     return "\n" + "\n\n".join(parts) + "\n\n"
 
 
