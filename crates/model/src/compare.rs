@@ -362,7 +362,10 @@ impl FactList {
             joined(model.params.iter().map(|(name, _)| name.clone()).chain(functions), ", "),
         );
         for (name, value) in &model.params {
-            self.experiment(&format!("params.{name}"), value);
+            // One that only `initial` reads is an initial value by another name.
+            let is_initial = mentions(initial, name) && !texts.iter().any(|(_, text)| mentions(text, name));
+            let aspect = if is_initial { Aspect::Initial } else { Aspect::Experiment };
+            self.add(aspect, &format!("params.{name}"), value);
         }
         for SampledFunction { name, interval_ms, columns, values } in &model.functions {
             let samples = values.iter().zip(0..).map(|(value, at)| Digest::of(&[at, value.to_bits()]));
@@ -416,6 +419,12 @@ fn receptor_name(target: &Dynamics, receptor: Receptor) -> Option<&str> {
         }
         _ => None,
     }
+}
+
+/// Whether a text of a neuron model has this `name`, other than in a comment.
+fn mentions(text: &str, name: &str) -> bool {
+    let code = text.lines().filter_map(|line| line.split('#').next());
+    code.flat_map(|line| line.split(|it: char| !it.is_alphanumeric() && it != '_')).any(|word| word == name)
 }
 
 /// A text of a neuron model without its comments, spaces and empty lines, in quotes.

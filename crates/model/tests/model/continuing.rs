@@ -1,7 +1,9 @@
 //! What a run that starts from another's saved state may change: parameters, weights, stimulus and recording.
 
 use ranvier_model::Continuation::{Change, Fork};
+use ranvier_model::Model;
 use ranvier_model::Relisted;
+use serde_json::json;
 
 use crate::{cases, edited};
 
@@ -245,5 +247,23 @@ fn a_weight_of_all_pairs_may_be_a_formula_in_one_run_and_a_number_in_the_next() 
         let (formula, number) = (sheet(r#""5 * exp(-distance)""#, delay), sheet("5", delay));
         assert_eq!(number.may_continue(&formula, Change).is_ok(), is_allowed, "{delay}");
         assert_eq!(formula.may_continue(&number, Change).is_ok(), is_allowed, "{delay}");
+    }
+}
+
+#[test]
+fn a_parameter_that_only_initial_reads_counts_as_an_initial_value() {
+    let leaky = json!({
+        "equations": "dv/dt = (rest - v)/tau : mV # not tau0\ntau : ms (constant)",
+        "params": {"tau0": 10, "rest": 0},
+        "initial": "tau = tau0; v = rest",
+    });
+    let populations = [json!({"name": "E", "size": 1, "model": "leaky"})];
+    let earlier =
+        Model::from_tree(json!({"neuron_models": {"leaky": leaky}, "populations": populations})).unwrap();
+    for (name, is_initial) in [("tau0", true), ("rest", false)] {
+        let mut model = earlier.clone();
+        model.set(&format!("populations.E.params.{name}=5")).unwrap();
+        assert_eq!(model.may_continue(&earlier, Change).is_err(), is_initial);
+        assert_eq!(model.other_initial_values(&earlier).unwrap().len(), usize::from(is_initial));
     }
 }
