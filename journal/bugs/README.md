@@ -38,6 +38,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A requeued job replaced a run that was made while it waited](a-requeued-job-replaced-a-newer-run.md)
 - [An inherited count hid a job's first requeue](an-inherited-count-hid-a-requeue.md)
 - [A requeued job meant another time of its parent than it got](a-requeued-job-forked-from-another-time.md)
+- [A sweep of a `Run` deleted that run](a-sweep-of-a-run-deleted-that-run.md)
 - [After a short outage of its store, a requeued job overwrote its own run](an-outage-made-a-requeue-overwrite.md)
 - [A store that had lost its oldest files was taken for empty](a-purged-store-was-taken-for-empty.md)
 - [A removal without the right to delete all of a run destroyed it](a-removal-without-rights-destroyed-the-run.md)
@@ -114,10 +115,15 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 ## Wrong numbers
 
 - [A refractory period that changes gave other spikes than in Brian](a-changing-refractory-period.md)
+- [The synapses of a list on a union moved to other neurons in a sweep](a-list-moved-to-other-neurons.md)
 - [A long sample of a function ended some steps early](a-long-sample-ended-early.md)
 - [A sweep's `measure` replaced the column of a parameter](a-measure-replaced-a-parameter.md)
 - [Removing one current gave another one other amplitudes](a-moved-current-draws-anew.md)
+- [A parameter that only `initial` reads changed nothing in a fork or a stage](a-parameter-of-initial-had-no-effect.md)
 - [A region that was chosen in Python meant other neurons in a sweep](a-region-did-not-follow-a-sweep.md)
+- [`E[:100]` of 100 neurons grew with its population](a-slice-of-all-neurons-grew.md)
+- [A union of regions meant other neurons in a sweep](a-union-of-regions-did-not-follow.md)
+- [A variable that was set after a pilot overrode the initial value that a sweep varied](a-waiting-variable-overrode-a-sweep.md)
 - [A weight just below a power of two arrived with the other sign](a-weight-changes-its-sign.md)
 - [`record("spikes")` did nothing](asking-for-spikes-did-nothing.md)
 - [Brian's Equations lost their booleans and integers](brians-booleans-and-integers.md)

@@ -11,11 +11,12 @@
 **Test.** In `tests/package/test_parts.py`: `test_a_region_or_an_open_slice_is_chosen_anew_after_a_change`, `test_a_region_reads_its_neurons_in_a_run_of_another_size` and
 `test_a_slice_with_a_step_keeps_its_share_when_a_model_is_scaled`.
 
-**Cost.** A region is searched again at each check of the model. A part of a part stays a list of indices, and a region that holds all of a population is that population, as docs/space.md says.
+**Cost.** A region is searched again at each check of the model. A part of a part stays a list of indices.
 
 **Found later.** A tester of that fix found three flaws in it and one sibling. A part kept the script's own mask, so moving the anchor's array moved the part. It now keeps a copy. A new size changed a part's hash, and
-each use of a region searched it again. And values that `set` gives to a region are by neuron, so they cannot follow it: a change of the positions is then refused, in Python. A saved model no longer knows that they were a region's.
+each use of a region searched it again. And values that `set` gives to a region are by neuron, so they cannot follow it: a change of the positions is then refused.
 The tests are `test_a_region_stays_where_it_was_chosen_when_its_anchor_is_moved`, `test_a_part_that_follows_a_new_size_stays_the_key_of_a_dictionary` and `test_positions_are_not_changed_under_the_values_of_a_region`.
-A second tester found that the refusal outlasted a `set` of the whole population, and that equal parts differed after a new size. Both are mended. A sweep of a saved model or of a run still passes the refusal by,
-which `tests/known_issues/test_believing.py` shows. To follow there, the model format would need values for regions, which is a new feature.
+A second tester found that the refusal outlasted a `set` of the whole population, and that equal parts differed after a new size. Both are mended. A sweep of a saved model or of a run still passed the refusal by,
+since only the script's `Model` knew of the region. The model itself now names such values in `worked_out_from`, and the refusal is where overrides are applied, in `crates/model/src/edit/layout.rs`.
+The test is `test_nor_are_those_of_a_saved_model_or_a_run`. The cost: earlier releases refuse a model with that key, and `Model.set` now raises a `ModelError`. Files and runs from before have no such note.
 No hash is at once stable, quick and the same for all equal parts. A coarse one took 24 s for a dictionary of 2,000 parts. So a part keeps its first hash: after a change, it finds its own entry, but an equal part that is chosen anew does not.

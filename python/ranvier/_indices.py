@@ -60,6 +60,13 @@ def lasting(indices: Indices, size: int) -> Mask | slice | range | None:
     return range(start, int(indices.stop), step) if 0 <= indices.stop <= size else None
 
 
+def lasting_of_all(indices: Indices, size: int) -> Mask | range | None:
+    """The same for a choice of all `size` neurons. `None` if it means all, however many they are."""
+    if isinstance(indices, Mask | slice):
+        return None if isinstance(choice := lasting(indices, size), slice) else choice
+    return range(size)
+
+
 def indices_tree(indices: Indices) -> object:
     """Spell a slice, a mask or indices. What is wrong with them is left to the model's checks."""
     if isinstance(indices, Mask):

@@ -27,8 +27,9 @@ from ranvier._positional import in_model_order, without_arrays
 from ranvier._saving import save_text
 from ranvier._tree import DEFAULT_DT, Tree, checked, given, parse, to_json
 from ranvier._units import as_written, has_unit, holds_unit, is_timed_array, plain
+from ranvier._worked_out import NOTES, note_unions, note_values
 from ranvier.equations import Method, NeuronModel
-from ranvier.errors import ModelError, UsageError
+from ranvier.errors import ModelError
 from ranvier.population import (
     Neurons,
     Population,
@@ -80,8 +81,8 @@ class Model:
     _other_wiring: str | None = None
     # The tree with which a run was made. It had its synapses, even if they would now be refused.
     _tree_of_run: Tree | None = None
-    # What was set in a region, by its population and its name. Such values are by neuron, and cannot follow.
-    _set_in_regions: frozenset[tuple[str, str]] = frozenset()
+    # The projections whose list counted the neurons in the script's order, and now does in the model's.
+    _renumbered: frozenset[int] = frozenset()
     # That of its run, if it has one.
     _seed = 1
 
@@ -340,6 +341,8 @@ class Model:
         alone = self._checked_alone(ends, projections=[projection])
         if ignored := _native.ignored_keys(to_json(alone)):
             raise ModelError(ignored[0])
+        if reordered:
+            self._renumbered |= {len(self._tree.get("projections", []))}
         self._tree.setdefault("projections", []).extend(alone["projections"])
 
     def stimulate(self, target: Neurons, stimulus: Poisson | Current) -> None:
@@ -352,7 +355,7 @@ class Model:
             )
         members, key = self._members(target), "poisson" if isinstance(stimulus, Poisson) else "currents"
         # The neurons of a union count once each.
-        joined = select(self._populations, members)
+        named, joined = members, select(self._populations, members)
         if (size := sum(map(len, joined))) < sum(map(len, members)):
             members = joined
             # Only arrays are cut.
@@ -363,7 +366,7 @@ class Model:
         size, before, added = sum(it.size for it in members), 0, []
         for member in members:
             share = share_of(stimulus, slice(before, before := before + member.size), size)
-            share = replace(share, neurons=member._spelt if member._whole else None)
+            share = replace(share, neurons=member._spelt)
             stand_in, entry = self._stand_in(member.name), self._entries[member.name]
             if key == "currents" and entry["model"] in self._tree.get("neuron_models", {}):
                 # A current may have no effect on the first neuron, and still have one on others.
@@ -372,6 +375,7 @@ class Model:
         entries = {entry["name"]: entry for entry in self._tree["populations"]}
         for population in added:
             entries[population["name"]].setdefault(key, []).extend(population[key])
+        note_unions(entries, named, key, are_joined=members is joined)
 
     def set(self, path: str | Mapping[str, object], value: object = ...) -> Self:
         """Change the model in place, as `--set` does, and return it.
@@ -388,7 +392,11 @@ class Model:
             f"{path}={to_json(self._storable(it), self.dt)}" for path, it in self._spelt(changes).items()
         ]
         changed = parse(_native.overridden(to_json(self._tree), assignments))
-        self._check_fixed_regions(changed)
+        if any(isinstance(it, FromArrays) for it in changes.values()):
+            self._refuse_lists_in_another_order(changed)
+        if any(NOTES in self._entries.get(it.population, ()) for it in self._waiting):
+            # The values of a region may be among those that wait.
+            _native.overridden(to_json(with_assignments(self._tree, self._waiting)), assignments)
         if self._waiting:
             self._note_initial_values(changed, assignments)
         return self._adopt(changed)
@@ -490,24 +498,20 @@ class Model:
         if not (len(members) == 1 and self._set_in_arrays(members[0], values)):
             self._set_in_tree(members, values)
         for member in members:
-            if isinstance(member._choice, Mask):
-                self._set_in_regions |= {(member.name, name) for name in values}
-            elif not member._whole:
-                self._set_in_regions -= {(member.name, name) for name in values}
+            note_values(self._entries[member.name], member, values)
         if self._now == 0 and self._addressees.any_has_run:
             initial = {name for it in members for name in self._entries[it.name].get("initial", {})}
             if initial & values.keys():
                 self._addressees = self._addressees.after_setting(0)
 
-    def _check_fixed_regions(self, changed: Tree) -> None:
-        fixed = {population for population, _ in self._set_in_regions}
-        for entry in changed["populations"] if fixed else ():
-            name, positions = entry["name"], entry.get("positions")
-            is_moved = positions != self._entries.get(name, entry).get("positions")
-            if is_moved and name in fixed:
-                raise UsageError(
-                    f'the values that were set in a region of "{name}" would stay with its old neurons; '
-                    "change the positions first, or sweep a function that makes the model"
+    def _refuse_lists_in_another_order(self, changed: Tree) -> None:
+        pairs = zip(self._tree.get("projections", []), changed.get("projections", []), strict=False)
+        for number, (old, new) in enumerate(pairs):
+            has_same_ends = all(old[end] == new[end] for end in ("source", "target"))
+            if number in self._renumbered and has_same_ends and old["rule"] != new["rule"]:
+                raise ModelError(
+                    f"projection {number} was connected in another order than the model's, so a new list "
+                    "could count either way; connect it in the model's order, or make the model anew"
                 )
 
     def _set_in_tree(self, members: list[Population], values: Mapping[str, object]) -> None:
@@ -632,10 +636,10 @@ class Model:
     def _record(self, neurons: Neurons, variables: Recording, interval: float | None) -> None:
         # An iterator would be used up by the first member of a union.
         entries, variables = dict(self._entries), by_variable(variables)
-        for part in select(self._populations, self._members(neurons)):
-            indices = part._spelt if part._whole else None
-            entries[part.name] = with_recording(entries[part.name], variables, indices, interval)
+        for part in select(self._populations, members := self._members(neurons)):
+            entries[part.name] = with_recording(entries[part.name], variables, part._spelt, interval)
         self._adopt_entries(entries)
+        note_unions(self._entries, members, "record", are_joined=True)
 
     def _adopt_entries(self, entries: Mapping[str, Tree]) -> None:
         """Check the whole model, since a population's parameters decide which receptors it has."""
@@ -677,7 +681,7 @@ def _unless_true(flag: object) -> object:
 def _end(members: list[Population]) -> object:
     """Spell the source or the target of a projection."""
     spelt = [
-        {"population": it.name, "neurons": indices_tree(it._spelt)} if it._whole else it.name
+        it.name if (part := it._spelt) is None else {"population": it.name, "neurons": indices_tree(part)}
         for it in map(Population._ascending, members)
     ]
     return spelt[0] if len(spelt) == 1 else spelt

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from ranvier import _native
 from ranvier._entry import NeuronValues, Recording
-from ranvier._indices import Indices, chosen, lasting
+from ranvier._indices import Indices, chosen, lasting, lasting_of_all
 from ranvier._tree import Tree, to_json
 from ranvier.errors import UnknownNameError, UsageError
 from ranvier.spatial.masks import Mask
@@ -60,9 +60,15 @@ class Population:
     def __getitem__(self, indices: Indices) -> Population:
         places = self._is_inside(indices) if isinstance(indices, Mask) else indices
         part = self._with(chosen(self.neurons, places, f'"{self.name}"'))
-        if self._whole or not part._whole:
+        if self._whole or self._choice:
             return part
-        return replace(part, _choice=lasting(indices, self.size), _latest=(self._shape(), None))
+        if part._whole:
+            return replace(part, _choice=lasting(indices, self.size), _latest=(self._shape(), None))
+        # It holds all neurons now, but may not after a change of the model.
+        if self._model is None or not (choice := lasting_of_all(indices, self.size)):
+            return part
+        whole, latest = range(self.first, self.first + self.size), (self._shape(), None)
+        return replace(part, _neurons=whole, _chosen_from=whole, _choice=choice, _latest=latest)
 
     def __len__(self) -> int:
         return self.size
@@ -74,7 +80,7 @@ class Population:
 
     def __hash__(self) -> int:
         # It goes by what was first chosen, so that a key stays one when its neurons follow the model.
-        whole = self._chosen_from
+        whole = self._chosen_from if self._chosen_from != self._neurons else None
         return hash((self.name, whole and (len(self._neurons), self._neurons[0] - whole[0])))
 
     def __setattr__(self, name: str, value: object) -> None:
@@ -100,7 +106,7 @@ class Population:
         """
         if anew := self._chosen_anew():
             return anew.neurons
-        whole = self._whole
+        whole = self._population
         if whole is None or whole == self._chosen_from:
             return self._neurons
         indices = self.indices
@@ -163,15 +169,28 @@ class Population:
 
     @property
     def _whole(self) -> range | None:
-        """For a part, the numbers that the neurons of the whole population have now."""
+        """For a part that leaves some out, the numbers that the neurons of the whole have now."""
+        whole = self._population
+        return None if whole and self._choice and len(whole) == self.size else whole
+
+    @property
+    def _population(self) -> range | None:
+        """The same even if it holds them all."""
         if self._chosen_from and self._model and (whole := self._model._populations.get(self.name)):
             return range(whole.first, whole.first + whole.size)
         return self._chosen_from
 
     @property
-    def _spelt(self) -> Indices:
+    def _spelt(self) -> Indices | None:
         """The neurons of a part, in the way that best outlasts a change of the model."""
-        return self._choice or self.indices
+        return self._choice or (self.indices if self._whole else None)
+
+    @property
+    def _follows(self) -> str | None:
+        """What its neurons depend on, as a key of a model's `worked_out_from`."""
+        if isinstance(self._choice, Mask):
+            return "positions"
+        return "size" if isinstance(self._choice, slice) else None
 
     def _shape(self) -> object:
         entry = self._model._entries.get(self.name) if self._model else None
@@ -251,7 +270,8 @@ class Assembly:
                 if own := positions[
                     bisect_left(positions, start) : bisect_left(positions, start + member.size)
                 ]:
-                    members.append(member[own[0] - start : own[-1] + 1 - start : own.step])
+                    part = slice(own[0] - start, own[-1] + 1 - start, own.step)
+                    members.append(member if len(own) == member.size else member[part])
         else:
             for place, stretch in groupby(positions, lambda position: bisect_right(starts, position) - 1):
                 members.append(self.members[place][[position - starts[place] for position in stretch]])
@@ -306,21 +326,20 @@ def select(populations: Mapping[str, Population], selection: Selection) -> list[
     for wanted in terms(selection):
         for name in _matches(populations, name_of(wanted)):
             part = same_part(populations[name], wanted)
-            if found.setdefault(name, part) != part:
+            if part._spelt is None:
+                found[name] = part
+            elif found.setdefault(name, part) != part:
                 found[name] = part._with(tuple(sorted({*found[name].neurons, *part.neurons})))
     return [found[name] for name in populations if name in found]
 
 
 def same_part(population: Population, wanted: str | Population) -> Population:
     """Return as much of a `population` as `wanted` has of its own, which may be that of another model."""
-    if not (isinstance(wanted, Population) and wanted._whole):
+    if not isinstance(wanted, Population) or (spelt := wanted._spelt) is None:
         return population
     is_own = wanted._choice and wanted._model is not None and wanted._model is population._model
-    return (
-        wanted
-        if is_own and not wanted._chosen_anew() and wanted._whole == wanted._chosen_from
-        else population[wanted._spelt]
-    )
+    is_as_chosen = is_own and not wanted._chosen_anew() and wanted._population == wanted._chosen_from
+    return wanted if is_as_chosen else population[spelt]
 
 
 def terms(selection: Neurons) -> list[str | Population]:

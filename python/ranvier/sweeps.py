@@ -21,7 +21,7 @@ from ranvier._table import Table
 from ranvier._time_grid import on_grid
 from ranvier._tree import Tree, parse, to_json
 from ranvier.catalog import list_runs
-from ranvier.errors import ModelError, RanvierError, StoppedError, StoreError, UsageError
+from ranvier.errors import RanvierError, StoppedError, StoreError, UsageError
 from ranvier.model import Model
 from ranvier.reading import Run
 from ranvier.rules import FromArrays
@@ -87,6 +87,7 @@ def sweep(
     from_time = time_meant(start_from)
     if isinstance(start_from, Run):
         check_parent(start_from, from_time, has_begun=start_from._is_passed() and _has_runs(out))
+    copy_of = model.store if isinstance(model, Run) else None
     if isinstance(model, Run):
         seeds, trials = [model.seed] if seeds is None else seeds, [model.trial] if trials is None else trials
         model = model.model
@@ -108,6 +109,7 @@ def sweep(
         else start_from and _command.location(start_from),
         "from_id": start_from._identity() if isinstance(start_from, Run) else None,
         "from_time": from_time,
+        "copy_of": copy_of,
         "overwrite": overwrite,
         "note": note,
         "threads": threads,
@@ -121,11 +123,6 @@ def sweep(
         spelt = (model if isinstance(model, Model) else Model())._spelt
         all_points = list(map(spelt, all_points))
         paths = {path: [spelt({path: it})[path] for it in values] for path, values in paths.items()}
-    if isinstance(model, Model) and model._set_in_regions:
-        for point in all_points:
-            # Any other fault of a point is left to the command, which goes on with the rest.
-            with contextlib.suppress(ModelError):
-                model.copy().set(point)
     sbatch = [] if isinstance(slurm, bool) else [f"--sbatch={option}" for option in slurm]
     with TemporaryDirectory(prefix="ranvier-sweep-") as folder:
         # Queued tasks outlive this call, and read the connection lists on other machines.
@@ -196,6 +193,9 @@ def _write_models(
     # A list of synapses cannot be spelt as an override, so such points get models of their own.
     if not callable(model) and any(isinstance(it, FromArrays) for point in points for it in point.values()):
         model = _overriding(model if isinstance(model, Model) else Model.load(model))
+    # Nor does the command know that an initial value replaces the variables that were set before it.
+    elif isinstance(model, Model) and model._waiting and all(it and "model" not in it for it in points):
+        model = _overriding(model) if any("initial" in path for it in points for path in it) else model
     if isinstance(model, Model):
         save(model, folder / "model.json")
         return str(folder / "model.json")

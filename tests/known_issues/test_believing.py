@@ -36,18 +36,6 @@ def test_a_lone_late_time_in_single_precision_falls_on_its_step_although_a_unit_
 
 
 @fails
-def test_the_values_of_a_region_follow_it_in_a_saved_model_or_new_positions_are_refused() -> None:
-    """A model file has only a value for each neuron."""
-    model, spot = rv.Model(), rv.spatial.Circular(0.3)
-    model.add_population("E", 500, positions=rv.spatial.Random((2, 2)))[spot].set(I_e=1000)
-    try:
-        cells = rv.Model.from_dict(model.to_dict()).set("populations.E.positions.seed", 5).populations["E"]
-    except rv.UsageError:
-        return
-    require(np.all(cells[spot].get("I_e") == 1000), "other neurons have the current")
-
-
-@fails
 def test_equal_parts_have_equal_hashes_after_a_new_size() -> None:
     """A hash cannot follow the model, or the part would lose its own entry."""
     model = rv.Model()

@@ -1,7 +1,7 @@
 """Parts of populations and unions of them: to connect, stimulate, record and read."""
 
 import tracemalloc
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -467,10 +467,116 @@ def test_positions_are_not_changed_under_the_values_of_a_region() -> None:
     model, cells = sheet()
     cells[SPOT].set(I_e=1000)
     model.set("populations.E.params.t_ref", 3)
-    with pytest.raises(rv.UsageError, match="stay with its old neurons"):
+    with pytest.raises(rv.ModelError, match="stay with its old neurons"):
         model.set("populations.E.positions.seed", 5)
     with pytest.raises(rv.UsageError, match="stay with its old neurons"):
         rv.sweep(model, "out", 1, vary={"populations.*.positions.seed": [5]})
     assert not Path("out").exists()
     cells.set(I_e=0)
     model.set("populations.E.positions.seed", 5)
+
+
+@pytest.mark.parametrize("source", ["file", "run", "model of a run"])
+def test_nor_are_those_of_a_saved_model_or_a_run(source: str) -> None:
+    model, cells = sheet()
+    cells[SPOT].set(I_e=1000)
+    model.save("model.toml")
+    run = rv.run(model, 1, threads=1, progress=False)
+    swept: str | rv.Run | rv.Model = (
+        "model.toml" if source == "file" else run if source == "run" else run.model
+    )
+    with pytest.raises(rv.UsageError, match="stay with its old neurons"):
+        rv.sweep(swept, "out", 1, vary={"populations.E.positions.seed": [5]})
+    assert not Path("out").exists()
+    for remedy in ["populations.E.worked_out_from", "populations.E.params.I_e"]:
+        rv.Model.load("model.toml").set({remedy: None, "populations.E.positions.seed": 5})
+
+
+@pytest.mark.parametrize("use", ["stimulate", "record"])
+def test_a_union_of_regions_that_has_become_indices_is_not_left_behind(use: str) -> None:
+    model, cells = sheet()
+    union = cells[SPOT] + cells[rv.spatial.Circular(0.3, anchor=(0.5, 0.25))]
+    if use == "record":
+        union.record("V_m")
+    else:
+        model.stimulate(union, rv.Current(500))
+    model.set("populations.E.params.t_ref", 3)
+    with pytest.raises(rv.ModelError, match="stay with its old neurons"):
+        model.set("populations.E.size", 4000)
+    with pytest.raises(rv.ModelError):
+        model.scaled(2)
+
+
+def test_the_regions_of_a_union_follow_a_new_size_unless_they_come_to_share_neurons() -> None:
+    model = rv.Model()
+    cells = model.add_population("E", 100, positions=rv.spatial.Random((2, 2)))
+    near, far = (cells[rv.spatial.Circular(0.3, anchor=(x, 0))] for x in (0.55, -0.65))
+    apart, middle = model.copy(), cells[rv.spatial.Circular(0.3)]
+    apart.stimulate(middle + far, rv.Current(300))
+    apart.set("populations.E.size", 10_000)
+    model.stimulate(middle + near, rv.Current(300))
+    with pytest.raises(rv.ModelError, match="get its input twice"):
+        model.set("populations.E.size", 10_000)
+
+
+@pytest.mark.parametrize("indices", [slice(100), range(100), list(range(100))])
+def test_a_part_that_happens_to_hold_all_neurons_keeps_its_indices(indices: slice | Sequence[int]) -> None:
+    model, plain = rv.Model(), rv.Model()
+    cells = model.add_population("E", 100)
+    first, every = cells[indices], cells[:]
+    assert first == cells
+    assert hash(first) == hash(cells)
+    for owner, part in [(model, first), (plain, plain.add_population("E", 100))]:
+        owner.stimulate(part, rv.Current(500))
+        owner.connect(part, "E", rv.FixedIndegree(1), weight=0, delay=1)
+    # It is the same run as before the model spelt out such a part.
+    rv.run(plain, "store", 1, threads=1, progress=False)
+    rv.run(model, "store", 2, threads=1, progress=False)
+
+    model.set("populations.E.size", 400)
+    assert (first.size, every.size) == (100, 400)
+    assert model.synapses().source.max() < 100
+    assert set(rv.run(model, 50, threads=1, progress=False).spikes().neurons) == set(range(100))
+
+
+def test_nor_do_its_values_spread_to_new_neurons() -> None:
+    model = rv.Model()
+    cells = model.add_population("E", 100)
+    cells[:100].set(I_e=500)
+    with pytest.raises(rv.ModelError, match="I_e of a region or a slice"):
+        model.set("populations.E.size", 400)
+    model.set("populations.E.params.I_e", 0).set("populations.E.size", 400)
+
+
+def test_the_synapses_of_a_list_do_not_move_to_other_neurons() -> None:
+    model = rv.Model()
+    first, second, target = (model.add_population(*it) for it in [("E", 4), ("I", 2), ("X", 1)])
+    model.connect(first + second, target, weight=np.array([[10, 10, 10, 10, -40, -40]]), delay=1)
+    with pytest.raises(rv.ModelError, match="would move to other neurons"):
+        model.set("populations.E.size", 8)
+    model.set({"populations.I.size": 3, "populations.X.size": 2})
+    model.set({"populations.E.size": 8, "projections.0.rule": rv.FromArrays([8], [0], weight=[-40])})
+
+
+def test_nor_does_a_new_list_count_in_another_order_than_the_one_that_it_replaces() -> None:
+    model = rv.Model()
+    first, second, target = (model.add_population(*it) for it in [("E", 4), ("I", 2), ("X", 1)])
+    listed = rv.FromArrays([0, 1], [0, 0], weight=[-40, -40])
+    model.connect(second + first, target, listed, delay=1)
+    with pytest.raises(rv.ModelError, match="could count either way"):
+        rv.sweep(model, "out", 1, vary={"projections.0.rule": [listed]})
+
+
+def test_a_run_resumes_whether_or_not_its_model_says_what_was_worked_out() -> None:
+    model, cells = sheet()
+    cells[SPOT].set(I_e=1000)
+    rv.run(model.copy().set("populations.E.worked_out_from", None), "store", 1, threads=1, progress=False)
+    assert rv.run(model, "store", 2, threads=1, progress=False).committed == 2
+
+
+def test_positions_are_not_changed_under_a_variable_of_a_region_that_waits_for_the_next_run() -> None:
+    model, cells = sheet()
+    rv.Simulation(model, threads=1, progress=False).run(1)
+    cells[SPOT].set(V_m=-50)
+    with pytest.raises(rv.ModelError, match="stay with its old neurons"):
+        model.copy().set("populations.E.positions.seed", 5)

@@ -141,3 +141,24 @@ def test_a_table_that_cannot_be_written_is_an_error(model: rv.Model) -> None:
     Path("out/results.csv").mkdir()
     with pytest.raises(rv.RanvierError, match=r"results\.csv"):
         rv.sweep(model, "out", 2, progress=False)
+
+
+def test_a_sweep_does_not_replace_the_run_that_gives_it_its_model(tmp_path: Path) -> None:
+    [row] = rv.sweep(ring(), tmp_path / "out", 10, seeds=[1], progress=False)
+    best = rv.run(ring(600), row["store"], 50, change_at=10, threads=1, progress=False)
+    [row] = rv.sweep(best, tmp_path / "out", 10, overwrite=True, progress=False)
+    assert "holds a model of this sweep" in row["error"]
+    assert rv.open(best.store).committed == 50
+
+
+def test_the_initial_value_that_is_swept_replaces_a_variable_that_was_set_after_a_pilot(
+    tmp_path: Path,
+) -> None:
+    model = rv.Model()
+    cells = model.add_population("E", 10, V_m=rv.Uniform(-70, -60), record_V_m=1)
+    rv.Simulation(model, threads=1, progress=False).run(1)
+    cells[:3].set(V_m=-58)
+    table = rv.sweep(
+        model, tmp_path / "out", 1, vary={"populations.E.initial.V_m": [-80, -75]}, progress=False
+    )
+    assert [round(rv.open(row["store"]).voltages().values[0]) for row in table] == [-80, -75]

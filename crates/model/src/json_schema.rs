@@ -86,6 +86,8 @@ fn shape(name: &str, key: &str) -> Json {
         ("drive", "weight") | ("params" | "sine", _) | ("value", "draw") | ("positions", "drawn") => {
             reference("value")
         }
+        ("population", "worked_out_from") => table("notes", schema::WORKED_OUT_FROM),
+        ("notes", _) => list_of(json!({ "type": "string" })),
         ("population", "positions") => table("positions", schema::POSITIONS),
         ("projection", "synapse_model") => json!({ "enum": schema::synapse_models() }),
         ("projection", "params") => table(
@@ -176,6 +178,7 @@ fn description(table: &str, key: &str) -> Option<&'static str> {
         ("population", "positions") => {
             "Where the neurons lie: drawn within an extent, on a grid, or at given points."
         }
+        ("population", "worked_out_from") => "What cannot follow an override of the size or the positions.",
         ("projection", "mask") => "Around each source, or around each target for fixed_indegree.",
         ("projection", "p") => {
             "For a fixed degree: the weight of a partner, as a formula of distance, dx, dy and dz."

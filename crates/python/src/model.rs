@@ -77,7 +77,7 @@ pub fn ignored_keys(model: &str) -> Result<Vec<String>> {
 pub fn overridden(py: Python, model: &str, assignments: Vec<String>) -> Result<String> {
     py.detach(|| {
         let mut model = Model::from_json(model)?;
-        assignments.iter().try_for_each(|assignment| model.set(assignment))?;
+        model.set_all(assignments)?;
         checked(model)
     })
 }

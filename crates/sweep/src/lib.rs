@@ -47,6 +47,8 @@ pub struct SweepRequest {
     pub parent: Option<String>,
     /// The identity that this run has to have.
     pub parent_id: Option<ExpectedRun>,
+    /// The store that the model was taken from, if its file is only a copy. That run is not replaced either.
+    pub copy_of: Option<String>,
     /// The time of that run at which they begin, if that is not wherever it has come to.
     pub parent_time_ms: Option<f64>,
     /// Whether to remove the runs in the way, which have another model or parent.

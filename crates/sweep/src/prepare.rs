@@ -7,7 +7,8 @@ use std::sync::Arc;
 use ranvier_epoch::{Parent, ParentPin};
 use ranvier_model::{Network, Seeds, TimeGrid};
 use ranvier_run::{
-    Error, LayoutRequest, ModelSource, RunEstimate, model_at_time_meant, note_overwriting, time_meant,
+    Error, LayoutRequest, ModelSource, RunEstimate, is_same_place, model_at_time_meant, note_overwriting,
+    time_meant,
 };
 use ranvier_store::{RunHeader, Store, StoreError};
 
@@ -44,7 +45,7 @@ impl Sweep {
             || points.iter().flat_map(|point| all_seeds.iter().map(|&seeds| point.name_of_run(seeds)));
         refuse_repeats(names())?;
         let (parent, from) = request.pin_parent(&shared, names()).await?.unzip();
-        let sources = Sources::open(&points, shared).await?;
+        let sources = Sources::open(&points, shared, request.copy_of.as_deref()).await?;
         request.refuse_if_never_valid(&points, &sources)?;
 
         let mut sweep = Self { folder: WorkFolder::open(&request.out)?, request, parent, runs: Vec::new() };
@@ -90,10 +91,12 @@ impl Sweep {
 pub(crate) struct Sources {
     shared: ModelSource,
     own: HashMap<PathBuf, ModelSource>,
+    /// The store from which the shared one was copied.
+    original: Option<Store>,
 }
 
 impl Sources {
-    async fn open(points: &[SweepPoint], shared: ModelSource) -> Result<Self, Error> {
+    async fn open(points: &[SweepPoint], shared: ModelSource, original: Option<&str>) -> Result<Self, Error> {
         let mut own = HashMap::new();
         for path in points.iter().filter_map(|point| point.model.as_ref()) {
             if !own.contains_key(path) {
@@ -101,7 +104,7 @@ impl Sources {
                 tokio::task::yield_now().await;
             }
         }
-        Ok(Self { shared, own })
+        Ok(Self { shared, own, original: original.map(Store::open).transpose()? })
     }
 
     fn of(&self, point: &SweepPoint) -> &ModelSource {
@@ -111,6 +114,7 @@ impl Sources {
     /// Whether one of them is the model of the run in `store`.
     pub(crate) fn include(&self, store: &Store) -> bool {
         self.own.values().chain([&self.shared]).any(|source| source.is_run_in(store))
+            || self.original.as_ref().is_some_and(|original| is_same_place(original, store))
     }
 }
 
@@ -190,7 +194,7 @@ impl SweepRequest {
 
     fn variant(&self, point: &SweepPoint, source: &ModelSource) -> Result<Variant, Error> {
         let mut model = source.model.clone();
-        self.set.iter().chain(&point.set).try_for_each(|assignment| model.set(assignment))?;
+        model.set_all(self.set.iter().chain(&point.set))?;
         if let Some(factor) = self.scale {
             model = model.scaled(factor)?;
         }

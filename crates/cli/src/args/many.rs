@@ -41,6 +41,9 @@ pub struct SweepArgs {
     /// The identity that it has to have
     #[arg(long, hide = true, requires = "from")]
     pub from_id: Option<ExpectedRun>,
+    /// The store whose model the file is a copy of
+    #[arg(long, hide = true)]
+    pub copy_of: Option<String>,
     /// Replace the runs in the way that have another model or parent. Those that are right stay
     // Computes only the runs that have changed; the time saved was not measured. It is off because it deletes
     // results. Turn it on after editing the model or the warm-up (journal/bugs/another-runs-results.md).

@@ -50,7 +50,7 @@ impl ModelArgs {
     }
 
     fn apply_to(&self, mut source: ModelSource) -> Result<ModelSource> {
-        self.set.iter().try_for_each(|assignment| source.model.set(assignment))?;
+        source.model.set_all(&self.set)?;
         source.model.ignored_keys().iter().for_each(|warning| note(format_args!("warning: {warning}")));
         if let Some(factor) = self.scale {
             source.model = source.model.scaled(factor)?;

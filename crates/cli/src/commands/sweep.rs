@@ -34,6 +34,7 @@ pub async fn sweep(args: args::SweepArgs, command: Vec<OsString>, typed: &[OsStr
         design,
         out: args.out,
         duration_ms: args.duration,
+        copy_of: args.copy_of,
         parent: args.from,
         parent_id: args.from_id,
         parent_time_ms: args.from_time,

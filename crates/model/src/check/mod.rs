@@ -30,7 +30,7 @@ pub(crate) use self::assembly::Assembly;
 pub(crate) use self::equations::OwnKeys;
 pub(crate) use self::spatial_rule::is_spatial;
 pub(crate) use self::value::value;
-pub(crate) use self::view::is_region;
+pub(crate) use self::view::{is_region, part_of};
 use crate::error::Result;
 use crate::node::Node;
 use crate::{Network, schema};

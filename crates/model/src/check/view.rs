@@ -46,6 +46,11 @@ pub(super) fn chosen(table: Node, whole: Whole) -> Result<Option<View>> {
     Ok(table.optional("neurons", |node| view(node, whole))?.filter(|view| view.size() < whole.size))
 }
 
+/// The `neurons` that a table has to have.
+pub(crate) fn part_of(table: Node, population: &Population) -> Result<View> {
+    view(table.require("neurons")?, Whole::of(population))
+}
+
 pub(super) fn view(node: Node, Whole { size, positions }: Whole) -> Result<View> {
     if is_region(node) {
         let empty = || node.refuse("no neuron lies in this region", "enlarge it, or move its anchor");

@@ -57,6 +57,8 @@ impl Model {
                 scaled.resize_views(&pointer, |_| [old_sizes[index], size])?;
             }
         }
+        // Slices keep their shares, so what was worked out from a size still holds.
+        scaled.refuse_outdated(self, &["positions"])?;
         let resized = scaled.clone();
         let (unconnected, indices) = check::unconnected(Node::root(&resized.tree)).map_err(after_scaling)?;
         let (before, _) = check::unconnected(Node::root(&self.tree))?;
@@ -112,6 +114,7 @@ impl Model {
             }
         }
         scaled.check().map_err(after_scaling)?;
+        scaled.refuse_other_unions(self)?;
         Ok(scaled)
     }
 

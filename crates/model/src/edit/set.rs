@@ -20,6 +20,25 @@ impl Model {
     /// So is any match whose `weight` or `delay` would be overruled by a column of its list.
     /// VALUE is JSON or a bare string, and `null` removes a key. After an error the model is as it was.
     pub fn set(&mut self, assignment: &str) -> Result<()> {
+        self.set_all([assignment])
+    }
+
+    /// Applies overrides in turn. A new size or new positions are refused if something cannot follow them, unless
+    /// that is replaced as well.
+    pub fn set_all(&mut self, assignments: impl IntoIterator<Item: AsRef<str>>) -> Result<()> {
+        let mut edited: Option<Self> = None;
+        for assignment in assignments {
+            edited = Some(edited.as_ref().unwrap_or(self).overridden(assignment.as_ref())?);
+        }
+        let Some(mut edited) = edited else { return Ok(()) };
+        edited.forget_replaced(self);
+        edited.refuse_outdated(self, &["size", "positions"])?;
+        edited.refuse_other_unions(self)?;
+        *self = edited;
+        Ok(())
+    }
+
+    fn overridden(&self, assignment: &str) -> Result<Self> {
         let in_override = |error: ModelError| {
             let problem = format!("in the override {assignment:?}: {}", error.problem);
             ModelError::new(error.kind, problem, error.fix)
@@ -37,8 +56,7 @@ impl Model {
             .map_err(in_override)?;
         edited.summarise_lists(Summarise::New)?;
         edited.refuse_new_ignored_keys(self)?;
-        *self = edited;
-        Ok(())
+        Ok(edited)
     }
 }
 

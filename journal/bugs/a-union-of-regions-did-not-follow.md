@@ -1,0 +1,16 @@
+# A union of regions meant other neurons in a sweep
+
+**How it showed.** `stimulate(E[a] + E[b], ...)` with two circles that overlap, and a sweep that made E four times as large: the neurons that fired lay elsewhere on the sheet. So did those that such a union recorded.
+And two circles that shared no neuron at first gave the current twice to those that they shared later.
+
+**Found by.** A tester of the Python package.
+
+**Cause.** The parts of one population are joined into indices, since a model's `neurons` cannot be a union. Whether they overlap was judged once.
+
+**Fix.** Python notes such a union in the population's `worked_out_from`, and an override that it cannot follow is refused (`crates/model/src/edit/layout.rs`). Parts that stay apart still follow.
+
+**Test.** In `tests/package/test_parts.py`: `test_a_union_of_regions_that_has_become_indices_is_not_left_behind` and `test_the_regions_of_a_union_follow_a_new_size_unless_they_come_to_share_neurons`.
+
+**Cost.** Such a model needs a sweep of the function that makes it, and earlier releases refuse its file.
+
+**Tried in vain.** Letting the union follow was not built. Stimuli that overlap draw their noise as one entry, so two entries would change the spikes of existing runs.
