@@ -11,9 +11,10 @@ use ranvier_epoch::{Ending, Event, Interrupt};
 use ranvier_model::{Network, Seeds, Step};
 use ranvier_run::{
     CheckedLaunch, Invocation, Launch, Launcher, LayoutRequest, ModelSource, MpiJob, MpiNode, Overwrite,
-    ProvenanceWriter, RunSummary, has_begun_with, model_at_time_meant, models_meant, note_stage, time_meant,
+    ProvenanceWriter, RunSummary, has_begun_with, is_same_place, model_at_time_meant, models_meant,
+    note_stage, put_model_back, time_meant,
 };
-use ranvier_store::{Downloads, RunId, Store};
+use ranvier_store::{Downloads, RunId, Store, StoreError};
 use serde::Serialize;
 use serde_json::json;
 
@@ -244,8 +245,17 @@ async fn load(args: &RunArgs, invocation: &Invocation) -> Result<(ModelSource, A
             let stores = Vec::from_iter(args.out.iter().chain(&args.from).map(String::as_str));
             match &args.out {
                 Some(out) if args.overwrite || args.caller.check_overwrite => {
-                    let source = ModelSource::open(&args.model.path, &stores).await?;
-                    model_to_overwrite_with(args, source, &Store::open(out)?, &invocation.command).await?
+                    let (store, open) = (Store::open(out)?, || ModelSource::open(&args.model.path, &stores));
+                    let source = match open().await {
+                        Err(ranvier_run::Error::Store(StoreError::NoRun(place)))
+                            if is_same_place(&Store::open(&place)?, &store)
+                                && put_model_back(&store, &wording(args)).await? =>
+                        {
+                            open().await?
+                        }
+                        source => source?,
+                    };
+                    model_to_overwrite_with(args, source, &store, &invocation.command).await?
                 }
                 Some(out) => args.model.apply_to(
                     ModelSource::open_to_resume(&args.model.path, out, &stores, args.duration).await?,

@@ -443,6 +443,16 @@ fn it_does_so_also_if_it_was_cut_off_between_two_runs() {
 }
 
 #[test]
+fn or_as_a_step_from_a_file_had_emptied_the_store() {
+    let lab = Lab::new();
+    lab.run("store", 5.0, "--scale 0.25");
+    let line = "run store --out store --duration 5 --threads 1 --overwrite --scale 2";
+    let expected = in_job(&lab, 7, 0).json(line);
+    in_job(&lab, 7, 0).stdout("run model --out store --duration 5 --check-overwrite --only-clear");
+    assert_eq!(results(&in_job(&lab, 7, 1).json(line)), results(&expected));
+}
+
+#[test]
 fn a_job_without_notes_knows_its_launch_by_its_command() {
     let lab = Lab::new();
     lab.run("store", 5.0, "--scale 0.25");

@@ -33,7 +33,7 @@ pub use self::job::this_job;
 pub use self::launcher::Launcher;
 pub use self::overwrite::Overwrite;
 pub use self::provenance::{Invocation, ProvenanceWriter};
-pub use self::requeueing::{has_begun_with, models_meant, note_overwriting};
+pub use self::requeueing::{has_begun_with, models_meant, note_overwriting, put_model_back};
 pub use self::stage::{model_at_time_meant, note_stage, time_meant};
 use crate::control::TraceFile;
 use crate::host::address;

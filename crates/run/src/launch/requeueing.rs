@@ -146,6 +146,17 @@ pub async fn models_meant(store: &Store, wording: &str) -> Result<Vec<ModelSourc
     models.into_iter().map(|model| ModelSource::of_latest(store, model)).collect()
 }
 
+/// Puts a model back into a `store` that has no run, if an earlier start of this job took it from there in a launch with this
+/// `wording`. A later step may have been cut off once it had emptied the store. Tells whether there was one.
+pub async fn put_model_back(store: &Store, wording: &str) -> Result<bool, Error> {
+    let last =
+        requeued_job().and_then(|now| Visit::last(now, store).filter(|it| it.restarts != now.restarts));
+    let taken = last.and_then(|it| it.models.into_iter().find(|(then, _)| then == wording));
+    let Some((_, model)) = taken else { return Ok(false) };
+    store.keep_only_model(&model).await?;
+    Ok(true)
+}
+
 /// For a `job` whose `last` visit put a model from elsewhere into the `store`. If that step did not come to its end, a script
 /// that now takes the store's model has gone back to an earlier step, and means a model that is gone.
 async fn refuse_if_cut_off(job: BatchJob, last: &Visit, store: &Store) -> Result<(), Error> {
