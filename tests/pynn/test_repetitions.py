@@ -125,6 +125,66 @@ def test_projections_that_share_a_connector_have_the_same_pairs_and_stay_rules_i
     np.testing.assert_equal(np.isnan(first.get("weight", "array")), np.isnan(second.get("weight", "array")))
 
 
+SEEDED = {
+    "probability": lambda rng: sim.FixedProbabilityConnector(0.1, rng=rng),
+    "indegree": lambda rng: sim.FixedNumberPreConnector(5, rng=rng),
+    "outdegree": lambda rng: sim.FixedNumberPostConnector(5, rng=rng),
+    "total": lambda rng: sim.FixedTotalNumberConnector(250, rng=rng),
+}
+
+
+def seeded(kind: str, seed: int = 42, *, is_second: bool = False, **values: object) -> Any:
+    sim.setup(threads=1)
+    sources, cells = sim.Population(50, sim.SpikeSourceArray(spike_times=[1.0])), meters(50)
+    if is_second:
+        sim.Projection(cells, cells, sim.OneToOneConnector())
+    return sim.Projection(sources, cells, SEEDED[kind](sim.NumpyRNG(seed)), sim.StaticSynapse(**values))
+
+
+def pairs(projection: Any) -> list[tuple[int, int]]:
+    return sorted(row[:2] for row in projection.get("weight", "list"))
+
+
+@pytest.mark.parametrize("kind", SEEDED)
+def test_only_its_own_seed_decides_which_pairs_a_connector_joins(kind: str) -> None:
+    expected = pairs(seeded(kind))
+    assert pairs(seeded(kind, 43)) != expected
+    assert pairs(seeded(kind, is_second=True)) == expected
+    for value in 0.5, uniform(sim.NumpyRNG(1)), uniform(sim.NumpyRNG(42)), uniform(None):
+        assert pairs(seeded(kind, weight=value)) == expected
+        assert pairs(seeded(kind, delay=value)) == expected
+
+
+def test_counting_the_synapses_of_a_seeded_connector_changes_none() -> None:
+    def synapses(seed: int, *, is_counted: bool = False) -> Any:
+        projection = seeded("probability")
+        assert not is_counted or len(projection)
+        projection.set(weight=uniform(sim.NumpyRNG(seed)))
+        return projection.get("weight", "list")
+
+    assert synapses(1, is_counted=True) == synapses(1) != synapses(2)
+
+
+def test_a_seeded_connector_runs_with_the_drawn_weights_that_it_tells() -> None:
+    projection = seeded("probability", weight=uniform(sim.NumpyRNG(1)), delay=uniform(sim.NumpyRNG(2)))
+    sim.run(5)
+    weights = np.nan_to_num(projection.get("weight", "array"))
+    assert weights[weights > 0].mean() == pytest.approx(0.5, abs=0.06)
+    projection.set(weight=2.0)
+    projection.pre.set(spike_times=[6.0])
+    sim.run(5)
+    expected = (weights + 2 * (weights > 0)).sum(axis=0)
+    np.testing.assert_allclose(voltages(projection.post)[-1], expected, rtol=1e-3)
+
+
+def test_a_large_network_of_seeded_connectors_with_drawn_weights_stays_rules() -> None:
+    connector = sim.FixedProbabilityConnector(0.1, rng=sim.NumpyRNG(3))
+    synapse = sim.StaticSynapse(weight=uniform(sim.NumpyRNG(1)))
+    cells = sim.Population(5000, sim.IF_curr_exp())
+    projections = [sim.Projection(cells, cells, connector, synapse) for _ in range(3)]
+    assert [it.native([])[0].entry["rule"] for it in projections] == [{"pairwise_bernoulli": 0.1}] * 3
+
+
 def test_refractory_sources_keep_a_rate_that_is_set_several_times_in_a_dead_time() -> None:
     sources = sim.Population(20_000, sim.SpikeSourcePoissonRefractory(tau_refrac=10))
     sources.record("spikes")

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import hashlib
+import math
 from collections import defaultdict
 from collections.abc import Iterator, Mapping
 from typing import TYPE_CHECKING, NamedTuple
@@ -54,7 +55,7 @@ def of(projection: Projection, running: list[NativeProjection]) -> list[NativePr
 
     A run cannot move a synapse to another list, so they keep the rows of those that are `running`.
     """
-    if projection.rule:
+    if projection.rule and not projection.is_drawn_apart:
         [(way, targets)] = inputs(projection)
         return [
             _native(projection, _rule(projection, way.factor), way, targets, slice(None), projection.shared)
@@ -85,7 +86,7 @@ def of(projection: Projection, running: list[NativeProjection]) -> list[NativePr
     return lists
 
 
-def mixed(stream: int, number: float | None) -> int:
+def mixed(stream: int, number: float | str | None) -> int:
     """Return a stream that depends on another and on a number, and is unrelated to both."""
     return int.from_bytes(hashlib.sha256(f"{stream} {number}".encode()).digest()[:4])
 
@@ -94,14 +95,16 @@ def drawn(projection: Projection) -> Iterator[Synapses]:
     """Yield the synapses that a run will draw for a rule, with PyNN's indices and weights.
 
     They depend on nothing else in the network, so they are listed from a model of only the two ends.
+    If its values are drawn apart, only the pairs count.
     """
     state, pre, post = projection.state, projection.sources, projection.targets
     factor = inputs(projection)[0][0].factor
     populations = [it for it, _ in CellSet(np.union1d(pre.ids, post.ids), state.populations).parts()]
     stand_ins = [{"name": it.name, "size": int(it.size), "model": "iaf_psc_delta"} for it in populations]
-    model = Model.from_dict(
-        {"dt": state.dt, "populations": stand_ins, "projections": [_rule(projection, factor)]}
-    )
+    rule = _rule(projection, factor)
+    if projection.pairs and projection.is_drawn_apart:
+        rule |= {"stream": projection.pairs.stream, "weight": 1.0, "delay": state.dt}
+    model = Model.from_dict({"dt": state.dt, "populations": stand_ins, "projections": [rule]})
     ids = _ids(model, state.populations)
     for population, indices in post.parts():
         for first in range(indices[0], indices[-1] + 1, _TARGETS_AT_ONCE):
@@ -111,6 +114,21 @@ def drawn(projection: Projection) -> Iterator[Synapses]:
             yield Synapses(
                 source.astype(np.uint32), target.astype(np.uint32), found.weight / factor, found.delay
             )
+
+
+def drawn_values(projection: Projection, count: int) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+    """Return so many weights and delays, drawn as the projection's rule would, within the same bounds."""
+    state, factor = projection.state, inputs(projection)[0][0].factor
+    stand_in = {"name": "cells", "size": math.isqrt(count) + 1, "model": "iaf_psc_delta"}
+    values = {
+        key: it for key, it in _rule(projection, factor).items() if key in ("stream", "weight", "delay")
+    }
+    square = {"source": "cells", "target": "cells", "rule": "all_to_all", **values}
+    model = Model.from_dict({"dt": state.dt, "populations": [stand_in], "projections": [square]})
+    found = model.synapses(model.populations["cells"], seed=state.seed)
+    # An order that depends on the values would favour some of them.
+    kept = np.lexsort((found.source, found.target))[:count]
+    return found.weight[kept] / factor, found.delay[kept]
 
 
 def learnt_weights(projection: Projection) -> NDArray[np.float64]:

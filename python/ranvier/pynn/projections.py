@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Iterator, Mapping
 from copy import deepcopy
+from itertools import chain
 from typing import Any
 
 import numpy as np
@@ -19,6 +20,7 @@ from ranvier.pynn import native_projections, simulator
 from ranvier.pynn.distributions import Distribution, Shared, state_of
 from ranvier.pynn.ends import CellSet
 from ranvier.pynn.native_projections import NativeProjection
+from ranvier.pynn.pairs import SeededPairs
 from ranvier.pynn.rules import Rule
 from ranvier.pynn.synapses import SimpleStochasticSynapse, StaticSynapse, Synapse
 from ranvier.pynn.table import Connection, Table, check_indices
@@ -40,6 +42,7 @@ class Projection(common.Projection):
         rule: How the ranks draw the synapses. It is `None` once they are a list.
         shared: The parameters that are not columns of a list: with a rule, all of them.
         stream: Keys all that the ranks draw for it.
+        pairs: Those of a rule whose connector has a seed.
     """
 
     _simulator = simulator
@@ -68,6 +71,7 @@ class Projection(common.Projection):
         self.rule = Rule.of(connector, self.sources, self.targets)
         self.shared: dict[str, Shared] = {}
         self.stream = len(self.state.projections)
+        self.pairs: SeededPairs | None = None
         # The synapses one by one. With a rule this is only a copy, which is made when a script asks for it.
         self._table: Table | None = None
         # Whether a script has seen or run them. From then on they must stay the same synapses.
@@ -95,6 +99,7 @@ class Projection(common.Projection):
         self._set_attributes(parameters)
         if twin is not None and self.rule:
             self.stream, self._is_fixed, twin._is_fixed = twin.stream, True, True
+            self.pairs = twin.pairs
         if len(native_projections.inputs(self)) > 1:
             self._become_list()
         self.state.projections.append(self)
@@ -105,7 +110,8 @@ class Projection(common.Projection):
         if self._count is None and self.rule.is_count_exact:
             return int(self.rule.count)
         if self._count is None:
-            self._count, self._is_fixed = sum(len(it.source) for it in native_projections.drawn(self)), True
+            self._count = sum(len(it.source) for it in native_projections.drawn(self))
+            self._is_fixed |= not self._holds_pairs()
         return self._count
 
     def __getitem__(self, index: int | slice) -> Connection | list[Connection]:
@@ -123,10 +129,17 @@ class Projection(common.Projection):
         if self._table is None:
             found = zip(*native_projections.drawn(self), strict=True)
             sources, targets, weights, delays = map(np.concatenate, found)
+            if self.is_drawn_apart:
+                weights, delays = native_projections.drawn_values(self, len(sources))
             numbers = {name: it for name, it in self.shared.items() if isinstance(it, float)}
             self._table = Table(sources, targets, {"weight": weights, "delay": delays, **numbers})
             self._is_fixed = True
         return self._table
+
+    @property
+    def is_drawn_apart(self) -> bool:
+        """Whether a rule's pairs have another stream than its values, so that the ranks need a list."""
+        return self._has_two_streams and self._holds_pairs()
 
     def set(self, **attributes: Any) -> None:
         """Set parameters: to a number, an array, a `RandomDistribution` or a function of the distance."""
@@ -193,7 +206,21 @@ class Projection(common.Projection):
         banned = None if keys.get("allow_autapses", True) else np.array(autapses).tobytes()
         # A number of NumPy's would be compared with each item of another projection's list.
         self._origin = np.asarray(number).tolist(), self.shape, keys, banned
-        return [it for it in self.state.projections if it._origin == self._origin]
+        alike = [it for it in self.state.projections if it._origin == self._origin]
+        if generator is not None and not alike:
+            self.pairs = SeededPairs(self._origin)
+            self.stream = self.pairs.stream
+        return alike
+
+    @property
+    def _has_two_streams(self) -> bool:
+        return self.pairs is not None and self.pairs.stream != self.stream
+
+    def _holds_pairs(self) -> bool:
+        """Whether the pairs stay, whatever is mixed into the stream."""
+        others = (it for it in self.state.projections if it is not self and it._has_two_streams)
+        counts = (it.rule.count for it in chain([self], others) if it.rule)
+        return self.pairs is not None and self.pairs.are_held(counts)
 
     def _may_draw_as(self, twin: Projection, parameters: Mapping[str, LazyArray]) -> bool:
         """Whether the twin's stream gives the same pairs, and ties together nothing that PyNN would not."""

@@ -1,0 +1,25 @@
+# A PyNN connector with a seed connected other pairs when anything beside it changed
+
+**How it showed.** `FixedProbabilityConnector(0.1, rng=NumpyRNG(42))` kept no more of its pairs than chance would if a projection was made before it, if its
+weights or delays were drawn from another generator, or if `len(projection)` came before `set(weight=...)`. With NEST it keeps all.
+
+**Found by.** A tester of the Python package.
+
+**Cause.** A rule has one stream, for its pairs and its values. It began with the projection's place, and
+[the generators of the values were mixed into it](pynn-rules-ignored-the-state-of-a-generator.md), unless the script had already looked at the synapses.
+
+**Fix.** The stream of a seeded connector begins with what decides PyNN's pairs, and nothing else. If a generator of values has been mixed in, the script draws the
+pairs from the first stream and the values from the mixed one, and the ranks get a list. The values keep a rule's bounds, so a rare delay of no step is still drawn again.
+Counting the synapses no longer settles the stream.
+
+**Test.** The tests of seeded connectors in `tests/pynn/test_repetitions.py`.
+
+**Cost.** Such scripts get other synapses than before, so they are refused in their old stores. With drawn values they need a list: at 4.9 million synapses
+that took 500 MB more and 6 s, on a busy machine.
+
+**Still open.** Beyond 5 million such synapses the projections stay rules, and their pairs follow the generators of their values. `tests/known_issues/test_seeds.py` shows it.
+The remedy is a second stream in the model's format and in the kernels that draw. `fixed_total_number` and `fixed_outdegree` would also have to draw their pairs
+apart from their delays, which changes the bits of every such model.
+
+**Tried in vain.** Nothing else was built. Lists without a limit would take 30 GB for a cortical microcircuit, and leaving the values' generators out of the stream would
+give repetitions the same weights again.
