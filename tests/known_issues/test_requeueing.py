@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 
 import ranvier as rv
+import ranvier.pynn as sim
 
 from .expecting import fails, require
 from .lab import Lab, call, ranvier
@@ -45,6 +46,23 @@ def test_a_requeued_simulation_that_overwrites_keeps_its_own_work(
         for _ in range(stages):
             simulation.run(10)
         headers.add((tmp_path / "store/log/0000000000.json").read_bytes())
+    require(len(headers) == 1, "the job began its run again")
+
+
+@pytest.mark.parametrize("stages", [pytest.param(1, id="control"), pytest.param(2, marks=fails)])
+def test_a_requeued_pynn_script_that_overwrites_keeps_its_own_work(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, stages: int
+) -> None:
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    monkeypatch.setenv("SLURM_JOB_ID", "7")
+    headers = set()
+    for restarts in range(2):
+        monkeypatch.setenv("SLURM_RESTART_COUNT", str(restarts))
+        sim.setup(store=tmp_path / "store", overwrite=True, threads=1)
+        sim.Population(10, sim.IF_curr_exp())
+        for _ in range(stages):
+            sim.run(10)
+        headers.add((tmp_path / "store/segment000/log/0000000000.json").read_bytes())
     require(len(headers) == 1, "the job began its run again")
 
 
