@@ -156,6 +156,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A projection onto a region of a sheet was counted up to 30 times too small](synapses-onto-a-region.md)
 - [`plan` counted 0 or 2 billion synapses for 28 million](synapses-onto-a-small-patch.md)
 - [A list's time deltas were read as ms](time-deltas-in-a-list.md)
+- [Of a list's two columns with one name, the last was read](two-columns-of-one-name.md)
 - [A `TimedArray` that was set by path fell to 0 after its last sample](timed-array-set-by-path.md)
 - [A new projection had the synapses of one that kept its stream](two-projections-one-stream.md)
 - [Two recipes for Brian's users gave other spikes than Brian](two-recipes-for-brian.md)

@@ -157,3 +157,12 @@ def test_delays_that_are_time_deltas_are_not_taken_for_ms(kind: pyarrow.DataType
     connect(pyarrow.duration("ms"))
     with pytest.raises(rv.ModelError, match='time deltas in the column "delay"'):
         connect(kind)
+
+
+def test_a_list_with_two_columns_of_weights_is_refused() -> None:
+    rows = pyarrow.table([[0], [1], [1.0], [2.0]], names=["source", "target", "weight", "weight"])
+    pyarrow.parquet.write_table(rows, "list.parquet")
+    model = rv.Model()
+    cells = model.add_population("E", 2)
+    with pytest.raises(rv.ModelError, match='several columns "weight"'):
+        model.connect(cells, cells, rv.FromParquet("list.parquet"), delay=1)

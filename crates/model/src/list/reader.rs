@@ -71,6 +71,16 @@ impl<'a> ListFile<'a> {
         }
     }
 
+    /// Refuses two columns of one name, since nothing says which of them is meant.
+    pub fn check_names(&self) -> Result<()> {
+        let columns = self.reader.metadata().file_metadata().schema_descr().columns();
+        let is_repeated = |name: &&str| columns.iter().filter(|it| it.path().string() == *name).count() > 1;
+        match COLUMNS.into_iter().find(is_repeated) {
+            Some(name) => Err(flaw(self.path, &format!("several columns {name:?}"), "keep one")),
+            None => Ok(()),
+        }
+    }
+
     /// Refuses a column of time deltas, whose µs or ns would be taken for ms.
     pub fn check_units(&self) -> Result<()> {
         let metadata = self.reader.metadata().file_metadata();

@@ -114,7 +114,9 @@ pub(crate) fn summarise(model: &mut Json, folder: &Path, which: Summarise) -> Re
             continue;
         }
         let summary = ListSummary::scan(&folder.join(file)).and_then(|summary| {
-            ListFile::open(&summary.file)?.check_units()?;
+            let file = ListFile::open(&summary.file)?;
+            file.check_names()?;
+            file.check_units()?;
             ListSummary::of(list).map_or(Ok(()), |known| known.check_same_rows(&summary))?;
             serde_json::to_value(&summary).map_err(|error| unreadable(&summary.file, error))
         });
