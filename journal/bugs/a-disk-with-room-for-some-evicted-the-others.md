@@ -14,5 +14,4 @@
 
 **Tried in vain.** Nothing.
 
-**Found later.** A reviewer of that fix found that a machine with a quota of its own is now waited for if its link is also very narrow, since its trials stop growing while they still fit. The simulation confirms it
-(`so_it_does_on_a_very_narrow_link`, an expected failure). The fix stays, since a disk fills far more often than both of these strike one machine. No cure has been tried yet.
+**Found later.** That fix had [the others wait for a machine with a quota on a very narrow link](a-quota-on-a-narrow-link-was-waited-for.md).

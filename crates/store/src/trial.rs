@@ -28,6 +28,9 @@ pub struct Trial {
     /// It also moves as much as some call does that fails.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub transfer: Option<Transfer>,
+    /// That call was refused for lack of room. So it only counts whether the transfer passes, and not how soon.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub seeks_room: bool,
 }
 
 /// The larger part of a [`Trial`], for a fault that strikes only large calls, or the middle of a part.

@@ -74,6 +74,8 @@ struct PendingCall<'a, T> {
     allowance: Duration,
     /// How much it moves, if that is more than a record.
     bytes: u64,
+    /// The kind of call whose time limits it has.
+    timed_as: CallKind,
     failure: Option<CallFailure>,
 }
 
@@ -86,8 +88,8 @@ struct CallFailure {
 }
 
 impl<T> PendingCall<'_, T> {
-    fn deadline(&self, kind: CallKind, intervals: Intervals) -> Option<Instant> {
-        let (least, most) = kind.time_limits(intervals);
+    fn deadline(&self, intervals: Intervals) -> Option<Instant> {
+        let (least, most) = self.timed_as.time_limits(intervals);
         let for_bytes = Duration::from_secs(self.bytes / SLOWEST_BYTES_PER_S);
         self.running.as_ref().map(|_| self.started + self.allowance.clamp(least, most) + for_bytes)
     }
@@ -154,11 +156,14 @@ impl<'a, T> PendingStoreCalls<'a, T> {
         let last = self.by_kind.remove(&kind);
         let (last_success, allowance, failure) =
             last.map(|last| (last.last_success, last.allowance, last.failure)).unwrap_or_default();
-        let running = Some(call.boxed_local());
-        self.by_kind.insert(
-            kind,
-            PendingCall { running, started: Instant::now(), last_success, allowance, bytes, failure },
-        );
+        let (running, started) = (Some(call.boxed_local()), Instant::now());
+        let call = PendingCall { running, started, last_success, allowance, bytes, timed_as: kind, failure };
+        self.by_kind.insert(kind, call);
+    }
+
+    /// Gives the call of this kind that is under way as much time as the write of a part would have.
+    pub fn time_as_a_part(&mut self, kind: CallKind) {
+        self.by_kind.entry(kind).and_modify(|call| call.timed_as = CallKind::Write(0));
     }
 
     /// Forgets the calls of these kinds. Those under way may still take effect.
@@ -176,7 +181,7 @@ impl<'a, T> PendingStoreCalls<'a, T> {
     /// Waits for a call to end, for one to become due, or until the `latest` moment. A transient failure gives
     /// `None`, and that kind of call is due again after a pause.
     pub async fn next(&mut self, intervals: Intervals, latest: Instant) -> Result<Option<T>, StoreError> {
-        let deadlines = self.by_kind.iter().filter_map(|(&kind, call)| call.deadline(kind, intervals));
+        let deadlines = self.by_kind.values().filter_map(|call| call.deadline(intervals));
         let wake = deadlines.chain(self.wake.take()).fold(latest, Ord::min);
         let ended = poll_fn(|context| {
             let ended = self.by_kind.iter_mut().find_map(|(&kind, call)| {
@@ -199,9 +204,8 @@ impl<'a, T> PendingStoreCalls<'a, T> {
                 return Err(error);
             }
             Err(_) => {
-                for (&kind, call) in &mut self.by_kind {
-                    if let Some(deadline) = call.deadline(kind, intervals).filter(|&at| at <= Instant::now())
-                    {
+                for call in self.by_kind.values_mut() {
+                    if let Some(deadline) = call.deadline(intervals).filter(|&at| at <= Instant::now()) {
                         call.allowance = 2 * (deadline - call.started);
                         call.failed(&too_slow(), intervals);
                     }
@@ -256,10 +260,10 @@ impl<'a, T> PendingStoreCalls<'a, T> {
                 CallKind::ReadHeartbeat(_) | CallKind::Collect | CallKind::Checkpoint | CallKind::Reserve
             )
         });
-        needed.find_map(|(kind, call)| match &call.failure {
+        needed.find_map(|(_, call)| match &call.failure {
             Some(failure) => (failure.since.elapsed() >= intervals.heartbeat).then(|| failure.why.clone()),
             None => {
-                let is_overdue = call.started.elapsed() >= kind.time_limits(intervals).0;
+                let is_overdue = call.started.elapsed() >= call.timed_as.time_limits(intervals).0;
                 (call.bytes > 0 && call.running.is_some() && is_overdue).then(|| too_slow().to_string())
             }
         })

@@ -47,8 +47,8 @@ pub(super) enum Response {
     Written(u64),
     /// A part may hold what a stranger has sent, so it must never be committed.
     SecretRenewed,
-    /// The store has passed a trial, in this time.
-    Tried(Duration),
+    /// The store has passed a trial, in this time unless that does not count.
+    Tried(Option<Duration>),
     /// Garbage was collected, for the last time that of so many ended epochs. If that cannot be done, there is a warning.
     Collected(usize, Option<String>),
     /// The same for a checkpoint of so many records.
@@ -209,6 +209,7 @@ impl<'a> Requests<'a> {
         let failing = FailingTransfers {
             load: load.map(|reader| reader.next_places(batch_bytes)).unwrap_or_default(),
             write_bytes: writes.map(|(_, part)| part.bytes()).max(),
+            finds_no_room: known.heartbeat.finds_no_room,
         };
         known.note_transfers(failing, membership.is_member());
         let in_trouble = fails_trial
@@ -221,14 +222,18 @@ impl<'a> Requests<'a> {
             // One that is left out has only to show that it can move as much, in the time that a part is given.
             let is_left_out = fails_trial && !membership.is_member() && !known.leads();
             let bytes = trial.transfer.as_ref().filter(|_| is_left_out).map_or(0, Transfer::bytes);
+            let seeks_room = trial.seeks_room;
             calls.start_transfer(Trial, bytes, async move {
                 // Whether a failure ends the launch is for the calls to tell that the run needs.
                 store
                     .trial(&log, &trial, batch_bytes)
                     .await
                     .map_err(|error| BackendError::Transient(error.to_string()))?;
-                Ok(Response::Tried(began.elapsed()))
+                Ok(Response::Tried((!seeks_room).then(|| began.elapsed())))
             });
+            if seeks_room {
+                calls.time_as_a_part(Trial);
+            }
         }
     }
 

@@ -3,6 +3,7 @@
 //! While its trials pass, each moves twice as much as the last, and reads on where that has ended. They grow only while
 //! they are quick. So on a store that is merely slow they stay small, and none fails for its size alone.
 //! The same goes for a transfer that the leader adopts from another machine, whose link may be much wider.
+//! A trial that [seeks room](Trial::seeks_room) is given the time that it needs, and always counts as quick.
 
 use std::time::Duration;
 
@@ -20,6 +21,8 @@ pub(crate) struct FailingTransfers {
     pub load: Vec<(usize, u64)>,
     /// The length of the largest part that it cannot write.
     pub write_bytes: Option<u64>,
+    /// Whether the store is full for some part.
+    pub finds_no_room: bool,
 }
 
 #[derive(Debug, Default)]
@@ -38,7 +41,8 @@ pub(crate) struct FaultSearch {
 impl FaultSearch {
     /// It begins anew whenever something else is `failing`.
     pub fn follow(&mut self, failing: FailingTransfers) {
-        if failing.load != self.failing.load || failing == FailingTransfers::default() {
+        let has_found_room = self.failing.finds_no_room && !failing.finds_no_room;
+        if failing.load != self.failing.load || has_found_room || failing == FailingTransfers::default() {
             (self.bytes, self.offset) = (0, 0);
         }
         self.failing = failing;
@@ -49,14 +53,15 @@ impl FaultSearch {
     }
 
     pub fn next_trial(&self) -> Trial {
-        let Self { failing: FailingTransfers { load, write_bytes }, bytes, offset, .. } = self;
+        let Self { failing: FailingTransfers { load, write_bytes, finds_no_room }, bytes, offset, .. } = self;
         let transfer = match write_bytes {
             _ if *bytes == 0 => None,
             Some(write_bytes) if load.is_empty() => Some(Transfer::Write(*bytes.min(write_bytes))),
             _ => Some(Transfer::reading(load, *offset..offset + bytes)),
         };
         let reads = load.iter().map(|&(place, _)| place).collect();
-        Trial { reads, writes_parts: write_bytes.is_some(), transfer }
+        let seeks_room = *finds_no_room && matches!(transfer, Some(Transfer::Write(_)));
+        Trial { reads, writes_parts: write_bytes.is_some(), transfer, seeks_room }
     }
 
     /// As much of another machine's `transfer` as this one can expect to move promptly.

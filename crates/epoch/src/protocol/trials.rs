@@ -63,7 +63,9 @@ impl Knowledge<'_> {
                 }
             }
         }
-        let of_another = of_others().find_map(|it| it.transfer.clone());
+        let (of_another, seeks_room) =
+            of_others().find_map(|it| Some((it.transfer.clone()?, it.seeks_room))).unzip();
+        let seeks_room = seeks_room == Some(true);
         // A leader that fails another's transfer must be found out. A follower does not pass it on, or many machines
         // could keep each other busy with it.
         let is_fit_to_judge = !self.fault_search.is_under_way()
@@ -71,16 +73,21 @@ impl Knowledge<'_> {
         let adopted = self.fault_search.adopt(of_another.as_ref().filter(|_| is_fit_to_judge && leads));
         self.is_trying_for_another = of_another.is_some() && is_fit_to_judge && !leads;
         if self.is_trying_for_another {
-            return Trial { transfer: of_another, ..trial.clone() };
+            return Trial { transfer: of_another, seeks_room, ..trial.clone() };
         }
         if of_another.is_some() && !is_fit_to_judge {
             self.access.note_own_trouble();
         }
-        trial.transfer = trial.transfer.take().or_else(|| own.transfer.clone()).or(adopted);
+        if trial.transfer.is_none() {
+            trial.seeks_room = own.seeks_room || adopted.is_some() && seeks_room;
+            trial.transfer = own.transfer.or(adopted);
+        }
         trial.clone()
     }
 
-    pub fn handle_passed_trial(&mut self, time_taken: Duration) {
+    /// The time is `None` for a trial that only seeks room.
+    pub fn handle_passed_trial(&mut self, time_taken: Option<Duration>) {
+        let time_taken = time_taken.unwrap_or_default();
         self.heartbeat.trial = Trial::default();
         let timeout = self.intervals().timeouts.store;
         let is_growing = self.fault_search.note_passed_trial(time_taken, timeout);

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use ranvier_epoch::Settings;
+use ranvier_epoch::{Epoch, Settings};
 use ranvier_plan::Options;
 use rayon::prelude::*;
 use tokio::time::sleep;
@@ -136,15 +136,20 @@ fn a_machine_that_was_left_out_comes_back_even_if_its_link_has_become_narrow() {
     });
 }
 
+/// Leaves the disk room for so many `tenths` of another state.
+async fn leave_room_for(world: &World, tenths: usize) {
+    let history = world.history().await;
+    let parts = history.commits().last().unwrap().state.shares.iter().flatten();
+    let state_bytes: u64 = parts.map(|part| part.bytes).sum();
+    world.medium.disk().weather.most_bytes = Some(state_bytes as usize * (10 + tenths) / 10);
+}
+
 #[test]
 fn a_disk_with_room_for_the_parts_of_only_some_machines_evicts_nobody() {
     for (machines, tenths) in [(2, 6), (3, 7), (3, 9), (5, 7)] {
         scenario(CLUSTER, async |world| {
             running_with_ballast(world, settings(machines)).await;
-            let history = world.history().await;
-            let parts = history.commits().last().unwrap().state.shares.iter().flatten();
-            let state_bytes: u64 = parts.map(|part| part.bytes).sum();
-            world.medium.disk().weather.most_bytes = Some(state_bytes as usize * (10 + tenths) / 10);
+            leave_room_for(world, tenths).await;
             sleep(10 * SECOND).await;
             assert!(!commits_within(world, 200).await);
             world.medium.disk().weather.most_bytes = None;
@@ -166,9 +171,7 @@ fn a_quota_of_its_own_still_gets_a_machine_left_out() {
     }
 }
 
-/// A known issue. Its trials stop growing while they still fit its quota.
 #[test]
-#[should_panic(expected = "a panic at")]
 fn so_it_does_on_a_very_narrow_link() {
     scenario(CLUSTER, async |world| {
         let machines = running_with_ballast(world, Settings { part_bytes: 256 << 10, ..settings(3) }).await;
@@ -177,6 +180,45 @@ fn so_it_does_on_a_very_narrow_link() {
         sleep(10 * SECOND).await;
         assert!(commits_within(world, 300).await, "the others wait");
     });
+}
+
+#[test]
+fn so_it_does_whoever_leads_and_whose_links_are_narrow_and_it_comes_back_once_it_has_room() {
+    for (victim, narrow) in [(0, 0..1), (0, 1..3), (0, 0..3), (1, 0..1), (1, 1..2), (1, 0..3)] {
+        scenario(Physics { tick: SECOND / 4, ..CLUSTER }, async |world| {
+            let machines =
+                running_with_ballast(world, Settings { part_bytes: 256 << 10, ..settings(3) }).await;
+            let links = machines[narrow.clone()].iter().map(|it| (it.process.id, 15_000));
+            world.medium.disk().weather.narrow_links.extend(links);
+            handicap(world, &machines[victim], Handicap::Quota(150_000));
+            sleep(30 * SECOND).await;
+            assert!(commits_within(world, 300).await, "it waits for {victim}, with {narrow:?} narrow");
+            let has_victim = |it: &Epoch| it.members.iter().any(|it| it.process == machines[victim].process);
+            let epochs = world.epochs().await;
+            assert!(epochs[1].members.len() == 2 && !epochs[1..].iter().any(has_victim));
+            world.medium.disk().weather.handicaps.clear();
+            // A machine joins after a commit, and those are rare while the others' links are narrow.
+            world.medium.disk().weather.narrow_links.retain(|&id, _| id == machines[victim].process.id);
+            sleep(120 * SECOND).await;
+            let is_back = world.epochs().await[epochs.len()..].iter().any(has_victim);
+            assert!(is_back, "{victim} stays out, with {narrow:?} narrow");
+        });
+    }
+}
+
+#[test]
+fn a_disk_that_is_full_for_all_evicts_nobody_for_a_narrow_link() {
+    for (tenths, narrow) in [5, 7, 9].into_iter().flat_map(|it| [(it, 0..1), (it, 1..2), (it, 0..3)]) {
+        scenario(CLUSTER, async |world| {
+            let machines = running_with_ballast(world, settings(3)).await;
+            leave_room_for(world, tenths).await;
+            let links = machines[narrow.clone()].iter().map(|it| (it.process.id, 30_000));
+            world.medium.disk().weather.narrow_links.extend(links);
+            sleep(30 * SECOND).await;
+            assert!(!commits_within(world, 300).await);
+            assert_eq!(sizes(world).await, [3], "with room for {tenths} tenths, and {narrow:?} narrow");
+        });
+    }
 }
 
 #[test]
