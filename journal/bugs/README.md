@@ -51,6 +51,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A copy of a live store counted as live](a-copy-of-a-live-store-counted-as-live.md)
 - [A frozen file system hid a live run](a-frozen-file-system-hid-a-live-run.md)
 - [A live run could be removed while it joined again](a-run-was-removed-between-two-machines.md)
+- [A run that had only its header passed for stopped, and could be removed](a-run-with-only-a-header-passed-for-stopped.md)
 - [A silent machine lost its protection after 32 s](a-silent-machine-lost-its-protection.md)
 - [A slow machine deleted the only copy of a connection list](a-slow-upload-deleted-a-list.md)
 - [An interrupted export replaced the older file, or left its draft](an-interrupted-export-replaced-the-older-file.md)

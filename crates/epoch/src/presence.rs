@@ -32,15 +32,21 @@ pub enum Presence {
 }
 
 /// Those that are not known to have ended, the likeliest to live first. The arguments are those of
-/// [`status`](crate::status()).
+/// [`status`](crate::status()). If a run without an epoch has none, this waits a few heartbeats for the first.
 pub async fn machines_present(
     store: &Store,
     run: RunId,
     now_unix_ms: u64,
     look_up: impl Fn(&Process) -> ProcessState,
 ) -> Result<Vec<Presence>, StoreError> {
-    let Roll { mut heartbeats, missing, is_garbled, run_size, .. } =
-        RollCall::of_all(store, run).await?.read(store, &look_up).await?;
+    let mut call = RollCall::of_all(store, run).await?;
+    let mut roll = call.read(store, &look_up).await?;
+    if roll.is_empty() && roll.may_be_beginning() {
+        let interval = Intervals::new(Timeouts::default(), roll.run_size).heartbeat;
+        Watch::begin(store, call, roll).await?.for_a_sign(store, &look_up, interval, 3 * interval).await?;
+        roll = RollCall::of_all(store, run).await?.read(store, &look_up).await?;
+    }
+    let Roll { mut heartbeats, missing, is_garbled, run_size, .. } = roll;
     let now_unix_ms = store.unix_ms().unwrap_or(now_unix_ms);
     let timeout = Intervals::new(Timeouts::default(), run_size).timeouts.store;
     let is_running = |process: &Process| look_up(process) == ProcessState::Running;
@@ -81,6 +87,9 @@ async fn first_alive(
     look_up: impl Fn(&Process) -> ProcessState,
 ) -> Result<Option<Process>, StoreError> {
     let roll = call.read(store, &look_up).await?;
+    if roll.is_empty() {
+        return Ok(None);
+    }
     if let Some(local) = roll.processes().find(|it| look_up(it) == ProcessState::Running) {
         return Ok(Some(local.clone()));
     }
@@ -127,7 +136,7 @@ impl Watch {
         let Self { mut call, mut roll, touches: touched_at_first, began } = self;
         let at_first: HashSet<_> = roll.heartbeats.iter().map(|it| (it.id(), it.number)).collect();
         let (progress, mut looked, mut watched) = (roll.progress, began, Duration::ZERO);
-        while !roll.is_empty() && watched < patience {
+        while (!roll.is_empty() || roll.may_be_beginning()) && watched < patience {
             sleep_until(looked + interval / 2).await;
             // A slow read may give what was true when it began.
             watched = began.elapsed();

@@ -1,7 +1,8 @@
 //! Which machines have not signed off, seen from outside.
 //!
 //! A heartbeat may be lost, so its absence proves nothing. A machine that the log names has left only if its last step is
-//! committed, or if it has written a farewell.
+//! committed, or if it has written a farewell. Before the first epoch the log names nobody, and the machines that are
+//! beginning the run can post their heartbeats only once they have seen its header.
 
 use std::collections::{BTreeMap, HashSet};
 
@@ -28,6 +29,11 @@ pub(crate) struct Roll {
 impl Roll {
     pub fn is_empty(&self) -> bool {
         self.processes().next().is_none() && !self.is_garbled
+    }
+
+    /// Whether the run has only its header, so that it may have machines which are not on the roll yet.
+    pub fn may_be_beginning(&self) -> bool {
+        self.progress.is_some_and(|(epochs, _)| epochs == 0)
     }
 
     pub fn processes(&self) -> impl Iterator<Item = &Process> {

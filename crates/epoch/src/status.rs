@@ -26,6 +26,7 @@ pub struct Status {
     /// The machines of a stopped run that have not signed off. They may only be paused, or cut off from the store.
     pub unheard: Vec<Process>,
     /// Whether one of those has no heartbeat that can be read, so that no clock can tell how long it has been silent.
+    /// That may also be so for a machine that is beginning the run, which no epoch names yet.
     pub lacks_heartbeat: bool,
     /// The last epoch that had members.
     pub epoch: Option<Epoch>,
@@ -240,7 +241,7 @@ pub async fn status(
             let rank = first_silent.or_else(|| laggard(epoch, &alive))?;
             Some((rank, epoch.member_with(rank)?.process.clone()))
         });
-    let lacks_heartbeat = !missing.is_empty();
+    let lacks_heartbeat = !missing.is_empty() || state == State::Stopped && log.epoch_count() == 0;
     Ok(Status { state, waited_for, machines, unheard, lacks_heartbeat, epoch: epoch.cloned(), log })
 }
 

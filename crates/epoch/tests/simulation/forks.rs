@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use ranvier_epoch::{Experiment, Parent, Settings};
+use ranvier_epoch::{Experiment, Parent, ProcessState, Settings, State, machines_present, watched_status};
 use ranvier_model::Step;
 use tokio::time::sleep;
 
@@ -142,6 +142,50 @@ fn a_fork_that_cannot_keep_up_with_its_parent_says_so_and_piles_up_no_copies() {
             assert!(copied(world) <= 1, "{}", copied(world));
         });
     }
+}
+
+#[test]
+fn a_fork_is_live_from_the_moment_that_it_has_a_header() {
+    for machines in [1, 4] {
+        scenario(CLUSTER, async |world| {
+            let (fork, _) = warm_up(world).await;
+            world.medium.disk().weather.part_time = SECOND / 4;
+            launch(world, &fork, machines);
+            while world.medium.log_records() == 0 {
+                sleep(SECOND / 1000).await;
+            }
+            // The one that has made the header is slow to go on, and the others have yet to see it.
+            world.alive().iter().for_each(|machine| machine.set_paused(true));
+            let (store, clock) = (world.medium.store(0), || world.now().as_millis() as u64);
+            let run = store.run_id().await.unwrap().unwrap();
+            let (seen, present, ()) = tokio::join!(
+                watched_status(&store, clock, |_| ProcessState::Unknown),
+                machines_present(&store, run, clock(), |_| ProcessState::Unknown),
+                async {
+                    sleep(SECOND).await;
+                    world.alive().iter().for_each(|machine| machine.set_paused(false));
+                }
+            );
+            let (state, present) = (seen.unwrap().state, present.unwrap());
+            assert!(state != State::Stopped && !present.is_empty(), "{state:?}, with {present:?}");
+        });
+    }
+}
+
+#[test]
+fn a_run_that_nobody_has_begun_is_soon_known_to_be_stopped() {
+    scenario(CLUSTER, async |world| {
+        let ((fork, _), store) = (warm_up(world).await, world.medium.store(0));
+        let prepared = fork.prepare_fork(&store, fork.parent.as_ref().unwrap(), 1, 40).await.unwrap();
+        prepared.create(&store, &fork).await.unwrap();
+        let (began, clock) = (world.now(), || world.now().as_millis() as u64);
+        let (seen, present) = tokio::join!(
+            watched_status(&store, clock, |_| ProcessState::Unknown),
+            machines_present(&store, world.run(), clock(), |_| ProcessState::Unknown),
+        );
+        assert_eq!((seen.unwrap().state, present.unwrap().len()), (State::Stopped, 0));
+        assert!(world.now() - began < 5 * SECOND);
+    });
 }
 
 #[test]
