@@ -243,6 +243,8 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A leader on a narrow link failed another machine's trial, and was left out for good](a-leader-on-a-narrow-link-failed-anothers-trial.md)
 - [A disk with room for the parts of only some machines evicted the others](a-disk-with-room-for-some-evicted-the-others.md)
 - [The others waited for a machine with a quota of its own on a very narrow link](a-quota-on-a-narrow-link-was-waited-for.md)
+- [A run stood still while nobody read its stderr](a-blocked-stderr-halted-a-machine.md)
+- [A machine ended if one start of a rank failed](one-failed-start-ended-a-machine.md)
 - [A NaN ended only the machine that met it](a-nan-ends-one-machine-only.md)
 - [A fixed degree with a very narrow profile was not drawn in ten minutes](a-narrow-profile-takes-for-ever.md)
 - [A repair made a run that was loading its state wait for ever](a-repair-beside-a-loading-run.md)

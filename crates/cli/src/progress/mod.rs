@@ -1,5 +1,6 @@
 //! Shows a run's progress on stderr: as a bar, as lines for a log, or as JSON for another program.
 
+mod printer;
 mod sweep;
 mod tracker;
 
@@ -13,6 +14,7 @@ use ranvier_model::Network;
 use ranvier_run::Error;
 use serde::Serialize;
 
+use self::printer::{Output, Printer};
 pub use self::sweep::SweepProgress;
 use self::tracker::{ProgressReport, ProgressTracker};
 use crate::args::ProgressStyle;
@@ -23,7 +25,13 @@ const BAR_LENGTH: u64 = 1000;
 
 pub struct RunProgress {
     tracker: ProgressTracker,
-    display: Display,
+    display: RunDisplay,
+}
+
+struct RunDisplay {
+    /// It is dropped first, so that all is written before a bar is cleared.
+    printer: Printer,
+    style: Display,
 }
 
 enum Display {
@@ -78,7 +86,8 @@ impl<N: Serialize> fmt::Display for JsonLine<'_, N> {
 
 impl RunProgress {
     pub fn new(style: ProgressStyle, network: &Network, duration_ms: f64) -> Self {
-        Self { tracker: ProgressTracker::new(network, duration_ms), display: Display::new(style) }
+        let display = RunDisplay { printer: Printer::new(), style: Display::new(style) };
+        Self { tracker: ProgressTracker::new(network, duration_ms), display }
     }
 
     pub fn show(&mut self, event: Event) {
@@ -159,27 +168,36 @@ impl Display {
             ProgressStyle::None => Self::Quiet,
         }
     }
+}
 
+impl RunDisplay {
     fn show(&mut self, event: ProgressEvent) {
-        match (self, &event) {
-            (Self::Json, event) => note(JsonLine { event, text: event.sentence() }),
-            (_, ProgressEvent::Failed { .. }) => {}
-            (Self::Bar(bar), ProgressEvent::Progress(report)) => {
-                bar.set_position((report.simulated_ms / report.until_ms * BAR_LENGTH as f64) as u64);
-                bar.set_message(printable(report));
+        use ProgressEvent::{Failed, Progress, Resumed, Waiting, Warning};
+        let line = |text: String| Box::new(move || note(text));
+        let write: Box<dyn FnOnce() + Send> = match (&mut self.style, &event) {
+            (Display::Json, event) => line(JsonLine { event, text: event.sentence() }.to_string()),
+            (_, Failed { .. }) | (Display::Bar(_), Waiting { .. } | Resumed) => return,
+            (Display::Bar(bar), Progress(report)) => {
+                let position = (report.simulated_ms / report.until_ms * BAR_LENGTH as f64) as u64;
+                let (bar, message) = (bar.clone(), printable(report));
+                Box::new(move || {
+                    bar.set_position(position);
+                    bar.set_message(message);
+                })
             }
-            (Self::Bar(_), ProgressEvent::Waiting { .. } | ProgressEvent::Resumed) => {}
-            (Self::Bar(bar), _) => bar.println(printable(event.sentence())),
-            (Self::Lines { last }, ProgressEvent::Progress(_)) if last.elapsed() < LINE_EVERY => {}
-            (Self::Lines { last }, _) => {
+            (Display::Bar(bar), _) => {
+                let (bar, text) = (bar.clone(), printable(event.sentence()));
+                Box::new(move || bar.println(text))
+            }
+            (Display::Lines { last }, Progress(_)) if last.elapsed() < LINE_EVERY => return,
+            (Display::Lines { last }, _) => {
                 *last = Instant::now();
-                note(event.sentence());
+                line(event.sentence())
             }
-            (Self::Quiet, ProgressEvent::Warning { .. } | ProgressEvent::Waiting { .. }) => {
-                note(event.sentence())
-            }
-            (Self::Quiet, _) => {}
-        }
+            (Display::Quiet, Warning { .. } | Waiting { .. }) => line(event.sentence()),
+            (Display::Quiet, _) => return,
+        };
+        self.printer.print(Output { write, is_report: matches!(event, Progress(_)) });
     }
 }
 

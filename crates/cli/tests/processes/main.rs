@@ -1,6 +1,7 @@
 //! The command as its users meet it: real processes, sockets and files.
 
 mod bad_sectors;
+mod busy_host;
 mod catalog;
 mod changes;
 mod clocks;

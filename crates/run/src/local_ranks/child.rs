@@ -1,11 +1,13 @@
 //! One child process, and the socket to it.
 
-use std::io;
+use std::io::{self, ErrorKind};
 use std::net::Shutdown;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::ExitStatusExt;
 use std::process::{self, Stdio};
+use std::thread;
+use std::time::Duration;
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -15,6 +17,9 @@ use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use super::node::ExternalRank;
 use crate::control::{FromParent, Message, MessageReader, MessageWriter, Setup, SignOfLife, WORKER_COMMAND};
 use crate::host::own_command;
+
+/// The pauses between the tries to start a process.
+const PAUSES_MS: [u64; 4] = [100, 300, 600, 1000];
 
 /// A child process, which is a rank or a relay. Dropping this ends the process and its descendants, and waits for that.
 pub struct Child {
@@ -32,11 +37,12 @@ impl Child {
     /// with `None` once it is gone.
     pub fn spawn(setup: Setup, on_message: impl Fn(Option<Message>) + Send + 'static) -> io::Result<Self> {
         let (socket, theirs) = UnixStream::pair()?;
-        let process = own_command(&setup.command)?
-            .arg(WORKER_COMMAND)
-            .stdin(OwnedFd::from(theirs))
-            .stdout(Stdio::null())
-            .spawn()?;
+        let process = spawn_patiently(
+            own_command(&setup.command)?
+                .arg(WORKER_COMMAND)
+                .stdin(OwnedFd::from(theirs))
+                .stdout(Stdio::null()),
+        )?;
         let mut child = Self::adopt(ExternalRank { socket, pid: process.id() }, setup, on_message)?;
         child.process = Some(process);
         Ok(child)
@@ -120,6 +126,19 @@ impl Child {
             Err(error) => format!("vanished: {error}"),
         }
     }
+}
+
+/// A busy host may lack processes or memory for a moment, above all when it has just killed a rank for that.
+fn spawn_patiently(command: &mut process::Command) -> io::Result<process::Child> {
+    for pause in PAUSES_MS.map(Duration::from_millis) {
+        match command.spawn() {
+            Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::OutOfMemory) => {
+                thread::sleep(pause)
+            }
+            outcome => return outcome,
+        }
+    }
+    command.spawn()
 }
 
 impl Drop for Child {

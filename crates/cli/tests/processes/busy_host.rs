@@ -1,0 +1,66 @@
+//! What a host may deny a machine for a while: a reader for its stderr, or another process.
+
+use std::fs;
+use std::io::{self, Read, Write};
+use std::process::{Command, Stdio};
+
+use nix::fcntl::{FcntlArg, fcntl};
+use nix::sys::signal::{Signal, kill};
+use serde_json::Value;
+
+use crate::lab::{FOR_EVER_MS, Job, Lab, eventually};
+
+#[test]
+fn a_run_commits_and_stops_while_nobody_reads_its_stderr() {
+    let lab = Lab::new();
+    let (mut reader, mut writer) = io::pipe().unwrap();
+    let room = fcntl(&writer, FcntlArg::F_GETPIPE_SZ).unwrap();
+    writer.write_all(&vec![b' '; room as usize]).unwrap();
+    let line =
+        format!("run model --out store --duration {FOR_EVER_MS} --threads 1 --window 2 --progress json");
+    let mut job = Job::of(lab.command(&line).stdout(Stdio::null()).stderr(writer));
+    lab.await_commit("store");
+    lab.await_commit("store");
+    job.signal(Signal::SIGTERM);
+    eventually("the stop", || lab.status("store")["state"] == "stopped");
+
+    let mut said = String::new();
+    reader.read_to_string(&mut said).unwrap();
+    assert_eq!(job.exit_code(), Some(75));
+    let events: Vec<Value> = said.lines().filter_map(|line| serde_json::from_str(line).ok()).collect();
+    assert!(events.iter().any(|it| it["event"] == "epoch"), "{said}");
+    assert_eq!(events.last().unwrap()["committed_ms"], lab.committed_ms("store"), "{said}");
+    assert!(said.lines().last().unwrap().starts_with("stopped with"), "{said}");
+}
+
+/// The start of a process fails once whenever there is a file `no-process`.
+const FAILING_SPAWN: &str = r#"
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <string.h>
+#include <unistd.h>
+int posix_spawnp(void *pid, void *file, void *actions, void *attributes, char **words, void *variables) {
+    int (*real)(void *, void *, void *, void *, char **, void *) = dlsym(RTLD_NEXT, "posix_spawnp");
+    if (words[1] && !strcmp(words[1], "worker") && !unlink("no-process")) return EAGAIN;
+    return real(pid, file, actions, attributes, words, variables);
+}"#;
+
+#[test]
+fn a_lost_rank_is_replaced_although_its_host_has_no_process_at_first() {
+    let lab = Lab::new();
+    fs::write(lab.path("spawn.c"), FAILING_SPAWN).unwrap();
+    let compile = "-shared -fPIC spawn.c -o spawn.so -ldl".split(' ');
+    assert!(Command::new("cc").args(compile).current_dir(lab.path("")).status().unwrap().success());
+    let preloaded = lab.under(&format!("env LD_PRELOAD={}", lab.path("spawn.so").display()));
+    let job = preloaded.start_run("store", "--window 2");
+    lab.await_commit("store");
+    fs::write(lab.path("no-process"), "").unwrap();
+    // One of them may be a `git` that has just ended.
+    job.workers().into_iter().for_each(|rank| _ = kill(rank, Signal::SIGKILL));
+    eventually("a start to fail", || !lab.path("no-process").exists());
+    lab.await_commit("store");
+    lab.await_commit("store");
+    drop(job);
+    lab.finish_and_compare("store", "");
+}
