@@ -18,3 +18,10 @@ Launches with other durations or another model set the end anew, so a user can s
 does that while the long run waits in a queue, and the first one's followers must end (`clocks::a_follower_does_not_wait_for_a_dead_launch_whose_clock_was_ahead`). So no rule on the store can serve both. `tests/known_issues/test_following.py` shows it.
 
 **Tried in vain.** On paper: letting a launch with the shorter duration give the longer end up. A requeued job would do that without being asked.
+
+Built and run: letting every epoch of the same model inherit the longest end, whoever takes part. A run that was ended and then finished with a shorter duration stayed `stopped` for good, and its followers never ended.
+Three tests of that ordinary use failed: the two under **Test**, and the one of `clocks` above. It was not kept.
+
+**Why no fix is possible.** Take two histories that are the same up to the shorter launch's last commit: a long launch is ended, and a short one finishes. In the first the long one never returns, and in the second it returns after some time T.
+The follower must end in the first, say after t. Until T nothing that it can read differs between the two, and T can be greater than any t, so it ends in the second as well. No timeout helps, and no further record:
+`scancel` and a requeue send a launch the same signals, and a node that fails sends none. Only someone who knows the future can tell them apart, and the user can already say it, with `--to`.

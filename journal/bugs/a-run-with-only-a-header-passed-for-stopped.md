@@ -11,6 +11,6 @@
 
 **Test.** `forks::a_fork_is_live_from_the_moment_that_it_has_a_header` in the simulation. `a_run_that_nobody_has_begun_is_soon_known_to_be_stopped` is the other side.
 
-**Cost.** A run that never had an epoch, since its launch ended in that moment or had the duration 0, takes `status` 3 s, and each check before a removal as long. A launch whose machines are all paused for those 3 s is still missed.
+**Cost.** A run that never had an epoch, since its launch ended in that moment, takes `status` 3 s, and each check before a removal as long. A launch whose machines are all paused for those 3 s is still missed.
 
 **Tried in vain.** On paper: posting a heartbeat before the header. A launch that is killed or refused would leave it in a place that has no run, and the others do not know which identity will win.

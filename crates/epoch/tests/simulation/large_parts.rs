@@ -238,3 +238,14 @@ fn schedules_with_such_faults_keep_the_promises_and_finish() {
         }
     });
 }
+
+#[test]
+fn so_do_schedules_with_quotas() {
+    play_all(560_000_000, async |story| {
+        story.world.ballast_bytes.set(8 << 10);
+        for _ in 0..story.rng.usize(1..=3) {
+            let room = story.rng.usize(17_000..80_000);
+            handicap_one_meanwhile(story, Handicap::Quota(room));
+        }
+    });
+}
