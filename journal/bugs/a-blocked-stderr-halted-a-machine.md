@@ -1,16 +1,17 @@
 # A run stood still while nobody read its stderr
 
-**How it showed.** With stderr on a full pipe, or on a terminal after Ctrl-S, a run committed nothing more, and did not heed SIGTERM.
+**How it showed.** With stderr on a full pipe, or on a terminal after Ctrl-S, a run committed nothing more, and heeded neither SIGTERM nor Ctrl-C.
 
-**Found by.** A tester of the core, by reading.
+**Found by.** A tester of the core, by reading. Another showed it.
 
 **Cause.** Progress was written from the machine's event loop, which also writes its heartbeats and parts and takes its signals.
 
 **Fix.** A thread of its own writes it. The machine waits for each line, so that a kill loses none, but only for 0.2 s. While stderr is blocked, events queue up in their order, and of the reports of progress between two of them only the last is kept.
+The last words are printed aside too. After a signal they are given up: 20 s after a stop, and 2 s after Ctrl-C.
 
-**Test.** `busy_host::a_run_commits_and_stops_while_nobody_reads_its_stderr`.
+**Test.** `a_run_commits_and_obeys_ctrl_c_while_nobody_reads_its_stderr` and `a_reader_that_comes_late_gets_the_events_and_the_last_commit`, in `busy_host.rs`.
 
 **Cost.** One more thread, if it can be had. A program that reads `--progress json` slowly misses some reports, and no longer holds the run back.
-The command still ends only once its last words are taken, but by then its run is committed and it has signed off. Warnings that come before the run begins, and the lines of a sweep, are still written directly.
+One that stalls for so long after a signal misses the summary. Warnings that come before the run begins, the message of an error and the lines of a sweep are still written directly, and wait for their reader.
 
 **Tried in vain.** On paper: asking `poll` before each line. It says that a file is ready even if its server hangs.

@@ -1,16 +1,16 @@
 # The others waited for a machine with a quota of its own on a very narrow link
 
-**How it showed.** In the simulation one of three machines had room for 100 kB, and a link of 15 kB/s. The run never committed again.
+**How it showed.** In the simulation one of three machines had room for 100 kB, and a link of 15 kB/s. The run never committed again. On Ceph it needed no narrow link, but only calls of 0.4 s.
 
-**Found by.** A reviewer of [the fix for a disk that fills](a-disk-with-room-for-some-evicted-the-others.md), which caused it.
+**Found by.** A reviewer of [the fix for a disk that fills](a-disk-with-room-for-some-evicted-the-others.md), which caused it. A tester of the core showed it on Ceph, and thought of compression.
 
-**Cause.** Since that fix only a trial can get a machine left out that finds no room. But trials grew only while they were quick, so that none would fail for its size alone. On a narrow link they stopped while they still fitted the quota.
+**Cause.** Since that fix only a trial can get a machine left out that finds no room. But trials grew only while they were quick, so that none would fail for its size alone. On a narrow link they stopped while they still fitted the quota. They also wrote zeros, which fit any quota on a file system that compresses.
 
-**Fix.** A trial for a part that was refused for lack of room asks only whether there is room. It grows however slow it is, and has the time limits of a part, which follow what the last call took. The heartbeat marks it, so that whoever repeats it does the same.
+**Fix.** A trial for a part that was refused for lack of room asks only whether there is room. It writes noise, grows however slow it is, and has the time limits of a part, which follow what the last call took. The heartbeat marks it, so that whoever repeats it does the same.
 So a leader on a narrow link also makes the whole of such a trial before it blames another machine, and one that was left out can pass it once it has room.
 
-**Test.** In the simulation's `large_parts.rs`: `so_it_does_on_a_very_narrow_link`, and `so_it_does_whoever_leads_and_whose_links_are_narrow_and_it_comes_back_once_it_has_room`. `a_disk_that_is_full_for_all_evicts_nobody_for_a_narrow_link` is the other side.
+**Test.** In the simulation's `large_parts.rs`: `so_it_does_on_a_very_narrow_link`, `so_it_does_on_a_store_that_is_slow_for_all_or_that_compresses` and `so_it_does_whoever_leads_and_whose_links_are_narrow_and_it_comes_back_once_it_has_room`. `a_disk_that_is_full_for_all_evicts_nobody_for_a_narrow_link` and `nor_for_calls_that_are_slow` are the other side.
 
-**Cost.** One more field in the heartbeat. The verdict takes as long as the narrower of the two links needs for those trials. One that hangs is given up as late as a part would be.
+**Cost.** One more field in the heartbeat, and the memory of one part during a trial. The verdict takes as long as the narrower of the two links needs for those trials. One that hangs is given up as late as a part would be.
 
 **Tried in vain.** On paper: trying the part's whole size at once. A leader on a narrow link judges by as much as it moves promptly, and would then blame another machine for a disk that is full for all.

@@ -3,6 +3,8 @@
 //! The parts of a lost epoch are garbage only once the next epoch's record is in the log, and that takes room itself. So
 //! a run keeps a reserve, and gives it up for a record.
 
+use bytes::Bytes;
+
 use crate::layout::{PROBES, STATE, TEMP_MARK};
 use crate::{Author, LogSummary, Result, RunId, Store};
 
@@ -26,12 +28,16 @@ impl Store {
     /// Writes the reserve, unless it is there.
     pub async fn keep_reserve(&self, run: RunId, bytes: u64) -> Result<()> {
         if self.backend.get_range(&reserve_key(run), 0..1).await?.is_none() {
-            // A file system that compresses would keep no room for zeros.
-            let mut noise = vec![0; bytes as usize];
-            fastrand::Rng::with_seed(self.writer).fill(&mut noise);
-            self.backend.overwrite(&reserve_key(run), noise.into()).await?;
+            self.backend.overwrite(&reserve_key(run), self.noise(bytes as usize)).await?;
         }
         Ok(())
+    }
+
+    /// Something that takes so many `bytes` of room. Zeros would take none on a file system that compresses.
+    pub(crate) fn noise(&self, bytes: usize) -> Bytes {
+        let mut noise = vec![0; bytes];
+        fastrand::Rng::with_seed(self.writer).fill(&mut noise);
+        noise.into()
     }
 
     /// Deletes the reserve.

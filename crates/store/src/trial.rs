@@ -159,11 +159,10 @@ impl Store {
     async fn write_among_parts(&self, log: &LogSummary, bytes: usize) -> Result<()> {
         let Some(epoch) = log.epoch_with_members().filter(|_| bytes > 0) else { return Ok(()) };
         let name = part_name(log.run(), Step::MAX, self.writer as usize, 0);
+        let noise = self.noise(bytes);
         let write = async |folder| {
             let key = part_key(folder, Author::Epoch(epoch.number), &name);
-            let chunk =
-                |start: usize| Bytes::from_static(&TRIAL_BYTES[..TRIAL_BYTES.len().min(bytes - start)]);
-            self.backend.put(&key, (0..bytes).step_by(TRIAL_BYTES.len()).map(chunk).collect()).await?;
+            self.backend.put(&key, vec![noise.clone()]).await?;
             self.backend.delete(&key).await
         };
         let (spikes, state) = join(write(SPIKES), write(STATE)).await;

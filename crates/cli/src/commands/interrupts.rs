@@ -1,14 +1,22 @@
 //! The signals that end a run or a sweep.
 
 use std::io;
+use std::pin::pin;
 use std::task::Poll;
+use std::time::Duration;
 
-use futures::{Stream, stream};
+use futures::{Stream, StreamExt, stream};
 use ranvier_epoch::Interrupt;
 use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::{Instant, sleep_until};
 
 use crate::exit::Exit;
+
+/// After a stop, last words may take until so long after the signal. Their reader may only be slow.
+const PATIENCE_AFTER_A_STOP: Duration = Duration::from_secs(20);
+/// They always get this long.
+const LEAST_PATIENCE: Duration = Duration::from_secs(2);
 
 /// From this call on, those signals are caught and no longer end the process.
 pub fn interrupts() -> io::Result<impl Stream<Item = Interrupt>> {
@@ -34,4 +42,24 @@ pub async fn aside<T: Send + 'static>(work: impl AsyncFnOnce() -> T + Send + 'st
     let runtime = Handle::current();
     let done = tokio::task::spawn_blocking(move || runtime.block_on(work())).await;
     done.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+}
+
+/// Has `print` say the command's last words. Their reader is waited for without end, unless a signal comes or has come
+/// `earlier`. `None` if it was given up.
+pub async fn last_words<T: Send + 'static>(
+    print: impl FnOnce() -> T + Send + 'static,
+    earlier: Vec<(Interrupt, Instant)>,
+    interrupts: impl Stream<Item = Interrupt>,
+) -> Option<T> {
+    let signals = stream::iter(earlier).chain(interrupts.map(|it| (it, Instant::now())));
+    let patience = |(interrupt, at)| {
+        let limit = if interrupt == Interrupt::Stop { at + PATIENCE_AFTER_A_STOP } else { at };
+        sleep_until(Ord::max(limit, Instant::now() + LEAST_PATIENCE))
+    };
+    let mut lapses = pin!(signals.map(patience).buffer_unordered(usize::MAX));
+    tokio::select! {
+        biased;
+        printed = aside(async || print()) => Some(printed),
+        Some(()) = lapses.next() => None,
+    }
 }

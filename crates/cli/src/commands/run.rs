@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use futures::{Stream, StreamExt};
-use ranvier_epoch::{Ending, Event, Interrupt};
+use ranvier_epoch::{Ending, Event, Interrupt, Outcome};
 use ranvier_model::{Network, Seeds, Step};
 use ranvier_run::{
     CheckedLaunch, Invocation, Launch, Launcher, LayoutRequest, ModelSource, MpiJob, MpiNode, Overwrite,
@@ -18,7 +18,7 @@ use ranvier_store::{Downloads, RunId, Store, StoreError};
 use serde::Serialize;
 use serde_json::json;
 
-use super::interrupts::{aside, exit_after, interrupts};
+use super::interrupts::{aside, exit_after, interrupts, last_words};
 use super::new_store::NewStore;
 use crate::args::{CallerArgs, ClusterArgs, ProgressStyle, RunArgs, TransportChoice};
 use crate::exit::Exit;
@@ -57,7 +57,8 @@ pub async fn run(
             biased;
             // An MPI job cannot end cleanly while its ranks wait for their machine, so its launcher is left to end it.
             Some(interrupt) = interrupts.next() => {
-                note(format_args!("stopped before the run began; the same command starts it"));
+                let print = || note("stopped before the run began; the same command starts it");
+                last_words(print, vec![(interrupt, tokio::time::Instant::now())], interrupts).await;
                 return Ok(exit_after(interrupt));
             }
             machine = prepare(args, started_by, command, typed, launched) => machine?,
@@ -311,33 +312,55 @@ async fn take_part(machine: Machine, interrupts: impl Stream<Item = Interrupt>) 
         provenance.iter_mut().for_each(|writer| writer.see(&event));
         progress.show(event);
     };
-    let mut stopped = None;
-    let interrupts = interrupts.inspect(|_| _ = stopped.get_or_insert_with(tokio::time::Instant::now));
-    let outcome = launch.run(interrupts, on_event).await;
+    let (mut interrupts, mut signals) = (pin!(interrupts), Vec::new());
+    let noted = interrupts.as_mut().inspect(|&it| signals.push((it, tokio::time::Instant::now())));
+    let outcome = launch.run(noted, on_event).await;
+    let stopped = signals.first().map(|&(_, at)| at);
     if let Some(writer) = provenance
         && let Err(warning) = writer.finish(outcome.as_ref().ok(), stopped).await
     {
         progress.show(Event::Warning(warning));
     }
-    if let Err(ranvier_run::Error::Run(error @ ranvier_epoch::Error::Interrupted(ending))) = &outcome {
+    if let Ok(outcome) = &outcome
+        && let Some(until) = stage.filter(|_| is_reporter && RunSummary::of(outcome).finished)
+        && let Err(error) = note_stage(&Store::open(&store)?, outcome, until).await
+    {
+        progress.show(Event::Warning(format!(
+            "this requeued job cannot note how far its script has come: {error}"
+        )));
+    }
+    let exit = match &outcome {
+        Ok(Outcome { ending, .. })
+        | Err(ranvier_run::Error::Run(ranvier_epoch::Error::Interrupted(ending))) => exit_at(*ending),
+        Err(_) => Exit::Failed,
+    };
+    let print = move || report(outcome, progress, is_reporter, &how_to_resume, json, store);
+    last_words(print, signals, interrupts).await.transpose()?;
+    Ok(exit)
+}
+
+/// Says how the run has ended.
+fn report(
+    outcome: Result<Outcome, ranvier_run::Error>,
+    mut progress: RunProgress,
+    is_reporter: bool,
+    how_to_resume: &str,
+    json: bool,
+    store: String,
+) -> Result<()> {
+    if let Err(ranvier_run::Error::Run(error @ ranvier_epoch::Error::Interrupted(_))) = &outcome {
         drop(progress);
         if is_reporter {
             note(format_args!("{error}; {how_to_resume}"));
         }
-        return Ok(exit_at(*ending));
+        return Ok(());
     }
     let outcome = outcome.inspect_err(|error| progress.fail(error))?;
     drop(progress);
 
     let summary = RunSummary::of(&outcome);
-    let exit = exit_at(outcome.ending);
     if !is_reporter {
-        return Ok(exit);
-    }
-    if let Some(until) = stage.filter(|_| summary.finished)
-        && let Err(error) = note_stage(&Store::open(&store)?, &outcome, until).await
-    {
-        note(format_args!("warning: this requeued job cannot note how far its script has come: {error}"));
+        return Ok(());
     }
     if let Some(few) = too_few(summary.fewest_machines_used, summary.machines_wanted) {
         let (used, wanted) = (summary.machines_used, summary.machines_wanted);
@@ -352,7 +375,7 @@ async fn take_part(machine: Machine, interrupts: impl Stream<Item = Interrupt>) 
         print_table([table(&summary), vec![("store", store)]].concat())
     };
     // For an unfinished run, the exit code that says so matters more than an error in printing.
-    if summary.finished { Ok(printed.map(|()| exit)?) } else { Ok(exit) }
+    if summary.finished { Ok(printed?) } else { Ok(()) }
 }
 
 fn exit_at(ending: Ending) -> Exit {

@@ -1,7 +1,7 @@
 //! What a host may deny a machine for a while: a reader for its stderr, or another process.
 
 use std::fs;
-use std::io::{self, Read, Write};
+use std::io::{self, PipeReader, Read, Write};
 use std::process::{Command, Stdio};
 
 use nix::fcntl::{FcntlArg, fcntl};
@@ -10,20 +10,33 @@ use serde_json::Value;
 
 use crate::lab::{FOR_EVER_MS, Job, Lab, eventually};
 
-#[test]
-fn a_run_commits_and_stops_while_nobody_reads_its_stderr() {
-    let lab = Lab::new();
-    let (mut reader, mut writer) = io::pipe().unwrap();
+/// Starts a run whose stderr is a full pipe, and sees it commit.
+fn blocked_run(lab: &Lab) -> (Job, PipeReader) {
+    let (reader, mut writer) = io::pipe().unwrap();
     let room = fcntl(&writer, FcntlArg::F_GETPIPE_SZ).unwrap();
     writer.write_all(&vec![b' '; room as usize]).unwrap();
     let line =
         format!("run model --out store --duration {FOR_EVER_MS} --threads 1 --window 2 --progress json");
-    let mut job = Job::of(lab.command(&line).stdout(Stdio::null()).stderr(writer));
+    let job = Job::of(lab.command(&line).stdout(Stdio::null()).stderr(writer));
     lab.await_commit("store");
     lab.await_commit("store");
-    job.signal(Signal::SIGTERM);
-    eventually("the stop", || lab.status("store")["state"] == "stopped");
+    (job, reader)
+}
 
+#[test]
+fn a_run_commits_and_obeys_ctrl_c_while_nobody_reads_its_stderr() {
+    let lab = Lab::new();
+    let (mut job, _unread) = blocked_run(&lab);
+    job.signal(Signal::SIGINT);
+    assert_eq!(job.exit_code(), Some(130));
+    lab.finish_and_compare("store", "");
+}
+
+#[test]
+fn a_reader_that_comes_late_gets_the_events_and_the_last_commit() {
+    let lab = Lab::new();
+    let (mut job, mut reader) = blocked_run(&lab);
+    job.signal(Signal::SIGTERM);
     let mut said = String::new();
     reader.read_to_string(&mut said).unwrap();
     assert_eq!(job.exit_code(), Some(75));

@@ -28,7 +28,7 @@ pub(crate) struct FailingTransfers {
 #[derive(Debug, Default)]
 pub(crate) struct FaultSearch {
     failing: FailingTransfers,
-    /// What the next trial moves. It is 0 until a small one has passed.
+    /// What the next trial moves. It is 0 until a small one has passed, unless it seeks room.
     bytes: u64,
     /// Where it reads, in the parts of the load laid end to end.
     offset: u64,
@@ -44,6 +44,10 @@ impl FaultSearch {
         let has_found_room = self.failing.finds_no_room && !failing.finds_no_room;
         if failing.load != self.failing.load || has_found_room || failing == FailingTransfers::default() {
             (self.bytes, self.offset) = (0, 0);
+        }
+        // A slow store may fail even the smallest ordinary trial, so the first seeks room already.
+        if failing.finds_no_room {
+            self.bytes = self.bytes.max(FIRST_BYTES);
         }
         self.failing = failing;
     }

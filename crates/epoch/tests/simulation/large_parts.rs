@@ -183,6 +183,20 @@ fn so_it_does_on_a_very_narrow_link() {
 }
 
 #[test]
+fn so_it_does_on_a_store_that_is_slow_for_all_or_that_compresses() {
+    for (latency_ms, compresses) in [(20, true), (700, false), (1500, false), (3000, false)] {
+        scenario(CLUSTER, async |world| {
+            let machines = running_with_ballast(world, settings(3)).await;
+            world.medium.disk().weather.latency_ms = latency_ms;
+            world.medium.disk().weather.compresses = compresses;
+            handicap(world, &machines[1], Handicap::Quota(100_000));
+            sleep(30 * SECOND).await;
+            assert!(commits_within(world, 300).await, "the others wait, with calls of {latency_ms} ms");
+        });
+    }
+}
+
+#[test]
 fn so_it_does_whoever_leads_and_whose_links_are_narrow_and_it_comes_back_once_it_has_room() {
     for (victim, narrow) in [(0, 0..1), (0, 1..3), (0, 0..3), (1, 0..1), (1, 1..2), (1, 0..3)] {
         scenario(Physics { tick: SECOND / 4, ..CLUSTER }, async |world| {
@@ -217,6 +231,23 @@ fn a_disk_that_is_full_for_all_evicts_nobody_for_a_narrow_link() {
             sleep(30 * SECOND).await;
             assert!(!commits_within(world, 300).await);
             assert_eq!(sizes(world).await, [3], "with room for {tenths} tenths, and {narrow:?} narrow");
+        });
+    }
+}
+
+#[test]
+fn nor_for_calls_that_are_slow() {
+    for (tenths, latency_ms) in [5, 7, 9].into_iter().flat_map(|it| [(it, 700), (it, 1500), (it, 3000)]) {
+        scenario(CLUSTER, async |world| {
+            running_with_ballast(world, settings(3)).await;
+            leave_room_for(world, tenths).await;
+            world.medium.disk().weather.latency_ms = latency_ms;
+            sleep(400 * SECOND).await;
+            assert_eq!(
+                sizes(world).await,
+                [3],
+                "with room for {tenths} tenths, and calls of {latency_ms} ms"
+            );
         });
     }
 }

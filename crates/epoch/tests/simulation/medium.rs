@@ -78,6 +78,8 @@ pub struct Weather {
     pub stuck_uploads: BTreeSet<u64>,
     /// Clients on a narrow link, with the bytes a second that each of their uploads moves.
     pub narrow_links: BTreeMap<u64, u32>,
+    /// An upload of zeros takes no room.
+    pub compresses: bool,
     /// Clients that get their heartbeats through, but not all else.
     pub handicaps: BTreeMap<u64, Handicap>,
     /// Calls that cannot reach it hang if their client's id has one of these bits, and are refused otherwise.
@@ -426,6 +428,9 @@ impl Backend for Client {
         let bytes_per_s = self.medium.disk().weather.narrow_links.get(&self.id).copied();
         if let Some(bytes_per_s) = bytes_per_s {
             tokio::time::sleep(Duration::from_secs(bytes.len() as u64) / bytes_per_s).await;
+        }
+        if self.medium.disk().weather.compresses && bytes.iter().all(|&byte| byte == 0) {
+            return self.write(key, Write::Put(Bytes::new())).await.map(drop);
         }
         self.write(key, Write::Put(bytes)).await.map(drop)
     }
