@@ -7,14 +7,17 @@ Another script was given again from its top. Its sweep then replaced finished fo
 
 **Cause.** `--from` and a store as the model mean that run's present end. After a requeue that may be further than the script has come. `run` resumed any fork of that parent, and a sweep replaced any that was not of its end. Each is right for one of the two scripts.
 
-**Fix.** When a launch of a requeued job finishes in a run that the job has worked on, it notes the end that it asked for. While that run stays as it is, a launch or a sweep that overwrites takes its state and its model from that time.
-If that state is needed and gone, it is refused. Without such a note, a fork of an earlier state is replaced if this start has overwritten there already, or if the fork has finished and a later end is asked for.
+**Fix.** When a launch of a requeued job finishes in a run that the job has worked on, it notes the end that it asked for. If that is the run's end, a fork that overwrites begins there.
+If the run is further, a launch or a sweep that takes its state or its model is refused before it replaces a run of an earlier start. Otherwise a fork of an earlier state is replaced if this start has overwritten there already, or if the fork has finished and a later end is asked for.
 
 **Test.** `a_requeued_job_forks_anew_from_a_parent_that_it_has_taken_further` and the two after it in `requeueing.rs`.
 
-**Cost.** A requeued job reads the launches of its run once more at the end, and may write one more note. A job whose first start had found its warm-up beyond the duration that the script asks for, and which then extends that, is refused after a requeue.
+**Cost.** A requeued job reads the launches of its run once more at the end, and may write one more note. A script that is given again from its top is refused at such a step, and its remaining steps have to be submitted anew.
 
-**Tried in vain.** On paper: refusing each fork of a parent that the job has taken further, which would stop scripts that were right.
+**Tried in vain.** Taking the state and the model of the noted time. A tester of that fix gave the first stage again and skipped the second, and finished runs of the second were replaced by those of the first
+(`a_script_that_skips_only_its_later_stage_goes_on_with_what_it_has_made_of_that`). And on paper, refusing each fork of a parent that the job has taken further, which would stop scripts that were right.
 
 **Still open.** A script that skips the parent's launches leaves no note. If its forks all have one end, it gives the same words to the same stores as one that repeats its last fork, so that is kept, with a warning.
 And a sweep in such a script takes the parent's present end. `nor_does_one_that_skips_the_training_keep_an_earlier_fork_with_the_same_end` is expected to fail.
+Nor is there a note if the parent is older than the job and is only extended later, or if a sweep has trained it. A sweep of forks, or a run of its model, is then replaced by one of the later time, although the script skips nothing.
+Noting what each overwriting took might mend that, and was not tried. `a_requeued_sweep_keeps_its_forks_of_an_older_warm_up_that_the_job_has_extended_since` is expected to fail.

@@ -11,6 +11,6 @@ A sweep of other points replaced it without any failure. If the earlier stores h
 
 **Test.** `a_table_with_results_that_the_next_one_lacks_is_kept` in `sweeps.rs`.
 
-**Cost.** A script that sweeps other points into one folder again and again leaves a table for each call. A file that `--table` names is replaced as before, and so are the rows of a run that was extended or overwritten.
+**Cost.** A script that sweeps other points into one folder again and again leaves a table for each call. A file that `--table` names is replaced as before, and so are the rows of a run that has another duration now.
 
-**Tried in vain.** Nothing.
+**Tried in vain.** Knowing a run by its name alone. A tester of that fix pruned the stores and swept an edited model under the same names. Other spikes for the same duration now count as other results, also with `--overwrite`.

@@ -34,7 +34,8 @@ pub use host::{
 };
 pub use launch::{
     CheckedLaunch, ClusterOptions, Invocation, Launch, Launcher, Overwrite, ProvenanceWriter, has_begun_with,
-    model_at_time_meant, models_meant, note_overwriting, note_stage, put_model_back, this_job, time_meant,
+    models_meant, note_overwriting, note_stage, put_model_back, refuse_if_time_is_in_doubt, this_job,
+    time_meant,
 };
 pub use local_ranks::{MpiNode, work};
 pub use mpi::MpiJob;

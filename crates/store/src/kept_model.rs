@@ -40,20 +40,12 @@ impl Store {
 
     /// The same [for a new run](History::model_for_new_runs).
     pub async fn model_for_new_runs(&self) -> Result<LatestModel> {
-        self.model_for_new_runs_before(Step::MAX).await
-    }
-
-    /// The same without the changes from the step `end` on.
-    pub async fn model_for_new_runs_before(&self, end: Step) -> Result<LatestModel> {
         let logged = async {
             let mut latest = self.logged_model().await?;
-            if latest.change.as_ref().is_some_and(|change| change.step >= end) {
-                latest.change = self.change_in_force(&self.existing_summary().await?, end).await?;
-            }
             if let Some(change) = latest.change.as_mut().filter(|it| it.has_assignments()) {
                 let mut history = History::new(latest.header.clone());
                 self.read_through(&mut history, latest.records).await?;
-                change.model = history.model_for_new_runs(end);
+                change.model = history.model_for_new_runs(Step::MAX);
             } else if latest.change.is_none() {
                 latest.header.model = History::new(latest.header.clone()).model_for_new_runs(Step::MAX);
             }

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use ranvier_epoch::{Parent, ParentPin};
 use ranvier_model::{Network, Seeds, TimeGrid};
 use ranvier_run::{
-    Error, LayoutRequest, ModelSource, RunEstimate, is_same_place, model_at_time_meant, note_overwriting,
-    time_meant,
+    Error, LayoutRequest, ModelSource, RunEstimate, is_same_place, note_overwriting,
+    refuse_if_time_is_in_doubt,
 };
 use ranvier_store::{RunHeader, Store, StoreError};
 
@@ -32,14 +32,8 @@ impl Sweep {
                 request.out
             )));
         }
-        let (points, mut shared) =
-            (request.design.named_points(), ModelSource::open(&request.model, &[]).await?);
-        if request.overwrite {
-            shared = model_at_time_meant(shared, &Store::open(&request.out)?).await?;
-            if let (Some(parent), None) = (&request.parent, request.parent_time_ms) {
-                request.parent_time_ms = time_meant(&Store::open(parent)?).await?;
-            }
-        }
+        let (points, shared) = (request.design.named_points(), ModelSource::open(&request.model, &[]).await?);
+        let model_from = shared.run_store();
         let all_seeds = request.design.all_seeds(shared.seeds.unwrap_or(DEFAULT_SEEDS));
         let names =
             || points.iter().flat_map(|point| all_seeds.iter().map(|&seeds| point.name_of_run(seeds)));
@@ -81,7 +75,13 @@ impl Sweep {
             let marked: Result<Vec<_>, StoreError> = marked
                 .map(|(run, old)| Ok((Store::open(&run.store)?, old, run.overwrites_through)))
                 .collect();
-            note_overwriting(&Store::open(&sweep.request.out)?, &marked?, None).await?;
+            let marked = marked?;
+            for origin in model_from.iter().chain(sweep.parent.as_ref().map(|parent| &parent.store)) {
+                for (store, ..) in &marked {
+                    refuse_if_time_is_in_doubt(origin, store).await?;
+                }
+            }
+            note_overwriting(&Store::open(&sweep.request.out)?, &marked, None).await?;
         }
         Ok(sweep)
     }

@@ -1,6 +1,6 @@
 //! The results of a sweep, with a row for each run.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -88,20 +88,19 @@ impl ResultTable {
         Ok(kept)
     }
 
-    /// Whether this has results for each run that has some in the table `older`. The folder may have been moved since.
+    /// Whether this has the results of each run in the table `older`, or those of another duration. The folder may have been moved since.
     fn supersedes(&self, older: &str) -> bool {
-        let name_if_finished = |store: &str, state: &str| {
-            store.rsplit('/').next().filter(|_| state == FINISHED).map(str::to_owned)
+        let name = |store: &str| store.rsplit('/').next().map(str::to_owned);
+        let finished = self.runs.iter().filter(|row| Self::cell(row, "state") == FINISHED);
+        let finished: HashMap<_, _> = finished.map(|row| (name(&Self::cell(row, "store")), row)).collect();
+        let is_renewed = |old: SavedRow| {
+            old.state != FINISHED
+                || finished.get(&name(&old.store)).is_some_and(|row| {
+                    Self::cell(row, "spike_digest") == old.spike_digest
+                        || Self::cell(row, "committed_ms") != old.committed_ms
+                })
         };
-        let rows = self.runs.iter();
-        let finished: HashSet<_> = rows
-            .filter_map(|row| name_if_finished(&Self::cell(row, "store"), &Self::cell(row, "state")))
-            .collect();
-        csv::Reader::from_reader(older.as_bytes()).deserialize().all(|row| {
-            row.is_ok_and(|SavedRow { store, state }| {
-                name_if_finished(&store, &state).is_none_or(|name| finished.contains(&name))
-            })
-        })
+        csv::Reader::from_reader(older.as_bytes()).deserialize().all(|row| row.is_ok_and(is_renewed))
     }
 
     fn draft(&self, path: &Path) -> Result<AtomicFile, ExportError> {
@@ -133,6 +132,10 @@ impl ResultTable {
 struct SavedRow {
     store: String,
     state: String,
+    #[serde(default)]
+    committed_ms: String,
+    #[serde(default)]
+    spike_digest: String,
 }
 
 /// Gives `results.csv` the first free name of `results.1.csv`, `results.2.csv` and so on.

@@ -11,8 +11,8 @@ use ranvier_epoch::{Ending, Event, Interrupt, Outcome};
 use ranvier_model::{Network, Seeds, Step};
 use ranvier_run::{
     CheckedLaunch, Invocation, Launch, Launcher, LayoutRequest, ModelSource, MpiJob, MpiNode, Overwrite,
-    ProvenanceWriter, RunSummary, has_begun_with, is_same_place, model_at_time_meant, models_meant,
-    note_stage, put_model_back, time_meant,
+    ProvenanceWriter, RunSummary, has_begun_with, is_same_place, models_meant, note_stage, put_model_back,
+    time_meant,
 };
 use ranvier_store::{Downloads, RunId, Store, StoreError};
 use serde::Serialize;
@@ -277,7 +277,7 @@ async fn model_to_overwrite_with(
     command: &str,
 ) -> Result<ModelSource> {
     if !source.is_run_in(store) {
-        return args.model.apply_to(model_at_time_meant(source, store).await?);
+        return args.model.apply_to(source);
     }
     let meant = models_meant(store, &wording(args)).await?;
     let meant: Vec<_> = meant.into_iter().map(|it| args.model.apply_to(it)).collect::<Result<_>>()?;

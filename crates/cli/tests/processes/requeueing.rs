@@ -100,7 +100,8 @@ fn a_script_that_is_given_again_from_its_top_keeps_what_it_has_made_of_an_earlie
     let start = |restarts| {
         let give = |line: &str| {
             let output = output_in_job(&lab, 7, restarts, &format!("{line} --threads 1"));
-            assert!(output.status.success(), "{line}: {output:?}");
+            let is_spared = restarts > 0 && String::from_utf8_lossy(&output.stderr).contains("stays, since");
+            assert!(output.status.success() || is_spared, "{line}: {output:?}");
         };
         give("run model --out train --duration 10");
         give("run train --out small --scale 0.5 --duration 10 --overwrite");
@@ -119,6 +120,36 @@ fn a_script_that_is_given_again_from_its_top_keeps_what_it_has_made_of_an_earlie
 #[should_panic(expected = "it probed another stage in round 2")]
 fn nor_does_one_that_skips_the_training_keep_an_earlier_fork_with_the_same_end() {
     assert_probes_each_stage([40.0, 40.0, 40.0], true);
+}
+
+#[test]
+fn a_script_that_skips_only_its_later_stage_goes_on_with_what_it_has_made_of_that() {
+    let lab = Lab::new();
+    let start = |restarts| {
+        let job = in_job(&lab, 7, restarts);
+        job.run("train", 10.0, "");
+        if restarts == 0 {
+            job.run("train", 20.0, "--change-at 10 --set populations.*/E.params.I_e=900");
+        }
+        let give = |options| job.json(&format!("run train {options} --duration 30 --threads 1 --overwrite"));
+        ["--out small --scale 0.25", "--out fork --from train"].map(|it| give(it)["run_id"].clone())
+    };
+    assert_eq!(start(0), start(1));
+}
+
+/// A known issue. No launch of the second start says which time of the parent it means.
+#[test]
+#[should_panic(expected = "the forks were replaced")]
+fn a_requeued_sweep_keeps_its_forks_of_an_older_warm_up_that_the_job_has_extended_since() {
+    let lab = Lab::new();
+    lab.run("warm", 10.0, "");
+    let start = |restarts| {
+        let line = "sweep model --out forks --from warm --seeds 1 --duration 30 --threads 1 --overwrite";
+        output_in_job(&lab, 7, restarts, line);
+        in_job(&lab, 7, restarts).run("warm", 20.0, "");
+        fs::read(lab.path("forks/seed=1/log/0000000000.json")).unwrap()
+    };
+    assert!(start(0) == start(1), "the forks were replaced");
 }
 
 /// `sbatch` passes on the count of the job that gives it, and Slurm sets another only from the first requeue on.

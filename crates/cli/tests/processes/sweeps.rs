@@ -47,6 +47,12 @@ fn a_table_with_results_that_the_next_one_lacks_is_kept() {
         with_failures(&lab, &format!("--duration 20 --seeds 3 --set {CURRENT}=50"));
     }
     assert_eq!(["results.1.csv", "results.2.csv", "results.3.csv"].map(table), [first, second, None]);
+
+    lab.stdout(&sweep("--duration 20 --seeds 3"));
+    let pruned = table("results.csv");
+    lab.stdout("remove runs/seed=3");
+    lab.stdout(&sweep(&format!("--duration 20 --seeds 3 --set {CURRENT}=500")));
+    assert_eq!(table("results.3.csv"), pruned);
 }
 
 #[test]

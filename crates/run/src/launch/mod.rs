@@ -34,7 +34,7 @@ pub use self::launcher::Launcher;
 pub use self::overwrite::Overwrite;
 pub use self::provenance::{Invocation, ProvenanceWriter};
 pub use self::requeueing::{has_begun_with, models_meant, note_overwriting, put_model_back};
-pub use self::stage::{model_at_time_meant, note_stage, time_meant};
+pub use self::stage::{note_stage, refuse_if_time_is_in_doubt, time_meant};
 use crate::control::TraceFile;
 use crate::host::address;
 use crate::local_ranks::MpiNode;
@@ -85,6 +85,19 @@ pub struct Launch {
     pub launched: Instant,
 }
 
+/// For a launch that is about to replace the run in `store`.
+async fn refuse_if_origin_is_in_doubt(
+    store: &Store,
+    experiment: &Experiment,
+    model_from: Option<Store>,
+) -> Result<(), Error> {
+    for origin in model_from.into_iter().chain(experiment.parent.as_ref().map(|parent| parent.store.clone()))
+    {
+        refuse_if_time_is_in_doubt(&origin, store).await?;
+    }
+    Ok(())
+}
+
 impl Launch {
     /// Does all that can refuse a run of `network`, which is the model of `source` checked. It deletes nothing.
     ///
@@ -117,6 +130,7 @@ impl Launch {
         };
         let relies_on_store = source.relies_on(&store);
         let own_model = source.as_read_from(&store).map(|model| (self.wording.clone(), model));
+        let model_from = source.run_store();
         let experiment = self.experiment(&store, source, network.clone(), settings.until)?;
         let addresses = node.as_ref().map_or_else(|| self.addresses(), |node| Ok(vec![node.ip]))?;
         if self.is_alone() {
@@ -132,6 +146,9 @@ impl Launch {
         self.trace.as_deref().map(TraceFile::check).transpose().map_err(Error::Refused)?;
 
         let replaces = self.overwrite.check(&store, &experiment, settings.until).await?;
+        if replaces {
+            refuse_if_origin_is_in_doubt(&store, &experiment, model_from).await?;
+        }
         let checked = CheckedLaunch {
             request: self,
             node,
@@ -157,8 +174,12 @@ impl Launch {
         let (store, until) = (Store::open(&self.store)?, end_step(&network, self.duration_ms)?);
         let relies_on_store = source.relies_on(&store);
         let own_model = source.as_read_from(&store).map(|model| (self.wording.clone(), model));
+        let model_from = source.run_store();
         let experiment = self.experiment(&store, source, network, until)?;
         let resumes = requeueing::resumes(&store, &experiment, until).await?;
+        if !resumes {
+            refuse_if_origin_is_in_doubt(&store, &experiment, model_from).await?;
+        }
         requeueing::note_overwriting_of(&store, !resumes, own_model.clone()).await?;
         if resumes {
             return Ok(Vec::new());

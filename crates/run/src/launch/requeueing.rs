@@ -187,7 +187,7 @@ fn is_first_visit(job: BatchJob, last: Option<&Visit>) -> bool {
 }
 
 /// The first of a run's `launches`, if that was in an earlier start of this `job`.
-fn creation_by(job: BatchJob, launches: &[LaunchRecord]) -> Option<&LaunchRecord> {
+pub(super) fn creation_by(job: BatchJob, launches: &[LaunchRecord]) -> Option<&LaunchRecord> {
     launches.first().filter(|it| it.job.is_some_and(|then| then.id == job.id && then.restarts < job.restarts))
 }
 

@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use super::job::requeued_job;
 use super::job_note::JobNote;
-use crate::{Error, ModelSource, host};
+use super::requeueing::creation_by;
+use crate::{Error, host, is_same_place};
 
 /// The last launch into a store that a requeued job has seen to its end.
 #[derive(Serialize, Deserialize)]
@@ -48,21 +49,26 @@ pub async fn note_stage(store: &Store, outcome: &Outcome, until: Step) -> Result
     Ok(())
 }
 
-/// The time to which this start of a requeued job has taken the run in `store`, or has found it taken.
+/// The end of the run in `store`, if this start of a requeued job has asked for just that.
 pub async fn time_meant(store: &Store) -> Result<Option<f64>, Error> {
-    Ok(step_meant(store).await?.map(|(log, step)| log.header().time_grid().ms(step)))
+    let reached = step_meant(store).await?.filter(|(log, step)| log.committed() == *step);
+    Ok(reached.map(|(log, step)| log.header().time_grid().ms(step)))
 }
 
-/// The model that the run of a `source` had at that time, unless it is the run in `out`.
-pub async fn model_at_time_meant(source: ModelSource, out: &Store) -> Result<ModelSource, Error> {
-    let origin = source.lists_in.clone().filter(|it| source.is_run_in(it) && !source.is_run_in(out));
-    let Some(origin) = origin else { return Ok(source) };
-    match step_meant(&origin).await? {
-        Some((log, step)) if log.change().is_some_and(|change| change.step >= step) => {
-            ModelSource::of_latest(&origin, origin.model_for_new_runs_before(step).await?)
-        }
-        _ => Ok(source),
+/// Fails if the run in `store`, which is about to be replaced by one made from the run in `origin`, is of an earlier start of
+/// this job, and this start has asked for less of the `origin` than that holds. The script may mean either time.
+pub async fn refuse_if_time_is_in_doubt(origin: &Store, store: &Store) -> Result<(), Error> {
+    let Some(now) = requeued_job().filter(|_| !is_same_place(origin, store)) else { return Ok(()) };
+    if step_meant(origin).await?.is_some_and(|(log, step)| step < log.committed())
+        && let Some(run) = store.run_id().await?
+        && creation_by(now, &store.provenance(run).await?.launches).is_some()
+    {
+        return Err(Error::Refused(format!(
+            "the run in {store} stays, since this job made it before it was requeued, and has since taken {origin} \
+             further; submit the remaining steps as a new job"
+        )));
     }
+    Ok(())
 }
 
 async fn step_meant(store: &Store) -> Result<Option<(LogSummary, Step)>, StoreError> {

@@ -166,6 +166,11 @@ impl ModelSource {
         self.seeds.is_some() && self.relies_on(store)
     }
 
+    /// The store of the run whose model this is.
+    pub fn run_store(&self) -> Option<Store> {
+        self.lists_in.clone().filter(|_| self.seeds.is_some())
+    }
+
     /// Opens a store to go on from its run, which must be `expected` if that is given. Otherwise, if the model was taken
     /// from there, it must be the run that was there then.
     pub fn open_to_continue(&self, location: &str, expected: Option<ExpectedRun>) -> Result<Store, Error> {
