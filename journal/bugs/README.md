@@ -225,6 +225,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [A directory that was away ended a run, and one that was deleted hung a launch](a-directory-that-was-away-ended-a-run.md)
 - [A fork might never begin](a-fork-might-never-begin.md)
 - [A follower waited for ever in an older backup](a-follower-waited-in-an-older-backup.md)
+- [A handshake that always failed halted the run](a-handshake-that-always-failed-halted-the-run.md)
 - [A commit that landed late ended the leader](a-late-commit-ended-the-leader.md)
 - [A leader that planned was taken for dead](a-leader-that-plans-is-taken-for-dead.md)
 - [A limit on threads gave a panic](a-limit-on-threads-gave-a-panic.md)

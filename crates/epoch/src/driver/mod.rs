@@ -111,7 +111,7 @@ pub async fn take_part(
     let ending = tokio::select! {
         biased;
         ending = driver.serve(&mut interrupts) => ending,
-        error = guard.loss(), if store.is_directory() => Err(error),
+        error = guard.loss() => Err(error),
     };
     driver.carry_out_actions();
     tokio::select! {

@@ -13,6 +13,9 @@ use crate::{Error, Settings};
 
 const BETWEEN_LOOKS: Duration = Duration::from_secs(2);
 
+/// Elsewhere no part has to wait for a look, and each is a request.
+const BETWEEN_REMOTE_LOOKS: Duration = Duration::from_secs(16);
+
 /// What seemed a file system without rights may since have been mounted with them. So renewal is tried again after this many.
 const LOOKS_OF_TOLERANCE: u32 = 15;
 
@@ -60,6 +63,10 @@ impl<'a> SecretGuard<'a> {
 
     /// Once the secret is renewed, nobody takes this machine's calls any more, and an epoch with it would never begin.
     pub async fn loss(&self) -> Error {
+        if !self.store.is_directory() {
+            self.replacement().await;
+            return Error::SecretRenewed;
+        }
         loop {
             for _ in 0..LOOKS_OF_TOLERANCE {
                 tokio::time::sleep(BETWEEN_LOOKS).await;
@@ -68,6 +75,18 @@ impl<'a> SecretGuard<'a> {
                 }
             }
             self.tolerated.update(|fault| fault.filter(|(access, _)| *access == Access::Changed));
+        }
+    }
+
+    /// Waits until the store has another secret, as after it was deleted, or if this machine's was damaged on its way.
+    async fn replacement(&self) {
+        let differs = async || self.store.is_secret_renewed(self.run, &self.held).await == Ok(true);
+        loop {
+            tokio::time::sleep(BETWEEN_REMOTE_LOOKS).await;
+            // One answer may be damaged too.
+            if self.takes_calls && differs().await && differs().await {
+                return;
+            }
         }
     }
 

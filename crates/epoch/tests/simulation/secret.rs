@@ -78,6 +78,17 @@ fn a_run_goes_on_where_every_secret_seems_changed_at_once_or_by_the_next_join() 
     }
 }
 
+#[test]
+fn a_machine_that_has_another_secret_than_a_store_on_s3_joins_again() {
+    scenario(LONG, async |world| {
+        let machine = running(world, &lasting()).await.remove(0);
+        for (_, secret) in world.medium.disk().visible.iter_mut().filter(|(key, _)| key.ends_with("secret")) {
+            *secret = vec![7; 32].into();
+        }
+        assert!(renews_within(world, &machine, 18).await);
+    });
+}
+
 /// A known issue. Nothing tells it from the case above.
 #[test]
 #[should_panic(expected = "it commits")]

@@ -24,6 +24,10 @@ use crate::shared_memory::{Flushed, LARGEST_RING_BYTES, Rings, Sleep};
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 
+/// A peer reads a hello before it hangs up on it, so it resets a call only now and then, when it is crowded or leaves
+/// an epoch. So many resets in a row, over more than a timeout, come from something on the way.
+const MOST_RESETS: u32 = 16;
+
 /// A rank to link with.
 #[derive(Clone, Copy, Debug)]
 pub struct Peer {
@@ -71,6 +75,8 @@ pub struct TcpLink {
     pause: Duration,
     /// When the first of the calls began that have not reached the peer's host.
     calling_since: Option<Instant>,
+    /// How many handshakes in a row have been reset, and when the first was.
+    resets: Option<(u32, Instant)>,
 }
 
 enum LinkState {
@@ -96,6 +102,7 @@ impl TcpLink {
             next_call: if calls { context.now } else { next_probe(context) },
             pause: FIRST_PAUSE,
             calling_since: None,
+            resets: None,
         }
     }
 
@@ -325,6 +332,11 @@ impl TcpLink {
                 self.shows_life(context);
                 if self.probes() {
                     return Ok(());
+                }
+                let (count, since) = self.resets.unwrap_or((0, context.now));
+                self.resets = (kind != UnexpectedEof).then_some((count + 1, since));
+                if self.resets.is_some() && count >= MOST_RESETS && context.now - since > context.timeout {
+                    return Err(io::Error::new(kind, "every handshake with it is reset"));
                 }
             }
             // No route, say, which is known at once but may pass. Or a reset before the challenge, which shows that the

@@ -213,3 +213,18 @@ fn too_many_pending_handshakes_drop_the_oldest_caller_of_the_host_that_has_most(
     until(|| !dropped().is_empty());
     assert_eq!(dropped(), [1]);
 }
+
+#[test]
+fn a_peer_is_lost_if_something_resets_every_handshake_with_it() {
+    let firewall = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let ([mut port], [address]) = listeners();
+    let mut one = End::new(&mut port, 1, &[firewall.local_addr().unwrap(), address]);
+    thread::spawn(move || {
+        for mut stream in firewall.incoming().flatten() {
+            // To close with the hello unread is to reset.
+            _ = stream.write_all(&[0; 16]).and_then(|()| stream.peek(&mut [0]));
+        }
+    });
+    run_until(&mut [&mut one], |ends| !ends[0].lost.is_empty());
+    assert_eq!(one.accused(), [0]);
+}
