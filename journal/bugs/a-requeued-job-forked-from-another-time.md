@@ -17,7 +17,12 @@ If the run is further, a launch or a sweep that takes its state or its model is 
 **Tried in vain.** Taking the state and the model of the noted time. A tester of that fix gave the first stage again and skipped the second, and finished runs of the second were replaced by those of the first
 (`a_script_that_skips_only_its_later_stage_goes_on_with_what_it_has_made_of_that`). And on paper, refusing each fork of a parent that the job has taken further, which would stop scripts that were right.
 
+**Found later,** by a tester of that fix. There was no note if the parent was older than the job and only extended later, or if a sweep had trained it. Finished forks were then replaced by those of the later time, in scripts that skip nothing.
+Now each overwriting launch or sweep of a job notes, by its options, the state and the model that it takes from other runs. If it is given again after a requeue, would take others and would delete a run, it is refused,
+unless this start has itself computed some of that parent or asked for its present end. It does not guess the earlier time, whose state is gone anyway.
+The tests are `a_requeued_job_keeps_what_it_has_made_of_an_older_warm_up_that_it_has_taken_further_since` and, for what must go on, `but_it_forks_anew_once_its_script_has_come_to_the_later_stage`.
+It costs one more note for each such place, and a few reads of the parent. And two jobs are refused that were right before: a loop that repeats one sweep of forks, is requeued between a training and that sweep and skips the training,
+and a sweep whose parent somebody else has taken further while the job waited. Their stores and words are those of the script that lost its forks.
+
 **Still open.** A script that skips the parent's launches leaves no note. If its forks all have one end, it gives the same words to the same stores as one that repeats its last fork, so that is kept, with a warning.
-And a sweep in such a script takes the parent's present end. `nor_does_one_that_skips_the_training_keep_an_earlier_fork_with_the_same_end` is expected to fail.
-Nor is there a note if the parent is older than the job and is only extended later, or if a sweep has trained it. A sweep of forks, or a run of its model, is then replaced by one of the later time, although the script skips nothing.
-Noting what each overwriting took might mend that, and was not tried. `a_requeued_sweep_keeps_its_forks_of_an_older_warm_up_that_the_job_has_extended_since` is expected to fail.
+And a sweep in such a script takes the parent's present end, unless it has been given before. `nor_does_one_that_skips_the_training_keep_an_earlier_fork_with_the_same_end` is expected to fail.

@@ -80,7 +80,7 @@ impl Store {
             // One was written late, and nothing tells which.
             (None, _) => return logged,
         };
-        let kept = self.backend.get_text(&key).await?;
+        let kept = self.get_sealed(&key).await?;
         // Earlier releases kept it without a checksum.
         let parse =
             |bytes: Bytes| unseal::<LatestModel>(&bytes).or_else(|_| serde_json::from_slice(&bytes)).ok();

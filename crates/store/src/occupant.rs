@@ -141,7 +141,7 @@ impl Store {
     }
 
     async fn has_damaged_first_record(&self) -> Result<bool> {
-        Ok(self.backend.get_text(FIRST_RECORD).await?.is_some_and(|bytes| run_of(&bytes).is_none()))
+        Ok(self.get_sealed(FIRST_RECORD).await?.is_some_and(|bytes| run_of(&bytes).is_none()))
     }
 
     /// Makes the copy of the header anew from the first record, or that from the copy if it is damaged.
@@ -167,7 +167,7 @@ impl Store {
     /// The first record, if it is that of a `run` which keeps a copy. A removal takes it before the copy. So if it is
     /// still there, no removal took the copy.
     pub(crate) async fn original_header(&self, run: RunId) -> Result<Option<Bytes>> {
-        let first_record = self.backend.get_text(FIRST_RECORD).await?;
+        let first_record = self.get_sealed(FIRST_RECORD).await?;
         Ok(first_record.filter(|bytes| !run.is_old() && run_of(bytes) == Some(run)))
     }
 
@@ -179,7 +179,7 @@ impl Store {
 
     pub(crate) async fn headers(&self) -> Result<Headers> {
         let (first_record, names) =
-            try_join(self.backend.get_text(FIRST_RECORD), self.backend.list(HEADERS)).await?;
+            try_join(self.get_sealed(FIRST_RECORD), self.backend.list(HEADERS)).await?;
         let first = first_record.as_deref().and_then(run_of);
         let copied: Vec<_> =
             names.iter().filter(|name| is_header_copy(name)).filter_map(|name| owner_of(name)).collect();

@@ -53,6 +53,9 @@ pub struct GitState {
 pub struct Provenance {
     /// The launches in order. The first one created the run.
     pub launches: Vec<LaunchRecord>,
+    /// Whether a launch is left out of them, since its record cannot be read.
+    #[serde(skip)]
+    pub lacks_a_launch: bool,
     /// What a person has written about the run.
     pub note: Option<String>,
 }
@@ -70,10 +73,12 @@ impl Store {
         let has_note = names.iter().any(|name| bare(name) == NOTE);
         names.retain(|name| parse_record_name(name).is_some());
         names.sort_unstable();
-        let read = async |name: String| self.backend.get_text(&format!("{PROVENANCE}/{name}")).await;
+        let read = async |name: String| self.get_sealed(&format!("{PROVENANCE}/{name}")).await;
         let records: Vec<_> = stream::iter(names).map(read).buffered(CALLS_IN_FLIGHT).try_collect().await?;
+        let launches = Vec::from_iter(records.iter().flatten().filter_map(|bytes| unseal(bytes).ok()));
         Ok(Provenance {
-            launches: records.iter().flatten().filter_map(|bytes| unseal(bytes).ok()).collect(),
+            lacks_a_launch: launches.len() < records.len(),
+            launches,
             note: if has_note { self.note(run).await? } else { None },
         })
     }

@@ -79,7 +79,7 @@ impl Store {
     /// A run of format 1 or 2 has no copy of its header. If that is damaged, a sound second record shows that it is a run.
     async fn old_run_by_second_record(&self) -> Result<Option<RunId>> {
         let (run, is_sound) = (RunId::default(), |bytes: &Bytes| unseal::<IgnoredAny>(bytes).is_ok());
-        Ok(self.backend.get_text(&record_key(run, 1)).await?.filter(is_sound).map(|_| run))
+        Ok(self.get_sealed(&record_key(run, 1)).await?.filter(is_sound).map(|_| run))
     }
 
     /// Deletes a run. Whoever still writes or reads it gets [`StoreError::RunGone`](crate::StoreError::RunGone).

@@ -3,6 +3,8 @@
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
+use crate::{BackendError, Store};
+
 const TAIL: &[u8] = b"}\n";
 
 fn head(crc32: u32) -> String {
@@ -14,12 +16,23 @@ pub fn seal(body: &impl Serialize) -> Bytes {
     [head(crc32fast::hash(&body)).as_bytes(), &body, TAIL].concat().into()
 }
 
+impl Store {
+    /// Reads a sealed object, and once more if it fails its checksum, since it may only have been damaged on its way.
+    pub(crate) async fn get_sealed(&self, key: &str) -> Result<Option<Bytes>, BackendError> {
+        match self.backend.get_text(key).await? {
+            Some(bytes) if body_of(&bytes).is_none() => self.backend.get_text(key).await,
+            bytes => Ok(bytes),
+        }
+    }
+}
+
 /// The error completes a sentence about the object.
 pub fn unseal<T: DeserializeOwned>(sealed: &[u8]) -> Result<T, String> {
-    let body = sealed
-        .strip_suffix(TAIL)
-        .and_then(|rest| rest.split_at_checked(head(0).len()))
-        .and_then(|(found, body)| (found == head(crc32fast::hash(body)).as_bytes()).then_some(body))
-        .ok_or("fails its checksum")?;
+    let body = body_of(sealed).ok_or("fails its checksum")?;
     serde_json::from_slice(body).map_err(|error| format!("is not in this version's format ({error})"))
+}
+
+fn body_of(sealed: &[u8]) -> Option<&[u8]> {
+    let (found, body) = sealed.strip_suffix(TAIL)?.split_at_checked(head(0).len())?;
+    (found == head(crc32fast::hash(body)).as_bytes()).then_some(body)
 }

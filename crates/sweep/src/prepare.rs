@@ -7,10 +7,11 @@ use std::sync::Arc;
 use ranvier_epoch::{Parent, ParentPin};
 use ranvier_model::{Network, Seeds, TimeGrid};
 use ranvier_run::{
-    Error, LayoutRequest, ModelSource, RunEstimate, is_same_place, note_overwriting,
-    refuse_if_time_is_in_doubt,
+    Error, Intent, LayoutRequest, ModelSource, Origin, RunEstimate, is_same_place, note_origins,
+    note_overwriting, refuse_if_time_is_in_doubt,
 };
 use ranvier_store::{RunHeader, Store, StoreError};
+use serde_json::json;
 
 use crate::folder::WorkFolder;
 use crate::packing::Threads;
@@ -81,9 +82,27 @@ impl Sweep {
                     refuse_if_time_is_in_doubt(origin, store).await?;
                 }
             }
-            note_overwriting(&Store::open(&sweep.request.out)?, &marked, None).await?;
+            let folder = Store::open(&sweep.request.out)?;
+            let intent = marked.first().map_or(Intent::Create, |(store, ..)| Intent::Replace(store));
+            note_origins(&folder, &sweep.wording(), sweep.origins(&sources).await?, intent).await?;
+            note_overwriting(&folder, &marked, None).await?;
         }
         Ok(sweep)
+    }
+
+    /// What tells it from other sweeps of its script into the same folder.
+    fn wording(&self) -> String {
+        let SweepRequest { set, scale, duration_ms, .. } = &self.request;
+        json!([set, scale, duration_ms, Vec::from_iter(self.runs.iter().map(|run| &run.name))]).to_string()
+    }
+
+    async fn origins(&self, sources: &Sources) -> Result<Vec<Origin>, Error> {
+        let models = sources.own.values().chain([&sources.shared]);
+        let mut origins = Vec::from_iter(models.filter_map(Origin::of_model));
+        if let Some(parent) = &self.parent {
+            origins.extend(Origin::of_parent(parent).await?);
+        }
+        Ok(origins)
     }
 }
 

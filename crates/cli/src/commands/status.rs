@@ -49,7 +49,7 @@ fn table(status: &StatusReport) -> Vec<(&'static str, String)> {
 }
 
 /// The first launch in full, and the last in short.
-fn provenance_table(Provenance { launches, note }: &Provenance) -> Vec<(&'static str, String)> {
+fn provenance_table(Provenance { launches, note, .. }: &Provenance) -> Vec<(&'static str, String)> {
     let who = |launch: &LaunchRecord| format!("{} on {}, {}", launch.user, launch.host, date(launch.unix_ms));
     let mut rows = Vec::new();
     if let Some((first, later)) = launches.split_first() {

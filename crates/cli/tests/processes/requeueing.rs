@@ -137,19 +137,49 @@ fn a_script_that_skips_only_its_later_stage_goes_on_with_what_it_has_made_of_tha
     assert_eq!(start(0), start(1));
 }
 
-/// A known issue. No launch of the second start says which time of the parent it means.
 #[test]
-#[should_panic(expected = "the forks were replaced")]
-fn a_requeued_sweep_keeps_its_forks_of_an_older_warm_up_that_the_job_has_extended_since() {
+fn a_requeued_job_keeps_what_it_has_made_of_an_older_warm_up_that_it_has_taken_further_since() {
+    for (line, store) in [
+        ("sweep model --out forks --from warm --seeds 1", "forks/seed=1"),
+        ("sweep warm --out seeds --seeds 2", "seeds/seed=2"),
+        ("run warm --out small --scale 0.5", "small"),
+    ] {
+        let lab = Lab::new();
+        lab.run("warm", 10.0, "");
+        let give = |restarts| {
+            output_in_job(&lab, 7, restarts, &format!("{line} --duration 30 --threads 1 --overwrite"))
+        };
+        let header = || fs::read(lab.path(store).join("log/0000000000.json")).unwrap();
+        assert!(give(0).status.success());
+        let made = header();
+        assert!(give(1).status.success(), "{line} does not resume");
+        in_job(&lab, 7, 1).run("warm", 20.0, "--change-at 10 --set populations.*/E.params.I_e=900");
+        for restarts in [2, 3] {
+            let said = String::from_utf8(give(restarts).stderr).unwrap();
+            assert!(header() == made, "{line} replaced its run");
+            assert!(said.contains("stays, since"), "{line}: {said}");
+        }
+    }
+}
+
+#[test]
+fn but_it_forks_anew_once_its_script_has_come_to_the_later_stage() {
     let lab = Lab::new();
-    lab.run("warm", 10.0, "");
-    let start = |restarts| {
-        let line = "sweep model --out forks --from warm --seeds 1 --duration 30 --threads 1 --overwrite";
-        output_in_job(&lab, 7, restarts, line);
-        in_job(&lab, 7, restarts).run("warm", 20.0, "");
-        fs::read(lab.path("forks/seed=1/log/0000000000.json")).unwrap()
+    let train = |restarts, end_ms: u32| {
+        let line = format!("sweep model --out train --seeds 1 --threads 1 --duration {end_ms}");
+        assert!(output_in_job(&lab, 7, restarts, &line).status.success());
     };
-    assert!(start(0) == start(1), "the forks were replaced");
+    let probe = |restarts| overwrite(&lab, 7, restarts, 40.0, "--from train/seed=1");
+    train(0, 10);
+    let first = probe(0);
+    train(0, 20);
+    // This start is given from the top, and the next skips what is done.
+    assert_eq!(probe(1), first);
+    let second = probe(1);
+    assert_ne!(second, first);
+    train(2, 30);
+    let third = overwrite(&lab, 7, 2, 50.0, "--from train/seed=1");
+    assert_ne!(third, second);
 }
 
 /// `sbatch` passes on the count of the job that gives it, and Slurm sets another only from the first requeue on.
@@ -233,6 +263,17 @@ fn a_requeued_job_spares_what_was_computed_in_its_store_while_it_waited() {
         }
         assert_eq!(results(&lab.status("store")), results(&made), "{how}");
     }
+}
+
+#[test]
+fn so_it_does_if_the_record_of_that_launch_is_damaged() {
+    let lab = Lab::new();
+    overwrite(&lab, 7, 0, 5.0, "");
+    let extended = lab.run("store", 15.0, "");
+    fs::write(lab.of_run("store/provenance", "0000000002.json"), "{").unwrap();
+    let refusal = in_job(&lab, 7, 1).refusal("run model --out store --duration 5 --threads 1 --overwrite");
+    assert!(refusal.contains("while this job waited"), "{refusal}");
+    assert_eq!(results(&lab.status("store")), results(&extended));
 }
 
 /// In a job that was submitted from the lab's folder, on a `node` that has a home of its own.

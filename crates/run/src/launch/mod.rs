@@ -8,6 +8,7 @@ mod job;
 mod job_note;
 mod launcher;
 mod mpi_node;
+mod origin;
 mod overwrite;
 mod provenance;
 mod requeueing;
@@ -31,6 +32,7 @@ pub use self::checked::CheckedLaunch;
 pub use self::cluster::ClusterOptions;
 pub use self::job::this_job;
 pub use self::launcher::Launcher;
+pub use self::origin::{Intent, Origin, note_origins};
 pub use self::overwrite::Overwrite;
 pub use self::provenance::{Invocation, ProvenanceWriter};
 pub use self::requeueing::{has_begun_with, models_meant, note_overwriting, put_model_back};
@@ -52,7 +54,7 @@ pub struct Launch {
     pub run_id: Option<ExpectedRun>,
     /// Whether to remove the run that is in the store, in the place of resuming it.
     pub overwrite: Overwrite,
-    /// What tells this launch from others of its script that take their model from the store.
+    /// What tells this launch from others of its script that overwrite in the store.
     pub wording: String,
     /// The store of a run whose last commit this one starts from.
     pub parent: Option<String>,
@@ -130,7 +132,7 @@ impl Launch {
         };
         let relies_on_store = source.relies_on(&store);
         let own_model = source.as_read_from(&store).map(|model| (self.wording.clone(), model));
-        let model_from = source.run_store();
+        let (model_from, model_origin) = (source.run_store(), Origin::of_model(&source));
         let experiment = self.experiment(&store, source, network.clone(), settings.until)?;
         let addresses = node.as_ref().map_or_else(|| self.addresses(), |node| Ok(vec![node.ip]))?;
         if self.is_alone() {
@@ -148,6 +150,9 @@ impl Launch {
         let replaces = self.overwrite.check(&store, &experiment, settings.until).await?;
         if replaces {
             refuse_if_origin_is_in_doubt(&store, &experiment, model_from).await?;
+        }
+        if self.overwrite == Overwrite::Always {
+            self.note_origins(&store, &experiment, model_origin, replaces).await?;
         }
         let checked = CheckedLaunch {
             request: self,
@@ -174,12 +179,13 @@ impl Launch {
         let (store, until) = (Store::open(&self.store)?, end_step(&network, self.duration_ms)?);
         let relies_on_store = source.relies_on(&store);
         let own_model = source.as_read_from(&store).map(|model| (self.wording.clone(), model));
-        let model_from = source.run_store();
+        let (model_from, model_origin) = (source.run_store(), Origin::of_model(&source));
         let experiment = self.experiment(&store, source, network, until)?;
         let resumes = requeueing::resumes(&store, &experiment, until).await?;
         if !resumes {
             refuse_if_origin_is_in_doubt(&store, &experiment, model_from).await?;
         }
+        self.note_origins(&store, &experiment, model_origin, !resumes).await?;
         requeueing::note_overwriting_of(&store, !resumes, own_model.clone()).await?;
         if resumes {
             return Ok(Vec::new());
@@ -190,6 +196,29 @@ impl Launch {
             store.keep_only_model(&model).await?;
         }
         Ok(warnings)
+    }
+
+    /// For a launch that `replaces` whatever is in `store`, or else resumes it.
+    async fn note_origins(
+        &self,
+        store: &Store,
+        experiment: &Experiment,
+        of_model: Option<Origin>,
+        replaces: bool,
+    ) -> Result<(), Error> {
+        if this_job().is_none() {
+            return Ok(());
+        }
+        let mut origins = Vec::from_iter(of_model);
+        if let Some(parent) = &experiment.parent {
+            origins.extend(Origin::of_parent(parent).await?);
+        }
+        let intent = match replaces {
+            false => Intent::Resume,
+            true if store.run_id().await?.is_some() => Intent::Replace(store),
+            true => Intent::Create,
+        };
+        note_origins(store, &self.wording, origins, intent).await
     }
 
     fn experiment(

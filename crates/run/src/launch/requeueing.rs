@@ -2,7 +2,7 @@
 
 use ranvier_epoch::{Epoch, Experiment};
 use ranvier_model::Step;
-use ranvier_store::{BatchJob, LatestModel, LaunchRecord, LogSummary, RunId, Store};
+use ranvier_store::{BatchJob, LatestModel, LaunchRecord, LogSummary, Provenance, RunId, Store};
 
 use super::job::{requeued_job, this_job};
 use super::job_note::JobNote;
@@ -65,10 +65,17 @@ pub async fn note_overwriting(
     let mut of_others = None;
     // Once this start has overwritten here, it is like any first start.
     for (store, run, step) in runs.iter().filter(|_| now.restarts > 0 && is_first) {
-        let launches = store.provenance(*run).await?.launches;
-        if last.as_ref().is_some_and(|it| it.replaces.iter().any(|(old, then)| old == run && step <= then))
-            || !has_work_of_others(now, store, &launches).await
-        {
+        if last.as_ref().is_some_and(|it| it.replaces.iter().any(|(old, then)| old == run && step <= then)) {
+            continue;
+        }
+        let Provenance { launches, lacks_a_launch, .. } = confirmed_provenance(store, *run).await?;
+        if lacks_a_launch && (last.is_some() || creation_by(now, &launches).is_some()) {
+            return Err(Error::Refused(format!(
+                "the run in {store} stays, since the record of one of its launches cannot be read, and it may have been \
+                 taken further while this job waited to be started again; submit the job anew to replace it"
+            )));
+        }
+        if !lacks_a_launch && !has_work_of_others(now, store, &launches).await {
             continue;
         }
         if last.is_some() || creation_by(now, &launches).is_some() {
@@ -97,6 +104,13 @@ pub async fn note_overwriting(
         ))),
         None => Ok(()),
     }
+}
+
+/// A name that is damaged in a listing hides its record without a trace, so the fuller of two readings counts.
+async fn confirmed_provenance(store: &Store, run: RunId) -> Result<Provenance, Error> {
+    let readings = [store.provenance(run).await?, store.provenance(run).await?];
+    let fuller = readings.into_iter().max_by_key(|it| (it.launches.len(), it.lacks_a_launch));
+    Ok(fuller.unwrap_or_default())
 }
 
 /// The same for one `store`, whose run this job `replaces` or else resumes.

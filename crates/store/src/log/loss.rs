@@ -236,7 +236,7 @@ impl Store {
         struct AnyRecord {
             writer: String,
         }
-        let bytes = self.backend.get_text(&record_key(run, number)).await?;
+        let bytes = self.get_sealed(&record_key(run, number)).await?;
         Ok(bytes.and_then(|bytes| unseal(&bytes).ok()).map(|AnyRecord { writer }| writer))
     }
 

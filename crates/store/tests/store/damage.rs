@@ -179,6 +179,22 @@ async fn a_repair_saves_state_only_for_the_last_window_and_frees_what_it_replace
 }
 
 #[tokio::test]
+async fn a_bit_that_flips_on_its_way_hides_no_launch() {
+    let (folder, store) = temporary();
+    Script::small().run(&store, 1).await;
+    let run = store.run_id().await.unwrap().unwrap();
+    let launch = serde_json::json!({
+        "user": "ada", "host": "a", "unix_ms": 1, "command": "ranvier run", "directory": "/", "version": "1"
+    });
+    let launch = serde_json::from_value(launch).unwrap();
+    store.record_launch(run, 1, &launch).await.unwrap();
+    let (tap, reader) = Tap::on(folder.path());
+    tap.dials().flip = Some((0, false));
+    assert_eq!(reader.provenance(run).await.unwrap().launches, [launch]);
+    assert!(tap.dials().flip.is_none());
+}
+
+#[tokio::test]
 async fn a_bit_that_flips_on_its_way_to_a_reader_is_no_damage() {
     let (script, (folder, store)) = (Script::small(), temporary());
     script.run(&store, 2).await;
