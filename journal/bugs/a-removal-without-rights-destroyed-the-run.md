@@ -24,5 +24,8 @@ And if a deletion is refused all the same once the old run has gone, `--overwrit
 The tests are `so_does_one_with_an_immutable_file_or_a_folder_that_only_takes_more`, `a_run_stays_whole_if_a_policy_protects_some_of_it` on Ceph, and `the_new_run_is_made_although_a_part_of_the_old_one_turns_out_to_be_protected`.
 It costs one call for each file in a directory, and one for each folder on S3, where a bucket that keeps versions gets a delete marker for each.
 
+**Found later,** by a tester of that fix. A policy on `provenance/*.json` went unnoticed if the run had a note, since only the last key of each folder was tried. Now one of each ending is, and one of each first word among the names without an ending.
+The test on Ceph has that case. It costs a few more calls.
+
 **Still open.** A policy that names single objects, or a file server whose protection `statx` does not show, still ends a removal halfway. Only the deletion itself tells of those, and it cannot be undone without a copy of all that went before it.
 A deletion with a false `If-Match` would ask about the very key, but a service that ignores the condition would carry it out. `tests/known_issues/test_believing.py` shows it.

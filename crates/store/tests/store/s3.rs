@@ -62,12 +62,19 @@ async fn a_run_stays_whole_if_a_policy_protects_some_of_it() {
     let _shared = CLUSTER.read().await;
     // The other gateways may hear of a policy a moment later.
     let gateway = variable("AWS_ENDPOINT_URL").split(',').next().unwrap().to_owned();
-    for (pattern, is_protected) in [("run/state/*", true), ("*.part", true), ("other/*", false)] {
+    for (pattern, is_protected) in
+        [("run/state/*", true), ("*.part", true), ("run/provenance/*.json", true), ("other/*", false)]
+    {
         let name = format!("policy-{}", fastrand::u32(..));
         ask(&name, &["--request", "PUT"]);
         let store = Store::new(Arc::new(S3::at(&format!("{name}/run"), &gateway).unwrap().with_retries()), 1);
         let script = Script::small();
         script.run(&store, 2).await;
+        let run = store.run_id().await.unwrap().unwrap();
+        let launch =
+            json!({ "user": "", "host": "", "unix_ms": 1, "command": "", "directory": "", "version": "" });
+        store.record_launch(run, 1, &serde_json::from_value(launch).unwrap()).await.unwrap();
+        store.set_note(run, "This name comes last in its folder.").await.unwrap();
         let resource = format!("arn:aws:s3:::{name}/{pattern}");
         let denial =
             json!({ "Effect": "Deny", "Principal": "*", "Action": "s3:DeleteObject", "Resource": resource });

@@ -15,11 +15,11 @@ use crate::layout::{TEMP_MARK, bare, name_in};
 impl S3 {
     /// Fails if a policy protects a folder of these `keys`, or a kind of name in it.
     pub(super) async fn check_right_to_delete(&self, keys: &[String]) -> Result<(), BackendError> {
-        let mut one_of_each_folder = BTreeMap::new();
+        let mut one_of_each_kind = BTreeMap::new();
         for key in keys.iter().filter(|key| !key.contains(TEMP_MARK)) {
-            one_of_each_folder.insert(key.strip_suffix(name_in(key)), key);
+            one_of_each_kind.insert((key.strip_suffix(name_in(key)), kind_of(key)), key);
         }
-        let tries: Vec<_> = one_of_each_folder.into_values().map(|key| self.delete_one_like(key)).collect();
+        let tries: Vec<_> = one_of_each_kind.into_values().map(|key| self.delete_one_like(key)).collect();
         stream::iter(tries).buffered(CALLS_IN_FLIGHT).try_collect().await
     }
 
@@ -31,6 +31,17 @@ impl S3 {
                 "cannot remove the run, which is left as it was, since {key} may not be deleted: {why}"
             ))),
             outcome => outcome,
+        }
+    }
+}
+
+/// What a name has in common with others of its kind: its ending, or else its first word. Some names are only a random id.
+fn kind_of(key: &str) -> &str {
+    let name = bare(name_in(key));
+    match name.rsplit_once('.') {
+        Some((_, ending)) => ending,
+        None => {
+            name.split('-').next().filter(|word| !word.bytes().all(|it| it.is_ascii_hexdigit())).unwrap_or("")
         }
     }
 }
