@@ -11,3 +11,5 @@
 **Test.** In `tests/package/test_parts.py`: `test_the_synapses_of_a_list_do_not_move_to_other_neurons` and `test_nor_does_a_new_list_count_in_another_order_than_the_one_that_it_replaces`.
 
 **Cost.** A model file whose list was made for the size that `--set` gives it has to name that size itself.
+
+**Found later.** A tester of the fix noted that the model of a `Run` does not know of the script's order. Its ends stand in the model's order, and a new list counts in that, as for any model file. That is a known issue.

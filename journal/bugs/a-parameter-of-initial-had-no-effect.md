@@ -11,3 +11,5 @@
 **Test.** `a_parameter_that_only_initial_reads_counts_as_an_initial_value` in `crates/model/tests/model/continuing.rs`.
 
 **Cost.** None. A parameter that `initial` reads through a named expression of the equations is not recognised.
+
+**Found later.** A tester of the fix showed that it missed lists, such as `asc_init` of `glif_psc`, and parameters that the equations declare. Both count now: `so_does_a_list_or_one_that_is_declared`.

@@ -11,3 +11,5 @@
 **Test.** In `tests/package/test_parts.py`: `test_a_part_that_happens_to_hold_all_neurons_keeps_its_indices`, which also shows that older runs resume, and `test_nor_do_its_values_spread_to_new_neurons`.
 
 **Cost.** A smaller size is now refused for such a slice, as for any other with an end.
+
+**Found later.** A tester of the fix showed the same for `(E + I)[:100]`, `E[:200]` and `E[-100:]`. They keep their indices now: `test_other_choices_of_all_neurons_keep_their_indices_too`.

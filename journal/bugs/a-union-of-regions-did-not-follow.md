@@ -14,3 +14,8 @@ And two circles that shared no neuron at first gave the current twice to those t
 **Cost.** Such a model needs a sweep of the function that makes it, and earlier releases refuse its file.
 
 **Tried in vain.** Letting the union follow was not built. Stimuli that overlap draw their noise as one entry, so two entries would change the spikes of existing runs.
+
+**Found later.** A tester of the fix found two flaws in it. A note outlived a variable that was set between stages, or a recording that was replaced, and refused an ordinary `scaled`. And it was dropped if an override changed one item.
+Notes now name paths, and only an override of that very path drops one. The tester also found siblings, which are now refused: a list or `OneToOne` on a union of regions, a union that holds all neurons, and a member that an assembly's region had left out.
+The tests are `test_what_has_left_the_model_does_not_hold_its_size_back`, `test_the_values_of_a_region_count_until_all_of_them_are_replaced` and `test_other_unions_that_cannot_follow_refuse_a_new_size`.
+With very many regions or lists, an override of a size took 0.6 to 0.9 s, where it had taken 0.01 s.

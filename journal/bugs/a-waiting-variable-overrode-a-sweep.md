@@ -11,3 +11,5 @@
 **Test.** `test_the_initial_value_that_is_swept_replaces_a_variable_that_was_set_after_a_pilot` in `tests/package/test_sweeps.py`.
 
 **Cost.** In such a sweep a point that is invalid is refused at the start, where its row used to fail.
+
+**Found later.** A tester of the fix showed that an empty point switched it off. Each point is now judged alone. In a model file or a run, such values are assignments like those that a user writes and means, so they stay. That is a known issue.

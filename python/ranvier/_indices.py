@@ -62,9 +62,8 @@ def lasting(indices: Indices, size: int) -> Mask | slice | range | None:
 
 def lasting_of_all(indices: Indices, size: int) -> Mask | range | None:
     """The same for a choice of all `size` neurons. `None` if it means all, however many they are."""
-    if isinstance(indices, Mask | slice):
-        return None if isinstance(choice := lasting(indices, size), slice) else choice
-    return range(size)
+    choice = lasting(indices, size)
+    return None if isinstance(choice, slice) else choice or range(size)
 
 
 def indices_tree(indices: Indices) -> object:

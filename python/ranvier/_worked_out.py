@@ -1,45 +1,74 @@
 """Notes in a population's entry on what cannot follow a new size or new positions, which are then refused.
 
 A model spells a region or a slice as it is. But its values are by neuron, and a union of them is indices.
+A note names such things by their paths within the entry, as in `params.I_e`.
 """
 
-from collections import Counter
-from collections.abc import Collection, Mapping, Sequence
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Mapping, Sequence
 
 from ranvier._tree import Tree
-from ranvier.population import Population
+from ranvier.population import Assembly, Neurons, Population
 
 NOTES = "worked_out_from"
 
 
-def note_values(entry: Tree, part: Population, names: Collection[str]) -> None:
+def note_values(entry: Tree, part: Population, names: Iterable[str], is_running: bool) -> None:
     """Note that a `part` of the population of this `entry`, or all of it, has been given values."""
+    of_variables = "assignments" if is_running else "initial"
+    paths = [f"{'params' if name in entry.get('params', {}) else of_variables}.{name}" for name in names]
     if not part._whole:
-        for source in ("size", "positions"):
-            _note(entry, source, set(_noted(entry, source)).difference(names))
+        forget(entry, paths)
     if part._follows == "positions":
-        _note(entry, "positions", {*_noted(entry, "positions"), *names})
+        _note(entry, "positions", paths)
     elif part._choice and not part._whole:
         # One number stands for all, where a smaller part would have an array that no other size fits.
-        _note(entry, "size", {*_noted(entry, "size"), *names})
+        _note(entry, "size", paths)
 
 
-def note_unions(
-    entries: Mapping[str, Tree], members: Sequence[Population], key: str, are_joined: bool
-) -> None:
-    """Note the populations with several parts among the `members`, which have been added to their `key`."""
-    counts = Counter(it.name for it in members)
-    for it in members:
-        if counts[it.name] > 1 and it._follows:
-            source = it._follows if are_joined else "overlap"
-            _note(entries[it.name], source, {*_noted(entries[it.name], source), key})
+def note_joined(entries: Mapping[str, Tree], members: Sequence[Population], paths: Collection[str]) -> None:
+    """Note that those `members` which are parts of one population have been joined into indices."""
+    for name, parts in _unions(members):
+        sources = {it._follows for it in parts if it._follows}
+        # A model spells a union that holds all neurons as the population.
+        if len({neuron for it in parts for neuron in it.neurons}) == entries[name]["size"]:
+            sources.add("size")
+        for source in sources:
+            _note(entries[name], source, paths)
 
 
-def _noted(entry: Tree, source: str) -> list[str]:
-    return list(entry.get(NOTES, {}).get(source, ()))
+def note_apart(entries: Mapping[str, Tree], members: Sequence[Population], path: str) -> None:
+    """Note that each of the `members` has its own entry under `path`, since they share no neuron."""
+    for name, parts in _unions(members):
+        if any(it._follows for it in parts):
+            _note(entries[name], "overlap", [path])
 
 
-def _note(entry: Tree, source: str, names: Collection[str]) -> None:
-    notes = {**entry.pop(NOTES, {}), source: sorted(names)}
-    if notes := {key: kept for key, kept in notes.items() if kept}:
+def note_passed_over(entries: Mapping[str, Tree], neurons: Neurons) -> None:
+    """Note the populations that an assembly has left out because none of their neurons was in its region."""
+    for name in neurons._passed_over & entries.keys() if isinstance(neurons, Assembly) else ():
+        _note(entries[name], "positions", ["assembly"])
+
+
+def forget(entry: Tree, paths: Collection[str]) -> None:
+    """Drop the notes about what has been replaced."""
+    notes = {
+        source: [it for it in noted if it not in paths] for source, noted in entry.pop(NOTES, {}).items()
+    }
+    if notes := {source: noted for source, noted in notes.items() if noted}:
         entry[NOTES] = notes
+
+
+def _unions(members: Sequence[Population]) -> list[tuple[str, list[Population]]]:
+    """Return the populations that have several parts among the `members`, and are not there as a whole."""
+    by_name = defaultdict(list)
+    for it in members:
+        by_name[it.name].append(it)
+    several = [(name, parts) for name, parts in by_name.items() if len(parts) > 1]
+    return [(name, parts) for name, parts in several if all(it._choice or it._whole for it in parts)]
+
+
+def _note(entry: Tree, source: str, paths: Collection[str]) -> None:
+    if paths:
+        notes = entry.get(NOTES, {})
+        entry[NOTES] = {**notes, source: sorted({*notes.get(source, ()), *paths})}

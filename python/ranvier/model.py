@@ -27,7 +27,7 @@ from ranvier._positional import in_model_order, without_arrays
 from ranvier._saving import save_text
 from ranvier._tree import DEFAULT_DT, Tree, checked, given, parse, to_json
 from ranvier._units import as_written, has_unit, holds_unit, is_timed_array, plain
-from ranvier._worked_out import NOTES, note_unions, note_values
+from ranvier._worked_out import NOTES, forget, note_apart, note_joined, note_passed_over, note_values
 from ranvier.equations import Method, NeuronModel
 from ranvier.errors import ModelError
 from ranvier.population import (
@@ -312,7 +312,7 @@ class Model:
             record: What to keep of plastic weights over time, as in
                 `{"weights": {"targets": [0, 1], "interval": 10}, "histogram": {"bins": 50}}`.
         """
-        sources, targets = self._members(source), self._members(target)
+        named = sources, targets = self._members(source), self._members(target)
         shape = sum(it.size for it in targets), sum(it.size for it in sources)
         connection = without_arrays(rule, weight, delay, shape)
         if reordered := in_model_order(connection.rule, sources, targets):
@@ -343,6 +343,9 @@ class Model:
             raise ModelError(ignored[0])
         if reordered:
             self._renumbered |= {len(self._tree.get("projections", []))}
+        for end, members in zip((source, target), named, strict=True):
+            note_joined(self._entries, members if reordered else [], ["list"])
+            note_passed_over(self._entries, end)
         self._tree.setdefault("projections", []).extend(alone["projections"])
 
     def stimulate(self, target: Neurons, stimulus: Poisson | Current) -> None:
@@ -375,7 +378,11 @@ class Model:
         entries = {entry["name"]: entry for entry in self._tree["populations"]}
         for population in added:
             entries[population["name"]].setdefault(key, []).extend(population[key])
-        note_unions(entries, named, key, are_joined=members is joined)
+        if members is joined:
+            note_joined(entries, named, [key])
+        else:
+            note_apart(entries, named, key)
+        note_passed_over(entries, target)
 
     def set(self, path: str | Mapping[str, object], value: object = ...) -> Self:
         """Change the model in place, as `--set` does, and return it.
@@ -498,7 +505,8 @@ class Model:
         if not (len(members) == 1 and self._set_in_arrays(members[0], values)):
             self._set_in_tree(members, values)
         for member in members:
-            note_values(self._entries[member.name], member, values)
+            note_values(self._entries[member.name], member, values, is_running=self._now > 0)
+        note_passed_over(self._entries, neurons)
         if self._now == 0 and self._addressees.any_has_run:
             initial = {name for it in members for name in self._entries[it.name].get("initial", {})}
             if initial & values.keys():
@@ -639,7 +647,11 @@ class Model:
         for part in select(self._populations, members := self._members(neurons)):
             entries[part.name] = with_recording(entries[part.name], variables, part._spelt, interval)
         self._adopt_entries(entries)
-        note_unions(self._entries, members, "record", are_joined=True)
+        paths = [f"record.{name}" for name in variables]
+        for it in members:
+            forget(self._entries[it.name], paths)
+        note_joined(self._entries, members, paths)
+        note_passed_over(self._entries, neurons)
 
     def _adopt_entries(self, entries: Mapping[str, Tree]) -> None:
         """Check the whole model, since a population's parameters decide which receptors it has."""

@@ -5,7 +5,7 @@ from __future__ import annotations
 import re
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from itertools import accumulate, groupby
 from typing import Protocol, Self, TypeAlias
 
@@ -252,16 +252,20 @@ class Assembly:
     """
 
     members: tuple[Population, ...]
+    # The names of those that were left out because a region held none of their neurons.
+    _passed_over: frozenset[str] = field(default=frozenset(), repr=False, compare=False)
 
     def __add__(self, other: Population | Assembly) -> Assembly:
         if not isinstance(other, Population | Assembly):
             return NotImplemented
-        return Assembly((*self.members, *([other] if isinstance(other, Population) else other)))
+        other = Assembly((other,)) if isinstance(other, Population) else other
+        return Assembly(self.members + other.members, self._passed_over | other._passed_over)
 
     def __getitem__(self, indices: Indices) -> Assembly:
         if isinstance(indices, Mask):
             if inside := [it[indices] for it in self.members if it._is_inside(indices).any()]:
-                return Assembly(tuple(inside))
+                outside = {it.name for it in self.members if not it._whole} - {it.name for it in inside}
+                return Assembly(tuple(inside), self._passed_over | outside)
             indices = []
         positions, members = chosen(range(self.size), indices, "the assembly"), []
         starts = list(accumulate((member.size for member in self.members), initial=0))
@@ -271,7 +275,8 @@ class Assembly:
                     bisect_left(positions, start) : bisect_left(positions, start + member.size)
                 ]:
                     part = slice(own[0] - start, own[-1] + 1 - start, own.step)
-                    members.append(member if len(own) == member.size else member[part])
+                    is_endless = isinstance(indices, slice) and indices.stop is None
+                    members.append(member if is_endless and len(own) == member.size else member[part])
         else:
             for place, stretch in groupby(positions, lambda position: bisect_right(starts, position) - 1):
                 members.append(self.members[place][[position - starts[place] for position in stretch]])
@@ -292,7 +297,7 @@ class Assembly:
 
     def set(self, values: Mapping[str, NeuronValue] | None = None, /, **named: NeuronValue) -> Self:
         """Change all members as `Population.set` changes one. An array runs through them in their order."""
-        self._own_model()._set_values(self.members, {**(values or {}), **named})
+        self._own_model()._set_values(self, {**(values or {}), **named})
         return self
 
     def get(self, name: str) -> NDArray[np.float64]:
@@ -301,7 +306,7 @@ class Assembly:
 
     def record(self, variables: str | Iterable[str], *, interval: float | None = None) -> Self:
         """Record variables of all members, as `Population.record` does of one."""
-        self._own_model()._record(self.members, variables, interval)
+        self._own_model()._record(self, variables, interval)
         return self
 
     def _own_model(self) -> _Owner:

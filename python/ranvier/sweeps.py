@@ -193,11 +193,13 @@ def _write_models(
     # A list of synapses cannot be spelt as an override, so such points get models of their own.
     if not callable(model) and any(isinstance(it, FromArrays) for point in points for it in point.values()):
         model = _overriding(model if isinstance(model, Model) else Model.load(model))
-    # Nor does the command know that an initial value replaces the variables that were set before it.
-    elif isinstance(model, Model) and model._waiting and all(it and "model" not in it for it in points):
-        model = _overriding(model) if any("initial" in path for it in points for path in it) else model
     if isinstance(model, Model):
         save(model, folder / "model.json")
+        # Only `set` knows that an initial value replaces the variables that were set before it.
+        for number, point in enumerate(points):
+            if model._waiting and "model" not in point and any("initial" in path for path in point):
+                save(model.copy().set(point), own := folder / f"{number}.json")
+                point["model"] = str(own)
         return str(folder / "model.json")
     if not callable(model):
         return _command.location(model)

@@ -36,6 +36,29 @@ def test_a_lone_late_time_in_single_precision_falls_on_its_step_although_a_unit_
 
 
 @fails
+def test_a_swept_initial_value_of_a_run_replaces_a_variable_that_was_set_after_a_pilot(lab: Lab) -> None:
+    """The run has it as an assignment at time 0, which a model file may also mean."""
+    model = rv.Model()
+    cells = model.add_population("E", 10, V_m=rv.Uniform(-70, -60), record_V_m=1)
+    rv.Simulation(model, threads=1, progress=False).run(1)
+    cells[:3].set(V_m=-58)
+    run = rv.run(model, 1, threads=1, progress=False)
+    [row] = rv.sweep(run, lab.store, 1, vary={"populations.E.initial.V_m": [-80]}, progress=False)
+    require(round(rv.open(row["store"]).voltages().values[0]) == -80, "the older value stayed")
+
+
+@fails
+def test_a_new_list_for_the_model_of_a_run_counts_in_the_order_of_the_script() -> None:
+    """The run has its ends, and its list, in the order of the model."""
+    model = rv.Model()
+    first, second, target = (model.add_population(*it) for it in [("E", 4), ("I", 2), ("X", 1)])
+    listed = rv.FromArrays([0, 1], [0, 0], weight=[-40, -40])
+    model.connect(second + first, target, listed, delay=1)
+    again = rv.run(model, 1, threads=1, progress=False).model.set("projections.0.rule", listed)
+    require(again.synapses().source.tolist() == [4, 5], "other neurons have the synapses")
+
+
+@fails
 def test_equal_parts_have_equal_hashes_after_a_new_size() -> None:
     """A hash cannot follow the model, or the part would lose its own entry."""
     model = rv.Model()

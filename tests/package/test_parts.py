@@ -543,9 +543,60 @@ def test_nor_do_its_values_spread_to_new_neurons() -> None:
     model = rv.Model()
     cells = model.add_population("E", 100)
     cells[:100].set(I_e=500)
-    with pytest.raises(rv.ModelError, match="I_e of a region or a slice"):
+    with pytest.raises(rv.ModelError, match=r"params\.I_e has a region or a slice"):
         model.set("populations.E.size", 400)
     model.set("populations.E.params.I_e", 0).set("populations.E.size", 400)
+
+
+@pytest.mark.parametrize(
+    "choose",
+    [lambda cells, other: (cells + other)[:100], lambda cells, _: cells[:200], lambda cells, _: cells[-100:]],
+)
+def test_other_choices_of_all_neurons_keep_their_indices_too(
+    choose: Callable[[rv.Population, rv.Population], rv.Population | rv.Assembly],
+) -> None:
+    model = rv.Model()
+    model.stimulate(choose(model.add_population("E", 100), model.add_population("I", 10)), rv.Current(500))
+    model.set("populations.E.size", 400)
+    assert set(rv.run(model, 50, threads=1, progress=False).spikes().neurons) == set(range(100))
+
+
+@pytest.mark.parametrize("use", ["all neurons", "one to one", "empty member"])
+def test_other_unions_that_cannot_follow_refuse_a_new_size(use: str) -> None:
+    model, cells = sheet()
+    if use == "all neurons":
+        model.stimulate(cells[:60] + cells[40 : cells.size], rv.Current(500))
+    elif use == "one to one":
+        union = cells[SPOT] + cells[rv.spatial.Circular(0.3, anchor=(-0.5, -0.5))]
+        model.connect(union, model.add_population("X", union.size), rv.OneToOne(), weight=1, delay=1)
+    else:
+        few = model.add_population("I", 1, positions=rv.spatial.Random((2, 2)))
+        model.stimulate((cells + few)[SPOT], rv.Current(500))
+    with pytest.raises(rv.ModelError, match="stay with its old neurons"):
+        model.set("populations.I.size" if use == "empty member" else "populations.E.size", 4000)
+
+
+def test_what_has_left_the_model_does_not_hold_its_size_back() -> None:
+    model, cells = sheet()
+    cells.set(V_m=-65)
+    (cells[SPOT] + cells[rv.spatial.Circular(0.3)]).record("V_m")
+    cells[[1, 2]].record("V_m")
+    simulation = rv.Simulation(model, threads=1, progress=False)
+    simulation.run(1)
+    cells[SPOT].set(V_m=-50)
+    simulation.run(1)
+    model.scaled(0.5).set("populations.E.size", 4000)
+
+
+def test_the_values_of_a_region_count_until_all_of_them_are_replaced() -> None:
+    model, cells = sheet()
+    cells[SPOT].set(V_m=-50)
+    rv.Simulation(model, threads=1, progress=False).run(1)
+    cells.set(V_m=-70)
+    later = [{"time": 30, "variable": "V_m", "value": -70}]
+    for path, value in [("populations.E.initial.V_m.0", -60), ("populations.E.assignments", later)]:
+        with pytest.raises(rv.ModelError, match="stay with its old neurons"):
+            model.copy().set({path: value, "populations.E.positions.seed": 5})
 
 
 def test_the_synapses_of_a_list_do_not_move_to_other_neurons() -> None:

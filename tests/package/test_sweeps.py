@@ -158,7 +158,6 @@ def test_the_initial_value_that_is_swept_replaces_a_variable_that_was_set_after_
     cells = model.add_population("E", 10, V_m=rv.Uniform(-70, -60), record_V_m=1)
     rv.Simulation(model, threads=1, progress=False).run(1)
     cells[:3].set(V_m=-58)
-    table = rv.sweep(
-        model, tmp_path / "out", 1, vary={"populations.E.initial.V_m": [-80, -75]}, progress=False
-    )
-    assert [round(rv.open(row["store"]).voltages().values[0]) for row in table] == [-80, -75]
+    points = [{}, *({"populations.E.initial.V_m": it} for it in (-80, -75))]
+    table = rv.sweep(model, tmp_path / "out", 1, points=points, progress=False)
+    assert [round(rv.open(row["store"]).voltages().values[0]) for row in table] == [-58, -80, -75]

@@ -361,9 +361,13 @@ impl FactList {
             "params",
             joined(model.params.iter().map(|(name, _)| name.clone()).chain(functions), ", "),
         );
+        let without_declarations =
+            joined(equations.lines().filter(|it| !is_declaration(it)).map(String::from), "\n");
         for (name, value) in &model.params {
             // One that only `initial` reads is an initial value by another name.
-            let is_initial = mentions(initial, name) && !texts.iter().any(|(_, text)| mentions(text, name));
+            let is_initial = mentions(initial, name)
+                && !mentions(&without_declarations, name)
+                && !texts[1..].iter().any(|(_, text)| mentions(text, name));
             let aspect = if is_initial { Aspect::Initial } else { Aspect::Experiment };
             self.add(aspect, &format!("params.{name}"), value);
         }
@@ -421,8 +425,15 @@ fn receptor_name(target: &Dynamics, receptor: Receptor) -> Option<&str> {
     }
 }
 
-/// Whether a text of a neuron model has this `name`, other than in a comment.
-fn mentions(text: &str, name: &str) -> bool {
+/// Whether a line of equations only gives a name its unit, as `tau : ms (constant)` does.
+fn is_declaration(line: &str) -> bool {
+    line.split_once(':')
+        .is_some_and(|(name, _)| name.trim().chars().all(|it| it.is_alphanumeric() || it == '_'))
+}
+
+/// Whether a text of a neuron model has this parameter, or the list of which it is an item, other than in a comment.
+fn mentions(text: &str, parameter: &str) -> bool {
+    let name = parameter.split('.').next().unwrap_or(parameter);
     let code = text.lines().filter_map(|line| line.split('#').next());
     code.flat_map(|line| line.split(|it: char| !it.is_alphanumeric() && it != '_')).any(|word| word == name)
 }

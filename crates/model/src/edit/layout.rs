@@ -3,7 +3,7 @@
 //! A connection list counts the neurons of its ends. And a script may have turned a region or a slice into indices or
 //! into values by neuron, which it then notes in the population's `worked_out_from`.
 
-use serde_json::Value as Json;
+use serde_json::{Map, Value as Json};
 
 use crate::check::{self, Assembly};
 use crate::error::Result;
@@ -13,28 +13,25 @@ use crate::{Model, Network, View};
 const NOTES: &str = "worked_out_from";
 const FIX: &str = "make the model anew, as a sweep of a function does";
 
-impl Model {
-    /// Drops the notes about what is no longer as it was `before`.
-    pub(super) fn forget_replaced(&mut self, before: &Self) {
-        for new in self.tree["populations"].as_array_mut().into_iter().flatten() {
-            let Some(old) = new.get(NOTES).and_then(|_| namesake(before, new)) else { continue };
-            for source in ["size", "positions"] {
-                let is_kept = |name: &&str| worked_out(old, name) == worked_out(new, name);
-                let kept: Json = noted(new, source).filter(is_kept).collect();
-                if let Some(names) = new[NOTES].get_mut(source) {
-                    *names = kept;
-                }
-            }
-        }
+/// Drops a `population`'s notes about all that an override of this `path` within it replaces.
+pub(super) fn forget_replaced(population: &mut Map<String, Json>, path: &[&str]) {
+    let path = path.strip_suffix(&["neurons"]).unwrap_or(path);
+    let is_replaced = |name: &str| name.split('.').take(path.len()).eq(path.iter().copied());
+    let notes = population.get_mut(NOTES).and_then(Json::as_object_mut).into_iter().flatten();
+    for names in notes.filter_map(|(_, names)| names.as_array_mut()) {
+        names.retain(|name| !name.as_str().is_some_and(is_replaced));
     }
+}
 
+impl Model {
     /// Refuses a size or positions that are not as `before`, if something was worked out from one of these `sources`.
     pub(super) fn refuse_outdated(&self, before: &Self, sources: &[&str]) -> Result<()> {
         for (node, old) in self.moved_populations(before) {
             let is_changed = |source: &&&str| [**source, "size"].iter().any(|key| old[key] != node.json[key]);
             let mut names = sources.iter().filter(is_changed).flat_map(|source| noted(node.json, source));
-            if let Some(name) = names.find(|name| !worked_out(node.json, name).is_empty()) {
-                let problem = format!("the {name} of a region or a slice would stay with its old neurons");
+            if let Some(name) = names.find(|name| still_has(node.json, name)) {
+                let problem =
+                    format!("its {name} has a region or a slice, which would stay with its old neurons");
                 return node.refuse(problem, format!("{FIX}, or remove {NOTES}"));
             }
         }
@@ -101,13 +98,12 @@ fn noted<'a>(population: &'a Json, source: &str) -> impl Iterator<Item = &'a str
     items(&population[NOTES][source]).filter_map(Json::as_str)
 }
 
-/// What a note's `name` stands for: the values of a parameter or a variable, or the indices in a key such as `record`.
-fn worked_out<'a>(population: &'a Json, name: &str) -> Vec<&'a Json> {
-    let values = ["params", "initial"].into_iter().filter_map(|table| population[table].get(name));
-    let assignments = items(&population["assignments"]).filter(|it| it["variable"] == name);
-    let records = population[name].as_object().into_iter().flat_map(|table| table.values());
-    let indices = items(&population[name]).chain(records).map(|it| &it["neurons"]).filter(|it| it.is_array());
-    values.chain(assignments).chain(indices).collect()
+/// A variable that a script sets between runs leaves the model with the next run, unless it becomes an initial value.
+fn still_has(population: &Json, name: &str) -> bool {
+    name.strip_prefix("assignments.").is_none_or(|variable| {
+        population["initial"][variable].is_array()
+            || items(&population["assignments"]).any(|it| it["variable"] == variable)
+    })
 }
 
 /// Whether each position that both have is the same neuron's.

@@ -6,6 +6,7 @@ use ranvier_plasticity::RULES;
 use serde_json::{Map, Value as Json};
 use wildmatch::WildMatch;
 
+use super::layout::forget_replaced;
 use crate::check::OwnKeys;
 use crate::error::{ErrorKind, ModelError, Result};
 use crate::list::Summarise;
@@ -30,8 +31,7 @@ impl Model {
         for assignment in assignments {
             edited = Some(edited.as_ref().unwrap_or(self).overridden(assignment.as_ref())?);
         }
-        let Some(mut edited) = edited else { return Ok(()) };
-        edited.forget_replaced(self);
+        let Some(edited) = edited else { return Ok(()) };
         edited.refuse_outdated(self, &["size", "positions"])?;
         edited.refuse_other_unions(self)?;
         *self = edited;
@@ -121,6 +121,9 @@ impl<'a> Walk<'a> {
                 Some(_) => ModelError::unknown("key", key, valid),
                 None => schema::unknown_key(&self.keys, self.model, key, valid),
             });
+        }
+        if self.keys == ["populations"] {
+            forget_replaced(table, &[&[key], rest].concat());
         }
         if rest.is_empty() && self.value.is_null() {
             table.shift_remove(key);

@@ -267,3 +267,23 @@ fn a_parameter_that_only_initial_reads_counts_as_an_initial_value() {
         assert_eq!(model.other_initial_values(&earlier).unwrap().len(), usize::from(is_initial));
     }
 }
+
+#[test]
+fn so_does_a_list_or_one_that_is_declared() {
+    let leaky = json!({
+        "equations": "dv/dt = -v/tau : mV\ntau : ms (constant)\ntau0 : ms (constant)",
+        "params": {"tau0": 10},
+        "initial": "tau = tau0",
+    });
+    let populations = [
+        json!({"name": "E", "size": 1, "model": "leaky"}),
+        json!({"name": "G", "size": 1, "model": "glif_psc"}),
+    ];
+    let earlier =
+        Model::from_tree(json!({"neuron_models": {"leaky": leaky}, "populations": populations})).unwrap();
+    for change in ["populations.E.params.tau0=5", "populations.G.params.asc_init=[1, 0]"] {
+        let mut model = earlier.clone();
+        model.set(change).unwrap();
+        assert_eq!(model.other_initial_values(&earlier).unwrap().len(), 1, "{change}");
+    }
+}
