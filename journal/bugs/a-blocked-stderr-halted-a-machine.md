@@ -12,6 +12,6 @@ The last words are printed aside too. After a signal they are given up: 20 s aft
 **Test.** `a_run_commits_and_obeys_ctrl_c_while_nobody_reads_its_stderr` and `a_reader_that_comes_late_gets_the_events_and_the_last_commit`, in `busy_host.rs`.
 
 **Cost.** One more thread, if it can be had. A program that reads `--progress json` slowly misses some reports, and no longer holds the run back.
-One that stalls for so long after a signal misses the summary. Warnings that come before the run begins, the message of an error and the lines of a sweep are still written directly, and wait for their reader.
+One that stalls for so long after a signal misses the summary. Warnings that come before the run begins, the message of an error and the lines of a sweep are still written directly, and wait for their reader. That is a known issue.
 
 **Tried in vain.** On paper: asking `poll` before each line. It says that a file is ready even if its server hangs.

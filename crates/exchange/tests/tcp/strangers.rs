@@ -228,3 +228,19 @@ fn a_peer_is_lost_if_something_resets_every_handshake_with_it() {
     run_until(&mut [&mut one], |ends| !ends[0].lost.is_empty());
     assert_eq!(one.accused(), [0]);
 }
+
+/// A known issue. That is just what a peer in another epoch does.
+#[test]
+#[should_panic(expected = "it is called for ever")]
+fn so_is_one_behind_a_proxy_that_closes_every_handshake_in_good_order() {
+    let proxy = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let ([mut port], [address]) = listeners();
+    let mut one = End::new(&mut port, 1, &[proxy.local_addr().unwrap(), address]);
+    thread::spawn(move || {
+        for mut stream in proxy.incoming().flatten() {
+            _ = stream.write_all(&[0; 16]).and_then(|()| stream.read_exact(&mut [0; 52]));
+        }
+    });
+    repeat_for(4 * TIMEOUT, || one.turn());
+    assert!(!one.lost.is_empty(), "it is called for ever");
+}
