@@ -44,5 +44,8 @@ exists, which is one more small read. S3 takes such a part back, unless its proc
 
 **Tried in vain,** on paper. Having readers refuse those parts too, which would turn a harmless late write into damage. And a mark that stays after `remove --force`, which would pass a restored backup off as removed.
 
-**Still open.** A fork's first state with no other part. A launch that is killed while it copies that state leaves the very same files, and the same command has to go on after that. Only a new mark before each copy could tell the two apart.
-Earlier builds write none, and it would have to outlast each of the races in `drafts.rs`, so it was not tried. `nor_the_first_state_of_a_fork` is expected to fail.
+**The last of that,** for a fork's first state with no other part. A launch that is killed while it copies that state left the very same files, and the same command has to go on after that.
+So a launch now writes the mark `probes/ID-being-forked` before the first part, and deletes it once the run has its header. A first state without a header or a mark is refused like any other part, and `remove` takes it.
+The mark is a draft like the parts, and is discarded after them. So each race in `drafts.rs` can at worst end in a refusal. The tests are `nor_the_first_state_of_a_fork` and, for the other side, `but_a_launch_that_was_killed_before_it_had_created_its_fork_is_given_again`.
+It costs a fork one more write and one more deletion. An unfinished copy without a mark is refused until `ranvier remove` is given: that of an earlier build, or one that a paused launch went on with after another run had come and gone.
+A fork that was killed between its header and that deletion keeps its mark, and is protected only if the mark has been moved with the rest.

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 
 use futures::future::try_join_all;
 
-use crate::layout::{LISTS, PROBES, discard_mark_key, is_discard_mark, name_in, owner_of};
+use crate::layout::{LISTS, PROBES, discard_mark_key, is_discard_mark, is_fork_mark, name_in, owner_of};
 use crate::{Author, LogSummary, Result, RunId, Store};
 
 impl Store {
@@ -24,8 +24,10 @@ impl Store {
         try_join_all(marks.iter().map(|mark| self.backend.put(mark, Vec::new()))).await?;
         let headers = self.headers().await?;
         keys.retain(|key| owner_of(name_in(key)).is_none_or(|run| !runs.contains(&run) || !headers.has(run)));
+        // A fork's mark goes after its parts, which would otherwise pass for results if this is cut short.
+        let (fork_marks, keys) = keys.into_iter().partition(|key| is_fork_mark(key));
         // A deletion that has failed may still take effect, so then the marks stay.
-        let deleted = self.delete_all(keys).await?;
+        let deleted = self.delete_all(keys).await? + self.delete_all(fork_marks).await?;
         self.delete_all(marks).await?;
         Ok(deleted)
     }
@@ -51,5 +53,5 @@ impl Store {
 /// Whether a launch writes such an object before it creates its run.
 pub(crate) fn is_draft(key: &str) -> bool {
     let folder = key.rsplit('/').nth(1).unwrap_or_default();
-    folder == LISTS || matches!(folder.parse(), Ok(Author::Fork(_)))
+    folder == LISTS || is_fork_mark(key) || matches!(folder.parse(), Ok(Author::Fork(_)))
 }

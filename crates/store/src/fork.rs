@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::layout::{STATE, owner_of, parse_part_name, part_key, part_name};
+use crate::layout::{STATE, fork_mark_key, owner_of, parse_part_name, part_key, part_name};
 use crate::part::{SectionFilter, SectionKind, malformed};
 use crate::{
     Author, EncodedPart, History, LogSummary, ParentRun, Part, Parts, Result, RunHeader, RunId, Store,
@@ -73,6 +73,10 @@ impl Store {
 
     /// One part at a time, since all of them need not fit in this machine's memory.
     pub async fn copy_next_part(&self, copy: &mut StateCopy) -> Result<()> {
+        // Without the mark, these parts would pass for the rest of a fork that has lost its log.
+        if copy.copied.is_empty() {
+            self.backend.put(&fork_mark_key(copy.run), Vec::new()).await?;
+        }
         if let Some(part) = self.copy_part(copy, copy.copied.len()).await? {
             copy.copied.push(part);
         }
@@ -82,6 +86,7 @@ impl Store {
     /// Deletes a copy that will not be finished. A whole one stays, since a header that names it may be on its way.
     pub async fn abandon_copy(&self, copy: &StateCopy) -> Result<()> {
         let (author, copied) = (Author::Fork(self.writer), copy.copied.iter().filter(|_| !copy.is_whole()));
+        // The mark stays, since a part whose write has failed may still arrive.
         let keys = copied.filter_map(|part| Some(part_key(STATE, author, part.name.as_ref()?)));
         self.delete_all(keys.collect()).await.map(drop)
     }
@@ -126,6 +131,8 @@ impl Store {
         if history.run() == copy.run {
             self.check_drafts_are_safe(&history).await?;
             self.copy_missing_parts(copy).await?;
+            // The run can begin even if its mark stays.
+            _ = self.backend.delete(&fork_mark_key(copy.run)).await;
         }
         Ok(history)
     }

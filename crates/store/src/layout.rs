@@ -41,6 +41,9 @@ pub const KEPT_MODEL: &str = ".kept-model-";
 /// The name of a mark in [`PROBES`], which says that a run's header is missing because a removal has taken it.
 pub const BEING_REMOVED: &str = "being-removed";
 
+/// The name of a mark in [`PROBES`], which says that a fork's first state has no header yet, since it is being copied.
+pub const BEING_FORKED: &str = "being-forked";
+
 /// Is in the name of a mark in [`PROBES`], by which a process says that it is deleting a run's drafts.
 const DISCARDED_BY: &str = "discarded-by-";
 
@@ -195,11 +198,19 @@ pub fn parse_part_name(name: &str) -> Option<Step> {
     bare(name).strip_suffix(".part")?.split_once('-')?.0.parse().ok()
 }
 
-/// Only the `writer` itself deletes its mark, since nobody else can know that it has ended.
 pub fn removal_mark_key(run: RunId) -> String {
     run.key(PROBES, BEING_REMOVED)
 }
 
+pub fn fork_mark_key(run: RunId) -> String {
+    run.key(PROBES, BEING_FORKED)
+}
+
+pub fn is_fork_mark(key: &str) -> bool {
+    bare(name_in(key)) == BEING_FORKED
+}
+
+/// Only the `writer` itself deletes its mark, since nobody else can know that it has ended.
 pub fn discard_mark_key(run: RunId, writer: u64) -> String {
     run.key(PROBES, &format!("{DISCARDED_BY}{writer:016x}"))
 }

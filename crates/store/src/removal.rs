@@ -16,10 +16,10 @@ use serde::de::IgnoredAny;
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::drafts::is_draft;
 use crate::layout::{
-    BEING_REMOVED, FAREWELL, FIRST_RECORD, HEADERS, HEARTBEATS, LAUNCH_NOTE, LISTS, LOG, LOG_CHECKPOINTS,
-    NOTE, OUTDATED_NOTE, PROBES, PROVENANCE, REMOVED, SECRET, SILENT_MARK, SPIKES, STATE, TEMP_MARK, bare,
-    header_key, is_copy_of, is_secret_of_a_run, name_in, owner_of, parse_part_name, parse_record_name,
-    record_key, record_name, removal_mark_key,
+    BEING_FORKED, BEING_REMOVED, FAREWELL, FIRST_RECORD, HEADERS, HEARTBEATS, LAUNCH_NOTE, LISTS, LOG,
+    LOG_CHECKPOINTS, NOTE, OUTDATED_NOTE, PROBES, PROVENANCE, REMOVED, SECRET, SILENT_MARK, SPIKES, STATE,
+    TEMP_MARK, bare, header_key, is_copy_of, is_fork_mark, is_secret_of_a_run, name_in, owner_of,
+    parse_part_name, parse_record_name, record_key, record_name, removal_mark_key,
 };
 use crate::seal::unseal;
 use crate::{Author, BackendError, Result, RunId, Store, StoreError};
@@ -106,7 +106,9 @@ impl Store {
         let needs_marker = has_held_a_run && self.first_foreign_name().await?.is_some();
         let records = keys.iter().filter(|key| key.starts_with(LOG));
         let begun: HashSet<_> = records.filter_map(|key| owner_of(name_in(key))).collect();
-        let results = keys.iter().filter(|key| holds_results(key) && !is_draft(key));
+        let results = keys.iter().filter(|key| {
+            holds_results(key) && (!is_draft(key) || run.is_some_and(|it| it.owns(name_in(key))))
+        });
         let mut marks: BTreeSet<_> =
             results.filter_map(|key| owner_of(name_in(key))).map(removal_mark_key).collect();
         // A full store takes neither, and a removal is what makes room there. If it is then cut short, the next launch is
@@ -268,9 +270,12 @@ fn holds_results(key: &str) -> bool {
 }
 
 /// In a place without a run, keeps the keys of those runs that must have had a header once. Others may belong to a
-/// launch that is about to create its run.
+/// launch that is about to create its run, which marks a first state as that.
 fn keep_only_of_ended_runs(keys: &mut Vec<String>) {
-    let proofs = keys.iter().filter(|key| !is_draft(key));
+    let marks = keys.iter().filter(|key| is_fork_mark(key));
+    let copying: HashSet<_> = marks.map(|key| owner_of(name_in(key))).collect();
+    let is_of_a_fork = |key: &str| holds_results(key) && !copying.contains(&owner_of(name_in(key)));
+    let proofs = keys.iter().filter(|key| !is_draft(key) || is_of_a_fork(key));
     let ended: HashSet<_> = proofs.filter_map(|key| owner_of(name_in(key))).collect();
     keys.retain(|key| owner_of(name_in(key)).is_some_and(|owner| ended.contains(&owner)));
 }
@@ -309,7 +314,7 @@ fn is_heartbeat(name: &str) -> bool {
 }
 
 fn is_probe(name: &str) -> bool {
-    name == BEING_REMOVED || is_random_id(name)
+    [BEING_REMOVED, BEING_FORKED].contains(&name) || is_random_id(name)
 }
 
 fn is_random_id(name: &str) -> bool {

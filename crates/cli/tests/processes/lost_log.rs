@@ -135,16 +135,32 @@ fn nor_does_a_launch_delete_a_single_window_or_a_lone_state() {
     }
 }
 
-/// A known issue. A launch that is killed while it copies that state leaves the same files.
 #[test]
-#[should_panic(expected = "gave exit status: 0")]
 fn nor_the_first_state_of_a_fork() {
     let lab = Lab::new();
     lab.run("warm", 10.0, "");
     lab.run("store", 20.0, "--from warm");
     move_all_before(&lab, "state");
     fs::remove_dir_all(lab.path("store/state/epoch-1")).unwrap();
-    lab.refusal("run model --out store --duration 5 --threads 1");
+    let message = refusal_without_a_write(&lab, "run model --out store --duration 5 --threads 1");
+    assert!(message.contains("has lost its log"), "{message}");
+    lab.stdout("remove store");
+    assert_eq!(contents(&lab), []);
+}
+
+#[test]
+fn but_a_launch_that_was_killed_before_it_had_created_its_fork_is_given_again() {
+    let lab = Lab::new();
+    lab.run("warm", 10.0, "");
+    let log = lab.path("").canonicalize().unwrap().join("store/log");
+    let killing =
+        format!("strace -fqq -o /dev/null -P {} -e trace=linkat -e inject=linkat:signal=KILL", log.display());
+    lab.wrapped(&killing, "run model --out store --duration 20 --threads 1 --from warm").output().unwrap();
+    assert!(lab.path("store/state").exists() && !log.join("0000000000.json").exists());
+    lab.run("store", 20.0, "--from warm");
+    let count =
+        |word| contents(&lab).iter().filter(|(path, _)| path.to_str().unwrap().contains(word)).count();
+    assert_eq!((count("/state/fork-"), count("being-forked")), (1, 0));
 }
 
 /// A removal was killed, and the run was still whole or was restored.

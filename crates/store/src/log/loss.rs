@@ -13,8 +13,8 @@ use super::access::damaged;
 use super::{Commit, LogSummary, Record, Repair};
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::layout::{
-    LOG, SPIKES, STATE, bare, owner_of, parse_part_name, parse_record_name, record_key, record_name,
-    removal_mark_key, witnessed_run,
+    LOG, SPIKES, STATE, bare, fork_mark_key, owner_of, parse_part_name, parse_record_name, record_key,
+    record_name, removal_mark_key, witnessed_run,
 };
 use crate::seal::unseal;
 use crate::{Author, BackendError, Parts, Result, RunId, Store, StoreError};
@@ -127,11 +127,19 @@ impl Store {
 
     /// For a place without a header, in which a new run would delete what it finds. The parts of one window may have been
     /// written after the removal of their run, but they may as well be the rest of a move, and only the user knows which.
+    /// A fork's first state counts too, unless it has the mark of a launch that was still copying it.
     pub async fn check_holds_no_results(&self) -> Result<()> {
         self.check_runs_were_removed(|| async {
             let (spikes, state) = try_join(self.parts_in(SPIKES), self.parts_in(STATE)).await?;
-            let computed = spikes.into_iter().chain(state).filter(|it| !matches!(it.1, Author::Fork(_)));
-            Ok(computed.map(|(run, ..)| run).collect())
+            let parts = spikes.into_iter().chain(state);
+            let kinds: BTreeSet<_> = parts.map(|(run, by, _)| (run, matches!(by, Author::Fork(_)))).collect();
+            let mut runs = BTreeSet::new();
+            for (run, is_copy) in kinds {
+                if !is_copy || self.backend.get(&fork_mark_key(run)).await?.is_none() {
+                    runs.insert(run);
+                }
+            }
+            Ok(runs)
         })
         .await
     }
