@@ -183,6 +183,7 @@ that of `brunel` has 500 commits. The microcircuit's first row may be a real los
 - [PyNN's `rng_seeds_seed` was dropped](pynn-older-names-of-the-seed.md)
 - [PyNN's generators with one seed gave other weights](pynn-one-seed-gave-other-weights.md)
 - [A PyNN connector with a seed connected other pairs when anything beside it changed](pynn-seeded-wiring-changed.md)
+- [Counting a PyNN projection's synapses changed a large network](pynn-a-len-changed-a-large-network.md)
 - [Two seeded projections crashed a PyNN script](pynn-two-seeded-projections-crashed.md)
 - [PyNN's own classes dropped units and the digits of single precision](pynn-own-classes-dropped-units.md)
 - [A recorded NoisyCurrentSource that was started again gave the same noise](pynn-recorded-noise-repeated.md)

@@ -10,14 +10,16 @@ weights or delays were drawn from another generator, or if `len(projection)` cam
 
 **Fix.** The stream of a seeded connector begins with what decides PyNN's pairs, and nothing else. If a generator of values has been mixed in, the script draws the
 pairs from the first stream and the values from the mixed one, and the ranks get a list. The values keep a rule's bounds, so a rare delay of no step is still drawn again.
-Counting the synapses no longer settles the stream.
+Counting the synapses no longer settles the stream. [Whether there is room for a list](pynn-a-len-changed-a-large-network.md) is decided when the projection is made.
 
 **Test.** The tests of seeded connectors in `tests/pynn/test_repetitions.py`.
 
 **Cost.** Such scripts get other synapses than before, so they are refused in their old stores. With drawn values they need a list: at 4.9 million synapses
-that took 500 MB more and 6 s, on a busy machine.
+that took 500 MB more and 6 s, on a busy machine. A list is also paid for at each `run` after a change. With 1.6 million listed synapses, on a busy machine, 30 stages of
+`set(i_offset=...)` and `run` took 27 s instead of 3.1 s, and 10 trials with `reset` 26 s instead of 3.5 s. Ten stages that set the weights took 27 s instead of 3.1 s,
+and their store 37 MB instead of 2 MB.
 
-**Still open.** Beyond 5 million such synapses the projections stay rules, and their pairs follow the generators of their values. `tests/known_issues/test_seeds.py` shows it.
+**Still open.** Beyond 500,000 synapses in one projection, or 5 million together, the projections stay rules, and their pairs follow the generators of their values. `tests/known_issues/test_seeds.py` shows it.
 The remedy is a second stream in the model's format and in the kernels that draw. `fixed_total_number` and `fixed_outdegree` would also have to draw their pairs
 apart from their delays, which changes the bits of every such model.
 

@@ -2,6 +2,7 @@
 
 from typing import Any
 
+import numpy as np
 import pytest
 
 import ranvier.pynn
@@ -10,18 +11,40 @@ from .expecting import fails, require
 
 sim: Any = ranvier.pynn
 
+SIZES = [pytest.param(50, id="control"), pytest.param(760, marks=fails)]
 
-@pytest.mark.parametrize("size", [pytest.param(10, id="control"), pytest.param(3000, marks=fails)])
+
+def connect(size: int, weight: object) -> Any:
+    sim.setup()
+    cells = sim.Population(size, sim.IF_curr_exp())
+    connector = sim.FixedProbabilityConnector(0.9, rng=sim.NumpyRNG(42))
+    return sim.Projection(cells, cells, connector, sim.StaticSynapse(weight=weight))
+
+
+def uniform(seed: int) -> Any:
+    return sim.RandomDistribution("uniform", (0.1, 0.2), rng=sim.NumpyRNG(seed))
+
+
+def weights_set_after(look: Any, size: int) -> Any:
+    projection = connect(size, 0.1)
+    look(projection)
+    projection.set(weight=uniform(1))
+    return np.nan_to_num(projection.get("weight", "array"))
+
+
+@pytest.mark.parametrize("size", SIZES)
 def test_a_seeded_connector_keeps_its_pairs_for_other_weights_in_a_large_network(size: int) -> None:
-    def connect(cells: Any, probability: float, seed: int) -> Any:
-        weight = sim.RandomDistribution("uniform", (0.1, 0.2), rng=sim.NumpyRNG(seed))
-        connector = sim.FixedProbabilityConnector(probability, rng=sim.NumpyRNG(42))
-        return sim.Projection(cells, cells, connector, sim.StaticSynapse(weight=weight))
+    first, second = (np.isnan(connect(size, uniform(seed)).get("weight", "array")) for seed in (1, 2))
+    require(np.array_equal(first, second), "the seed of the weights changed the pairs")
 
-    def pairs(seed: int) -> set[tuple[int, int]]:
-        sim.setup()
-        connect(sim.Population(size, sim.IF_curr_exp()), 0.9, seed)
-        small = connect(sim.Population(50, sim.IF_curr_exp()), 0.1, seed)
-        return {row[:2] for row in small.get("weight", "list")}
 
-    require(pairs(1) == pairs(2), "the seed of the weights changed the pairs")
+@pytest.mark.parametrize("size", SIZES)
+def test_counting_before_drawn_weights_are_set_changes_no_synapse(size: int) -> None:
+    counted, plain = weights_set_after(len, size), weights_set_after(lambda _: None, size)
+    require(np.array_equal(counted, plain), "len changed the synapses")
+
+
+@fails
+def test_getting_the_weights_before_drawn_ones_are_set_changes_none() -> None:
+    seen = weights_set_after(lambda it: it.get("weight", "list"), 50)
+    require(np.array_equal(seen, weights_set_after(lambda _: None, 50)), "get changed the weights")

@@ -185,6 +185,79 @@ def test_a_large_network_of_seeded_connectors_with_drawn_weights_stays_rules() -
     assert [it.native([])[0].entry["rule"] for it in projections] == [{"pairwise_bernoulli": 0.1}] * 3
 
 
+READS = {"len": len, "get": lambda it: it.get("weight", "list"), "item": lambda it: it[0]}
+
+
+@pytest.mark.parametrize("read", READS)
+@pytest.mark.parametrize("seeds", [(40, 41, 42, 43), (40, 41, 40, 41)], ids=["unrelated", "equal"])
+def test_a_look_at_each_new_projection_changes_no_network_beyond_the_room_for_lists(
+    read: str, seeds: tuple[int, ...], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("ranvier.pynn.pairs._MOST_LISTED_SYNAPSES", 300)
+
+    def network(look: Any) -> Any:
+        sim.setup(threads=1)
+        sources, cells = sim.Population(50, sim.SpikeSourceArray(spike_times=[1.0])), meters(50)
+        synapse, projections = sim.StaticSynapse(weight=uniform(sim.NumpyRNG(1))), []
+        for seed in seeds:
+            projections.append(
+                sim.Projection(sources, cells, SEEDED["probability"](sim.NumpyRNG(seed)), synapse)
+            )
+            look(projections[-1])
+        sim.run(5)
+        return voltages(cells)[-1].tolist(), [it.get("weight", "list") for it in projections]
+
+    assert network(READS[read]) == network(lambda _: None)
+
+
+def test_counting_the_first_of_many_large_equal_connectors_makes_no_lists() -> None:
+    connector = sim.FixedProbabilityConnector(0.1, rng=sim.NumpyRNG(3))
+    synapse = sim.StaticSynapse(weight=uniform(sim.NumpyRNG(1)))
+    cells = sim.Population(3000, sim.IF_curr_exp())
+    assert len(sim.Projection(cells, cells, connector, synapse))
+    others = [sim.Projection(cells, cells, connector, synapse) for _ in range(6)]
+    assert all(it.native([])[0].entry["rule"] == {"pairwise_bernoulli": 0.1} for it in others)
+
+
+def test_equal_connectors_take_up_room_for_lists_and_keep_their_pairs(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr("ranvier.pynn.pairs._MOST_LISTED_SYNAPSES", 600)
+    cells, synapse = meters(50), sim.StaticSynapse(weight=uniform(sim.NumpyRNG(1)))
+    *equal, last = (
+        sim.Projection(cells, cells, SEEDED["probability"](sim.NumpyRNG(seed)), synapse)
+        for seed in (3, 3, 3, 4)
+    )
+    assert pairs(equal[0]) == pairs(equal[1]) == pairs(equal[2])
+    assert last.native([])[0].entry["rule"] == {"pairwise_bernoulli": 0.1}
+
+
+def test_a_small_seeded_connector_keeps_its_pairs_beside_a_large_one() -> None:
+    def small_pairs(seed: int) -> list[tuple[int, int]]:
+        sim.setup()
+        synapse = sim.StaticSynapse(weight=uniform(sim.NumpyRNG(seed)))
+        for size, probability in (3000, 0.9), (50, 0.1):
+            cells = sim.Population(size, sim.IF_curr_exp())
+            connector = sim.FixedProbabilityConnector(probability, rng=sim.NumpyRNG(42))
+            last = sim.Projection(cells, cells, connector, synapse)
+        return pairs(last)
+
+    assert small_pairs(1) == small_pairs(2)
+
+
+@pytest.mark.parametrize("kind", SEEDED)
+def test_getting_the_weights_before_they_are_drawn_keeps_the_pairs_beyond_the_room_for_lists(
+    kind: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("ranvier.pynn.pairs._MOST_LISTED_SYNAPSES", 0)
+    expected = pairs(seeded(kind))
+    for seed in 1, 2:
+        projection = seeded(kind)
+        projection.get("weight", "list")
+        projection.set(weight=uniform(sim.NumpyRNG(seed)))
+        assert pairs(projection) == expected
+
+
 def test_refractory_sources_keep_a_rate_that_is_set_several_times_in_a_dead_time() -> None:
     sources = sim.Population(20_000, sim.SpikeSourcePoissonRefractory(tau_refrac=10))
     sources.record("spikes")

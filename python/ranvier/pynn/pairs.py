@@ -2,35 +2,32 @@
 
 from __future__ import annotations
 
-import json
 from collections.abc import Iterable
-from itertools import accumulate
-
-from ranvier.pynn.native_projections import mixed
+from typing import NamedTuple
 
 # Each takes about 100 bytes in the script, which a large network cannot afford.
 _MOST_LISTED_SYNAPSES = 5_000_000
+# Equal connectors that come later need lists too, room or not, so that they connect the same pairs.
+_MOST_IN_ONE_LIST = 500_000
 
 
-class SeededPairs:
+class HeldPairs(NamedTuple):
     """Those of one projection, or of several that are drawn alike.
 
     A rule has one stream for its pairs and its values. So where the values follow generators of their own,
     the pairs stay only if the script draws them apart, and gives the ranks a list.
-
-    Args:
-        origin: All that decides which pairs PyNN would connect.
-
-    Attributes:
-        stream: Depends on nothing else.
     """
 
-    def __init__(self, origin: object) -> None:
-        self.stream = mixed(0, json.dumps(origin, default=str))
-        self._are_held: bool | None = None
+    stream: int
+    """Depends only on what decides which pairs PyNN would connect."""
+    expected: float
+    """About how many there are."""
 
-    def are_held(self, counts: Iterable[float]) -> bool:
-        """Whether there is room for lists of so many synapses. The first answer stands, as its pairs do."""
-        if self._are_held is None:
-            self._are_held = all(it <= _MOST_LISTED_SYNAPSES for it in accumulate(counts))
-        return self._are_held
+    def have_room(self, earlier: Iterable[HeldPairs]) -> bool:
+        """Whether they may become a list besides those of the `earlier` projections.
+
+        A script can read a projection as soon as it is made, so nothing that comes later may count.
+        Earlier ones count even if their values are numbers, since drawn ones can still be set.
+        """
+        total = self.expected + sum(it.expected for it in earlier)
+        return self.expected <= _MOST_IN_ONE_LIST and total <= _MOST_LISTED_SYNAPSES

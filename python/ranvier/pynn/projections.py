@@ -2,9 +2,9 @@
 
 from __future__ import annotations
 
+import json
 from collections.abc import Iterator, Mapping
 from copy import deepcopy
-from itertools import chain
 from typing import Any
 
 import numpy as np
@@ -20,7 +20,7 @@ from ranvier.pynn import native_projections, simulator
 from ranvier.pynn.distributions import Distribution, Shared, state_of
 from ranvier.pynn.ends import CellSet
 from ranvier.pynn.native_projections import NativeProjection
-from ranvier.pynn.pairs import SeededPairs
+from ranvier.pynn.pairs import HeldPairs
 from ranvier.pynn.rules import Rule
 from ranvier.pynn.synapses import SimpleStochasticSynapse, StaticSynapse, Synapse
 from ranvier.pynn.table import Connection, Table, check_indices
@@ -42,7 +42,7 @@ class Projection(common.Projection):
         rule: How the ranks draw the synapses. It is `None` once they are a list.
         shared: The parameters that are not columns of a list: with a rule, all of them.
         stream: Keys all that the ranks draw for it.
-        pairs: Those of a rule whose connector has a seed.
+        pairs: Those of a rule whose connector has a seed, if there is room to hold them whatever is drawn.
     """
 
     _simulator = simulator
@@ -71,7 +71,7 @@ class Projection(common.Projection):
         self.rule = Rule.of(connector, self.sources, self.targets)
         self.shared: dict[str, Shared] = {}
         self.stream = len(self.state.projections)
-        self.pairs: SeededPairs | None = None
+        self.pairs: HeldPairs | None = None
         # The synapses one by one. With a rule this is only a copy, which is made when a script asks for it.
         self._table: Table | None = None
         # Whether a script has seen or run them. From then on they must stay the same synapses.
@@ -111,7 +111,7 @@ class Projection(common.Projection):
             return int(self.rule.count)
         if self._count is None:
             self._count = sum(len(it.source) for it in native_projections.drawn(self))
-            self._is_fixed |= not self._holds_pairs()
+            self._is_fixed |= self.pairs is None
         return self._count
 
     def __getitem__(self, index: int | slice) -> Connection | list[Connection]:
@@ -139,7 +139,7 @@ class Projection(common.Projection):
     @property
     def is_drawn_apart(self) -> bool:
         """Whether a rule's pairs have another stream than its values, so that the ranks need a list."""
-        return self._has_two_streams and self._holds_pairs()
+        return self.pairs is not None and self.pairs.stream != self.stream
 
     def set(self, **attributes: Any) -> None:
         """Set parameters: to a number, an array, a `RandomDistribution` or a function of the distance."""
@@ -208,19 +208,11 @@ class Projection(common.Projection):
         self._origin = np.asarray(number).tolist(), self.shape, keys, banned
         alike = [it for it in self.state.projections if it._origin == self._origin]
         if generator is not None and not alike:
-            self.pairs = SeededPairs(self._origin)
-            self.stream = self.pairs.stream
+            self.stream = native_projections.mixed(0, json.dumps(self._origin, default=str))
+            pairs = HeldPairs(self.stream, rule.count)
+            if pairs.have_room(it.pairs for it in self.state.projections if it.pairs):
+                self.pairs = pairs
         return alike
-
-    @property
-    def _has_two_streams(self) -> bool:
-        return self.pairs is not None and self.pairs.stream != self.stream
-
-    def _holds_pairs(self) -> bool:
-        """Whether the pairs stay, whatever is mixed into the stream."""
-        others = (it for it in self.state.projections if it is not self and it._has_two_streams)
-        counts = (it.rule.count for it in chain([self], others) if it.rule)
-        return self.pairs is not None and self.pairs.are_held(counts)
 
     def _may_draw_as(self, twin: Projection, parameters: Mapping[str, LazyArray]) -> bool:
         """Whether the twin's stream gives the same pairs, and ties together nothing that PyNN would not."""
