@@ -13,3 +13,4 @@
 **Cost.** None. A parameter that `initial` reads through a named expression of the equations is not recognised.
 
 **Found later.** A tester of the fix showed that it missed lists, such as `asc_init` of `glif_psc`, and parameters that the equations declare. Both count now: `so_does_a_list_or_one_that_is_declared`.
+That took the last line of a long equation for a declaration, as the next tester showed: `but_not_one_that_an_equation_reads_where_it_looks_like_a_declaration`.

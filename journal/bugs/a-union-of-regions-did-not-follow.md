@@ -19,3 +19,5 @@ And two circles that shared no neuron at first gave the current twice to those t
 Notes now name paths, and only an override of that very path drops one. The tester also found siblings, which are now refused: a list or `OneToOne` on a union of regions, a union that holds all neurons, and a member that an assembly's region had left out.
 The tests are `test_what_has_left_the_model_does_not_hold_its_size_back`, `test_the_values_of_a_region_count_until_all_of_them_are_replaced` and `test_other_unions_that_cannot_follow_refuse_a_new_size`.
 With very many regions or lists, an override of a size took 0.6 to 0.9 s, where it had taken 0.01 s.
+A second tester showed that those refusals were too wide: for `record("spikes")`, which changes nothing, for slices that hold all neurons at any size, and for an area far from the region. The note now holds the region, and only neurons that enter it are refused.
+And a region's variable that waited after a pilot still passed `scaled`. The tests are `test_unions_that_are_right_at_any_size_do_not_hold_it_back` and `test_the_variable_of_a_region_that_waits_is_neither_scaled_nor_forgotten`.

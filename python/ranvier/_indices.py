@@ -62,6 +62,9 @@ def lasting(indices: Indices, size: int) -> Mask | slice | range | None:
 
 def lasting_of_all(indices: Indices, size: int) -> Mask | range | None:
     """The same for a choice of all `size` neurons. `None` if it means all, however many they are."""
+    if isinstance(indices, slice) and max(abs(indices.start or 0), indices.stop or 0) > size:
+        # It says "at most so many", which a model cannot spell.
+        return None
     choice = lasting(indices, size)
     return None if isinstance(choice, slice) else choice or range(size)
 

@@ -4,10 +4,11 @@ A model spells a region or a slice as it is. But its values are by neuron, and a
 A note names such things by their paths within the entry, as in `params.I_e`.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 
-from ranvier._tree import Tree
+from ranvier._tree import Tree, parse
 from ranvier.population import Assembly, Neurons, Population
 
 NOTES = "worked_out_from"
@@ -31,8 +32,8 @@ def note_joined(entries: Mapping[str, Tree], members: Sequence[Population], path
     for name, parts in _unions(members):
         sources = {it._follows for it in parts if it._follows}
         # A model spells a union that holds all neurons as the population.
-        if len({neuron for it in parts for neuron in it.neurons}) == entries[name]["size"]:
-            sources.add("size")
+        if len({neuron for it in parts for neuron in it.neurons}) == (size := entries[name]["size"]):
+            sources = set() if _hold_all_beyond(size, parts) else {*sources, "size"}
         for source in sources:
             _note(entries[name], source, paths)
 
@@ -46,8 +47,21 @@ def note_apart(entries: Mapping[str, Tree], members: Sequence[Population], path:
 
 def note_passed_over(entries: Mapping[str, Tree], neurons: Neurons) -> None:
     """Note the populations that an assembly has left out because none of their neurons was in its region."""
-    for name in neurons._passed_over & entries.keys() if isinstance(neurons, Assembly) else ():
-        _note(entries[name], "positions", ["assembly"])
+    for name, region in neurons._passed_over if isinstance(neurons, Assembly) else ():
+        notes = entries.get(name, {}).get(NOTES, {})
+        if name in entries and (tree := parse(region)) not in notes.get("outside", ()):
+            entries[name][NOTES] = {**notes, "outside": [*notes.get("outside", ()), tree]}
+
+
+def sources_of(entry: Tree, path: str) -> list[str]:
+    """Return what the thing at this `path` was worked out from."""
+    return [source for source, noted in entry.get(NOTES, {}).items() if path in noted]
+
+
+def note_as_initial(entry: Tree, variable: str, sources: Iterable[str]) -> None:
+    """Note that a `variable` which was worked out from these `sources` has become an initial value."""
+    for source in sources:
+        _note(entry, source, [f"initial.{variable}"])
 
 
 def forget(entry: Tree, paths: Collection[str]) -> None:
@@ -57,6 +71,13 @@ def forget(entry: Tree, paths: Collection[str]) -> None:
     }
     if notes := {source: noted for source, noted in notes.items() if noted}:
         entry[NOTES] = notes
+
+
+def _hold_all_beyond(size: int, parts: Sequence[Population]) -> bool:
+    """Return whether the slices without an end would hold every neuron that a larger population adds."""
+    slices = [it._choice for it in parts if isinstance(it._choice, slice)]
+    added = range(size, size + math.lcm(*(it.step for it in slices)))
+    return all(any((index - it.start) % it.step == 0 for it in slices) for index in added)
 
 
 def _unions(members: Sequence[Population]) -> list[tuple[str, list[Population]]]:

@@ -27,7 +27,15 @@ from ranvier._positional import in_model_order, without_arrays
 from ranvier._saving import save_text
 from ranvier._tree import DEFAULT_DT, Tree, checked, given, parse, to_json
 from ranvier._units import as_written, has_unit, holds_unit, is_timed_array, plain
-from ranvier._worked_out import NOTES, forget, note_apart, note_joined, note_passed_over, note_values
+from ranvier._worked_out import (
+    forget,
+    note_apart,
+    note_as_initial,
+    note_joined,
+    note_passed_over,
+    note_values,
+    sources_of,
+)
 from ranvier.equations import Method, NeuronModel
 from ranvier.errors import ModelError
 from ranvier.population import (
@@ -401,15 +409,16 @@ class Model:
         changed = parse(_native.overridden(to_json(self._tree), assignments))
         if any(isinstance(it, FromArrays) for it in changes.values()):
             self._refuse_lists_in_another_order(changed)
-        if any(NOTES in self._entries.get(it.population, ()) for it in self._waiting):
-            # The values of a region may be among those that wait.
-            _native.overridden(to_json(with_assignments(self._tree, self._waiting)), assignments)
+        if self._has_waiting_regions():
+            _native.overridden(to_json(self._for_run(0)._tree), assignments)
         if self._waiting:
             self._note_initial_values(changed, assignments)
         return self._adopt(changed)
 
     def scaled(self, factor: float) -> Self:
         """Return a model with `factor` times the neurons, each with as many inputs as before."""
+        if self._has_waiting_regions():
+            _native.scaled(to_json(self._for_run(0)._tree), factor)
         return self.copy()._adopt(parse(_native.scaled(to_json(self._tree), factor)))
 
     def copy(self) -> Self:
@@ -511,6 +520,13 @@ class Model:
             initial = {name for it in members for name in self._entries[it.name].get("initial", {})}
             if initial & values.keys():
                 self._addressees = self._addressees.after_setting(0)
+
+    def _has_waiting_regions(self) -> bool:
+        """Return whether a change must also be tried on the next run's model, which has their values."""
+        return any(self._sources_of(it) for it in self._waiting)
+
+    def _sources_of(self, waiting: Assignment) -> list[str]:
+        return sources_of(self._entries.get(waiting.population, {}), f"assignments.{waiting.variable}")
 
     def _refuse_lists_in_another_order(self, changed: Tree) -> None:
         pairs = zip(self._tree.get("projections", []), changed.get("projections", []), strict=False)
@@ -617,6 +633,7 @@ class Model:
             if other._values(it.population).takes_initial(it.variable):
                 neurons = other._populations[it.population][it.entry.get("neurons", slice(None))]
                 other._set_values(neurons, {it.variable: it.entry["value"]})
+                note_as_initial(other._entries[it.population], it.variable, self._sources_of(it))
             else:
                 other._adopt(with_assignments(other._tree, [it.at(0)]))
         return other._tree
@@ -650,7 +667,10 @@ class Model:
         paths = [f"record.{name}" for name in variables]
         for it in members:
             forget(self._entries[it.name], paths)
-        note_joined(self._entries, members, paths)
+        for name in variables:
+            # All spikes are recorded unless the model says otherwise.
+            spelt = [it for it in members if name in self._entries[it.name].get("record", {})]
+            note_joined(self._entries, spelt, [f"record.{name}"])
         note_passed_over(self._entries, neurons)
 
     def _adopt_entries(self, entries: Mapping[str, Tree]) -> None:

@@ -252,8 +252,8 @@ class Assembly:
     """
 
     members: tuple[Population, ...]
-    # The names of those that were left out because a region held none of their neurons.
-    _passed_over: frozenset[str] = field(default=frozenset(), repr=False, compare=False)
+    # The names of those that were left out because no neuron of theirs was in a region, and that as JSON.
+    _passed_over: frozenset[tuple[str, str]] = field(default=frozenset(), repr=False, compare=False)
 
     def __add__(self, other: Population | Assembly) -> Assembly:
         if not isinstance(other, Population | Assembly):
@@ -265,7 +265,7 @@ class Assembly:
         if isinstance(indices, Mask):
             if inside := [it[indices] for it in self.members if it._is_inside(indices).any()]:
                 outside = {it.name for it in self.members if not it._whole} - {it.name for it in inside}
-                return Assembly(tuple(inside), self._passed_over | outside)
+                return Assembly(tuple(inside), self._passed_over | {(it, to_json(indices)) for it in outside})
             indices = []
         positions, members = chosen(range(self.size), indices, "the assembly"), []
         starts = list(accumulate((member.size for member in self.members), initial=0))

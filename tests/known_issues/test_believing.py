@@ -59,6 +59,15 @@ def test_a_new_list_for_the_model_of_a_run_counts_in_the_order_of_the_script() -
 
 
 @fails
+def test_a_slice_that_ends_beyond_its_population_keeps_that_end() -> None:
+    """A model cannot spell it, so it is the whole population."""
+    model = rv.Model()
+    model.stimulate(model.add_population("E", 100)[:200], rv.Current(500))
+    run = rv.run(model.set("populations.E.size", 400), 50, threads=1, progress=False)
+    require(run.spikes().neurons.max() < 200, "all neurons are stimulated")
+
+
+@fails
 def test_equal_parts_have_equal_hashes_after_a_new_size() -> None:
     """A hash cannot follow the model, or the part would lose its own entry."""
     model = rv.Model()

@@ -550,7 +550,7 @@ def test_nor_do_its_values_spread_to_new_neurons() -> None:
 
 @pytest.mark.parametrize(
     "choose",
-    [lambda cells, other: (cells + other)[:100], lambda cells, _: cells[:200], lambda cells, _: cells[-100:]],
+    [lambda cells, other: (cells + other)[:100], lambda cells, _: cells[-100:]],
 )
 def test_other_choices_of_all_neurons_keep_their_indices_too(
     choose: Callable[[rv.Population, rv.Population], rv.Population | rv.Assembly],
@@ -572,8 +572,34 @@ def test_other_unions_that_cannot_follow_refuse_a_new_size(use: str) -> None:
     else:
         few = model.add_population("I", 1, positions=rv.spatial.Random((2, 2)))
         model.stimulate((cells + few)[SPOT], rv.Current(500))
-    with pytest.raises(rv.ModelError, match="stay with its old neurons"):
+    with pytest.raises(rv.ModelError, match=r"stay with its old neurons|has left it out"):
         model.set("populations.I.size" if use == "empty member" else "populations.E.size", 4000)
+
+
+def test_unions_that_are_right_at_any_size_do_not_hold_it_back() -> None:
+    model, cells = sheet()
+    far = model.add_population("I", 100, positions=rv.spatial.Random((2, 2), center=(10, 0)))
+    model.stimulate((cells + far)[SPOT], rv.Current(500))
+    model.stimulate(cells[:60] + cells[40:], rv.Current(1))
+    (cells[SPOT] + cells[rv.spatial.Circular(0.3)]).record("spikes")
+    (cells[::2] + cells[1::2]).record("V_m")
+    model.scaled(0.5).set({"populations.*.size": 2000, "populations.*.positions.seed": 5})
+
+
+def test_the_variable_of_a_region_that_waits_is_neither_scaled_nor_forgotten() -> None:
+    model, cells = sheet()
+    cells.set(V_m=-65)
+    rv.Simulation(model, threads=1, progress=False).run(1)
+    cells[SPOT].set(V_m=-50)
+    with pytest.raises(rv.ModelError):
+        model.scaled(2)
+    later = [{"time": 30, "variable": "V_m", "value": -70}]
+    with pytest.raises(rv.ModelError, match="stay with its old neurons"):
+        model.copy().set({"populations.E.assignments": later, "populations.E.positions.seed": 5})
+    rv.Simulation(model, threads=1, progress=False).run(1)
+    cells.set(V_m=-70)
+    with pytest.raises(rv.ModelError, match="stay with its old neurons"):
+        model.copy().set("populations.E.positions.seed", 5)
 
 
 def test_what_has_left_the_model_does_not_hold_its_size_back() -> None:

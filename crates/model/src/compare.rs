@@ -361,8 +361,7 @@ impl FactList {
             "params",
             joined(model.params.iter().map(|(name, _)| name.clone()).chain(functions), ", "),
         );
-        let without_declarations =
-            joined(equations.lines().filter(|it| !is_declaration(it)).map(String::from), "\n");
+        let without_declarations = without_declarations(equations);
         for (name, value) in &model.params {
             // One that only `initial` reads is an initial value by another name.
             let is_initial = mentions(initial, name)
@@ -425,10 +424,19 @@ fn receptor_name(target: &Dynamics, receptor: Receptor) -> Option<&str> {
     }
 }
 
-/// Whether a line of equations only gives a name its unit, as `tau : ms (constant)` does.
-fn is_declaration(line: &str) -> bool {
-    line.split_once(':')
-        .is_some_and(|(name, _)| name.trim().chars().all(|it| it.is_alphanumeric() || it == '_'))
+/// The `equations` but for comments, and for statements that only give a name its unit, as `tau : ms (constant)` does.
+fn without_declarations(equations: &str) -> String {
+    let code = equations.lines().filter_map(|line| line.split('#').next());
+    let (mut kept, mut is_new_statement) = (String::new(), true);
+    for piece in code.flat_map(|line| line.split(';')).filter(|piece| !piece.trim().is_empty()) {
+        let before_unit = piece.split_once(':').map(|(before, _)| before.trim());
+        let is_name = before_unit.is_some_and(|it| it.chars().all(|it| it.is_alphanumeric() || it == '_'));
+        if !(is_new_statement && is_name) {
+            kept.extend([piece, "\n"]);
+        }
+        is_new_statement = before_unit.is_some();
+    }
+    kept
 }
 
 /// Whether a text of a neuron model has this parameter, or the list of which it is an item, other than in a comment.

@@ -29,7 +29,10 @@ pub(super) fn population(node: Node, network: &Network) -> Result<Population> {
 
     let positions = node.optional("positions", |table| space::positions(table, name.text()?, end - first))?;
     if let Some(notes) = node.optional("worked_out_from", |notes| notes.table(schema::WORKED_OUT_FROM))? {
-        schema::WORKED_OUT_FROM.iter().try_for_each(|source| notes.each_of(source, Node::text).map(drop))?;
+        ["size", "positions", "overlap"]
+            .iter()
+            .try_for_each(|source| notes.each_of(source, Node::text).map(drop))?;
+        notes.each_of("outside", |region| region.table(schema::MASKS))?;
     }
     let whole = Whole { size: end - first, positions: positions.as_ref() };
     let dynamics = dynamics(node, whole, network)?;

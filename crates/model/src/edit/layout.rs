@@ -8,7 +8,7 @@ use serde_json::{Map, Value as Json};
 use crate::check::{self, Assembly};
 use crate::error::Result;
 use crate::node::Node;
-use crate::{Model, Network, View};
+use crate::{Model, Network, Population, View};
 
 const NOTES: &str = "worked_out_from";
 const FIX: &str = "make the model anew, as a sweep of a function does";
@@ -38,16 +38,16 @@ impl Model {
         Ok(())
     }
 
-    /// Refuses a size or positions that give the synapses of a list to other neurons than `before`, or the input of a
-    /// union twice to one.
+    /// Refuses a size or positions that give the synapses of a list to other neurons than `before`, the input of a
+    /// union twice to one, or neurons to a region that had none.
     pub(super) fn refuse_other_unions(&self, before: &Self) -> Result<()> {
         let moved: Vec<_> = self.moved_populations(before).collect();
         let roots = [before, self].map(|model| Node::root(&model.tree));
         let lists: Vec<_> = (0..items(&self.tree["projections"]).count())
             .filter(|&index| self.tree["projections"][index]["rule"].get("list").is_some())
             .collect();
-        let has_overlaps = moved.iter().any(|(node, _)| noted(node.json, "overlap").next().is_some());
-        if moved.is_empty() || (lists.is_empty() && !has_overlaps) {
+        let has_notes = moved.iter().any(|(node, _)| node.get(NOTES).is_some());
+        if moved.is_empty() || (lists.is_empty() && !has_notes) {
             return Ok(());
         }
         // What is wrong with a model by itself is left to its check.
@@ -65,6 +65,15 @@ impl Model {
             }
         }
         for (node, _) in moved {
+            let population = named(&new.0, node);
+            let is_entered = |region: &Json| {
+                population
+                    .is_some_and(|it| matches!(View::parse_region(&region.to_string(), it), Ok(Some(_))))
+            };
+            if items(&node.json[NOTES]["outside"]).any(is_entered) {
+                return node
+                    .refuse("it would get neurons in a region of an assembly that has left it out", FIX);
+            }
             for key in noted(node.json, "overlap") {
                 let inputs = node.each_of(key, Ok)?;
                 let meet = |(network, _): &(Network, _), pair: [Node; 2]| share_a_neuron(network, node, pair);
@@ -125,8 +134,12 @@ fn are_alike([a, b]: [Node; 2]) -> bool {
     rest(a).is_some_and(|entries| Some(entries) == rest(b))
 }
 
+fn named<'a>(network: &'a Network, population: Node) -> Option<&'a Population> {
+    network.populations.iter().find(|it| population.json["name"] == it.name)
+}
+
 fn share_a_neuron(network: &Network, population: Node, inputs: [Node; 2]) -> bool {
-    let whole = network.populations.iter().find(|it| population.json["name"] == it.name);
+    let whole = named(network, population);
     let views = inputs.map(|input| check::part_of(input, whole?).ok());
     let [Some(a), Some(b)] = views else { return false };
     a.indices().any(|index| b.position(index).is_some())

@@ -287,3 +287,19 @@ fn so_does_a_list_or_one_that_is_declared() {
         assert_eq!(model.other_initial_values(&earlier).unwrap().len(), 1, "{change}");
     }
 }
+
+#[test]
+fn but_not_one_that_an_equation_reads_where_it_looks_like_a_declaration() {
+    for equations in [
+        "dv/dt = (u - v)/tau : mV\nu = 1*mV +\n rest : mV",
+        "tau : ms (constant); dv/dt = (rest - v)/tau : mV",
+    ] {
+        let leaky = json!({"equations": equations, "params": {"tau": 10, "rest": 0}, "initial": "v = rest"});
+        let populations = [json!({"name": "E", "size": 1, "model": "leaky"})];
+        let earlier =
+            Model::from_tree(json!({"neuron_models": {"leaky": leaky}, "populations": populations})).unwrap();
+        let mut model = earlier.clone();
+        model.set("populations.E.params.rest=5").unwrap();
+        assert_eq!(model.may_continue(&earlier, Change), Ok(Relisted::default()), "{equations}");
+    }
+}
