@@ -14,4 +14,7 @@ The last words are printed aside too. After a signal they are given up: 20 s aft
 **Cost.** One more thread, if it can be had. A program that reads `--progress json` slowly misses some reports, and no longer holds the run back.
 One that stalls for so long after a signal misses the summary. Warnings that come before the run begins, the message of an error and the lines of a sweep are still written directly, and wait for their reader. That is a known issue.
 
+**Found later.** A tester of the fix showed that an MPI job with a blocked stderr now never ended, since its watchdog only sees the main thread. `mpi::so_is_one_that_is_stuck_in_the_middle_of_a_message` failed for that too.
+Under MPI the main thread prints again. And a finished run whose summary was given up exited with 0, and now does with 1.
+
 **Tried in vain.** On paper: asking `poll` before each line. It says that a file is ready even if its server hangs.

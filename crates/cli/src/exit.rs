@@ -1,7 +1,7 @@
 //! The exit codes of the command. Scripts rely on them.
 
 /// How the command ended.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum Exit {
     Done = 0,
     Failed = 1,

@@ -87,6 +87,8 @@ struct Machine {
     store: String,
     /// A launcher merges the output of all its tasks, so only the first one reports on the run.
     is_reporter: bool,
+    /// An MPI job ends if its main thread hangs. So that thread prints, or a blocked stderr would hold the job for ever.
+    is_watched: bool,
     progress: RunProgress,
     invocation: Invocation,
     how_to_resume: String,
@@ -131,6 +133,7 @@ async fn prepare(
         }
         StartedBy::Mpi(node) => (node.is_first, Some(node)),
     };
+    let is_watched = node.is_some();
     if let Some((node, threads)) =
         node.as_ref().zip(layout.threads).filter(|(node, threads)| *threads > node.cores_a_rank)
     {
@@ -211,7 +214,7 @@ async fn prepare(
     };
 
     let style = if is_reporter { args.progress } else { ProgressStyle::None };
-    let mut progress = RunProgress::new(style, &network, args.duration);
+    let mut progress = RunProgress::new(style, &network, args.duration, is_watched);
     if args.caller.only_clear {
         let warnings = launch.clear_store(source, network).await.inspect_err(|error| progress.fail(error))?;
         warnings.into_iter().for_each(|warning| progress.show(Event::Warning(warning)));
@@ -226,6 +229,7 @@ async fn prepare(
         launch,
         store,
         is_reporter,
+        is_watched,
         progress,
         invocation,
         how_to_resume,
@@ -305,8 +309,18 @@ fn wording(RunArgs { model, trial, duration, .. }: &RunArgs) -> String {
 }
 
 async fn take_part(machine: Machine, interrupts: impl Stream<Item = Interrupt>) -> Result<Exit> {
-    let Machine { launch, store, is_reporter, mut progress, invocation, how_to_resume, stage, json, .. } =
-        machine;
+    let Machine {
+        launch,
+        store,
+        is_reporter,
+        is_watched,
+        mut progress,
+        invocation,
+        how_to_resume,
+        stage,
+        json,
+        ..
+    } = machine;
     let mut provenance = is_reporter.then(|| ProvenanceWriter::new(&launch, invocation));
     let on_event = |event| {
         provenance.iter_mut().for_each(|writer| writer.see(&event));
@@ -335,8 +349,9 @@ async fn take_part(machine: Machine, interrupts: impl Stream<Item = Interrupt>) 
         Err(_) => Exit::Failed,
     };
     let print = move || report(outcome, progress, is_reporter, &how_to_resume, json, store);
-    last_words(print, signals, interrupts).await.transpose()?;
-    Ok(exit)
+    let printed = if is_watched { Some(print()) } else { last_words(print, signals, interrupts).await };
+    // Exit code 0 promises a summary.
+    Ok(if printed.transpose()?.is_none() && exit == Exit::Done { Exit::Failed } else { exit })
 }
 
 /// Says how the run has ended.

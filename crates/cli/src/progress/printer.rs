@@ -37,6 +37,11 @@ impl Printer {
         Self { thread: thread.ok().map(|thread| (queue, thread)), written, unwritten: 0, held_back: None }
     }
 
+    /// One that writes on the calling thread.
+    pub fn direct() -> Self {
+        Self { thread: None, written: channel().1, unwritten: 0, held_back: None }
+    }
+
     /// Returns once it is written, so that a kill loses nothing, unless stderr is blocked.
     pub fn print(&mut self, output: Output) {
         let Some((queue, _)) = &self.thread else { return (output.write)() };

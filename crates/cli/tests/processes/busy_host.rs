@@ -77,3 +77,17 @@ fn a_lost_rank_is_replaced_although_its_host_has_no_process_at_first() {
     drop(job);
     lab.finish_and_compare("store", "");
 }
+
+#[test]
+fn a_finished_run_fails_if_ctrl_c_gives_up_its_summary() {
+    let lab = Lab::new();
+    let (_unread, mut writer) = io::pipe().unwrap();
+    let room = fcntl(&writer, FcntlArg::F_GETPIPE_SZ).unwrap();
+    writer.write_all(&vec![b' '; room as usize]).unwrap();
+    let line = "run model --out store --duration 10 --threads 1 --progress json --json";
+    let mut job = Job::of(lab.command(line).stdout(Stdio::null()).stderr(writer));
+    lab.await_commit("store");
+    eventually("the end", || lab.status("store")["state"] == "finished");
+    job.signal(Signal::SIGINT);
+    assert_ne!(job.exit_code(), Some(0));
+}
