@@ -5,19 +5,19 @@ One entry for each bug: how it showed, who found it, its cause, the fix, its tes
 
 ## What the fixes cost together
 
-Seconds for a biological second, on 32 cores: the median and the range of five runs of each commit, in turn. All digests were equal.
+Seconds for a biological second, on 32 cores of an AMD EPYC: the median and the range of runs of each commit, in turn. There were three of the full model, and of the others three and
+then five more on another machine. All digests were equal. The fixes after 01e4770 touch neither a step nor a commit.
 
-| `ranvier run examples/…` | e943d4d | 657da08 |
-|---|--:|--:|
-| `microcircuit.json --duration 4000` | 2.0 (0.8 to 2.2) | 2.6 (2.1 to 3.1) |
-| `microcircuit.json --duration 3000 --ranks 16 --threads 2 --no-shared-memory` | 4.2 (2.2 to 5.0) | 4.3 (4.2 to 12.1) |
-| `halvard-small.json --duration 3000 --ranks 32 --threads 1` | 8.4 (1.4 to 9.7) | 7.9 (6.6 to 13.3) |
-| the same with `--no-shared-memory` | 13.3 (2.5 to 15.5) | 13.4 (10.0 to 20.3) |
-| `brunel.toml --duration 1000 --window 2 --threads 4` | 1.57 (1.14 to 1.77) | 1.62 (1.54 to 1.76) |
-| `halvard-full.json --duration 300` | 110 (109 to 130) | 110 (108 to 115) |
+| `ranvier run examples/…` | e943d4d | 01e4770 | MiB of the largest process |
+|---|--:|--:|--:|
+| `microcircuit.json --duration 4000` | 0.51 (0.49 to 0.63) | 0.52 (0.47 to 0.69) | 365, then 371 |
+| `halvard-small.json --duration 2000` | 0.62 (0.58 to 0.83) | 0.65 (0.62 to 0.77) | 574, then 552 |
+| `halvard-full.json --duration 2000` | 85 (76 to 92) | 87 (82 to 97) | 6,181, then 5,444 |
+| `microcircuit.json --duration 3000 --ranks 16 --threads 2 --no-shared-memory` | 1.63 (1.55 to 2.52) | 1.58 (1.50 to 1.80) | 19, then 23 |
+| `brunel.toml --duration 1000 --window 2 --threads 4` | 0.97 (0.80 to 1.46) | 1.23 (0.86 to 1.52) | 52, then 54 |
 
-Other work took much of that machine's time, as the ranges show, so these figures only rule out a large cost. The rows without shared memory have a checksum on every frame, and
-that of `brunel` has 500 commits. The microcircuit's first row may be a real loss or noise. With one thread it took 3.2 to 4.1 s of processor time at 8ccf436, and 3.4 to 3.6 s at e943d4d.
+The two models of 32 areas were slower in 10 of 11 pairs, mostly by 1 to 10%, which is the likely cost. The ranks without shared memory have a checksum on every frame, and lose no time by it.
+The run of `brunel` has 500 commits. Its median rose by a quarter, but its times vary too much with the disk to be sure of that.
 [The store's new format](one-run-ruined-the-next.md) costs about half as many calls again on S3.
 
 ## Lost runs and results

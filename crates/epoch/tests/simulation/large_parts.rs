@@ -196,6 +196,21 @@ fn so_it_does_on_a_store_that_is_slow_for_all_or_that_compresses() {
     }
 }
 
+/// A known issue. The trials double from a small size, first on that machine and then on the leader.
+#[test]
+#[should_panic(expected = "the others still wait")]
+fn and_within_a_minute_on_such_a_store() {
+    let aftermath = simulate(1, CLUSTER, None, async |world| {
+        let machines = running_with_ballast(world, settings(3)).await;
+        world.medium.disk().weather.latency_ms = 3000;
+        handicap(world, &machines[1], Handicap::Quota(100_000));
+        sleep(20 * SECOND).await;
+        commits_within(world, 40).await
+    });
+    assert_eq!(aftermath.breaches, []);
+    assert_eq!(aftermath.value, Some(true), "the others still wait");
+}
+
 #[test]
 fn so_it_does_whoever_leads_and_whose_links_are_narrow_and_it_comes_back_once_it_has_room() {
     for (victim, narrow) in [(0, 0..1), (0, 1..3), (0, 0..3), (1, 0..1), (1, 1..2), (1, 0..3)] {
