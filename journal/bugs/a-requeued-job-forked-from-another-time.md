@@ -24,5 +24,13 @@ The tests are `a_requeued_job_keeps_what_it_has_made_of_an_older_warm_up_that_it
 It costs one more note for each such place, and a few reads of the parent. And two jobs are refused that were right before: a loop that repeats one sweep of forks, is requeued between a training and that sweep and skips the training,
 and a sweep whose parent somebody else has taken further while the job waited. Their stores and words are those of the script that lost its forks.
 
-**Still open.** A script that skips the parent's launches leaves no note. If its forks all have one end, it gives the same words to the same stores as one that repeats its last fork, so that is kept, with a warning.
+**Found last,** by a tester of the first refusal. It also stopped scripts that take only the model of a run that was merely extended. A model is now in doubt only if it was changed at or after the time that this start has asked for
+(`but_it_goes_on_if_it_takes_only_the_model_of_a_run_that_was_merely_extended`). The test of that refusal forgave one on any line, and now names the lines. A script that skips its later training and then puts two forks into one store is still refused.
+And a script that had deleted its probe made it again of the later time, since only a replacement was refused. The note now has each end of the origin from which a step began a run. If this start has asked for one of those,
+and the origin has outgrown it, the step is refused even in an empty place (`nor_does_it_take_a_later_stage_for_a_probe_that_it_has_deleted`). That costs one more reading of the origin's log for each such step of a job.
+A script that makes such a probe again but no longer looks at it is refused too, as is one that skips it and the later training, and then probes with the same words. Both were right before, and give the same commands as the one that was wrong.
+
+**Still open.** A launch without `--overwrite` notes nothing, and notes are kept by place, so a deleted probe that is made again without it, or elsewhere, is of the later time (`not_even_without_overwrite`).
+And a loop that is given again from its top resumes its last probe in its first round (`nor_if_the_probe_of_the_last_stage_is_still_there`). A refusal there, tried on paper, would stop loops that look only at new probes and end right. Both tests are expected to fail.
+A script that skips the parent's launches leaves no note. If its forks all have one end, it gives the same words to the same stores as one that repeats its last fork, so that is kept, with a warning.
 And a sweep in such a script takes the parent's present end, unless it has been given before. `nor_does_one_that_skips_the_training_keep_an_earlier_fork_with_the_same_end` is expected to fail.

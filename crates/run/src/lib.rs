@@ -34,7 +34,7 @@ pub use host::{
 };
 pub use launch::{
     CheckedLaunch, ClusterOptions, Intent, Invocation, Launch, Launcher, Origin, Overwrite, ProvenanceWriter,
-    has_begun_with, models_meant, note_origins, note_overwriting, note_stage, put_model_back,
+    Taken, has_begun_with, models_meant, note_origins, note_overwriting, note_stage, put_model_back,
     refuse_if_time_is_in_doubt, this_job, time_meant,
 };
 pub use local_ranks::{MpiNode, work};

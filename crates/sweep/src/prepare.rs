@@ -7,7 +7,7 @@ use std::sync::Arc;
 use ranvier_epoch::{Parent, ParentPin};
 use ranvier_model::{Network, Seeds, TimeGrid};
 use ranvier_run::{
-    Error, Intent, LayoutRequest, ModelSource, Origin, RunEstimate, is_same_place, note_origins,
+    Error, Intent, LayoutRequest, ModelSource, Origin, RunEstimate, Taken, is_same_place, note_origins,
     note_overwriting, refuse_if_time_is_in_doubt,
 };
 use ranvier_store::{RunHeader, Store, StoreError};
@@ -77,13 +77,20 @@ impl Sweep {
                 .map(|(run, old)| Ok((Store::open(&run.store)?, old, run.overwrites_through)))
                 .collect();
             let marked = marked?;
-            for origin in model_from.iter().chain(sweep.parent.as_ref().map(|parent| &parent.store)) {
+            let state_from = sweep.parent.as_ref().map(|parent| (&parent.store, Taken::State));
+            for (origin, taken) in model_from.iter().map(|store| (store, Taken::Model)).chain(state_from) {
                 for (store, ..) in &marked {
-                    refuse_if_time_is_in_doubt(origin, store).await?;
+                    refuse_if_time_is_in_doubt(origin, taken, store).await?;
                 }
             }
             let folder = Store::open(&sweep.request.out)?;
-            let intent = marked.first().map_or(Intent::Create, |(store, ..)| Intent::Replace(store));
+            let intent = match marked.first() {
+                Some((store, ..)) => Intent::Replace(store),
+                None if sweep.runs.iter().all(|run| matches!(run.state, RunState::Finished)) => {
+                    Intent::Resume
+                }
+                None => Intent::Create,
+            };
             note_origins(&folder, &sweep.wording(), sweep.origins(&sources).await?, intent).await?;
             note_overwriting(&folder, &marked, None).await?;
         }

@@ -94,25 +94,116 @@ fn but_it_keeps_the_fork_of_a_step_that_it_repeats_although_its_user_has_extende
     assert_eq!(overwrite(&lab, 7, 2, 30.0, "--from warm"), first);
 }
 
+/// Gives a `line` of a script. Once the job is requeued it has to fail with the `refusal`, and else to succeed.
+fn give(lab: &Lab, restarts: u32, line: &str, refusal: Option<&str>) {
+    let output = output_in_job(lab, 7, restarts, &format!("{line} --threads 1"));
+    let refusal = refusal.filter(|_| restarts > 0);
+    let Some(refusal) = refusal else { return assert!(output.status.success(), "{line}: {output:?}") };
+    assert!(!output.status.success(), "{line} should fail");
+    assert!(String::from_utf8_lossy(&output.stderr).contains(refusal), "{line}: {output:?}");
+}
+
 #[test]
 fn a_script_that_is_given_again_from_its_top_keeps_what_it_has_made_of_an_earlier_stage() {
     let lab = Lab::new();
     let start = |restarts| {
-        let give = |line: &str| {
-            let output = output_in_job(&lab, 7, restarts, &format!("{line} --threads 1"));
-            let is_spared = restarts > 0 && String::from_utf8_lossy(&output.stderr).contains("stays, since");
-            assert!(output.status.success() || is_spared, "{line}: {output:?}");
-        };
-        give("run model --out train --duration 10");
-        give("run train --out small --scale 0.5 --duration 10 --overwrite");
-        give("run train --out fork --from train --duration 40 --overwrite");
-        give("sweep model --out forks --from train --seeds 1 --duration 40 --overwrite");
-        give("sweep train --out seeds --seeds 2 --duration 10 --overwrite");
-        give("run model --out train --change-at 10 --duration 20 --set populations.*/E.params.I_e=900");
+        let goes_on = |line| give(&lab, restarts, line, None);
+        let is_refused = |line| give(&lab, restarts, line, Some("stays, since this job made it"));
+        goes_on("run model --out train --duration 10");
+        is_refused("run train --out small --scale 0.5 --duration 10 --overwrite");
+        is_refused("run train --out fork --from train --duration 40 --overwrite");
+        goes_on("run model --out resumed --from train --duration 40 --overwrite");
+        is_refused("sweep model --out forks --from train --seeds 1 --duration 40 --overwrite");
+        is_refused("sweep train --out seeds --seeds 2 --duration 10 --overwrite");
+        goes_on("run model --out train --change-at 10 --duration 20 --set populations.*/E.params.I_e=900");
         let header = |store| fs::read(lab.path(store).join("log/0000000000.json")).unwrap();
-        ["small", "fork", "forks/seed=1", "seeds/seed=2"].map(header)
+        ["small", "fork", "resumed", "forks/seed=1", "seeds/seed=2"].map(header)
     };
     assert!(start(0) == start(1));
+}
+
+#[test]
+fn but_it_goes_on_if_it_takes_only_the_model_of_a_run_that_was_merely_extended() {
+    let lab = Lab::new();
+    let start = |restarts| {
+        let spikes = |store| lab.stdout(&format!("spikes {store}"));
+        let small = [10, 20].map(|end| {
+            for line in [
+                "run model --out train",
+                "run train --out small --scale 0.5 --overwrite",
+                "sweep train --out seeds --seeds 2 --overwrite",
+            ] {
+                give(&lab, restarts, &format!("{line} --duration {end}"), None);
+            }
+            spikes("small")
+        });
+        // A sweep keeps a run that is longer than it asks for, so only its last round is the same.
+        (small, spikes("seeds/seed=2"))
+    };
+    assert!(start(0) == start(1));
+}
+
+/// A script probes two stages with this `line`, and deletes each probe. It is given again from its top.
+fn assert_takes_no_later_stage(line: &str) {
+    let lab = Lab::new();
+    let probe = |restarts| {
+        give(&lab, restarts, &format!("{line} --out probe --duration 40"), Some("no longer has the"));
+        _ = fs::remove_dir_all(lab.path("probe"));
+    };
+    give(&lab, 0, "run model --out train --duration 10", None);
+    probe(0);
+    give(
+        &lab,
+        0,
+        "run model --out train --change-at 10 --duration 20 --set populations.*/E.params.I_e=900",
+        None,
+    );
+    probe(0);
+    give(&lab, 1, "run model --out train --duration 10", None);
+    probe(1);
+}
+
+#[test]
+fn nor_does_it_take_a_later_stage_for_a_probe_that_it_has_deleted() {
+    assert_takes_no_later_stage("run train --from train --overwrite");
+    assert_takes_no_later_stage("run train --scale 0.5 --overwrite");
+    assert_takes_no_later_stage("sweep train --from train --seeds 1 --overwrite");
+}
+
+/// A known issue. Only a launch that overwrites notes what it takes.
+#[test]
+#[should_panic(expected = "--out probe --duration 40 should fail")]
+fn not_even_without_overwrite() {
+    assert_takes_no_later_stage("run train --from train");
+}
+
+/// A known issue. The fork of the last stage is resumed, as it has to be for a script that skips its finished rounds.
+#[test]
+#[should_panic(expected = "it got the last stage")]
+fn nor_if_the_probe_of_the_last_stage_is_still_there() {
+    let lab = Lab::new();
+    let round = |restarts, end_ms| {
+        in_job(&lab, 7, restarts).run("train", end_ms, "");
+        let line = "run model --out probe --from train --duration 40 --threads 1 --overwrite --json";
+        serde_json::from_slice::<Value>(&output_in_job(&lab, 7, restarts, line).stdout)
+    };
+    round(0, 10.0).unwrap();
+    let last = round(0, 20.0).unwrap();
+    assert!(!round(1, 10.0).is_ok_and(|it| it["run_id"] == last["run_id"]), "it got the last stage");
+}
+
+#[test]
+fn but_a_script_that_skips_its_later_stage_makes_a_deleted_probe_of_that_again() {
+    let lab = Lab::new();
+    let start = |restarts| {
+        let job = in_job(&lab, 7, restarts);
+        job.run("train", 10.0, "");
+        _ = (restarts == 0).then(|| job.run("train", 20.0, ""));
+        let probe = job.run("probe", 40.0, "--from train --overwrite");
+        job.stdout("remove probe");
+        probe
+    };
+    assert_eq!(results(&start(0)), results(&start(1)));
 }
 
 /// A known issue. It gives the same words to the same stores as a script that repeats its last fork.

@@ -36,7 +36,7 @@ pub use self::origin::{Intent, Origin, note_origins};
 pub use self::overwrite::Overwrite;
 pub use self::provenance::{Invocation, ProvenanceWriter};
 pub use self::requeueing::{has_begun_with, models_meant, note_overwriting, put_model_back};
-pub use self::stage::{note_stage, refuse_if_time_is_in_doubt, time_meant};
+pub use self::stage::{Taken, note_stage, refuse_if_time_is_in_doubt, time_meant};
 use crate::control::TraceFile;
 use crate::host::address;
 use crate::local_ranks::MpiNode;
@@ -93,9 +93,11 @@ async fn refuse_if_origin_is_in_doubt(
     experiment: &Experiment,
     model_from: Option<Store>,
 ) -> Result<(), Error> {
-    for origin in model_from.into_iter().chain(experiment.parent.as_ref().map(|parent| parent.store.clone()))
-    {
-        refuse_if_time_is_in_doubt(&origin, store).await?;
+    if let Some(origin) = model_from {
+        refuse_if_time_is_in_doubt(&origin, Taken::Model, store).await?;
+    }
+    if let Some(parent) = &experiment.parent {
+        refuse_if_time_is_in_doubt(&parent.store, Taken::State, store).await?;
     }
     Ok(())
 }

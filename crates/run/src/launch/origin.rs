@@ -3,7 +3,7 @@
 //! A fork begins at its parent's present end, and a store gives its latest model. So the same words give another run after
 //! a requeue if a later step has gone on with that store, and what the first made may be beyond making again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ranvier_epoch::Parent;
 use ranvier_model::Step;
@@ -13,14 +13,13 @@ use serde_json::{Value, json};
 
 use super::job::this_job;
 use super::job_note::JobNote;
-use super::stage::time_meant;
+use super::stage::{Taken, outgrown_stage, readable_log, time_meant};
 use crate::{Error, ModelSource, host, is_same_place};
 
 /// A run from which a launch takes its model or its first state.
 pub struct Origin {
     store: Store,
-    /// Which of the two.
-    kind: &'static str,
+    taken: Taken,
     /// It is the same for a run that has been made again.
     fingerprint: String,
 }
@@ -30,7 +29,7 @@ impl Origin {
     pub fn of_model(source: &ModelSource) -> Option<Self> {
         let (store, seeds) = source.run_store().zip(source.seeds)?;
         let fingerprint = digest(json!([source.model, seeds.seed, seeds.trial]));
-        Some(Self { store, kind: "model", fingerprint })
+        Some(Self { store, taken: Taken::Model, fingerprint })
     }
 
     /// `None` if the parent has been deleted.
@@ -38,7 +37,14 @@ impl Origin {
         let Some(log) = parent.remaining_log().await? else { return Ok(None) };
         let step = parent.pin.step.unwrap_or(Step::MAX).min(log.committed());
         let fingerprint = format!("{} {step}", parent.store.fingerprint(&log, step).await?);
-        Ok(Some(Self { store: parent.store.clone(), kind: "state", fingerprint }))
+        Ok(Some(Self { store: parent.store.clone(), taken: Taken::State, fingerprint }))
+    }
+
+    fn kind(&self) -> &'static str {
+        match self.taken {
+            Taken::Model => "model",
+            Taken::State => "state",
+        }
     }
 
     /// Whether this `start` of a job has itself asked for the run as it is now.
@@ -62,6 +68,9 @@ struct Taking {
     /// How often the job had been requeued when it last gave that launch.
     restarts: u32,
     fingerprint: String,
+    /// Each end that the origin had when that launch began a run. A loop gives it many times.
+    #[serde(default)]
+    stages: BTreeSet<Step>,
 }
 
 impl JobNote for Takings {
@@ -87,6 +96,8 @@ pub enum Intent<'a> {
 ///
 /// It fails if the launch would replace a run, and took something else before the job was requeued. A script that begins
 /// again at its top means what it took then, and a loop that skips its finished rounds means what is there now.
+///
+/// It also fails, even in an empty place, if the script is back at a stage that this launch took before, and which is gone.
 pub async fn note_origins(
     place: &Store,
     wording: &str,
@@ -98,8 +109,10 @@ pub async fn note_origins(
     let mut by_launch = Takings::last(now, place).unwrap_or_default().by_launch;
     for origin in origins {
         let its_place = format!("{:?}", host::real_place(&origin.store.to_string()));
-        let key = digest(json!([wording, its_place, origin.kind]));
-        let fingerprint = match (by_launch.remove(&key), intent) {
+        let key = digest(json!([wording, its_place, origin.kind()]));
+        let then = by_launch.remove(&key);
+        let mut stages = then.as_ref().map(|it| it.stages.clone()).unwrap_or_default();
+        let fingerprint = match (then, intent) {
             (Some(then), Intent::Resume) => then.fingerprint,
             (Some(then), Intent::Replace(store))
                 if then.restarts < now.restarts
@@ -109,12 +122,24 @@ pub async fn note_origins(
                 return Err(Error::Refused(format!(
                     "the run in {store} stays, since {} no longer has the {} that this step took from it before its job \
                      was requeued; submit the remaining steps as a new job",
-                    origin.store, origin.kind
+                    origin.store,
+                    origin.kind()
                 )));
             }
-            _ => origin.fingerprint,
+            _ => origin.fingerprint.clone(),
         };
-        by_launch.insert(key, Taking { restarts: now.restarts, fingerprint });
+        if !matches!(intent, Intent::Resume) {
+            if outgrown_stage(&origin.store, origin.taken).await?.is_some_and(|it| stages.contains(&it)) {
+                return Err(Error::Refused(format!(
+                    "{} no longer has the {} that this step took from it before its job was requeued, so {place} would \
+                     get a later one; submit the remaining steps as a new job",
+                    origin.store,
+                    origin.kind()
+                )));
+            }
+            stages.extend(readable_log(&origin.store).await?.map(|log| log.committed()));
+        }
+        by_launch.insert(key, Taking { restarts: now.restarts, fingerprint, stages });
     }
     // A job that can keep no notes still runs, as far as `note_overwriting` lets it.
     _ = Takings { restarts: now.restarts, by_launch }.write(now, place);

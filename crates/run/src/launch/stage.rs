@@ -55,11 +55,30 @@ pub async fn time_meant(store: &Store) -> Result<Option<f64>, Error> {
     Ok(reached.map(|(log, step)| log.header().time_grid().ms(step)))
 }
 
+/// What a launch takes from another run.
+#[derive(Clone, Copy)]
+pub enum Taken {
+    /// Its latest model.
+    Model,
+    /// The state at its end.
+    State,
+}
+
+/// The end that this start of a requeued job has asked of the run in `origin`, if what is `taken` from it was another then.
+/// A run that was merely extended still has the same model.
+pub(super) async fn outgrown_stage(origin: &Store, taken: Taken) -> Result<Option<Step>, Error> {
+    let outgrown = step_meant(origin).await?.filter(|(log, step)| match taken {
+        Taken::Model => log.change().is_some_and(|change| change.step >= *step),
+        Taken::State => log.committed() > *step,
+    });
+    Ok(outgrown.map(|(_, step)| step))
+}
+
 /// Fails if the run in `store`, which is about to be replaced by one made from the run in `origin`, is of an earlier start of
-/// this job, and this start has asked for less of the `origin` than that holds. The script may mean either time.
-pub async fn refuse_if_time_is_in_doubt(origin: &Store, store: &Store) -> Result<(), Error> {
+/// this job, and this start has asked for a stage that the `origin` has outgrown. The script may mean either time.
+pub async fn refuse_if_time_is_in_doubt(origin: &Store, taken: Taken, store: &Store) -> Result<(), Error> {
     let Some(now) = requeued_job().filter(|_| !is_same_place(origin, store)) else { return Ok(()) };
-    if step_meant(origin).await?.is_some_and(|(log, step)| step < log.committed())
+    if outgrown_stage(origin, taken).await?.is_some()
         && let Some(run) = store.run_id().await?
         && creation_by(now, &store.provenance(run).await?.launches).is_some()
     {
@@ -75,10 +94,15 @@ async fn step_meant(store: &Store) -> Result<Option<(LogSummary, Step)>, StoreEr
     let stage =
         requeued_job().and_then(|now| Stage::last(now, store).filter(|it| it.restarts == now.restarts));
     let Some(stage) = stage else { return Ok(None) };
-    let log = match store.summary().await {
-        Err(error) if error.is_transient() => return Err(error),
-        log => log.ok().flatten(),
-    };
-    let log = log.filter(|log| (log.run(), log.committed()) == (stage.run, stage.committed));
+    let log =
+        readable_log(store).await?.filter(|log| (log.run(), log.committed()) == (stage.run, stage.committed));
     Ok(log.map(|log| (log, stage.until)))
+}
+
+/// A damaged log is for the launch itself to report.
+pub(super) async fn readable_log(store: &Store) -> Result<Option<LogSummary>, StoreError> {
+    match store.summary().await {
+        Err(error) if error.is_transient() => Err(error),
+        log => Ok(log.ok().flatten()),
+    }
 }
