@@ -19,6 +19,11 @@ that took 500 MB more and 6 s, on a busy machine. A list is also paid for at eac
 `set(i_offset=...)` and `run` took 27 s instead of 3.1 s, and 10 trials with `reset` 26 s instead of 3.5 s. Ten stages that set the weights took 27 s instead of 3.1 s,
 and their store 37 MB instead of 2 MB.
 
+A tester measured 4 to 12 times the processor time for each start and stage of scripts with one seeded generator, and 3 to 9 times the memory.
+
+**Caused by the fix.** A list does not follow the run's seed, so `ranvier sweep` over the seeds of such a script's store repeats these synapses. And equal connectors have no limit on their memory. Both are known issues.
+The fix was kept, since the old bug struck plain scripts, and the new wrong answer takes a sweep of their store.
+
 **Still open.** Beyond 500,000 synapses in one projection, or 5 million together, the projections stay rules, and their pairs follow the generators of their values. `tests/known_issues/test_seeds.py` shows it.
 The remedy is a second stream in the model's format and in the kernels that draw. `fixed_total_number` and `fixed_outdegree` would also have to draw their pairs
 apart from their delays, which changes the bits of every such model.
