@@ -29,3 +29,5 @@ The test on Ceph has that case. It costs a few more calls.
 
 **Still open.** A policy that names single objects, or a file server whose protection `statx` does not show, still ends a removal halfway. Only the deletion itself tells of those, and it cannot be undone without a copy of all that went before it.
 A deletion with a false `If-Match` would ask about the very key, but a service that ignores the condition would carry it out. `tests/known_issues/test_believing.py` shows it.
+
+A later tester showed that Ceph does not match `*-note` with a name that has one more hyphen. So a second key is tried, of the same shape as the real one.

@@ -34,3 +34,6 @@ A script that makes such a probe again but no longer looks at it is refused too,
 And a loop that is given again from its top resumes its last probe in its first round (`nor_if_the_probe_of_the_last_stage_is_still_there`). A refusal there, tried on paper, would stop loops that look only at new probes and end right. Both tests are expected to fail.
 A script that skips the parent's launches leaves no note. If its forks all have one end, it gives the same words to the same stores as one that repeats its last fork, so that is kept, with a warning.
 And a sweep in such a script takes the parent's present end, unless it has been given before. `nor_does_one_that_skips_the_training_keep_an_earlier_fork_with_the_same_end` is expected to fail.
+
+**A tester of the note of origins** showed three scripts that it refused and that had ended right before. A fork that was killed in its first copy now replaces the older run that it had been about to replace
+(`but_it_replaces_the_older_run_that_it_had_not_come_to_replace`). A warm-up that a sweep has made anew, and parents that are copied in turn to one path, are still refused. That is a known issue, and the lesser one, since nothing is lost.

@@ -254,6 +254,54 @@ fn a_requeued_job_keeps_what_it_has_made_of_an_older_warm_up_that_it_has_taken_f
 }
 
 #[test]
+fn so_it_does_with_the_forks_of_one_that_it_has_merely_extended() {
+    let lab = Lab::new();
+    lab.run("warm", 10.0, "");
+    let start = |restarts| {
+        let line = "sweep model --out forks --from warm --seeds 1 --duration 30 --threads 1 --overwrite";
+        output_in_job(&lab, 7, restarts, line);
+        in_job(&lab, 7, restarts).run("warm", 20.0, "");
+        fs::read(lab.path("forks/seed=1/log/0000000000.json")).unwrap()
+    };
+    assert!(start(0) == start(1), "the forks were replaced");
+}
+
+#[test]
+fn but_it_replaces_the_older_run_that_it_had_not_come_to_replace() {
+    let lab = Lab::new();
+    lab.run("warm", 10.0, "");
+    let older = lab.run("store", 5.0, "")["run_id"].clone();
+    let line = "run model --out store --duration 30 --from warm --threads 1 --overwrite";
+    // The job is cut off in its copy of the parent's state.
+    let state = lab.path("store/state");
+    let kill =
+        format!("strace -fqq -o /dev/null -P {} -e trace=fsync -e inject=fsync:signal=KILL", state.display());
+    let job = format!("env XDG_STATE_HOME={} SLURM_JOB_ID=7 {kill}", lab.path("state").display());
+    assert!(!lab.wrapped(&job, line).output().unwrap().status.success());
+    assert_eq!(lab.status("store")["committed_ms"], 5.0);
+    lab.run("warm", 20.0, "");
+    assert_ne!(overwrite(&lab, 7, 1, 30.0, "--from warm"), older);
+}
+
+/// A known issue. A sweep notes no stage for a run that is finished already.
+#[test]
+#[should_panic(expected = "it is refused")]
+fn and_forks_anew_from_a_warm_up_that_a_sweep_has_made_anew() {
+    let lab = Lab::new();
+    let warm_up = |restarts, current| {
+        let sweep = "sweep model --out warm --seeds 1 --duration 10 --threads 1 --overwrite";
+        let line = format!("{sweep} --set populations.*/E.params.I_e={current}");
+        assert!(output_in_job(&lab, 7, restarts, &line).status.success());
+    };
+    let probe = "run model --out store --duration 20 --from warm/seed=1 --threads 1 --overwrite";
+    warm_up(0, 500);
+    assert!(output_in_job(&lab, 7, 0, probe).status.success());
+    warm_up(0, 600);
+    warm_up(1, 600);
+    assert!(output_in_job(&lab, 7, 1, probe).status.success(), "it is refused");
+}
+
+#[test]
 fn but_it_forks_anew_once_its_script_has_come_to_the_later_stage() {
     let lab = Lab::new();
     let train = |restarts, end_ms: u32| {

@@ -13,6 +13,7 @@ use serde_json::{Value, json};
 
 use super::job::this_job;
 use super::job_note::JobNote;
+use super::requeueing::was_about_to_replace;
 use super::stage::{Taken, outgrown_stage, readable_log, time_meant};
 use crate::{Error, ModelSource, host, is_same_place};
 
@@ -117,7 +118,8 @@ pub async fn note_origins(
             (Some(then), Intent::Replace(store))
                 if then.restarts < now.restarts
                     && then.fingerprint != origin.fingerprint
-                    && !origin.is_meant_by(now).await? =>
+                    && !origin.is_meant_by(now).await?
+                    && !was_about_to_replace(now, store).await? =>
             {
                 return Err(Error::Refused(format!(
                     "the run in {store} stays, since {} no longer has the {} that this step took from it before its job \

@@ -35,6 +35,12 @@ pub async fn resumes(store: &Store, experiment: &Experiment, until: Step) -> Res
     }
 }
 
+/// Whether the run in `store` is still the one that this job was last about to replace there, and so not what it has made.
+pub(super) async fn was_about_to_replace(now: BatchJob, store: &Store) -> Result<bool, Error> {
+    let run = store.run_id().await?;
+    Ok(Visit::last(now, store).is_some_and(|it| it.replaces.iter().any(|old| Some(old.0) == run)))
+}
+
 /// Whether the run has come to the end that was asked of it.
 fn has_ended(log: &LogSummary) -> bool {
     let epoch = log.epoch().and_then(|epoch| Epoch::of(epoch).ok());

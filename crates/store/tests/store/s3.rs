@@ -62,9 +62,13 @@ async fn a_run_stays_whole_if_a_policy_protects_some_of_it() {
     let _shared = CLUSTER.read().await;
     // The other gateways may hear of a policy a moment later.
     let gateway = variable("AWS_ENDPOINT_URL").split(',').next().unwrap().to_owned();
-    for (pattern, is_protected) in
-        [("run/state/*", true), ("*.part", true), ("run/provenance/*.json", true), ("other/*", false)]
-    {
+    for (pattern, is_protected) in [
+        ("run/state/*", true),
+        ("*.part", true),
+        ("run/provenance/*.json", true),
+        ("run/provenance/*-note", true),
+        ("other/*", false),
+    ] {
         let name = format!("policy-{}", fastrand::u32(..));
         ask(&name, &["--request", "PUT"]);
         let store = Store::new(Arc::new(S3::at(&format!("{name}/run"), &gateway).unwrap().with_retries()), 1);

@@ -19,20 +19,26 @@ impl S3 {
         for key in keys.iter().filter(|key| !key.contains(TEMP_MARK)) {
             one_of_each_kind.insert((key.strip_suffix(name_in(key)), kind_of(key)), key);
         }
-        let tries: Vec<_> = one_of_each_kind.into_values().map(|key| self.delete_one_like(key)).collect();
+        let pairs = one_of_each_kind.into_values().flat_map(|key| keys_like(key).map(|like| (key, like)));
+        let tries: Vec<_> = pairs.map(|(key, like)| self.try_deleting(key, like)).collect();
         stream::iter(tries).buffered(CALLS_IN_FLIGHT).try_collect().await
     }
 
-    /// The key keeps its beginning and its end, by which policies choose.
-    async fn delete_one_like(&self, key: &str) -> Result<(), BackendError> {
-        let (beginning, end) = key.split_at(key.len() - bare(name_in(key)).len());
-        match self.delete_object(&format!("{beginning}{:016x}-{end}", fastrand::u64(..))).await {
+    async fn try_deleting(&self, key: &str, like: String) -> Result<(), BackendError> {
+        match self.delete_object(&like).await {
             Err(BackendError::Permanent(why)) => Err(BackendError::Permanent(format!(
                 "cannot remove the run, which is left as it was, since {key} may not be deleted: {why}"
             ))),
             outcome => outcome,
         }
     }
+}
+
+/// Keys that have never existed. One keeps the beginning and the end of `key`, by which policies choose. The other keeps
+/// its shape, with another run's identity, since Ceph's `*` stops at the first hyphen if the pattern goes on with one.
+fn keys_like(key: &str) -> [String; 2] {
+    let (name, random) = (name_in(key), fastrand::u64(..));
+    [bare(name), name].map(|rest| format!("{}{random:016x}-{}", &key[..key.len() - rest.len()], bare(name)))
 }
 
 /// What a name has in common with others of its kind: its ending, or else its first word. Some names are only a random id.
