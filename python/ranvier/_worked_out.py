@@ -32,8 +32,10 @@ def note_joined(entries: Mapping[str, Tree], members: Sequence[Population], path
     for name, parts in _unions(members):
         sources = {it._follows for it in parts if it._follows}
         # A model spells a union that holds all neurons as the population.
-        if len({neuron for it in parts for neuron in it.neurons}) == (size := entries[name]["size"]):
-            sources = set() if _hold_all_beyond(size, parts) else {*sources, "size"}
+        if _count(parts) == (size := entries[name]["size"]):
+            without_regions = [it for it in parts if it._follows != "positions"]
+            is_always_all = _count(without_regions) == size and _hold_all_beyond(size, parts)
+            sources = set() if is_always_all else {*sources, "size"}
         for source in sources:
             _note(entries[name], source, paths)
 
@@ -71,6 +73,10 @@ def forget(entry: Tree, paths: Collection[str]) -> None:
     }
     if notes := {source: noted for source, noted in notes.items() if noted}:
         entry[NOTES] = notes
+
+
+def _count(parts: Sequence[Population]) -> int:
+    return len({neuron for it in parts for neuron in it.neurons})
 
 
 def _hold_all_beyond(size: int, parts: Sequence[Population]) -> bool:

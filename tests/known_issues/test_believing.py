@@ -68,6 +68,21 @@ def test_a_slice_that_ends_beyond_its_population_keeps_that_end() -> None:
 
 
 @fails
+def test_a_region_that_was_set_in_an_earlier_stage_does_not_keep_a_model_from_being_scaled() -> None:
+    """Its note is taken for that of the slice, which waits."""
+    model = rv.Model()
+    cells = model.add_population("E", 400, V_m=-65, positions=rv.spatial.Random((2, 2)))
+    simulation = rv.Simulation(model, threads=1, progress=False)
+    for part in (cells[rv.spatial.Circular(0.3)], cells[:40]):
+        simulation.run(2)
+        part.set(V_m=-60)
+    try:
+        model.scaled(2)
+    except rv.ModelError as error:
+        require(False, error)
+
+
+@fails
 def test_equal_parts_have_equal_hashes_after_a_new_size() -> None:
     """A hash cannot follow the model, or the part would lose its own entry."""
     model = rv.Model()

@@ -572,8 +572,16 @@ def test_other_unions_that_cannot_follow_refuse_a_new_size(use: str) -> None:
     else:
         few = model.add_population("I", 1, positions=rv.spatial.Random((2, 2)))
         model.stimulate((cells + few)[SPOT], rv.Current(500))
-    with pytest.raises(rv.ModelError, match=r"stay with its old neurons|has left it out"):
-        model.set("populations.I.size" if use == "empty member" else "populations.E.size", 4000)
+    name, reason = ("I", "has left it out") if use == "empty member" else ("E", "stay with its old neurons")
+    with pytest.raises(rv.ModelError, match=reason):
+        model.set(f"populations.{name}.size", 4000)
+
+
+def test_a_union_that_holds_all_neurons_only_by_its_region_refuses_new_positions() -> None:
+    model, cells = sheet()
+    model.stimulate(cells[rv.spatial.Circular(1.5)] + cells[200:], rv.Current(500))
+    with pytest.raises(rv.ModelError, match="stay with its old neurons"):
+        model.set("populations.E.positions.extent", [20, 20])
 
 
 def test_unions_that_are_right_at_any_size_do_not_hold_it_back() -> None:
