@@ -12,8 +12,8 @@ use ranvier_model::Step;
 
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::layout::{
-    HEARTBEATS, LISTS, LOG, SPIKES, STATE, TEMP_MARK, bare, owner_of, parse_part_name, parse_record_name,
-    part_key, target_of,
+    HEARTBEATS, INPUTS, LISTS, LOG, SPIKES, STATE, TEMP_MARK, bare, owner_of, parse_part_name,
+    parse_record_name, part_key, target_of,
 };
 use crate::{Author, Commit, EpochRecord, History, LogSummary, Parts, Result, Store};
 
@@ -74,6 +74,8 @@ impl Store {
         let mut dead = self.dead_state(history).await?;
         let named = history.commits().iter().map(|commit| &commit.spikes);
         dead.extend(self.dead_parts(SPIKES, history, named).await?);
+        let named = history.commits().iter().flat_map(|commit| &commit.inputs);
+        dead.extend(self.dead_parts(INPUTS, history, named).await?);
         dead.extend(self.dead_temp_files(history, 0).await?);
         Ok(self.delete_dead(history, dead).await? + self.remove_leftovers(history.run(), None).await?)
     }

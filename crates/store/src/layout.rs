@@ -14,13 +14,14 @@ pub const HEADERS: &str = "headers";
 pub const LOG_CHECKPOINTS: &str = "log-checkpoints";
 pub const SPIKES: &str = "spikes";
 pub const STATE: &str = "state";
+pub const INPUTS: &str = "inputs";
 pub const LISTS: &str = "connection-lists";
 pub const HEARTBEATS: &str = "notices";
 pub const PROBES: &str = "probes";
 pub const PROVENANCE: &str = "provenance";
 /// The folders that a run makes at the top of its store.
-pub const FOLDERS: [&str; 9] =
-    [LOG, HEADERS, LOG_CHECKPOINTS, SPIKES, STATE, LISTS, HEARTBEATS, PROBES, PROVENANCE];
+pub const FOLDERS: [&str; 10] =
+    [LOG, HEADERS, LOG_CHECKPOINTS, SPIKES, STATE, INPUTS, LISTS, HEARTBEATS, PROBES, PROVENANCE];
 
 /// The run header. This is the one key that all runs in a place share.
 pub const FIRST_RECORD: &str = "log/0000000000.json";
@@ -175,7 +176,7 @@ pub fn part_name(run: RunId, step: Step, share: usize, number: usize) -> String 
     })
 }
 
-/// `folder` is [`SPIKES`] or [`STATE`].
+/// `folder` is [`SPIKES`], [`STATE`] or [`INPUTS`].
 pub fn part_key(folder: &str, author: Author, name: &str) -> String {
     format!("{folder}/{author}/{name}")
 }

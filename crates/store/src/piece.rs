@@ -5,8 +5,8 @@ use bytes::Bytes;
 use ranvier_model::{Digest, Network, NeuronStates, Population, Sample, Spike, Step};
 use serde::{Deserialize, Serialize};
 
-use crate::Activity;
 use crate::part::{RecordedEvent, Section, SectionKind};
+use crate::{Activity, EditSummary, Input};
 
 /// The most state in one section. A resuming machine fetches whole sections, so this bounds what it reads beyond its
 /// own neurons.
@@ -25,6 +25,8 @@ pub struct RankOutput {
     pub states: Vec<NeuronStates>,
     /// Its spikes that may still be on their way at the window's end.
     pub in_flight: Vec<Spike>,
+    /// A controller's inputs since the last piece, in order. One rank of an epoch saves them for all.
+    pub inputs: Vec<Input>,
 }
 
 /// The output of one or more ranks, compressed and checksummed. Cloning copies no data.
@@ -36,6 +38,8 @@ pub struct Piece {
     pub(crate) spikes: Vec<(usize, Section)>,
     pub(crate) samples: Vec<Section>,
     pub(crate) state: Vec<Section>,
+    pub(crate) inputs: Vec<Section>,
+    pub(crate) edits: Option<EditSummary>,
 }
 
 impl RankOutput {
@@ -43,7 +47,12 @@ impl RankOutput {
     pub fn bytes(&self) -> usize {
         let sample_bytes: usize = self.samples.iter().map(|samples| size_of_val(&samples[..])).sum();
         let state_bytes: usize = self.states.iter().map(NeuronStates::bytes).sum();
-        size_of_val(&self.spikes[..]) + sample_bytes + state_bytes + size_of_val(&self.in_flight[..])
+        let input_bytes: usize = self.inputs.iter().map(Input::bytes).sum();
+        size_of_val(&self.spikes[..])
+            + sample_bytes
+            + state_bytes
+            + size_of_val(&self.in_flight[..])
+            + input_bytes
     }
 
     /// Counts, digests and compresses the output. Each rank does this itself, so that the work is spread.
@@ -72,6 +81,8 @@ impl RankOutput {
         }
         encoded.state =
             self.states.iter().flat_map(state_sections).chain(sections(network, &self.in_flight)).collect();
+        encoded.inputs.extend(Section::of_inputs(&self.inputs));
+        encoded.edits = EditSummary::of_all(self.inputs.iter().map(Input::edit_summary));
         encoded
     }
 }
@@ -80,7 +91,12 @@ impl Piece {
     /// The memory that it takes.
     pub fn bytes(&self) -> usize {
         let spikes = self.spikes.iter().map(|(_, section)| section);
-        spikes.chain(&self.samples).chain(&self.state).map(Section::memory_bytes).sum::<u64>() as usize
+        spikes
+            .chain(&self.samples)
+            .chain(&self.state)
+            .chain(&self.inputs)
+            .map(Section::memory_bytes)
+            .sum::<u64>() as usize
     }
 
     /// The chunks of its state, always in the same order. Whoever sends it to another process may send these
@@ -96,6 +112,8 @@ impl Piece {
         self.spikes.extend(other.spikes);
         self.samples.extend(other.samples);
         self.state.extend(other.state);
+        self.inputs.extend(other.inputs);
+        self.edits = EditSummary::of_all([self.edits, other.edits]);
     }
 }
 

@@ -16,9 +16,9 @@ use serde::de::IgnoredAny;
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::drafts::is_draft;
 use crate::layout::{
-    BEING_FORKED, BEING_REMOVED, FAREWELL, FIRST_RECORD, HEADERS, HEARTBEATS, LAUNCH_NOTE, LISTS, LOG,
-    LOG_CHECKPOINTS, NOTE, OUTDATED_NOTE, PROBES, PROVENANCE, REMOVED, SECRET, SILENT_MARK, SPIKES, STATE,
-    TEMP_MARK, bare, header_key, is_copy_of, is_fork_mark, is_secret_of_a_run, name_in, owner_of,
+    BEING_FORKED, BEING_REMOVED, FAREWELL, FIRST_RECORD, HEADERS, HEARTBEATS, INPUTS, LAUNCH_NOTE, LISTS,
+    LOG, LOG_CHECKPOINTS, NOTE, OUTDATED_NOTE, PROBES, PROVENANCE, REMOVED, SECRET, SILENT_MARK, SPIKES,
+    STATE, TEMP_MARK, bare, header_key, is_copy_of, is_fork_mark, is_secret_of_a_run, name_in, owner_of,
     parse_part_name, parse_record_name, record_key, record_name, removal_mark_key,
 };
 use crate::seal::unseal;
@@ -236,7 +236,8 @@ impl Store {
     pub(crate) async fn objects_of_runs(&self) -> Result<(Vec<String>, Vec<String>)> {
         let (spikes, state) = try_join(self.backend.list(SPIKES), self.backend.list(STATE)).await?;
         let mut folders: Vec<(String, IsOurs)> = Vec::new();
-        for (folder, names) in [(SPIKES, spikes), (STATE, state)] {
+        for (folder, names) in [(SPIKES, spikes), (STATE, state), (INPUTS, self.backend.list(INPUTS).await?)]
+        {
             let authors = names.iter().filter(|name| name.parse::<Author>().is_ok());
             folders.extend(authors.map(|author| (format!("{folder}/{author}"), is_part as _)));
         }
@@ -259,7 +260,11 @@ impl Store {
         keys.extend(top.into_iter().filter(|name| final_name(name) == SECRET));
         Ok((
             keys,
-            folders.into_iter().map(|(folder, _)| folder).chain([SPIKES.into(), STATE.into()]).collect(),
+            folders
+                .into_iter()
+                .map(|(folder, _)| folder)
+                .chain([SPIKES.into(), STATE.into(), INPUTS.into()])
+                .collect(),
         ))
     }
 }

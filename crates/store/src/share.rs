@@ -4,9 +4,9 @@ use std::mem;
 
 use ranvier_model::{Spike, Step};
 
-use crate::layout::{SPIKES, STATE, part_name};
+use crate::layout::{INPUTS, SPIKES, STATE, part_name};
 use crate::part::Section;
-use crate::{Activity, Author, EncodedPart, Piece, Result, RunId, Share, Store};
+use crate::{Activity, Author, EditSummary, EncodedPart, Part, Piece, Result, RunId, Share, Store};
 
 /// Large enough that a store's latency hardly counts, and small enough that several can be on their way at once.
 pub const PART_BYTES: u64 = 16 << 20;
@@ -18,8 +18,8 @@ const FEW_SPIKES: u64 = 128;
 /// each.
 const STRAY_SPIKES: usize = 12;
 
-/// Packs pieces into parts. It returns each part as soon as that is full, and so holds at most one of spikes and one of
-/// state. It does no I/O.
+/// Packs pieces into parts. It returns each part as soon as that is full, and so holds at most one of each
+/// kind. It does no I/O.
 #[derive(Debug)]
 pub struct ShareBuilder {
     run: RunId,
@@ -32,15 +32,26 @@ pub struct ShareBuilder {
     event_bytes: u64,
     state: Vec<Section>,
     state_bytes: u64,
+    inputs: Vec<Section>,
 }
 
 impl ShareBuilder {
     /// For a member's share of the window after `start`, in parts of about `part_bytes`.
     pub fn new(run: RunId, author: Author, member: usize, start: Step, part_bytes: u64) -> Self {
         let (spikes, state, activity) = (Vec::new(), Vec::new(), Activity::default());
-        let share = Share { author, member, start, end: start, spikes, state, activity };
-        let (spikes, samples, state) = Default::default();
-        Self { run, share, part_bytes, spikes, samples, event_bytes: 0, state, state_bytes: 0 }
+        let share = Share {
+            author,
+            member,
+            start,
+            end: start,
+            spikes,
+            state,
+            activity,
+            inputs: Vec::new(),
+            edits: None,
+        };
+        let (spikes, samples, state, inputs) = Default::default();
+        Self { run, share, part_bytes, spikes, samples, event_bytes: 0, state, state_bytes: 0, inputs }
     }
 
     /// Changes the size of the parts that are still to come.
@@ -67,12 +78,18 @@ impl ShareBuilder {
                 full.extend(self.pack_state());
             }
         }
+        self.share.edits = EditSummary::of_all([self.share.edits, piece.edits]);
+        self.inputs.extend(piece.inputs);
+        if self.inputs.iter().map(Section::memory_bytes).sum::<u64>() >= self.part_bytes {
+            full.extend(self.pack_inputs());
+        }
         full
     }
 
     /// Returns the share and its last parts. The share may be announced only once all its parts are written.
     pub fn finish(mut self) -> (Share, Vec<EncodedPart>) {
-        let last = self.pack_events().into_iter().chain(self.pack_state()).collect();
+        let last =
+            self.pack_events().into_iter().chain(self.pack_state()).chain(self.pack_inputs()).collect();
         (self.share, last)
     }
 
@@ -80,19 +97,30 @@ impl ShareBuilder {
         let mut sections = compact(mem::take(&mut self.spikes));
         sections.append(&mut self.samples);
         self.event_bytes = 0;
-        let Share { author, member, end, spikes: parts, .. } = &mut self.share;
-        let part =
-            EncodedPart::new(SPIKES, *author, part_name(self.run, *end, *member, parts.len()), sections)?;
-        parts.push(part.description.clone());
-        Some(part)
+        self.pack(SPIKES, sections, |share| &mut share.spikes)
     }
 
     fn pack_state(&mut self) -> Option<EncodedPart> {
         let sections = mem::take(&mut self.state);
         self.state_bytes = 0;
-        let Share { author, member, end, state: parts, .. } = &mut self.share;
-        let part =
-            EncodedPart::new(STATE, *author, part_name(self.run, *end, *member, parts.len()), sections)?;
+        self.pack(STATE, sections, |share| &mut share.state)
+    }
+
+    fn pack_inputs(&mut self) -> Option<EncodedPart> {
+        let sections = mem::take(&mut self.inputs);
+        self.pack(INPUTS, sections, |share| &mut share.inputs)
+    }
+
+    /// Makes the next of the share's `parts` in a `folder`, unless there are no sections.
+    fn pack(
+        &mut self,
+        folder: &str,
+        sections: Vec<Section>,
+        parts: fn(&mut Share) -> &mut Vec<Part>,
+    ) -> Option<EncodedPart> {
+        let Share { author, member, end, .. } = self.share;
+        let parts = parts(&mut self.share);
+        let part = EncodedPart::new(folder, author, part_name(self.run, end, member, parts.len()), sections)?;
         parts.push(part.description.clone());
         Some(part)
     }

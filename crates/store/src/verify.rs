@@ -4,7 +4,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use ranvier_model::{Digest, NeuronId, NeuronStates, Sample, Spike, Step};
 use serde::Serialize;
 
-use crate::layout::{SPIKES, STATE, checkpoint_key, list_key, window_glob};
+use crate::layout::{INPUTS, SPIKES, STATE, checkpoint_key, list_key, window_glob};
 use crate::log::Restored;
 use crate::part::{RecordedEvent, Section, SectionFilter, SectionKind, malformed};
 use crate::{Activity, Commit, History, Parts, Result, RunHeader, Store, StoreError};
@@ -48,6 +48,8 @@ pub enum PartContent {
     LastState,
     /// The state that a forked run began from. This store alone cannot recompute it.
     FirstState,
+    /// What a controller gave the run in a window. Only a copy of the store can replace it.
+    Inputs,
     /// A connection list. Only the file that it was copied from can replace it.
     List,
     /// A checkpoint of the log that readers would use, though it does not sum up the log's records.
@@ -116,6 +118,7 @@ impl Store {
             PartContent::Spikes => spikes(&latest, damage.end) == spikes(&history, damage.end),
             PartContent::LastState => !superseded,
             PartContent::FirstState
+            | PartContent::Inputs
             | PartContent::List
             | PartContent::LogCheckpoint
             | PartContent::HeaderCopy => true,
@@ -191,7 +194,7 @@ impl Store {
                     in_window(sample.step)
                 })
             }
-            SectionKind::States => false,
+            SectionKind::States | SectionKind::Inputs => false,
         };
         let mut damage = self.inspect_parts(&commit.spikes, PartContent::Spikes, inspect).await?;
 
@@ -207,6 +210,10 @@ impl Store {
                 "does not give the committed digest".into(),
             );
             damage.push(Damage { key, why, end: commit.end(), content: PartContent::Spikes });
+        }
+        if let Some(inputs) = &commit.inputs {
+            let is_sound = |section: Section| section.into_inputs().is_some();
+            damage.extend(self.inspect_parts(inputs, PartContent::Inputs, is_sound).await?);
         }
         Ok(damage)
     }
@@ -231,7 +238,7 @@ impl Store {
                 section.into_states().map(hold).is_some()
             }
             SectionKind::Spikes => all_events(section, |spike: Spike| spike.step <= parts.end),
-            SectionKind::Samples | SectionKind::SamplesOf(_) => false,
+            SectionKind::Samples | SectionKind::SamplesOf(_) | SectionKind::Inputs => false,
         };
         let mut damage = self.inspect_parts(parts, content, inspect).await?;
         held.sort_by_key(|neurons| neurons.start);
@@ -255,7 +262,11 @@ impl Store {
         mut is_sound: impl FnMut(Section) -> bool,
     ) -> Result<Vec<Damage>> {
         let everything = SectionFilter::everything();
-        let folder = if content == PartContent::Spikes { SPIKES } else { STATE };
+        let folder = match content {
+            PartContent::Spikes => SPIKES,
+            PartContent::Inputs => INPUTS,
+            _ => STATE,
+        };
         let mut damage = Vec::new();
         for (key, part) in parts.files(folder).collect::<Vec<_>>() {
             let outcome = self.read_part(&key, part, &everything).await.and_then(|sections| {

@@ -6,7 +6,7 @@ use ranvier_model::{Digest, ListId, Model, ModelError, Network, NeuronId, Seeds,
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
 
-use crate::{Author, RunId};
+use crate::{Author, EditSummary, RunId};
 
 /// The version of `docs/store-format.md` that this code writes. It also reads the earlier ones.
 pub const FORMAT_VERSION: u32 = 3;
@@ -263,6 +263,13 @@ pub struct Commit {
     pub spikes: Parts,
     /// The state at its end, kept until the next commit.
     pub state: Parts,
+    /// What a controller gave the run while that stood at `start` or at a later step before the window's last. They are
+    /// kept for ever.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub inputs: Option<Parts>,
+    /// The edits among all inputs from the run's start through this window.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub edits: Option<EditSummary>,
     /// What happened in the window.
     pub activity: Activity,
     /// What has happened from the run's start through this window.
@@ -366,6 +373,12 @@ pub struct Share {
     pub spikes: Vec<Part>,
     /// Its states and the spikes in flight, if it owns neurons.
     pub state: Vec<Part>,
+    /// A controller's inputs, if this machine saves them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub inputs: Vec<Part>,
+    /// The edits among those.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub edits: Option<EditSummary>,
     /// What its neurons did.
     pub activity: Activity,
 }

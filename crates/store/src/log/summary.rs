@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use super::{Activity, Commit, EpochRecord, Handover, ModelChange, Parts, Record, Repair, RunHeader, Share};
-use crate::{Author, LogViolation, RunId};
+use crate::{Author, EditSummary, LogViolation, RunId};
 
 macro_rules! require {
     ($rule:expr, $($otherwise:tt)+) => {
@@ -171,7 +171,13 @@ impl LogSummary {
         let (epoch, start, is_handed_over) =
             (self.epoch_count(), self.committed(), self.handover().is_some());
         let change_fingerprint = self.change_fingerprint();
+        let inputs = shares
+            .iter()
+            .any(|share| !share.inputs.is_empty())
+            .then(|| Parts { shares: shares.iter().map(|share| share.inputs.clone()).collect(), ..spikes });
         let commit = Commit {
+            inputs,
+            edits: EditSummary::of_all(shares.iter().map(|share| share.edits).chain([self.edits()])),
             epoch,
             is_handed_over,
             change_fingerprint,
@@ -262,7 +268,9 @@ impl LogSummary {
             commit.computing_epoch() == computing_epoch,
             "the window after step {start} names the wrong epoch"
         );
-        for Parts { author, end: saved, shares } in [&commit.spikes, &commit.state] {
+        for Parts { author, end: saved, shares } in
+            [&commit.spikes, &commit.state].into_iter().chain(&commit.inputs)
+        {
             require!(*author == Author::Epoch(computing_epoch), "{author} may not commit step {end}");
             require!(*saved == end, "the state at step {saved} does not end the window");
             require!(shares.len() == members, "the window lacks a share for each member");

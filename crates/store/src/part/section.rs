@@ -22,6 +22,8 @@ pub enum SectionKind {
     States,
     /// Of the recorded variable with this number, which is not 0.
     SamplesOf(u32),
+    /// A controller's, which are in parts of their own.
+    Inputs,
 }
 
 impl SectionKind {
@@ -114,7 +116,7 @@ impl RecordedEvent for Sample {
 }
 
 impl Section {
-    fn new(
+    pub(crate) fn new(
         kind: SectionKind,
         neurons: Range<NeuronId>,
         first_step: Step,

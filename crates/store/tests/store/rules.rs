@@ -9,7 +9,17 @@ use crate::fixture::*;
 /// A silent share of the first epoch.
 fn share(member: usize, end: Step) -> Share {
     let (spikes, state, activity) = Default::default();
-    Share { author: Author::Epoch(1), member, start: 0, end, spikes, state, activity }
+    Share {
+        author: Author::Epoch(1),
+        member,
+        start: 0,
+        end,
+        spikes,
+        state,
+        activity,
+        inputs: Vec::new(),
+        edits: None,
+    }
 }
 
 /// The commit of the next window, from the one share of `author`.
