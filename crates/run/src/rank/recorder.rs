@@ -104,7 +104,8 @@ impl Recorder {
         SavedState::of_in_flight(step, &self.in_flight, neurons)
     }
 
-    fn take_events(&mut self, engine: &mut dyn Engine) -> RankOutput {
+    /// The spikes and samples so far.
+    pub fn take_events(&mut self, engine: &mut dyn Engine) -> RankOutput {
         let step = engine.step();
         let has_arrived = |spike: &Spike| step - spike.step >= self.memory_steps;
         self.in_flight.drain(..self.in_flight.partition_point(has_arrived));

@@ -2,6 +2,7 @@
 
 mod removal;
 mod repair;
+mod replay;
 mod source;
 mod status;
 mod summary;
@@ -11,6 +12,7 @@ pub use removal::{
     SilentMachines, clear_for, is_same_place, refuse_if_in_use, remove_chosen_run, remove_run,
 };
 pub use repair::repair;
+pub use replay::Replay;
 pub use source::{ModelSource, other_numerics, other_wiring};
 pub use status::{MachineStatus, StatusReport, is_finished, is_over};
 pub(crate) use summary::mib;
