@@ -97,3 +97,35 @@ impl fmt::Display for DefinitionError {
 }
 
 impl std::error::Error for DefinitionError {}
+
+/// The problem and the fix for a character outside ASCII where only ASCII has a meaning. Such text was mostly pasted from a
+/// paper and looks right, so the fix never is to drop the character: without its minus, a decay would grow.
+pub fn pasted_character(character: char) -> (String, String) {
+    let code = format!("U+{:04X}", u32::from(character));
+    let plain = match character {
+        _ if character.is_whitespace() => {
+            return (
+                format!("there is a special space ({code})"),
+                "type a plain space in its place".to_owned(),
+            );
+        }
+        '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{2060}'..='\u{2064}' | '\u{feff}' => {
+            return (format!("there is an invisible character ({code})"), "type this line anew".to_owned());
+        }
+        '\u{2010}'..='\u{2015}' | '\u{2212}' | '\u{fe63}' | '\u{ff0d}' => Some("-"),
+        '×' | '·' | '⋅' | '∗' | '∙' => Some("*"),
+        '÷' | '⁄' | '∕' => Some("/"),
+        '≤' => Some("<="),
+        '≥' => Some(">="),
+        '≠' => Some("!="),
+        '²' => Some("**2"),
+        '³' => Some("**3"),
+        '“' | '”' | '„' => Some("\""),
+        _ => None,
+    };
+    let fix = match plain {
+        Some(plain) => format!("type {plain} in its place"),
+        None => "write what it stands for in ASCII, as in tau, uS or sqrt(x)".to_owned(),
+    };
+    (format!("{character} ({code}) is not a plain character"), fix)
+}

@@ -29,7 +29,7 @@ mod units;
 pub use compiled::{Compiled, Recordable, Requirement};
 pub use definition::{Declaration, Definition, Parameter, SampledFunction, SolverMethod, Usage};
 pub use dimensions::{Dimensions, KnownUnits};
-pub use error::{DefinitionError, DefinitionPart, misspelt_name};
+pub use error::{DefinitionError, DefinitionPart, misspelt_name, pasted_character};
 pub use formula::{Formula, Interval};
 pub use machine::{LANES, Program, Register, Routine, Slot};
 /// `exp` and `log` with the same bits on every CPU, for kernels that are written by hand.

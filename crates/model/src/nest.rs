@@ -78,15 +78,19 @@ const NEURON_PARAMS: &[Advice] = &[
     advice(
         "E_ex E_in E_rev",
         "is a reversal potential, and this model has currents",
-        "remove it, or use iaf_cond_exp",
+        "for conductances, use iaf_cond_exp",
     ),
     advice("I_syn_ex I_syn_in", "is a synaptic current, which always starts at 0", "remove it"),
     advice(
         "rho delta",
         "sets the escape noise of NEST's iaf_psc_exp, and thresholds here are sharp",
-        "remove it",
+        "for escape noise, write the neuron's equations with rand() in the threshold",
     ),
-    advice("V_peak Delta_T tau_w a b w", "belongs to the adaptive models", "remove it, or use aeif_psc_exp"),
+    advice(
+        "V_peak Delta_T tau_w a b w",
+        "belongs to the adaptive models",
+        "for adaptation, use aeif_psc_exp",
+    ),
 ];
 
 const SOURCE_PARAMS: &[Advice] = &[

@@ -3,6 +3,7 @@
 
 use std::fmt;
 
+use ranvier_equations::pasted_character;
 use serde::de::{self, DeserializeSeed, Deserializer, MapAccess, SeqAccess, Visitor};
 use serde_json::{Map, Number, Value as Json};
 
@@ -22,7 +23,8 @@ pub(crate) fn parse_json(text: &str) -> Result<Json> {
                 }
                 _ => error.to_string().replace(&format!(" at line {line} column {}", error.column()), ""),
             };
-            syntax_error("JSON", &message, path, Some((line, column)))
+            let near = text.lines().nth(line.saturating_sub(1)).unwrap_or_default();
+            syntax_error("JSON", &message, near, path, Some((line, column)))
         },
     )
 }
@@ -35,7 +37,8 @@ pub(crate) fn parse_toml(text: &str) -> Result<Json> {
             let position = before.map(|before| {
                 (before.split('\n').count(), before.chars().rev().take_while(|&c| c != '\n').count() + 1)
             });
-            syntax_error("TOML", error.message(), path, position)
+            let near = position.and_then(|(line, _)| text.lines().nth(line - 1)).unwrap_or_default();
+            syntax_error("TOML", error.message(), near, path, position)
         },
     )
 }
@@ -46,16 +49,43 @@ const REPEATED: &str = "duplicate key";
 fn syntax_error(
     format: &str,
     message: &str,
+    line: &str,
     path: Vec<PathKey>,
     position: Option<(usize, usize)>,
 ) -> ModelError {
-    let fix = match message {
-        NOT_FINITE => "give a finite number, or leave out a bound that you do not want".to_owned(),
-        REPEATED => "keep only one".to_owned(),
-        _ => format!("make this valid {format}"),
+    // Any other key that is left out gets its default, which for a threshold is far from infinite.
+    let is_bound =
+        matches!(path.last(), Some(PathKey::Name(key)) if ["min", "max", "stop"].contains(&&**key));
+    let (problem, fix) = match (message, foreign_character(line)) {
+        (NOT_FINITE, _) if is_bound => {
+            (message.into(), "give a finite number, or leave it out for no bound".into())
+        }
+        (NOT_FINITE, _) => (
+            message.into(),
+            "give a finite number, which for a threshold that is never reached can be 1e9".into(),
+        ),
+        (REPEATED, _) => (message.into(), "keep only one".into()),
+        (_, Some(character)) => pasted_character(character),
+        (_, None) => (message.into(), format!("make this valid {format}")),
     };
     let place = ErrorPlace { path, line_and_column: position, ..ErrorPlace::default() };
-    ModelError::new(ErrorKind::Syntax, message, fix).at(place)
+    ModelError::new(ErrorKind::Syntax, problem, fix).at(place)
+}
+
+/// The first character of a line that is outside ASCII, and in no string or comment.
+fn foreign_character(line: &str) -> Option<char> {
+    let (mut characters, mut quote) = (line.chars(), None);
+    while let Some(character) = characters.next() {
+        match (quote, character) {
+            (None, '#') => break,
+            (None, '"' | '\'') => quote = Some(character),
+            (None, _) if !character.is_ascii() => return Some(character),
+            (Some('"'), '\\') => drop(characters.next()),
+            (Some(opening), _) if opening == character => quote = None,
+            _ => {}
+        }
+    }
+    None
 }
 
 /// Builds a tree, and keeps the path to what is being read.

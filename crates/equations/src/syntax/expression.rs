@@ -89,7 +89,7 @@ impl<'a> Parser<'a> {
                 None => ExpressionKind::Name(Name { name, index: self.index()? }),
             }
         } else {
-            return self.expected("a value", "add a number or a name, or remove the operator before it");
+            return self.expected("a value", "add a number or a name");
         };
         Ok(Expression { line: self.here().line, form })
     }

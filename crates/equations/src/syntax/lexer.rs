@@ -1,6 +1,6 @@
 //! From a text to its tokens.
 
-use crate::error::{Result, TextLocation};
+use crate::error::{Result, TextLocation, pasted_character};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum TokenKind {
@@ -19,24 +19,29 @@ pub struct Token<'a> {
 }
 
 /// The longer ones come first.
-const SYMBOLS: [&str; 26] = [
-    "**", "//", "<=", ">=", "==", "!=", "+=", "-=", "*=", "/=", "+", "-", "*", "/", "%", "^", "<", ">", "=",
-    "(", ")", "[", "]", ",", ":", ";",
+const SYMBOLS: [&str; 29] = [
+    "**=", "//=", "%=", "**", "//", "<=", ">=", "==", "!=", "+=", "-=", "*=", "/=", "+", "-", "*", "/", "%",
+    "^", "<", ">", "=", "(", ")", "[", "]", ",", ":", ";",
 ];
 
 pub fn tokens(origin: TextLocation<'_>) -> Result<Vec<Token<'_>>> {
     // The line of each bracket that is still open.
     let (mut tokens, mut open) = (Vec::new(), Vec::new());
     for (line, text) in (1..).zip(origin.text.lines()) {
-        let mut rest = text.trim_start();
-        while !rest.is_empty() && !rest.starts_with('#') {
+        let code = text.split('#').next().unwrap_or_default();
+        if let Some(foreign) = code.chars().find(|c| !c.is_ascii() && !c.is_whitespace()) {
+            let (problem, fix) = pasted_character(foreign);
+            return origin.at(line).refuse(problem, fix);
+        }
+        let mut rest = code.trim_start();
+        while !rest.is_empty() {
             let (kind, len) = first_token(origin.at(line), rest)?;
             match &rest[..len] {
                 "(" => open.push(line),
                 ")" if open.pop().is_none() => {
                     return origin
                         .at(line)
-                        .refuse("this \")\" closes nothing", "remove it, or add its \"(\"");
+                        .refuse("this \")\" closes nothing", "check the brackets of this line");
                 }
                 _ => {}
             }
@@ -86,7 +91,7 @@ fn first_token(origin: TextLocation, text: &str) -> Result<(TokenKind, usize)> {
         '?' => "write \"a if condition else b\"",
         '\'' => "write derivatives as in \"dv/dt = ...\"",
         '\\' => "to go on in the next line, put the expression in brackets",
-        _ => "remove it, and write names with the letters a to z, digits and \"_\"",
+        _ => "write operators as in Python, and names with the letters a to z, digits and \"_\"",
     };
     origin.refuse(format!("{first:?} has no meaning here"), fix)
 }

@@ -167,7 +167,8 @@ impl<'a> Parser<'a> {
 
     fn statement(&mut self) -> Result<Statement<'a>> {
         let target = self.name()?;
-        let Some(Token { text, line, .. }) = self.take(&["=", "+=", "-=", "*=", "/="]) else {
+        let Some(Token { text, line, .. }) = self.take(&["=", "+=", "-=", "*=", "/=", "//=", "%=", "**="])
+        else {
             return self.expected("\"=\"", "write statements as in \"v = V_reset\" or \"w += b\"");
         };
         let mut value = self.expression()?;

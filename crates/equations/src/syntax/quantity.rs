@@ -88,9 +88,10 @@ impl Parser<'_> {
     fn unknown_unit<T>(&self, name: &str) -> Result<T> {
         let fix = match units::misspelt_unit(name) {
             Some(meant) => format!("did you mean {meant:?}?"),
-            None => {
-                "write an SI unit by its name or its symbol, with a prefix of one letter if any".to_owned()
-            }
+            None => format!(
+                "write one of these by its name or its symbol, with a prefix of one letter if any: {}",
+                units::unit_names().join(", ")
+            ),
         };
         self.here().refuse(format!("unknown unit {name:?}"), fix)
     }

@@ -86,6 +86,10 @@ pub fn call(
     let names = FUNCTIONS.map(|usage| usage.split('(').next().unwrap_or(usage));
     match names.iter().position(|name| *name == function) {
         Some(at) => origin.refuse(format!("{function} cannot take this"), format!("write {}", FUNCTIONS[at])),
+        None if function == "poisson" => origin.refuse(
+            "poisson() is not supported",
+            "give the population a \"poisson\" drive, whose spikes arrive at a receptor",
+        ),
         None => {
             let fix = format!("give its samples in the params, or choose from {}", names.join(", "));
             origin.unknown("function", function, &names, &fix)

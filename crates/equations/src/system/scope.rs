@@ -391,6 +391,10 @@ impl<'a, 'b> Scope<'a, 'b> {
         let value = match name {
             "t" => rounding::time(self.graph),
             "dt" => self.graph.constant(self.usage.dt_ms).into(),
+            "t_in_timesteps" => {
+                let time = [rounding::time(self.graph), self.graph.constant(self.usage.dt_ms).into()];
+                functions::call(self.graph, origin, "timestep", &time)?
+            }
             "i" => self.graph.slot(Slot::Index).into(),
             "N" => self.graph.constant(self.usage.size.into()).into(),
             "inf" => self.graph.constant(f64::INFINITY).into(),

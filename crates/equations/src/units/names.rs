@@ -42,6 +42,8 @@ pub const BASES: &[Base] = &[
     base(&["kelvin"], "K", [0, 0, 0, 0, 0, 1], 0, "K"),
     base(&["joule"], "J", [1, 1, 1, 0, 0, 0], 18, "aJ"),
     base(&["watt"], "W", [0, 1, 1, 0, 0, 0], 15, "fW"),
+    base(&["newton"], "N", [1, 1, 1, -1, 0, 0], 12, "pN"),
+    base(&["pascal"], "Pa", [1, 1, 1, -3, 0, 0], 0, "Pa"),
     base(&["gram", "gramme"], "g", [3, 1, 1, -2, 0, 0], 9, "ng"),
 ];
 
@@ -69,6 +71,11 @@ const COMMON_SYMBOLS: [&str; 25] = [
 /// The unit with this name or symbol, which may have a prefix, and a 2 or a 3 at its end for a square or a cube.
 pub fn unit(name: &str) -> Option<Unit> {
     find(name, |base, rest| base.names.contains(&rest) || base.symbol == rest)
+}
+
+/// The first name of each unit.
+pub fn unit_names() -> Vec<&'static str> {
+    BASES.iter().map(|base| base.names[0]).collect()
 }
 
 pub fn is_unit_in_expressions(name: &str) -> bool {

@@ -24,6 +24,7 @@ fn expressions_mean_what_they_do_in_python() {
         ("1.5e1 + .5 + 2.E-1*5", 16.5),
         ("x*nA * 2*Mohm / volt", 0.006),
         ("x*second * 2*Hz + 1*nF/uS", 7.0),
+        ("(x*newton*meter/joule  # not −1 µN\n + 2*pascal*meter**2/newton)", 5.0),
         ("(1 +  # a comment\n x)\n * 2", 8.0),
     ];
     for (text, wanted) in cases {
@@ -48,6 +49,17 @@ fn each_statement_sees_those_before_it() {
     let mut neuron = Neuron::new(&definition, &[]);
     neuron.run(1);
     assert_eq!(["a", "b", "c"].map(|name| neuron.get(name)), [2.0, 1.0, 2.1]);
+}
+
+#[test]
+fn each_arithmetic_operator_can_assign() {
+    let definition = Definition {
+        update: "a = t_in_timesteps; a %= 4; b = 7; b //= 2; b **= 2".into(),
+        ..equations("a : integer\nb : 1")
+    };
+    let mut neuron = Neuron::new(&definition, &[]);
+    neuron.run(7);
+    assert_eq!(["a", "b"].map(|name| neuron.get(name)), [3.0, 9.0]);
 }
 
 #[test]

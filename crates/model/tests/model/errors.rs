@@ -30,6 +30,24 @@ fn bad_text_is_located() {
         ("a.toml", "dt = 1\ndt = 2", "line 2, column 1: duplicate key; keep only one"),
         ("a.toml", "[[populations]]\nsize = nan", "line 2, column 8: populations.0.size: NaN and infinity"),
         ("a.toml", "name = \"é", "line 1, column 10: "),
+        ("a.toml", "name\u{a0}= \"m\"", "line 1, column 5: there is a special space (U+00A0); type a plain"),
+        ("a.toml", "name = \"é\" 1 # ü", "line 1, column 12: unexpected"),
+        (
+            "a.toml",
+            "dt = \u{2212}1",
+            "line 1, column 6: \u{2212} (U+2212) is not a plain character; type - in",
+        ),
+        ("a.json", "{“dt”: 1}", "line 1, column 2: “ (U+201C) is not a plain character; type \" in"),
+        (
+            "a.toml",
+            "V_th = inf",
+            "line 1, column 8: V_th: NaN and infinity are not allowed; give a finite number, which",
+        ),
+        (
+            "a.toml",
+            "max = inf",
+            "line 1, column 7: max: NaN and infinity are not allowed; give a finite number, or leave",
+        ),
         ("a", "dt = 0.1", "\"populations\" is missing; add it"),
     ];
     let folder = tempfile::tempdir().unwrap();
