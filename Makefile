@@ -1,4 +1,4 @@
-# Needs Rust and Python 3.11 or later, and strace and faketime for the tests. Everything else goes into .venv and target.
+# Needs Rust and Python 3.11 or later, and for the tests what CONTRIBUTING.md lists. Everything else goes into .venv and target.
 
 PYTHON ?= python3
 BIN := $(CURDIR)/.venv/bin
@@ -7,53 +7,76 @@ PYNN_VERSION := 0.13.0
 PYNN := $(CURDIR)/target/pynn-$(PYNN_VERSION)
 CORES ?= $(shell nproc)
 
-.PHONY: demo test test-rust test-python test-known-issues test-pynn test-s3 test-cephfs test-mpi test-mpich test-slurm mutants lint docs pages pictures validate bench bench-brian bench-mpi wheel test-wheel build package
+# With FEATURES=mpi the Rust tests include those of MPI, which take Open MPI and libclang.
+TEST_BUILD := --locked --workspace --features '$(FEATURES)'
+PYTEST := $(BIN)/pytest -p no:cacheprovider
+SUITES := test-rust test-python test-pynn test-faults test-known-issues
+# Most Python tests start a simulation with several threads.
+WORKERS := $(shell echo $$(( ($(CORES) + 3) / 4 )))
+
+# The suites whose tests rest on timeouts get 3 of every 8 cores to themselves. On a small machine, the suites take turns.
+ifeq ($(shell test $(CORES) -ge 16 && echo many),many)
+cores = $(shell $(PYTHON) -c 'import os; print(*sorted(os.sched_getaffinity(0))[$(1)], sep=",")')
+QUIET_CORES := taskset --cpu-list $(call cores,:$(CORES) * 3 // 8)
+SHARED_CORES := taskset --cpu-list $(call cores,$(CORES) * 3 // 8:)
+JOBS := $(CORES)
+else
+JOBS := 1
+endif
+
+.PHONY: demo test $(SUITES) build-tests test-s3 ceph test-cephfs test-mpich test-slurm mutants lint lint-rust lint-python docs
+.PHONY: pages pictures validate bench bench-brian bench-mpi wheel test-wheel build package
 
 demo: build
 	$(RANVIER) run examples/microcircuit.json --out scratch/demo --overwrite --duration 1000
 	$(RANVIER) report scratch/demo scratch/demo.html
 	@printf '\nOpen the report in a browser: file://%s\n' '$(CURDIR)/scratch/demo.html'
 
-test: test-rust test-python
+# First all that the suites need is built, on all cores. Then they run side by side. Each prints its output when it has ended.
+test:
+	$(MAKE) --jobs $(JOBS) --output-sync --keep-going build package build-tests $(PYNN) $(BESIDE_BUILDS)
+	$(MAKE) --jobs $(JOBS) --output-sync --keep-going --assume-old build --assume-old package $(SUITES) $(BESIDE_SUITES)
+
+build-tests:
+	cargo test $(TEST_BUILD) --no-run
 
 test-rust:
-	cargo test --locked --workspace
+	$(SHARED_CORES) cargo nextest run $(TEST_BUILD)
+	$(SHARED_CORES) cargo test $(TEST_BUILD) --doc
 
-# One worker for each 8 cores, since most tests start a simulation with several threads. Those with faults rest on timeouts,
-# so they get the machine to themselves.
 test-python: build package
-	$(BIN)/pytest --ignore tests/under_faults --ignore tests/known_issues --numprocesses $$(( $(CORES) / 8 )) --dist loadfile
-	$(BIN)/pytest tests/under_faults
+	$(SHARED_CORES) $(PYTEST) --ignore tests/under_faults --ignore tests/known_issues --numprocesses $(WORKERS) --dist loadfile
 
-# The open bugs, as expected failures. Most of their time is waiting, so there is a worker for each 4 cores.
+test-faults: build package
+	$(QUIET_CORES) $(PYTEST) tests/under_faults
+
+# The open bugs, as expected failures. Most of their time is waiting.
 test-known-issues: build package
-	$(BIN)/pytest tests/known_issues --numprocesses $$(( ($(CORES) + 3) / 4 )) --dist worksteal
+	$(QUIET_CORES) $(PYTEST) tests/known_issues --numprocesses $$(( ($(WORKERS) + 1) / 2 )) --dist worksteal
 
 # PyNN's own scenarios and examples, which only its source distribution has.
 test-pynn: package $(PYNN)
-	cd $(PYNN) && PYTHONPATH=$(CURDIR)/tests/pynn $(BIN)/pytest -p scenarios -ra test/system/scenarios $(ARGS)
-	PYNN_SOURCE=$(PYNN) $(BIN)/pytest tests/pynn/test_examples.py
+	cd $(PYNN) && PYTHONPATH=$(CURDIR)/tests/pynn $(SHARED_CORES) $(PYTEST) -p scenarios -ra test/system/scenarios $(ARGS)
+	PYNN_SOURCE=$(PYNN) $(SHARED_CORES) $(PYTEST) tests/pynn/test_examples.py
 
-$(PYNN): | package
+$(PYNN): | $(BIN)/maturin
 	$(BIN)/pip download --quiet --no-deps --no-binary PyNN --dest target PyNN==$(PYNN_VERSION)
 	tar --extract --file $(PYNN).tar.gz --directory target
 
 # Apart from `make test`, since it takes Ceph from Debian's packages.
-# With --workspace, the build of `make test` serves again. For one package alone, its dependencies would get other features.
-test-s3: build package
-	tools/ceph/with-ceph.sh cargo test --locked --workspace --test store s3 -- --ignored
-	tools/ceph/with-ceph.sh $(BIN)/pytest tests/package/test_s3.py
-	tools/ceph/with-ceph.sh $(BIN)/pytest tests/under_faults -k ceph
+test-s3: build package ceph
+	$(QUIET_CORES) tools/ceph/with-ceph.sh cargo test $(TEST_BUILD) --test store s3 -- --ignored
+	$(QUIET_CORES) tools/ceph/with-ceph.sh $(PYTEST) tests/package/test_s3.py
+	$(QUIET_CORES) tools/ceph/with-ceph.sh $(PYTEST) tests/under_faults -k ceph
+
+ceph:
+	tools/ceph/unpack.sh target/ceph
 
 # As root, with /dev/fuse.
 test-cephfs: build package
 	tools/ceph/with-cephfs.sh 3 $(BIN)/pytest tests/under_faults/test_cephfs.py
 
-# These three take Open MPI and libclang, and the last two also MPICH and Slurm: see docs/clusters.md.
-test-mpi:
-	cargo test --locked --workspace --features mpi --test mpi
-	cargo test --locked --workspace --features mpi --test processes mpi::
-
+# These two take libclang, Open MPI, and MPICH or Slurm: see docs/clusters.md.
 test-mpich:
 	MPICC=mpicc.mpich cargo build --locked --release -p ranvier-cli --features mpi --target-dir target/mpich
 	RANVIER=target/mpich/release/ranvier tools/clusters/check-mpich.sh
@@ -71,10 +94,16 @@ mutants:
 		--jobs $$(( ($(CORES) + 3) / 4 )) --timeout 60 --cargo-arg=--tests \
 		--cargo-arg=--config=profile.dev.package.ranvier-store.opt-level=0 $(ARGS)
 
-lint: package
+lint: lint-rust lint-python
+
+# In a folder of its own, so that it need not wait for the build of the tests.
+CLIPPY := cargo clippy --locked --workspace --all-targets --target-dir target/lint
+lint-rust:
 	cargo fmt --all --check
-	cargo clippy --locked --workspace --all-targets -- -D warnings
-	if command -v mpicc; then cargo clippy --locked --workspace --all-targets --features mpi -- -D warnings; fi
+	$(CLIPPY) -- -D warnings
+	$(if $(FEATURES),$(CLIPPY) --features '$(FEATURES)' -- -D warnings)
+
+lint-python: package
 	$(BIN)/ruff format --check
 	$(BIN)/ruff check
 	$(BIN)/mypy
@@ -112,14 +141,15 @@ bench-mpi: package
 # A wheel for any Linux with glibc 2.17 or later, in target/wheels. Zig links it against that old library.
 wheel: $(BIN)/maturin
 	$(BIN)/pip install --quiet ziglang
-	PATH="$(BIN):$$PATH" maturin build --locked --release --zig --compatibility manylinux2014 --out target/wheels
+	PATH="$(BIN):$$PATH" maturin build --locked --release --strip --zig --compatibility manylinux2014 --out target/wheels
 
 # Installs that wheel where there is neither Rust nor a compiler, and runs the tutorial.
 test-wheel: wheel
 	PYTHON=$(PYTHON) tools/check-wheel.sh target/wheels/ranvier-*manylinux*.whl
 
+# Naming both packages gives their dependencies the same features, so that one build of those serves `package` too.
 build:
-	cargo build --locked --release
+	cargo build --locked --release -p ranvier-cli -p ranvier-python --bin ranvier
 
 package: $(BIN)/maturin
 	VIRTUAL_ENV=$(CURDIR)/.venv $(BIN)/maturin develop --locked --release --extras docs,lint,nest,pynn,test

@@ -133,16 +133,10 @@ def test_overwriting_on_s3_spares_a_live_run_and_a_neighbour(model: rv.Model) ->
 
 def with_clock(offset: str, *arguments: object) -> list[str]:
     """The command on a machine whose wall clock is off. Its monotonic clock is sound, as it would be."""
-    return [
-        "faketime",
-        "--exclude-monotonic",
-        "-f",
-        offset,
-        sys.executable,
-        "-m",
-        "ranvier",
-        *map(str, arguments),
-    ]
+    # The command `faketime` would fail on what an earlier one of the same pid left behind when it was killed.
+    (library,) = Path("/usr/lib").glob("*/faketime/libfaketime.so.1")
+    settings = [f"LD_PRELOAD={library}", f"FAKETIME={offset}", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
+    return ["env", *settings, sys.executable, "-m", "ranvier", *map(str, arguments)]
 
 
 def test_machines_whose_clocks_are_hours_off_make_one_run(model: rv.Model) -> None:

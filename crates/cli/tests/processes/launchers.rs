@@ -38,13 +38,9 @@ fn the_allocation_limits_memory() {
 }
 
 #[test]
-#[cfg(not(feature = "mpi"))]
-fn a_build_without_mpi_says_how_to_get_it() {
+fn ranks_start_under_valgrind() {
     let lab = Lab::new();
-    let mpirun = lab.under("env OMPI_COMM_WORLD_RANK=1 OMPI_COMM_WORLD_SIZE=2 OMPI_COMM_WORLD_LOCAL_SIZE=2");
-    for (lab, options) in [(&lab, "--transport mpi"), (&mpirun, "")] {
-        assert!(
-            lab.refusal(&format!("run model --out store --duration 10 {options}")).contains("--features mpi")
-        );
-    }
+    let valgrind = lab.under("valgrind --quiet --tool=none --trace-children=yes");
+    let digest = |lab: &Lab, store| lab.run(store, 2.0, "--timeout 120")["spike_digest"].clone();
+    assert_eq!(digest(&valgrind, "watched"), digest(&lab, "plain"));
 }

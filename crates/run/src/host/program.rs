@@ -1,7 +1,7 @@
 //! Starting this very program again.
 
 use std::ffi::OsString;
-use std::fs;
+use std::fs::File;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
@@ -14,8 +14,9 @@ const OWN_PROGRAM: &str = "/proc/self/exe";
 /// first one names, or deleted it. Then the program that is running stands in, unless that is only an interpreter.
 pub fn own_command(words: &[OsString]) -> io::Result<Command> {
     let (program, arguments) = words.split_first().ok_or(io::ErrorKind::InvalidInput)?;
+    // Under valgrind, only opening the link leads to this program. Asking for its metadata describes valgrind's own.
     let [named, running] = [program.as_os_str(), OWN_PROGRAM.as_ref()]
-        .map(|path| fs::metadata(path).ok().map(|it| (it.dev(), it.ino())));
+        .map(|path| File::open(path).and_then(|file| file.metadata()).ok().map(|it| (it.dev(), it.ino())));
     // Otherwise the name is better, since `top` shows its last part.
     let is_replaced = arguments.is_empty() && running.is_some() && named != running;
     let mut command = Command::new(if is_replaced { OWN_PROGRAM.as_ref() } else { program.as_os_str() });
