@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: how it showed, who found it, its cause, the fix, its test and its cost. Those that are open are in [the README](../../docs/known-issues.md).
+One entry for each bug: how it showed, who found it, its cause, the fix, its test and its cost. Those that are open are in [the known issues](../../docs/known-issues.md).
 "The audit of e943d4d" is the search for bugs with which this work began.
 
 ## What the fixes cost together
@@ -117,6 +117,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Wrong numbers
 
+- [Advice that made a wrong model](advice-that-made-a-wrong-model.md)
 - [A refractory period that changes gave other spikes than in Brian](a-changing-refractory-period.md)
 - [The synapses of a list on a union moved to other neurons in a sweep](a-list-moved-to-other-neurons.md)
 - [A long sample of a function ended some steps early](a-long-sample-ended-early.md)
