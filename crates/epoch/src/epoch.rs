@@ -61,6 +61,9 @@ pub struct EpochMetadata {
     /// The last step of the longest launch in this epoch, or in those that it goes on from, if that is beyond its own end.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub longest_until: Option<Step>,
+    /// The [controller](crate::Settings::controller) that steers it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub controller: Option<u64>,
 }
 
 /// No result depends on a plan, and the next epoch can be planned without the last one's.

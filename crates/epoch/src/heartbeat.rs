@@ -24,6 +24,9 @@ pub(crate) struct Heartbeat {
     pub role: MachineRole,
     pub capacity: Machine,
     pub until: Step,
+    /// See [`Settings::controller`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub controller: Option<u64>,
     /// It has been asked to stop.
     pub leaving: bool,
     /// How often its ranks have been restarted.
@@ -131,6 +134,7 @@ impl Heartbeat {
             },
             capacity: host.capacity,
             until: settings.until,
+            controller: settings.controller,
             leaving: false,
             restarts: 0,
             listeners: None,

@@ -37,6 +37,7 @@ mod roll;
 mod settings;
 mod standstill;
 mod status;
+mod steering;
 mod timing;
 mod windows;
 
@@ -55,5 +56,6 @@ pub use rate_limit::check_rate_limit;
 pub use settings::*;
 pub use standstill::{Standstill, Waiter};
 pub use status::{MachineState, Silence, State, Status, status, watched_status};
+pub use steering::*;
 pub use timing::Timing;
 pub use windows::{Position, Proposal, Schedule, WINDOWS_AHEAD, WindowLength, WindowTracker};

@@ -12,7 +12,7 @@ use ranvier_store::{Piece, RunId, SavedState};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::{DeadEnd, Position, Process, Schedule, Standstill, WindowTracker};
+use crate::{DeadEnd, Position, Process, Reply, Schedule, Standstill, Steer, WindowTracker};
 
 /// The ranks of one machine. They are already starting when the protocol is handed them, and it never ends them.
 pub trait LocalRanks {
@@ -82,6 +82,13 @@ pub enum Command {
     Schedule(Schedule),
     /// Everything up to this step is committed.
     Committed(Step),
+    /// The controller's word. It does not come from the protocol.
+    Steer {
+        /// Ranks in any other epoch ignore it.
+        epoch: u64,
+        /// What it says.
+        steer: Steer,
+    },
     /// Drop whatever is being done, and wait.
     Halt,
 }
@@ -92,11 +99,12 @@ impl Command {
         matches!(self, Self::Begin(_) | Self::Halt)
     }
 
-    /// Gives a command about windows to the tracker of a rank that has taken `step`, and gives back any other.
+    /// Gives a command about windows or steering to the tracker of a rank that has taken `step`, and gives back any other.
     pub fn unless_for(self, windows: &mut WindowTracker, step: Step) -> Option<Self> {
         match self {
             Self::Schedule(schedule) => windows.follow(schedule, step, Instant::now()),
             Self::Committed(committed) => windows.commit(committed),
+            Self::Steer { epoch, steer } => windows.steer(epoch, steer),
             other => return Some(other),
         }
         None
@@ -240,6 +248,8 @@ pub enum RankEvent {
         /// Of all its ranks.
         standstill: Standstill,
     },
+    /// For the controller, and not for the protocol.
+    Reply(Reply),
     /// A rank cannot reach `peer`. It waits, with its other links open so that nobody blames it in turn.
     LinkBroken {
         /// From the assignment.
@@ -282,15 +292,16 @@ pub enum RankEvent {
 
 impl RankEvent {
     /// The epoch that it speaks of, if it speaks of one.
-    pub fn epoch(&self) -> Option<u64> {
+    pub fn epoch_mut(&mut self) -> Option<&mut u64> {
         match self {
-            Self::Piece(piece) => Some(piece.epoch),
-            Self::Loaded { epoch, .. }
+            Self::Piece(piece) => Some(&mut piece.epoch),
+            Self::Reply(Reply { epoch, .. })
+            | Self::Loaded { epoch, .. }
             | Self::Position { epoch, .. }
             | Self::Progress { epoch, .. }
             | Self::LinkBroken { epoch, .. }
             | Self::BuildFailed { epoch, .. }
-            | Self::Probed { epoch, .. } => Some(*epoch),
+            | Self::Probed { epoch, .. } => Some(epoch),
             Self::Ready(_)
             | Self::Refused { .. }
             | Self::Lost { .. }

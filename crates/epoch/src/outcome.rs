@@ -159,6 +159,11 @@ pub enum Error {
         /// What stands in the way.
         reason: String,
     },
+    /// Steps have been committed that this machine's controller has not steered.
+    #[error(
+        "another launch has taken the run further, without this script's inputs; give each simulation its own store"
+    )]
+    Overtaken,
     /// The one machine of the run is too small.
     #[error("{0}")]
     TooLarge(String),

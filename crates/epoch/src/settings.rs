@@ -58,6 +58,9 @@ pub struct ParentPin {
 pub struct Settings {
     /// The last step. The run goes as far as its most ambitious machine, and each leaves at its own end.
     pub until: Step,
+    /// If the run is [open-ended](crate::OPEN_END), a random number that its controller has given all its machines. Machines
+    /// work together only if they agree on this.
+    pub controller: Option<u64>,
     /// The leader's value holds.
     pub window: WindowLength,
     /// The size of the files in which this machine saves. It holds a few of them at a time.
@@ -68,6 +71,8 @@ pub struct Settings {
     pub handover_memory: Option<Arc<dyn HandoverMemory>>,
     /// How many machines to wait for at the start. With 1 and no `spare`, this machine neither joins nor admits others.
     pub machines: usize,
+    /// So many of those are known to be lost already, and are not waited for.
+    pub lost_machines: usize,
     /// The run waits rather than go on with fewer.
     pub min_machines: usize,
     /// Take part only if fewer than `machines` others are there, or they cannot hold the model.
@@ -95,11 +100,13 @@ impl Settings {
     pub fn new(until: Step, window: WindowLength) -> Self {
         Self {
             until,
+            controller: None,
             window,
             part_bytes: PART_BYTES,
             kept_state_bytes: 0,
             handover_memory: None,
             machines: 1,
+            lost_machines: 0,
             min_machines: 1,
             spare: false,
             timeouts: Timeouts::default(),
@@ -129,4 +136,6 @@ pub enum Interrupt {
     Stop,
     /// Leave at once: Ctrl-C.
     Abort,
+    /// Leave an open-ended run, all of whose steps are committed.
+    Finish,
 }

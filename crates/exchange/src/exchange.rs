@@ -38,6 +38,8 @@ pub struct Exchange {
     /// For each of them, how many payloads a spike has.
     slots: Vec<usize>,
     start: Step,
+    /// No batch that reaches this step waits for its period.
+    flushed: Step,
     inlets: Vec<Inlet>,
     /// Each channel's [`key`], ascending, with its inlet.
     inlet_of: Vec<(u64, usize)>,
@@ -110,6 +112,7 @@ impl Exchange {
             populations: network.populations.iter().map(|population| population.neurons.clone()).collect(),
             slots: network.populations.iter().map(|population| population.spike_factors.len()).collect(),
             start,
+            flushed: start,
             inlet_of: channels
                 .into_iter()
                 .map(|((from, channel), index)| (key(from, channel), index))
@@ -162,6 +165,24 @@ impl Exchange {
         self.pace.reach(through);
     }
 
+    /// Sends and forwards all spikes through `step` without waiting for the channels' periods. If every rank does this once
+    /// it has published that step, all come to [lack](Self::lacking) none of them.
+    pub fn flush(&mut self, step: Step) {
+        self.flushed = step;
+        for (place, outlet) in self.outlets.iter_mut().enumerate() {
+            if outlet.hurry(step, &self.sources) {
+                self.ready.push_back(place);
+            }
+        }
+    }
+
+    /// A peer from whom the engine's spikes through the step of the last [`flush`](Self::flush) have yet to come.
+    pub fn lacking(&self) -> Option<Rank> {
+        let mut slowest = self.taken.iter().map(|&(_, place)| &self.slowest[place]);
+        let late = slowest.find(|slowest| slowest.through < Some(self.flushed))?;
+        Some(self.inlets[late.source()].route.from)
+    }
+
     /// Takes in a frame: all of it or, if any of it is wrong, none.
     pub fn handle(&mut self, from: Rank, frame: &[u8]) -> Result<(), ProtocolError> {
         let refused = |violation| ProtocolError { peer: from, violation };
@@ -197,6 +218,8 @@ impl Exchange {
             for outlet in self.outlets[first..].iter_mut().take_while(|outlet| outlet.route.to == to) {
                 if outlet.is_ready() {
                     outlet.write_batch(&self.sources, &self.populations, &mut self.frames);
+                    // A forwarder's sources may not all have come that far.
+                    outlet.hurry(self.flushed, &self.sources);
                 }
             }
             self.frames.close(to);

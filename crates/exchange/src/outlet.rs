@@ -87,6 +87,16 @@ impl Outlet {
         arrived && self.is_ready()
     }
 
+    /// Has its next batch go as soon as all sources are complete through `step`, and says whether they are.
+    pub fn hurry(&mut self, step: Step, sources: &[BatchSource]) -> bool {
+        if self.sent >= Some(step) || self.due <= step {
+            return false;
+        }
+        self.due = step;
+        self.lagging = self.sources.iter().filter(|&&index| sources[index].through < Some(step)).count();
+        self.is_ready()
+    }
+
     pub fn is_ready(&self) -> bool {
         self.lagging == 0 && self.sent < Some(self.due)
     }

@@ -190,6 +190,7 @@ impl<R: LocalRanks, S: HintSocket> Driver<'_, R, S> {
                 Some(interrupt) = interrupts.next() => match interrupt {
                     Interrupt::Stop => self.protocol.handle_stop_request(),
                     Interrupt::Abort => return Ok(Ending::Aborted),
+                    Interrupt::Finish => return Ok(Ending::Finished),
                 },
                 answer = self.planning.next() => self.protocol.leadership.handle_answer(&self.protocol.known, answer),
                 response = self.requests.calls.next(intervals, self.hints.next_round) => {

@@ -284,7 +284,8 @@ impl Leader {
         let Some((reason, since)) = self.vacancy.clone().filter(|_| !view.me.leaving) else {
             return Decision::Wait(None);
         };
-        let Settings { machines, min_machines, .. } = *view.settings;
+        let Settings { machines, lost_machines, min_machines, .. } = *view.settings;
+        let machines = machines.saturating_sub(lost_machines);
         let mut selection = MemberSelection::of(view, self.since, |id| self.eligibility(view, id, None));
         // Among many machines, some are always a little late. Following each such change, no plan would ever be in time.
         self.planned_for.take_if(|ids| !selection.hold_to(view, ids));

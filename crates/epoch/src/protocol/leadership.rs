@@ -13,7 +13,7 @@ use crate::detector::Liveness;
 use crate::heartbeat::{Heartbeat, MachineRole, Saved};
 use crate::leader::{Decision, Leader, check_for_lost_messages};
 use crate::planning::Answer;
-use crate::{DeadEnd, Epoch, EpochMetadata, Error, Member, Timing};
+use crate::{DeadEnd, Epoch, EpochMetadata, Error, Member, OPEN_END, Timing};
 
 pub(crate) struct Leadership<'a> {
     /// Set while this machine leads the latest epoch.
@@ -220,6 +220,7 @@ impl<'a> Leadership<'a> {
                 relieved,
                 dead_end: None,
                 longest_until: (longest > until).then_some(longest),
+                controller: settings.controller,
             },
         };
         NextRecord::Epoch(Box::new(epoch))
@@ -237,7 +238,7 @@ fn longest_until(known: &Knowledge, members: &[&Heartbeat]) -> Step {
         let ends = || last.members.iter().map(|member| member.until).chain([last.until]);
         has_same_model && launches().any(|it| last.involves(it.id()) || ends().any(|end| end == it.until))
     };
-    let inherited = log.epoch.as_ref().filter(goes_on).map(Epoch::run_until);
+    let inherited = log.epoch.as_ref().filter(goes_on).map(Epoch::run_until).filter(|&end| end != OPEN_END);
     launches().map(|it| it.until).chain(inherited).fold(known.settings.until, Ord::max)
 }
 

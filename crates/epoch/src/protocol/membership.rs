@@ -225,8 +225,9 @@ impl Membership {
             std::mem::replace(&mut known.heartbeat.is_still_building, is_building) != is_building;
     }
 
-    pub fn handle_rank_event(&mut self, known: &mut Knowledge, event: RankEvent) -> Result<(), Error> {
-        let current = self.current.as_mut().filter(|current| event.epoch() == Some(current.epoch.number));
+    pub fn handle_rank_event(&mut self, known: &mut Knowledge, mut event: RankEvent) -> Result<(), Error> {
+        let current =
+            self.current.as_mut().filter(|current| event.epoch_mut().copied() == Some(current.epoch.number));
         match (event, current) {
             (RankEvent::Ready(listeners), _) => {
                 (known.heartbeat.listeners, known.news.is_unwritten) = (Some(listeners), true)
@@ -251,7 +252,7 @@ impl Membership {
                     current.note_step(known, end);
                 }
             }
-            (_, None) => {}
+            (RankEvent::Reply(_), _) | (_, None) => {}
             (RankEvent::Loaded { neurons, .. }, Some(current)) => {
                 current.loading.iter_mut().for_each(|loading| loading.acknowledge(neurons));
             }

@@ -67,7 +67,14 @@ impl<'a> Protocol<'a> {
         let mut interpreted = None;
         for record in records {
             match record {
-                Record::Commit(commit) => self.handle_commit(&commit, window)?,
+                Record::Commit(commit) => {
+                    let committing = interpreted.as_ref().or(self.known.log.epoch.as_ref());
+                    let ours = self.known.settings.controller;
+                    if ours.is_some() && committing.is_none_or(|epoch| epoch.metadata.controller != ours) {
+                        return Err(Error::Overtaken);
+                    }
+                    self.handle_commit(&commit, window)?
+                }
                 Record::Epoch(record) => {
                     window = record.window_steps;
                     self.maintenance.epoch_began(&record);

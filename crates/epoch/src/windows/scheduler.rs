@@ -6,6 +6,7 @@ use ranvier_model::Step;
 use tokio::time::Instant;
 
 use super::{Position, Schedule, WINDOW_TIME, WindowLength, multiple_after};
+use crate::OPEN_END;
 
 /// A window lasts at least this many times as long as the ranks stand still to save it.
 const TIME_OVER_STALL: u32 = 25;
@@ -202,7 +203,8 @@ impl WindowScheduler {
         // A window that would still be on its way to the store when the run ends only delays the last commit.
         let is_nearly_over =
             position.step_after(self.cycle_time.get().max(self.saving_time.get())) >= self.until;
-        situation.now - window_began >= time.max(self.least_time) && !is_nearly_over
+        let is_idle = self.until == OPEN_END && position.step <= situation.committed;
+        situation.now - window_began >= time.max(self.least_time) && !is_nearly_over && !is_idle
     }
 
     /// Whether the agreed end should have come by now, and is still as far away. It was proposed at a speed that no
@@ -219,7 +221,9 @@ impl WindowScheduler {
         let proposed =
             if let Hold::Requested { earliest, .. } = self.hold { proposed.max(earliest) } else { proposed };
         let end = match self.length {
-            WindowLength { steps: Some(steps), time: None, .. } => multiple_after(proposed - 1, steps),
+            WindowLength { steps: Some(steps), time: None, .. } if self.until != OPEN_END => {
+                multiple_after(proposed - 1, steps)
+            }
             _ => proposed,
         }
         .min(self.until);

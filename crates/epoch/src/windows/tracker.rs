@@ -7,6 +7,7 @@ use tokio::time::Instant;
 
 use super::speedometer::Speedometer;
 use super::{Position, Proposal, Schedule, WINDOWS_AHEAD, multiple_after, steps_in};
+use crate::{InstructionQueue, OPEN_END, Steer};
 
 /// A proposal lies this many times as far ahead as the rank expects to get before the answer comes.
 const PROPOSAL_MARGIN: u32 = 2;
@@ -33,6 +34,8 @@ pub struct WindowTracker {
     answer_times: [Duration; 2],
     speedometer: Speedometer,
     told: Option<Position>,
+    /// What the controller permits and asks for, if the run is open-ended.
+    pub instructions: Option<InstructionQueue>,
 }
 
 impl WindowTracker {
@@ -55,6 +58,7 @@ impl WindowTracker {
             answer_times: earlier.map_or([Duration::MAX; 2], |earlier| earlier.answer_times),
             speedometer: Speedometer::new(start),
             told: None,
+            instructions: (until == OPEN_END).then(|| InstructionQueue::new(start)),
         }
     }
 
@@ -72,7 +76,16 @@ impl WindowTracker {
                 steps_in(margin * answer_time.unwrap_or(FIRST_ANSWER_TIME), self.speedometer.cautious(step));
             let step =
                 step.saturating_add(ahead).min(self.limit()).max(step).max(self.start + 1).min(self.until);
+            // A controller may never let it get any further.
+            let step = self.instructions.as_ref().map_or(step, |queue| step.min(queue.furthest()));
             self.proposal = Some((Proposal { request, step }, now));
+        }
+    }
+
+    /// Takes in the controller's word, if that is for this `epoch`.
+    pub fn steer(&mut self, epoch: u64, steer: Steer) {
+        if let Some(queue) = self.instructions.as_mut().filter(|_| epoch == self.schedule.epoch) {
+            queue.push(steer);
         }
     }
 
@@ -88,7 +101,13 @@ impl WindowTracker {
         let position = Position { step, steps_per_s: self.speedometer.latest(step), proposal };
         let is_due = self.told.is_none_or(|told| {
             let has_reached_limit = step >= self.schedule.limit && told.step != step;
-            has_reached_limit || told.proposal != proposal || (has_new_speed && told != position)
+            // A steered rank may stand still too soon for a new speed, and has a window to commit all the same.
+            let has_begun_window =
+                self.instructions.is_some() && told.step <= self.start && self.start < step;
+            has_reached_limit
+                || has_begun_window
+                || told.proposal != proposal
+                || (has_new_speed && told != position)
         });
         is_due.then(|| *self.told.insert(position))
     }
@@ -96,7 +115,11 @@ impl WindowTracker {
     /// The step that the rank may not pass for now.
     pub fn stop(&self) -> Step {
         let promised = self.proposal.filter(|_| self.schedule.request.is_some());
-        promised.map_or(Step::MAX, |(proposal, _)| proposal.step).min(self.limit()).min(self.next_end())
+        let permitted = self.instructions.as_ref().map_or(Step::MAX, InstructionQueue::permitted);
+        promised
+            .map_or(permitted, |(proposal, _)| proposal.step.min(permitted))
+            .min(self.limit())
+            .min(self.next_end())
     }
 
     /// Where the window in progress began.
@@ -117,7 +140,9 @@ impl WindowTracker {
     fn next_end(&self) -> Step {
         let agreed = self.schedule.ends.iter().copied().find(|&end| end > self.start);
         let fixed = self.fixed_steps.map(|steps| multiple_after(self.start, steps));
-        agreed.into_iter().chain(fixed).fold(self.until, Step::min)
+        let asked =
+            self.instructions.as_ref().and_then(InstructionQueue::window_end).filter(|&end| end > self.start);
+        agreed.into_iter().chain(fixed).chain(asked).fold(self.until, Step::min)
     }
 
     fn limit(&self) -> Step {

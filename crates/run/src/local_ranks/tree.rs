@@ -195,6 +195,11 @@ impl RankGroup for ProcessTree {
                     shares.filter(|(_, share)| !share.states.is_empty() || !share.in_flight.is_empty());
                 return shares.for_each(|(branch, share)| branch.child.command(Command::Load(share)));
             }
+            Command::Steer { epoch, steer } => {
+                let others = Command::Steer { epoch, steer: steer.without_input() };
+                self.branches[0].child.command(Command::Steer { epoch, steer });
+                return self.branches[1..].iter().for_each(|branch| branch.child.command(others.clone()));
+            }
             Command::Start | Command::Schedule(_) => {}
             Command::Halt => self.enter(None),
             Command::Committed(_) => self.restarts = 0,

@@ -1,0 +1,112 @@
+//! How a controller steers the ranks of an open-ended run. None of this does I/O, or looks inside an edit.
+//!
+//! The controller gives all ranks the same [`Instruction`]s in the same order, and no rank takes a step that they do not
+//! permit. It waits for the ranks' replies, and never for a commit:
+//!
+//! ```text
+//!  controller                                    each rank
+//!    | at step 200 make these changes,              |
+//!    | go to step 400, and read this       -------> | does so, in step with its peers
+//!    |                                     <------- | its spikes, and its part of the answer
+//! ```
+//!
+//! Windows end and are committed as in any run. One rank saves the controller's inputs with the window that they first
+//! act in. The controller keeps each instruction until its steps are committed. So when an epoch begins, after a failure
+//! or a handover, it tells the ranks the model as it was at that epoch's start, and gives the later instructions again.
+
+mod controller;
+mod queue;
+
+use bytes::Bytes;
+use ranvier_model::{Spike, Step};
+use ranvier_store::Input;
+use serde::{Deserialize, Serialize};
+
+pub use self::controller::{EditedModel, Replies, Steering};
+pub use self::queue::InstructionQueue;
+use crate::Assignment;
+
+/// The last step of a run that goes as far as its controller lets it.
+pub const OPEN_END: Step = Step::MAX;
+
+/// What a controller tells the ranks of an epoch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Steer {
+    /// The model at the epoch's start, as [`EditedModel::encode`] gives it. This comes first, and nothing is built without it.
+    Model(Bytes),
+    /// What to do once all earlier ones are done.
+    Instruction(Instruction),
+}
+
+/// What all ranks do next, in the order of the fields.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Instruction {
+    /// The step at which they stand before.
+    pub step: Step,
+    /// Whether a window ends there.
+    pub ends_window: bool,
+    /// Changes of the model. They act from the next step on, and the state that is saved at `step` lacks them.
+    pub changes: Vec<Bytes>,
+    /// What to save of all that the controller has done at `step`. Only the epoch's first working rank gets it.
+    pub input: Option<Input>,
+    /// The step to go to, which may be `step`.
+    pub until: Step,
+    /// What to read there.
+    pub queries: Vec<Bytes>,
+    /// If the controller waits for replies, the number that they are to have.
+    pub reply: Option<u64>,
+}
+
+/// One rank's reply to an [`Instruction`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reply {
+    /// From the assignment.
+    pub epoch: u64,
+    /// From the instruction.
+    pub number: u64,
+    /// The recorded spikes that its neurons have fired for the instruction, in order.
+    pub spikes: Vec<Spike>,
+    /// Its part of the answer to each query.
+    pub answers: Vec<Bytes>,
+}
+
+/// A machine's word to the controller that its ranks have begun an epoch.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Joined {
+    /// The epoch's number.
+    pub epoch: u64,
+    /// The step after which it computes.
+    pub start: Step,
+    /// How many ranks take steps in it, on all machines.
+    pub working_ranks: usize,
+    /// Whether this machine has some of them. Otherwise it only hands its neurons over.
+    pub works: bool,
+    /// Whether it has the first.
+    pub saves_inputs: bool,
+}
+
+impl Joined {
+    /// For a whole machine's `assignment`. `None` unless that is steered.
+    pub fn of(assignment: &Assignment) -> Option<Self> {
+        let Assignment { epoch, start, until, ref working, ref ranks, .. } = *assignment;
+        (until == OPEN_END).then(|| Self {
+            epoch,
+            start,
+            working_ranks: working.iter().map(ExactSizeIterator::len).sum(),
+            works: working.contains(ranks),
+            saves_inputs: working.first() == Some(ranks),
+        })
+    }
+}
+
+impl Steer {
+    /// The same for ranks that do not save the inputs.
+    pub fn without_input(&self) -> Self {
+        match self {
+            Self::Instruction(instruction) => {
+                Self::Instruction(Instruction { input: None, ..instruction.clone() })
+            }
+            Self::Model(model) => Self::Model(model.clone()),
+        }
+    }
+}
