@@ -127,8 +127,8 @@ fn facts(model: &Model) -> Result<[Vec<Vec<Fact>>; 3]> {
         wiring.add(aspect, "allow_autapses", projection.allow_autapses);
         wiring.add(aspect, "allow_multapses", projection.allow_multapses);
         wiring.add(aspect, "stream", projection.stream);
-        let text = |formula: Option<&ByDistance>, value: Value| {
-            formula.map_or(value.to_string(), ByDistance::to_string)
+        let text = |name: &str, formula: Option<&ByDistance>, value: Value| {
+            with_stream(projection, name, formula.map_or(value.to_string(), ByDistance::to_string))
         };
         let spatial = projection.rule.spatial();
         let of_weight = match projection.tsodyks_by_synapse() {
@@ -140,12 +140,12 @@ fn facts(model: &Model) -> Result<[Vec<Vec<Fact>>; 3]> {
         wiring.formula(
             of_weight,
             "weight",
-            text(spatial.and_then(|it| it.weight.as_ref()), projection.weight),
+            text("weight", spatial.and_then(|it| it.weight.as_ref()), projection.weight),
         );
         wiring.formula(
             aspect,
             "delay",
-            text(spatial.and_then(|it| it.delay_ms.as_ref()), projection.delay_ms),
+            text("delay", spatial.and_then(|it| it.delay_ms.as_ref()), projection.delay_ms),
         );
         let receptors = pairs
             .iter()
@@ -162,6 +162,14 @@ fn facts(model: &Model) -> Result<[Vec<Vec<Fact>>; 3]> {
         section.facts
     });
     Ok([vec![whole.facts], projections, populations.collect()])
+}
+
+/// The text of a projection's `value` with this `name`, which includes its stream if it has its own.
+fn with_stream(projection: &Projection, name: &str, value: impl Display) -> String {
+    match projection.value_streams.get(name) {
+        Some(stream) => format!("{value} from the stream {stream}"),
+        None => value.to_string(),
+    }
 }
 
 #[derive(Default)]
@@ -198,11 +206,14 @@ impl FactList {
             SynapseModel::Static => return self.circuit("synapse_model", "static_synapse"),
             SynapseModel::Bernoulli { p_transmit } => {
                 self.circuit("synapse_model", "bernoulli_synapse");
-                return self.experiment("params.p_transmit", p_transmit);
+                return self
+                    .experiment("params.p_transmit", with_stream(&pairs[0], "p_transmit", p_transmit));
             }
             SynapseModel::Tsodyks(tsodyks) => {
                 self.circuit("synapse_model", tsodyks.name());
-                tsodyks.map(|name, value| self.circuit(&format!("params.{name}"), value));
+                tsodyks.map(|name, value| {
+                    self.circuit(&format!("params.{name}"), with_stream(&pairs[0], name, value))
+                });
                 return;
             }
             SynapseModel::Stdp(stdp) => stdp,

@@ -75,6 +75,9 @@ pub(crate) const PROJECTION: Keys = &[
     "learning",
     "record",
 ];
+/// What can have a random stream of its own in a projection.
+pub(crate) const STREAMS: Keys =
+    &["pairs", "weight", "delay", "U", "tau_rec", "tau_fac", "tau_psc", "x", "y", "u", "p_transmit"];
 pub(crate) const WEIGHT_RECORDS: Keys = &["weights", "histogram"];
 pub(crate) const CHOSEN_WEIGHTS: Keys = &["sources", "targets", "interval"];
 pub(crate) const HISTOGRAM: Keys = &["sources", "targets", "interval", "bins", "min", "max"];

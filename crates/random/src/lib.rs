@@ -15,5 +15,5 @@ pub use half_words::HalfWordCounts;
 pub use inverse_cdf::{Draws, InverseCdf};
 pub use permutation::FeistelPermutation;
 pub use splitter::MultinomialSplitter;
-pub use threefry::{Key, Purpose, Stream, Words, below};
+pub use threefry::{Key, Purpose, Stream, Word, Words, below};
 pub use value::{Distribution, Family, Value};

@@ -30,6 +30,7 @@ pub enum Purpose {
     Member = 17,
     SourcePopulation = 18,
     TargetPopulation = 19,
+    Value = 20,
     Trial = 32,
     Current = 33,
     Waveform = 34,
@@ -43,7 +44,9 @@ pub enum Purpose {
 
 /// What Threefry asks of a number, or of a row of numbers.
 pub trait Word: Copy {
+    /// Adds a part of the key.
     fn offset(self, by: u32) -> Self;
+    /// One round, which rotates by `turn` bits.
     fn mix(self, other: Self, turn: u32) -> (Self, Self);
 }
 

@@ -6,7 +6,7 @@
 //! table                    those that have a state of their own, kept by source
 //! listing                  the synapses of all kinds, one by one
 //! drawn, listed, spatial   the kinds
-//! scale, entry, bands      weights and delays
+//! scale, entry, bands      weights and delays, with their value_keys
 //! batch, row_index, constants
 //! ```
 
@@ -22,6 +22,7 @@ mod scale;
 mod spatial;
 mod table;
 mod tails;
+mod value_keys;
 
 pub use bands::{Bands, DelaySampler};
 pub use batch::{BATCH, RowBatch, SynapseBatch, TileSynapse};

@@ -9,6 +9,7 @@ use crate::FixedPointScale;
 use crate::bands::DelaySampler;
 use crate::entry::middle_of_share;
 use crate::tails::{has_long_tail, weight_inverse_cdf};
+use crate::value_keys::ValueKeys;
 
 /// The synapses onto `targets` of the projection with this `index`, which has this `list`, in no order.
 ///
@@ -34,17 +35,19 @@ pub fn listed_synapses(
         return Ok(synapses);
     }
 
-    let key = Key::root(seed).child(Purpose::Projection, projection.stream);
+    let (key, value_keys) = (projection.key(seed), ValueKeys::of(projection, seed));
     let ends = network.ends(projection);
     let position = |end: &End, population: usize, neuron| {
         end.position(neuron - network.populations[population].neurons.start)
     };
     synapses.sort_unstable_by_key(|it| (it.target, it.source, it.delay_steps, it.weight.to_bits()));
     for pair in synapses.chunk_by_mut(|a, b| (a.target, a.source) == (b.target, b.source)) {
-        let key = key.child(Purpose::Synapses, position(&ends.targets, projection.target, pair[0].target));
+        let target = position(&ends.targets, projection.target, pair[0].target);
+        let of_target = |key: Key| key.child(Purpose::Synapses, target);
+        let (key, value_keys) = (of_target(key), value_keys.map(of_target));
         let source = position(&ends.sources, projection.source, pair[0].source);
         for (repeat, synapse) in (0..).zip(pair) {
-            let [weight_word, delay_word] = key.words([repeat, source]);
+            let [weight_word, delay_word] = value_keys.words([repeat, source], key.words([repeat, source]));
             if let Some(weights) = &weights {
                 let word = if is_by_share { middle_of_share(weight_word) } else { weight_word };
                 synapse.weight = weights.draw_whole(word) as f64 * scale.quantum();

@@ -81,8 +81,9 @@ impl Scaling {
     ) -> Self {
         let source = &network.populations[projection.source];
         let failures = projection.p_transmit().map(|p| Failures {
-            key: Key::root(seed)
-                .child(Purpose::Projection, projection.stream)
+            key: projection
+                .value_key(seed, "p_transmit")
+                .unwrap_or(projection.key(seed))
                 .child(Purpose::Transmission, trial),
             threshold: (p * 2f64.powi(32)).round() as u64,
             first_target,

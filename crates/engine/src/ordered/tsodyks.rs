@@ -3,9 +3,9 @@
 use std::ops::Range;
 
 use ranvier_model::{
-    ModelError, NeuronId, NeuronStates, Receptor, Spike, SpikeFactor, StateColumn, Step, Tsodyks, Value,
+    End, ModelError, NeuronId, NeuronStates, Receptor, Spike, SpikeFactor, StateColumn, Step, Tsodyks, Value,
 };
-use ranvier_random::{InverseCdf, Key, Purpose};
+use ranvier_random::{InverseCdf, Purpose};
 use ranvier_wiring::{Listing, SynapseTable};
 
 use super::columns::ColumnNames;
@@ -39,10 +39,9 @@ impl TsodyksInput {
     pub fn new(listing: &Listing, distributions: &Tsodyks<Value>) -> Result<Self, ModelError> {
         let (network, (table, weights)) = (listing.network, SynapseTable::new(listing)?);
         let projection = &network.projections[listing.index];
-        let key = Key::root(listing.seed).child(Purpose::Projection, projection.stream);
         let (mut params, mut resources) =
             (Vec::with_capacity(weights.len()), ResourceColumns::with_capacity(weights.len()));
-        draw(distributions, key, &table, |own| {
+        draw(distributions, listing, &table, |own| {
             params.push([own.u_increment, own.tau_rec_ms, own.tau_fac_ms, own.tau_psc_ms]);
             resources.add_initial(&SpikeFactor::Tsodyks(own), 1);
         });
@@ -87,20 +86,33 @@ impl TsodyksInput {
     }
 }
 
-/// Hands `take` the parameters of each synapse of a `table`. They are keyed by its source, its target, and how many synapses of that
-/// pair come before it.
-fn draw(distributions: &Tsodyks<Value>, key: Key, table: &SynapseTable, mut take: impl FnMut(Tsodyks<f64>)) {
+/// Hands `take` the parameters of each synapse of a `table`. They are keyed by the positions of its source and its
+/// target at the ends of the projection, and by how many synapses of that pair come before it.
+fn draw(
+    distributions: &Tsodyks<Value>,
+    listing: &Listing,
+    table: &SynapseTable,
+    mut take: impl FnMut(Tsodyks<f64>),
+) {
+    let (network, projection) = (listing.network, &listing.network.projections[listing.index]);
+    let ends = network.ends(projection);
+    let position = |end: &End, population: usize, neuron: NeuronId| {
+        end.position(neuron - network.populations[population].neurons.start)
+    };
     let mut numbers = 0..;
-    let samplers = distributions.map(|_, value| {
+    let samplers = distributions.map(|name, value| {
+        let key = projection.value_key(listing.seed, name).unwrap_or(projection.key(listing.seed));
         let (key, extremes) = (key.child(Purpose::Parameter, numbers.next().unwrap_or(0)), value.extremes());
         (key, extremes, (extremes.0 < extremes.1).then(|| InverseCdf::new(value, 1.0)))
     });
     for (row, &source) in table.sources.iter().enumerate() {
+        let source = position(&ends.sources, projection.source, source);
         let of_source = samplers.map(|_, (key, extremes, sampler)| {
             (key.child(Purpose::Source, source), *extremes, sampler.as_ref())
         });
         for pair in table.places[table.row(row)].chunk_by(PartialEq::eq) {
-            let target = table.neurons.start + NeuronId::from(pair[0]);
+            let target =
+                position(&ends.targets, projection.target, table.neurons.start + NeuronId::from(pair[0]));
             for repeat in 0..pair.len() as u32 {
                 take(of_source.map(|_, &(key, (least, most), sampler)| match sampler {
                     Some(sampler) => {

@@ -315,6 +315,12 @@ impl Wire {
             "weight": spread.between(near * scale, far * scale),
             "delay": delay.between(shortest + extra_delay_ms, longest + extra_delay_ms),
         });
+        match self.indegree % 7 {
+            1 => projection["stream"] = json!({"weight": 1}),
+            2 => projection["stream"] = json!({"delay": 1}),
+            3 => projection["stream"] = json!({"weight": 1, "delay": 2}),
+            _ => {}
+        }
         equations::choose_receptor(&mut projection, model, self.indegree.is_multiple_of(2));
         if let Some((name, params)) = &self.short_term {
             (projection["synapse_model"], projection["params"]) = (json!(name), params.clone());

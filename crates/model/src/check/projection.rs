@@ -8,7 +8,7 @@ use super::rule_name::{degree, rule_and_argument};
 use super::spatial_rule::{self, Drawing};
 use super::synapse::{possible_weights, synapse_model};
 use super::value::{LARGEST, value};
-use super::{Assembly, short_term};
+use super::{Assembly, short_term, stream};
 use crate::error::Result;
 use crate::list::ListSummary;
 use crate::node::Node;
@@ -37,8 +37,7 @@ pub(super) fn projections(
     };
     let allow_multapses = allows("allow_multapses")?;
 
-    let stream =
-        node.optional("stream", |stream| stream.whole(0..=u32::MAX.into()))?.unwrap_or(number as u64) as u32;
+    let stream = stream::of_pairs(node).map(stream::number).transpose()?.unwrap_or(number as u32);
     let heaviest = drawings.iter().map(|(_, weight, _)| weight.extremes().1).fold(0.0, f64::max);
     let are_whole = sources.is_whole(network) && targets.is_whole(network);
     let pairs =
@@ -52,6 +51,7 @@ pub(super) fn projections(
             let projection = Projection {
                 number,
                 stream,
+                value_streams: stream::of_values(node, &weight, &delay_ms, &synapse)?,
                 source,
                 target,
                 parts: (!are_whole).then(|| Box::new(ends())),

@@ -1,10 +1,52 @@
-//! Projections that would share their random numbers by accident.
+//! The streams that key the random numbers of projections: one for all, or one for the pairs and one for each value.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use crate::error::Result;
 use crate::node::Node;
-use crate::{ByDistance, Network, Projection, Rule, SynapseModel, Value};
+use crate::{ByDistance, Network, Projection, Rule, SynapseModel, Value, schema};
+
+/// Where a `projection` names the stream of its pairs, if it does.
+pub(super) fn of_pairs(projection: Node) -> Option<Node> {
+    let stream = projection.get("stream")?;
+    if stream.json.is_object() { stream.get("pairs") } else { Some(stream) }
+}
+
+pub(super) fn number(stream: Node) -> Result<u32> {
+    Ok(stream.whole(0..=u32::MAX.into())? as u32)
+}
+
+/// The streams that a `projection` gives to its values. That of a constant has no effect, and is left out.
+pub(super) fn of_values(
+    projection: Node,
+    weight: &Value,
+    delay_ms: &Value,
+    synapse: &SynapseModel,
+) -> Result<BTreeMap<String, u32>> {
+    let Some(table) = projection.get("stream").filter(|it| it.json.is_object()) else {
+        return Ok(BTreeMap::new());
+    };
+    table.table(schema::STREAMS)?;
+    let mut are_drawn = BTreeMap::from([("weight", is_drawn(weight)), ("delay", is_drawn(delay_ms))]);
+    match synapse {
+        SynapseModel::Tsodyks(tsodyks) => _ = tsodyks.map(|name, it| are_drawn.insert(name, is_drawn(it))),
+        SynapseModel::Bernoulli { .. } => _ = are_drawn.insert("p_transmit", true),
+        SynapseModel::Static | SynapseModel::Stdp(_) => {}
+    }
+    let mut streams = BTreeMap::new();
+    for (name, stream) in projection.entries_of("stream")?.into_iter().filter(|(name, _)| *name != "pairs") {
+        let Some(&is_drawn) = are_drawn.get(name) else {
+            return stream.refuse(format!("these synapses have no {name:?} to draw"), "remove its stream");
+        };
+        let stream = number(stream)?;
+        streams.extend(is_drawn.then(|| (name.to_owned(), stream)));
+    }
+    Ok(streams)
+}
+
+fn is_drawn(value: &Value) -> bool {
+    matches!(value, Value::Drawn(_))
+}
 
 /// Refuses a projection that gets by its place the `stream` that another has been given. Whether the two are meant to
 /// be alike cannot be known, so both have to say it.
@@ -14,7 +56,7 @@ pub(super) fn check_streams(model: Node, network: &Network) -> Result<()> {
         .projections
         .iter()
         .filter(|it| is_random(it))
-        .partition(|it| nodes[it.number].get("stream").is_some());
+        .partition(|it| of_pairs(nodes[it.number]).is_some());
     let owners: HashMap<_, _> = given.iter().map(|it| (it.stream, it.number)).collect();
     match by_place.iter().find_map(|it| Some((it, owners.get(&it.stream)?))) {
         Some((Projection { number, stream, .. }, owner)) => nodes[*number].refuse(
@@ -26,7 +68,6 @@ pub(super) fn check_streams(model: Node, network: &Network) -> Result<()> {
 }
 
 fn is_random(projection: &Projection) -> bool {
-    let is_drawn = |value: &Value| matches!(value, Value::Drawn(_));
     let (weight, delay) = (is_drawn(&projection.weight), is_drawn(&projection.delay_ms));
     let is_wired_at_random = match &projection.rule {
         Rule::OneToOne | Rule::AllToAll => weight || delay,

@@ -4,7 +4,7 @@ mod space;
 mod synapses;
 mod variables;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
@@ -166,6 +166,8 @@ pub struct Projection {
     pub number: usize,
     /// Keys its random numbers, together with the seed. It is its `number`, unless the model gives another.
     pub stream: u32,
+    /// The values that are drawn apart from its pairs, by their names in the model, each with its own stream.
+    pub value_streams: BTreeMap<String, u32>,
     /// An index into [`Network::populations`].
     pub source: usize,
     /// The same. It has receptors.

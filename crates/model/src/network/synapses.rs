@@ -1,9 +1,23 @@
 //! What a network's synapse models say of its projections.
 
+use ranvier_random::{Key, Purpose};
+
 use super::{Network, Projection};
 use crate::{Stdp, SynapseModel, Tsodyks, Value, WeightRecord};
 
 impl Projection {
+    /// The key of its pairs, and of all values that have no stream of their own.
+    pub fn key(&self, seed: u64) -> Key {
+        Key::root(seed).child(Purpose::Projection, self.stream)
+    }
+
+    /// The key of the value with this `name`, if it has a stream of its own.
+    ///
+    /// It descends from the key of the pairs, so projections with other pairs never share their values.
+    pub fn value_key(&self, seed: u64, name: &str) -> Option<Key> {
+        self.value_streams.get(name).map(|&stream| self.key(seed).child(Purpose::Value, stream))
+    }
+
     /// Its learning rule, if it has one.
     pub fn stdp(&self) -> Option<&Stdp> {
         match &self.synapse {

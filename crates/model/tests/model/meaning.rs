@@ -136,4 +136,20 @@ fn a_projection_does_not_get_the_stream_of_another_by_its_place() {
     assert_eq!(refusal("projections.0.stream=1; projections.1.stream=1"), None);
     let certain = "projections.0.stream=1; projections.0.rule=all_to_all; projections.0.weight=1; projections.0.delay=1";
     assert_eq!(refusal(certain), None);
+    let only_values = r#"projections.0.stream=1; projections.1.stream={"weight": 5}"#;
+    assert!(refusal(only_values).is_some_and(|it| it.contains("projection 0 has too")));
+}
+
+#[test]
+fn only_what_synapses_draw_can_have_a_stream() {
+    let with = |table: &str| {
+        edited(&format!(r#"projections.0.weight={{"uniform": {{"min": 1, "max": 2}}}}; projections.0.delay=1; projections.0.stream={table}"#)).unwrap()
+    };
+    let refusal = |table| with(table).check().unwrap_err().to_string();
+    assert!(refusal(r#"{"U": 1}"#).contains(r#"these synapses have no "U" to draw"#));
+    assert!(refusal(r#"{"weights": 1}"#).contains(r#""weight""#));
+    assert!(refusal(r#"{"delay": -1}"#).contains("a whole number"));
+    assert_eq!(with(r#"{"pairs": 9, "delay": 1}"#).differences(&with("9")), [""; 0]);
+    let [difference] = &with(r#"{"weight": 1}"#).differences(&with(r#"{"weight": 2}"#))[..] else { panic!() };
+    assert!(difference.contains("from the stream 1, not"), "{difference}");
 }

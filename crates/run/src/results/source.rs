@@ -52,7 +52,8 @@ pub fn other_wiring(header: &RunHeader, model: &Value) -> Option<String> {
         return Some(message);
     }
     let network = Model::deserialize(model).ok()?.check_for_reading().ok()?;
-    let has_other_weights = network.projections.iter().any(|it| has_long_tail(&it.weight));
+    let has_other_weights =
+        header.numerics == 5 && network.projections.iter().any(|it| has_long_tail(&it.weight));
     has_other_weights.then(|| {
         format!(
             "the run was made by Ranvier {}, whose wide lognormal weights ended sooner than those of this release",

@@ -33,16 +33,11 @@ impl Tile {
     }
 
     fn defined_synapse(&self, source: u32, band: u32, number: u32) -> TileSynapse {
-        // A counter gives two words. Where the band fixes the delay, two synapses share a counter.
-        let (word, delay) = match &self.shared.rest_delays {
-            Some(delays) if band == self.bands().singles => {
-                let [word, delay_word] = self.key.words([source, number]);
-                (word, delays.draw(delay_word))
-            }
-            _ => (
-                self.key.words([source, number | 1])[number as usize % 2],
-                self.bands().delays.start() + band,
-            ),
+        let rest_delays = self.shared.rest_delays.as_ref().filter(|_| band == self.bands().singles);
+        // A counter gives two words. Unless a synapse needs the second for its delay, two synapses share a counter.
+        let [word, delay_word] = match rest_delays.is_some() && self.value_keys.delay.is_none() {
+            true => self.key.words([source, number]),
+            false => [self.key.words([source, number | 1])[number as usize % 2], 0],
         };
         // The word times the width: the high half is a target, and the low half is still random.
         let product = u64::from(word) * u64::from(self.width());
@@ -50,6 +45,8 @@ impl Tile {
             Some(target) => (target, word),
             None => ((product >> 32) as u32, product as u32),
         };
+        let [weight_bits, delay_word] = self.value_keys.words([source, number], [weight_bits, delay_word]);
+        let delay = rest_delays.map_or(self.bands().delays.start() + band, |delays| delays.draw(delay_word));
         TileSynapse { source, number, delay, entry: weight_bits & !TARGET_MASK | target }
     }
 }

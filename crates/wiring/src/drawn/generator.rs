@@ -71,10 +71,15 @@ impl Tile {
         scratch: &mut TileScratch,
         consume: &mut dyn FnMut(&mut SynapseBatch),
     ) {
-        match self.sampler {
-            TargetSampler::Uniform => self.generate_pairs::<false>(block, scratch, consume),
-            _ => self.generate(Request { block, is_rest: false, whole_groups: false }, scratch, consume),
+        match self.has_quick_way() {
+            true => self.generate_pairs::<false>(block, scratch, consume),
+            false => self.generate(Request { block, is_rest: false, whole_groups: false }, scratch, consume),
         }
+    }
+
+    /// Whether one random word gives both the target and the weight, as [`Self::generate_pairs`] needs.
+    fn has_quick_way(&self) -> bool {
+        matches!(self.sampler, TargetSampler::Uniform) && self.value_keys.weight.is_none()
     }
 
     /// The quick way through rows with single delays and uniform targets. It gives each synapse's entry, and if
@@ -165,7 +170,7 @@ impl Tile {
         consume: &mut dyn FnMut(&mut SynapseBatch),
     ) {
         let bands = self.bands();
-        if request.is_rest || bands.shares.len() == 1 || !matches!(self.sampler, TargetSampler::Uniform) {
+        if request.is_rest || bands.shares.len() == 1 || !self.has_quick_way() {
             return self.generate(request, scratch, consume);
         }
         // Where there are several bands, a synapse's number begins with its own.
@@ -223,12 +228,13 @@ impl Tile {
         self.sampler.find(batch, spare);
         let is_sifted = self.is_sifted(request.block);
         let mut rejected = [0; BATCH / LANES];
+        let second_is_delay = request.is_rest && self.value_keys.delay.is_none();
         for at in (0..batch.len).step_by(WIDE) {
             let sources = simd::load_wide(simd, &batch.sources[..], at);
             let numbers = simd::load_wide(simd, &batch.numbers[..], at);
-            let counters = if request.is_rest { numbers } else { wide!(|i| numbers[i] | 1) };
+            let counters = if second_is_delay { numbers } else { wide!(|i| numbers[i] | 1) };
             let [mut words, second] = self.key.words([sources, counters]);
-            if request.is_rest {
+            if second_is_delay {
                 wide!(|i| delays.set(at + i * LANES, second[i]));
             } else {
                 words = wide!(|i| numbers[i].simd_eq(counters[i]).select(second[i], words[i]));
@@ -247,6 +253,9 @@ impl Tile {
                 at,
             );
         }
+        if self.value_keys.any() {
+            self.draw_apart(batch, delays);
+        }
         if let Some(sampler) = self.shared.rest_delays.as_ref().filter(|_| request.is_rest) {
             sampler.add_each(simd, delays, batch.len, &mut batch.steps[..]);
         }
@@ -257,6 +266,22 @@ impl Tile {
                 |_, at| mask32x16::from_bitmask(simd, !rejected[at / LANES]),
             );
         }
+    }
+
+    /// Draws the weights and the delays that have streams of their own. It is kept out of the usual kernel.
+    #[inline(never)]
+    fn draw_apart(&self, batch: &mut SynapseBatch, delays: &mut Draws) {
+        let keys = self.value_keys;
+        dispatch!(self.level, simd => for at in (0..batch.len).step_by(WIDE) {
+            let counters = [simd::load_wide(simd, &batch.sources[..], at), simd::load_wide(simd, &batch.numbers[..], at)];
+            let entries = simd::load_wide(simd, &batch.entries[..], at);
+            let [weight_bits, delay_words] = keys.words(counters, [entries; 2]);
+            let entries = wide!(|i| (weight_bits[i] & !TARGET_MASK) | (entries[i] & TARGET_MASK));
+            simd::store_wide(entries, &mut batch.entries[..], at);
+            if keys.delay.is_some() {
+                wide!(|i| delays.set(at + i * LANES, delay_words[i]));
+            }
+        });
     }
 
     /// Appends the entries of the first `count` of these pairs to `batch`.

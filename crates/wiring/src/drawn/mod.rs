@@ -24,7 +24,7 @@ use std::sync::Arc;
 use fearless_simd::Level;
 use fixedbitset::FixedBitSet;
 use ranvier_model::Network;
-use ranvier_random::{Key, Purpose};
+use ranvier_random::Purpose;
 
 use self::autapses::OwnSources;
 pub use self::generator::{Request, TileScratch};
@@ -35,6 +35,7 @@ pub use self::tile::Tile;
 use self::tile::TileCommon;
 pub use self::tiling::Tiling;
 use crate::bands::DelaySampler;
+use crate::value_keys::ValueKeys;
 
 /// Work that does not depend on the other tasks that come with it.
 pub type Task<'a> = Box<dyn FnOnce() + Send + 'a>;
@@ -58,7 +59,7 @@ pub fn tiles(
     executor: Executor,
 ) -> Vec<Tile> {
     let projection = &network.projections[index];
-    let key = Key::root(seed).child(Purpose::Projection, projection.stream);
+    let (key, value_keys) = (projection.key(seed), ValueKeys::of(projection, seed));
     let numbers = tiling.covering(targets);
     let lengths = RowLengths::draw(level, key, projection, &tiling, numbers.clone(), executor);
     let rest_delays =
@@ -70,6 +71,7 @@ pub fn tiles(
             level,
             shared: Arc::clone(&shared),
             key: key.child(Purpose::Synapses, 0),
+            value_keys: value_keys.map(|key| key.child(Purpose::Tile, number)),
             lengths,
             sampler: TargetSampler::new(
                 shared.tiling.rule.targets,

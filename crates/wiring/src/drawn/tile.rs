@@ -13,6 +13,7 @@ use super::targets::TargetSampler;
 use super::tiling::Tiling;
 use crate::bands::{Bands, DelaySampler};
 use crate::batch::TileSynapse;
+use crate::value_keys::ValueKeys;
 
 /// A projection's synapses onto consecutive targets.
 ///
@@ -23,6 +24,7 @@ pub struct Tile {
     /// Their positions.
     pub targets: Range<u32>,
     pub(super) key: Key,
+    pub(super) value_keys: ValueKeys,
     pub(super) lengths: RowLengths,
     pub(super) sampler: TargetSampler,
     pub(super) own_sources: OwnSources,

@@ -57,7 +57,9 @@ impl Tiling {
                 (mean_row <= MOST_MEAN_BAND * delays).then(|| Bands::split(network, projection, mean_row))?;
             (bands.singles > 0).then_some((width, bands))
         };
-        let (width, bands) = rule.splits_by_delay().then(banded).flatten().unwrap_or_else(whole);
+        // Bands cut the rows by delay, so the pairs would follow the distribution of the delays.
+        let may_split = rule.splits_by_delay() && !projection.value_streams.contains_key("delay");
+        let (width, bands) = may_split.then(banded).flatten().unwrap_or_else(whole);
         Some(Self { rule, sources, targets, overlap: ends.overlap, mean_indegree, width, bands })
     }
 

@@ -69,7 +69,7 @@ impl Patch {
             Degree::Out(_) => arrival(height.to_bits(), probability, word) <= threshold,
         };
 
-        let [weight_word, delay_word] = values.key.words(counter);
+        let [weight_word, delay_word] = values.words(counter);
         let mut compute = |value: &Computed, word| {
             offsets.draws = vec![value.draw(word)];
             offsets.evaluate(level, &value.formula, &mut result);

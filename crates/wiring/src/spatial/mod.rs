@@ -92,7 +92,7 @@ impl SpatialWiring {
             sharing: sharing().map(|it| Sampler::new(level, network, seed, it)).collect(),
             is_first: sharing().next().is_some_and(|first| std::ptr::eq(first, projection)),
             source_thresholds: SourceThresholds::new(&sampler),
-            values: SynapseValues::new(network, projection, &sampler),
+            values: SynapseValues::new(network, seed, projection, &sampler),
             sampler,
         })
     }

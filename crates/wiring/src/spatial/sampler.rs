@@ -47,6 +47,12 @@ pub fn time_of(arrival: u64) -> u32 {
     (arrival >> 32) as u32
 }
 
+/// From a `key` of a whole projection of the model, that of one of its pairs of populations.
+pub fn of_populations(key: Key, pair: &Projection) -> Key {
+    key.child(Purpose::SourcePopulation, pair.source as u32)
+        .child(Purpose::TargetPopulation, pair.target as u32)
+}
+
 impl Sampler {
     pub fn new(level: Level, network: &Network, seed: u64, projection: &Projection) -> Self {
         let (rule, ends) =
@@ -67,8 +73,6 @@ impl Sampler {
                 (size, CandidateProcess::Distinct { order: FeistelPermutation::new(size), places: size })
             }
         };
-        let key = Key::root(seed).child(Purpose::Projection, projection.stream);
-        let key = key.child(Purpose::SourcePopulation, projection.source as u32);
         Self {
             level,
             rule: rule.clone(),
@@ -79,7 +83,7 @@ impl Sampler {
             bars_autapses: projection.source == projection.target && !projection.allow_autapses,
             cell_size,
             process,
-            key: key.child(Purpose::TargetPopulation, projection.target as u32),
+            key: of_populations(projection.key(seed), projection),
             bounds: envelope.iter().map(|bound| bound.to_bits()).collect(),
             gap_scales: envelope
                 .iter()

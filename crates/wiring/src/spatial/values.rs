@@ -3,20 +3,22 @@
 use fearless_simd::Level;
 use fearless_simd::prelude::*;
 use ranvier_model::{ByDistance, Distribution, Network, Projection, Step, Value};
-use ranvier_random::{Draws, InverseCdf, Key, Purpose};
+use ranvier_random::{Draws, InverseCdf, Key, Purpose, Word};
 use ranvier_simd::{self as simd, LANES, WIDE, dispatch, wide};
 use ranvier_space::{Formula, Offsets};
 
-use super::sampler::Sampler;
+use super::sampler::{Sampler, of_populations};
 use super::thinning::Candidates;
 use crate::bands::{Bands, DelaySampler};
 use crate::batch::SynapseBatch;
 use crate::entry::{ComputedWeights, TARGET_MASK};
+use crate::value_keys::ValueKeys;
 
-/// A synapse's counter gives two words with this key: one for its weight, and one for its delay.
+/// How the synapses of a spatial projection get their weights and delays.
 pub struct SynapseValues {
     level: Level,
-    pub key: Key,
+    key: Key,
+    own_keys: ValueKeys,
     /// With what brings its results between -1 and 1. Without it, the weight is in the entry's random bits.
     pub weight: Option<(Computed, f64)>,
     pub delay: Delay,
@@ -52,7 +54,7 @@ pub struct ValuesScratch {
 }
 
 impl SynapseValues {
-    pub fn new(network: &Network, projection: &Projection, sampler: &Sampler) -> Self {
+    pub fn new(network: &Network, seed: u64, projection: &Projection, sampler: &Sampler) -> Self {
         let steps = Bands::whole(network, projection).delays;
         let delay = match &sampler.rule.delay_ms {
             _ if steps.start() == steps.end() => Delay::Constant(*steps.start()),
@@ -65,7 +67,14 @@ impl SynapseValues {
         let weight = sampler.rule.weight.as_ref().zip(ComputedWeights::of(projection));
         let weight =
             weight.map(|(formula, weights)| (Computed::new(formula, &projection.weight), weights.to_unit()));
-        Self { level: sampler.level, key: sampler.key.child(Purpose::Synapses, 0), weight, delay }
+        let own_keys = ValueKeys::of(projection, seed).map(|key| of_populations(key, projection));
+        Self { level: sampler.level, key: sampler.key.child(Purpose::Synapses, 0), own_keys, weight, delay }
+    }
+
+    /// The two random words of a synapse's `counter`: one for its weight, and one for its delay.
+    #[inline(always)]
+    pub fn words<W: Word>(&self, counter: [W; 2]) -> [W; 2] {
+        self.own_keys.words(counter, self.key.words(counter))
     }
 
     /// Fills a `batch` with the delay of each candidate as its step, and its weight.
@@ -76,7 +85,7 @@ impl SynapseValues {
         dispatch!(level, simd => {
             for at in (0..len).step_by(WIDE) {
                 let [a, b] = &columns.counters;
-                let [weights, delays] = self.key.words([simd::load_wide(simd, &a[..], at), simd::load_wide(simd, &b[..], at)]);
+                let [weights, delays] = self.words([simd::load_wide(simd, &a[..], at), simd::load_wide(simd, &b[..], at)]);
                 simd::store_wide(wide!(|i| weights[i] & !TARGET_MASK), &mut batch.entries[..], at);
                 wide!(|i| weight_draws.set(at + i * LANES, weights[i]));
                 wide!(|i| delay_draws.set(at + i * LANES, delays[i]));
