@@ -557,3 +557,20 @@ def test_normal_weights_may_learn_if_hardly_any_would_pass_w_max(sign: int) -> N
     assert (weights.mean(), weights.std()) == pytest.approx((0.01, 0.002), abs=3e-4)
     with pytest.raises(ranvier.ModelError, match="between 0 and Wmax"):
         script(0.012)
+
+
+@pytest.mark.parametrize(("dt", "first"), [(1.0, 2.5), (1.0, 3.0), (0.1, 0.35), (0.025, 1.0125)])
+def test_a_stepped_current_at_half_steps_keeps_all_its_samples(dt: float, first: float) -> None:
+    sim.setup(timestep=dt, threads=1)
+    cell = sim.Population(1, sim.IF_curr_exp(cm=1.0, tau_m=1e12, v_thresh=1000.0))
+    cell.inject(sim.StepCurrentSource(times=first + dt * np.arange(10), amplitudes=[1.0, 0.0] * 5))
+    cell.inject(sim.DCSource(start=first, stop=first + dt, amplitude=10.0))
+    cell.record("v")
+    sim.run(20)
+    v = cell.get_data().segments[0].analogsignals[0].magnitude.ravel()
+    assert v[-1] - v[0] == pytest.approx((5 + 10) * dt)
+
+
+def test_amplitudes_of_a_current_that_no_step_shows_are_reported() -> None:
+    with pytest.warns(UserWarning, match="1 amplitudes .* have no effect, the first at 0.41 ms"):
+        sim.StepCurrentSource(times=[0.41, 0.42, 0.86], amplitudes=[0.5, -0.5, 0.5])

@@ -37,16 +37,6 @@ class NativeRNG(random.NumpyRNG):
         return copy
 
 
-def state_of(generator: Any) -> float | None:
-    """Return a number that stands for all that a generator would draw next, and leave it as it is."""
-    is_left_to_us = isinstance(generator, NativeRNG) and generator.seed is None
-    if is_left_to_us or not isinstance(generator, random.NumpyRNG):
-        return generator.seed  # type: ignore[no-any-return]
-    upcoming: float = deepcopy(generator).next()
-    is_unused = generator.seed is not None and upcoming == random.NumpyRNG(generator.seed).next()
-    return generator.seed if is_unused else upcoming
-
-
 @dataclass(frozen=True)
 class Distribution:
     """A `RandomDistribution` without its generator. The parameters have PyNN's names and units."""

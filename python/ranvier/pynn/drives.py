@@ -2,20 +2,16 @@
 
 from __future__ import annotations
 
-from typing import TYPE_CHECKING
-
 import numpy as np
 from pyNN.connectors import OneToOneConnector
 from pyNN.standardmodels.synapses import StaticSynapse
 
 from ranvier._tree import Tree, given
 from ranvier.pynn.distributions import Distribution
+from ranvier.pynn.protocols import Population
 from ranvier.pynn.sources import RateHistory, RateSpan, SpikeSourcePoisson, switched_rate
 from ranvier.pynn.values import by_neuron, part
-
-if TYPE_CHECKING:
-    from ranvier.pynn.populations import Population
-    from ranvier.pynn.projections import Projection
+from ranvier.pynn.wiring import NativeProjection, Wiring
 
 
 class Drive:
@@ -25,7 +21,7 @@ class Drive:
     Once the sources are recorded they have to fire themselves, and it brings only what is still on its way.
     """
 
-    def __init__(self, projection: Projection) -> None:
+    def __init__(self, projection: Wiring) -> None:
         self.projection = projection
         [(self.source, _)] = projection.sources.parts()
         [(self.target, self._indices)] = projection.targets.parts()
@@ -33,9 +29,9 @@ class Drive:
         self._history = RateHistory()
 
     @staticmethod
-    def can_replace(projection: Projection) -> bool:
+    def can_replace(projection: Wiring) -> bool:
         """Whether it is static and one to one, with one delay, from a population of unrecorded sources."""
-        if type(projection._connector) is not OneToOneConnector or not isinstance(
+        if type(projection.connector) is not OneToOneConnector or not isinstance(
             projection.synapse_type, StaticSynapse
         ):
             return False
@@ -63,7 +59,7 @@ class Drive:
         )
         shared = projection.shared.get("weight")
         weight = by_neuron(
-            way.factor * (shared if isinstance(shared, float) else projection.column("weight"))
+            way.factor * (shared if isinstance(shared, float) else projection.table.columns["weight"])
         )
         entries, parameters = [], self.source.parameters
         if has_ended:
@@ -73,10 +69,9 @@ class Drive:
             entries.append(given(**rate, weight=weight, receptor=way.receptor, neurons=part(self._indices)))
         return entries
 
-    def silent_entries(self) -> tuple[Tree, Tree]:
-        """Return the sources and their projection as a model has them in which they do nothing."""
+    def silent_entries(self, native: NativeProjection) -> tuple[Tree, Tree]:
+        """Return the sources and their `native` projection as a model has them in which they do nothing."""
         population = {"name": self.source.name, "size": int(self.source.size), "model": "poisson_source"}
-        [native] = self.projection.native([])
         wiring = {"rule": "one_to_one", "weight": 0, "delay": self.projection.delay_extremes()[0]}
         return {**population, "params": {"rate": 0}, "record": {"spikes": False}}, native.entry | wiring
 

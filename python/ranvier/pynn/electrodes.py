@@ -2,9 +2,10 @@
 
 from __future__ import annotations
 
+import warnings
 from collections.abc import Iterator
 from copy import deepcopy
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,13 +15,10 @@ from pyNN.standardmodels import electrodes
 
 from ranvier._clock import Clock
 from ranvier._tree import Tree
-from ranvier.pynn import simulator
-from ranvier.pynn.ends import CellSet
+from ranvier.pynn import grid, simulator
+from ranvier.pynn.protocols import Population
 from ranvier.pynn.units import in_pynn_units, units_of
 from ranvier.pynn.values import Untranslated, by_neuron, native_factor, part
-
-if TYPE_CHECKING:
-    from ranvier.pynn.populations import Population
 
 PA_PER_NA = native_factor("nA")
 
@@ -55,8 +53,8 @@ class CurrentSource(Untranslated):
     def inject_into(self, cells: Any) -> None:
         """Let the current flow into a population, a view, an assembly or a list of cells."""
         simulator.state.check_is_own(f"this {type(self).__name__}", self._state)
-        parts = list(CellSet.of(cells, self._state).parts())
-        if not all(population.injectable for population, _ in parts):
+        parts = list(self._state.cell_set(cells).parts())
+        if not all(population.celltype.injectable for population, _ in parts):
             raise TypeError("Can't inject current into a spike source.")
         self._injections += parts
         simulator.state.connect_current()
@@ -189,8 +187,15 @@ class StepCurrentSource(CurrentSource, electrodes.StepCurrentSource):
         # A script may set the two one after the other.
         if len(times) != len(amplitudes):
             return values
-        steps = np.rint(times / simulator.state.dt).astype(np.int64)
+        steps = grid.nearest_steps(times, simulator.state.dt).astype(np.int64)
         is_last = np.diff(steps, append=np.inf) > 0
+        is_lost = ~is_last & (np.diff(amplitudes, append=0) != 0)
+        if is_lost.any():
+            warnings.warn(
+                f"{is_lost.sum()} amplitudes of a StepCurrentSource have no effect, the first at "
+                f"{times[is_lost][0]:g} ms, since the next time rounds to the same step; shorten the step",
+                stacklevel=2,
+            )
         return {"times": Clock(simulator.state.dt).all_ms(steps[is_last]), "amplitudes": amplitudes[is_last]}
 
     def _native(self, cells: slice) -> Tree:
@@ -206,7 +211,7 @@ class StepCurrentSource(CurrentSource, electrodes.StepCurrentSource):
 def _amplitudes_at(
     steps: NDArray[np.int64], times: NDArray[np.float64], amplitudes: NDArray[np.float64]
 ) -> NDArray[np.float64]:
-    passed = np.searchsorted(np.rint(times / simulator.state.dt), steps, side="right")
+    passed = np.searchsorted(grid.nearest_steps(times, simulator.state.dt), steps, side="right")
     return np.append(0.0, amplitudes)[passed]
 
 

@@ -4,17 +4,13 @@ from __future__ import annotations
 
 from collections.abc import Iterator
 from functools import cached_property
-from typing import TYPE_CHECKING, Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from ranvier.pynn.unsupported import refuse
+from ranvier.model import Model
+from ranvier.pynn.protocols import Population
 from ranvier.pynn.values import part
-
-if TYPE_CHECKING:
-    from ranvier.pynn.populations import Population
-    from ranvier.pynn.simulator import State
 
 
 class CellSet:
@@ -27,25 +23,6 @@ class CellSet:
 
     def __init__(self, ids: NDArray[np.int64], populations: list[Population]) -> None:
         self.ids, self._all_populations = ids, populations
-
-    @classmethod
-    def of(cls, cells: Any, state: State) -> CellSet:
-        """Take the cells of a population, a view or an assembly, or any iterable of cells."""
-        ids = []
-        for it in getattr(cells, "populations", [cells]):
-            if hasattr(it, "whole"):
-                populations = {it.whole}
-                ids.append(it.indices + int(it.whole.first_id))
-            else:
-                listed = list(it)
-                populations = {cell.parent.whole for cell in listed}
-                ids.append(np.fromiter(listed, np.int64))
-            for population in populations:
-                state.check_is_own(population.name, population.state)
-        found = cls(np.concatenate(ids), state.populations)
-        if not found.is_ascending and len(np.unique(found.ids)) < len(found):
-            refuse("a list or an assembly that has a cell twice", "Name each once.")
-        return found
 
     def __len__(self) -> int:
         return len(self.ids)
@@ -72,6 +49,15 @@ class CellSet:
         """Return those cells that belong to these populations."""
         parts = [indices + int(it.first_id) for it, indices in self.parts() if it in populations]
         return CellSet(np.concatenate(parts), self._all_populations)
+
+    def union(self, other: CellSet) -> CellSet:
+        """Return the cells that are in either set."""
+        return CellSet(np.union1d(self.ids, other.ids), self._all_populations)
+
+    def ids_in(self, model: Model) -> NDArray[np.int64]:
+        """Return PyNN's id for each neuron of a model that has some of all populations."""
+        by_name = {it.name: it for it in self._all_populations}
+        return np.concatenate([by_name[it].indices + int(by_name[it].first_id) for it in model.populations])
 
     def parts(self) -> Iterator[tuple[Population, NDArray[np.int64]]]:
         """Yield each population that has any of the cells, with their ascending indices there."""

@@ -4,25 +4,30 @@ from __future__ import annotations
 
 import os
 from collections import defaultdict
-from typing import TYPE_CHECKING, Any
+from collections.abc import Iterable
+from typing import Any, NamedTuple
 
 from pyNN.recording import get_io
 
 from ranvier.pynn import blocks
+from ranvier.pynn.protocols import Population
 
-if TYPE_CHECKING:
-    from ranvier.pynn.populations import Cells, Population
+
+class _Wanted(NamedTuple):
+    population: Population
+    cells: Iterable[int]
+    variables: list[str]
 
 
 class Files:
     """Each file gets all that was recorded to it, by however many calls."""
 
     def __init__(self) -> None:
-        self._wanted: dict[Any, list[tuple[Cells, list[str]]]] = defaultdict(list)
+        self._wanted: dict[Any, list[_Wanted]] = defaultdict(list)
 
-    def add(self, file: Any, cells: Cells, variables: list[str]) -> None:
+    def add(self, file: Any, population: Population, cells: Iterable[int], variables: list[str]) -> None:
         """Note what goes to a file, which is a path or one of Neo's writers."""
-        self._wanted[file].append((cells, variables))
+        self._wanted[file].append(_Wanted(population, cells, variables))
 
     def write(self) -> None:
         """Write the files, and forget each that is written."""
@@ -41,11 +46,11 @@ def write(block: Any, file: Any) -> None:
     (get_io(os.fspath(file)) if isinstance(file, str | os.PathLike) else file).write_block(block)
 
 
-def _block(wanted: list[tuple[Cells, list[str]]]) -> Any:
+def _block(wanted: list[_Wanted]) -> Any:
     ids: dict[Population, dict[str, set[int]]] = defaultdict(lambda: defaultdict(set))
-    for cells, variables in wanted:
+    for population, cells, variables in wanted:
         for variable in variables:
-            ids[cells.whole][variable].update(cells.all_cells)
+            ids[population][variable].update(cells)
     parts, offset = [], 0
     for population, by_variable in ids.items():
         for variable, cells_of_variable in by_variable.items():

@@ -119,7 +119,10 @@ class Cells:
         if to_file and to_file is not True and variables is not None:
             self.whole.recorder.file = to_file
             self.whole.state.files.add(
-                to_file, self, [variables] if isinstance(variables, str) else list(variables)
+                to_file,
+                self.whole,
+                self.all_cells,
+                [variables] if isinstance(variables, str) else list(variables),
             )
 
     def _set_cell_initial_value(self, cell: ID, variable: str, value: float) -> None:

@@ -18,11 +18,13 @@ class Rule:
 
     Attributes:
         keys: Those of a projection in a model file that say so.
+        description: All that decides which pairs PyNN would connect, but for the generator.
         count: The number of synapses, or what to expect of it.
         is_count_exact: Which of the two.
     """
 
     keys: Tree
+    description: object
     count: float
     is_count_exact: bool = True
 
@@ -32,29 +34,32 @@ class Rule:
         allows_self = getattr(connector, "allow_self_connections", True)
         if allows_self == "NoMutual" or not isinstance(getattr(connector, "n", 0), int):
             return None
-        banned = 0 if allows_self else len(np.intersect1d(pre.ids, post.ids))
+        _, *autapses = np.intersect1d(pre.ids, () if allows_self else post.ids, return_indices=True)
+        banned = len(autapses[0])
         pairs, ends = len(pre) * len(post) - banned, {"source": pre.native_end(), "target": post.native_end()}
-        keys = {**ends, "allow_autapses": banned == 0}
+
+        def made(count: float, *, is_count_exact: bool = True, **keys: object) -> Rule:
+            return cls(ends | keys, (len(pre), len(post), keys, autapses), count, is_count_exact)
 
         def fixed(name: str, count: int, choices: int) -> Rule | None:
             # Without replacement, PyNN connects everything once and starts again if the choices run out.
             if not connector.with_replacement and connector.n > choices:
                 return None
-            return cls(
-                {**keys, "rule": {name: connector.n}, "allow_multapses": bool(connector.with_replacement)},
-                count,
-            )
+            multapses = bool(connector.with_replacement)
+            return made(count, rule={name: connector.n}, allow_autapses=not banned, allow_multapses=multapses)
 
         match type(connector):
             case connectors.AllToAllConnector:
-                return cls({**keys, "rule": "all_to_all"}, pairs)
+                return made(pairs, rule="all_to_all", allow_autapses=not banned)
             case connectors.OneToOneConnector if (
                 len(pre) == len(post) and pre.is_ascending and post.is_ascending
             ):
-                return cls({**ends, "rule": "one_to_one"}, len(pre))
+                return made(len(pre), rule="one_to_one")
             case connectors.FixedProbabilityConnector:
-                p = min(connector.p_connect, 1.0)
-                return cls({**keys, "rule": {"pairwise_bernoulli": p}}, p * pairs, is_count_exact=False)
+                p = float(min(connector.p_connect, 1.0))
+                return made(
+                    p * pairs, is_count_exact=False, rule={"pairwise_bernoulli": p}, allow_autapses=not banned
+                )
             case connectors.FixedNumberPreConnector:
                 return fixed("fixed_indegree", connector.n * len(post), len(pre) - (banned > 0))
             case connectors.FixedNumberPostConnector:

@@ -6,7 +6,7 @@ PyNN's classes find the simulation through this module's `state` and `name`, so 
 from __future__ import annotations
 
 import os
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,15 +15,15 @@ from pyNN import common
 from ranvier._clock import Clock
 from ranvier._lists import Lists
 from ranvier.errors import UsageError
+from ranvier.pynn import grid
+from ranvier.pynn.ends import CellSet
 from ranvier.pynn.files import Files
+from ranvier.pynn.protocols import CurrentSource, Population
 from ranvier.pynn.segment import Segment
+from ranvier.pynn.streams import Streams
 from ranvier.pynn.translation import Translation
 from ranvier.pynn.unsupported import refuse
-
-if TYPE_CHECKING:
-    from ranvier.pynn.electrodes import CurrentSource
-    from ranvier.pynn.populations import Population
-    from ranvier.pynn.projections import Projection
+from ranvier.pynn.wiring import Wiring
 
 name = "Ranvier"
 
@@ -58,11 +58,11 @@ class State(common.control.BaseState):
         self.dt, self._delay_limits = dt, (min_delay, max_delay)
         self.store, self.options = store, options or {}
         self.populations: list[Population] = []
-        self.projections: list[Projection] = []
+        self.projections: list[Wiring] = []
         self.current_sources: list[CurrentSource] = []
         # The shortest and the longest that any synapse has had.
         self._delay_extremes: list[float] = []
-        self.lists, self.files = Lists(), Files()
+        self.lists, self.files, self.streams = Lists(), Files(), Streams()
         self.segment_counter, self._has_run = -1, False
         self.reset()
 
@@ -94,7 +94,7 @@ class State(common.control.BaseState):
 
     def steps_of(self, ms: float) -> int:
         """Round a time to the grid."""
-        return round(ms / self.dt)
+        return int(grid.nearest_steps(ms, self.dt))
 
     def step_at(self, time: float) -> int:
         """Return the step at which a run up to this time ends. That must take whole steps."""
@@ -107,11 +107,11 @@ class State(common.control.BaseState):
         if until <= self.step:
             return
         if self.step == 0:
-            self.translation = Translation(self)
+            self.translation = Translation(self.dt, self.populations, self.projections, self.lists)
         for source in self.current_sources:
             source.prepare(until)
         if self.populations:
-            model = self.translation.model() if self.is_edited else None
+            model = self.translation.model(self.t, self.current_sources) if self.is_edited else None
             if model and not self._has_run:
                 self.segment.make_room_for(model)
             if model and self.step > 0:
@@ -146,6 +146,24 @@ class State(common.control.BaseState):
         """Note that a current is injected. NEST connects it with `min_delay`, which then cannot rise."""
         self.note_delays(np.array([self.min_delay]))
         self.is_edited = True
+
+    def cell_set(self, cells: Any) -> CellSet:
+        """Take the cells of a population, a view or an assembly, or any iterable of cells."""
+        ids = []
+        for it in getattr(cells, "populations", [cells]):
+            if hasattr(it, "whole"):
+                populations = {it.whole}
+                ids.append(it.indices + int(it.whole.first_id))
+            else:
+                listed = list(it)
+                populations = {cell.parent.whole for cell in listed}
+                ids.append(np.fromiter(listed, np.int64))
+            for population in populations:
+                self.check_is_own(population.name, population.state)
+        found = CellSet(np.concatenate(ids), self.populations)
+        if not found.is_ascending and len(np.unique(found.ids)) < len(found):
+            refuse("a list or an assembly that has a cell twice", "Name each once.")
+        return found
 
     def check_is_own(self, what: str, made_in: State) -> None:
         """Refuse an object of an earlier `setup()`. Its name and its numbers now mean other cells."""

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Mapping
-from typing import TYPE_CHECKING, Any, ClassVar
+from typing import Any, ClassVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,11 +12,9 @@ from pyNN.standardmodels import synapses
 from ranvier._tree import Tree
 from ranvier.pynn import simulator
 from ranvier.pynn.distributions import Shared, native_value
+from ranvier.pynn.protocols import Population
 from ranvier.pynn.unsupported import refuse
 from ranvier.pynn.values import Untranslated, untranslated
-
-if TYPE_CHECKING:
-    from ranvier.pynn.populations import Population
 
 __all__ = [
     "AdditivePotentiationMultiplicativeDepression",
@@ -34,8 +32,8 @@ __all__ = [
 class Synapse(Untranslated):
     """What a synapse type tells about itself when a model is made. PyNN's class provides the rest."""
 
-    # Besides the weight and the delay, the ranks can draw these parameters for each synapse.
-    drawable: ClassVar[tuple[str, ...]] = ()
+    # Besides the weight and the delay, the ranks can draw these parameters. Each has its native name.
+    drawable: ClassVar[dict[str, str]] = {}
     learns: ClassVar[bool] = False
 
     def native_keys(self, values: Mapping[str, Any], factor: float) -> Tree:
@@ -65,11 +63,11 @@ class SimpleStochasticSynapse(Synapse, synapses.SimpleStochasticSynapse):
 class TsodyksMarkramSynapse(Synapse, synapses.TsodyksMarkramSynapse):
     """Short-term depression and facilitation."""
 
-    drawable = ("U", "tau_rec", "tau_facil")
+    drawable: ClassVar = {"U": "U", "tau_rec": "tau_rec", "tau_facil": "tau_fac"}
 
     def native_keys(self, values: Mapping[str, Shared], factor: float) -> Tree:
         """Return NEST's names for it."""
-        names = {"U": "U", "tau_rec": "tau_rec", "tau_facil": "tau_fac", "tau_psc": "tau_psc"}
+        names = self.drawable | {"tau_psc": "tau_psc"}
         params = {native: native_value(values[name]) for name, native in names.items()}
         return {"synapse_model": "tsodyks_synapse", "params": params}
 

@@ -3,17 +3,12 @@
 from __future__ import annotations
 
 from collections.abc import Mapping
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
-from pyNN import common, errors
+from pyNN import errors
 from pyNN.random import RandomDistribution
-
-from ranvier.pynn.units import in_unit
-
-if TYPE_CHECKING:
-    from ranvier.pynn.projections import Projection
 
 
 def check_indices(sources: NDArray[Any], targets: NDArray[Any], shape: tuple[int, int]) -> None:
@@ -108,28 +103,3 @@ class Table:
             combine = {"sum": np.add, "min": np.minimum, "max": np.maximum}[multiple_synapses]
             matrix.flat[pairs] = combine.reduceat(values, firsts)
         return matrix
-
-
-class Connection(common.Connection):
-    """One synapse. Its parameters are attributes, which can be set."""
-
-    _projection: Projection
-    _row: int
-
-    def __init__(self, projection: Projection, row: int) -> None:
-        self.__dict__.update(_projection=projection, _row=row)
-
-    def __getattr__(self, name: str) -> Any:
-        try:
-            return vars(self)["_projection"].column(name)[self._row].item()
-        except KeyError:
-            raise AttributeError(f"a synapse of this type has no {name}") from None
-
-    def __setattr__(self, name: str, value: float) -> None:
-        if not self._projection.synapse_type.has_parameter(name):
-            raise AttributeError(f"a synapse of this type has no parameter {name}")
-        self._projection.set_column(name, in_unit(name, value, None), self._row)
-
-    def as_tuple(self, *names: str) -> tuple[Any, ...]:
-        """Return some of its attributes."""
-        return tuple(getattr(self, name) for name in names)

@@ -4,20 +4,17 @@ from __future__ import annotations
 
 import warnings
 from collections import Counter
-from typing import TYPE_CHECKING
 
+from ranvier._lists import Lists
 from ranvier._tree import Tree, checked, given
 from ranvier.model import Model
+from ranvier.pynn import native_projections
 from ranvier.pynn.drives import Drive
+from ranvier.pynn.protocols import CurrentSource, Population
 from ranvier.pynn.sources import SpikeSourcePoisson
 from ranvier.pynn.unsupported import refuse
 from ranvier.pynn.values import by_neuron
-
-if TYPE_CHECKING:
-    from ranvier.pynn.native_projections import NativeProjection
-    from ranvier.pynn.populations import Population
-    from ranvier.pynn.projections import Projection
-    from ranvier.pynn.simulator import State
+from ranvier.pynn.wiring import NativeProjection, Wiring
 
 # A source fires at most once in a step, which lowers the variance of its counts by its probability to fire.
 _NOTICEABLE_SPIKES_A_STEP = 0.1
@@ -32,21 +29,22 @@ class Translation:
         running: For each projection, those that stand for it in the first model, by their numbers.
     """
 
-    def __init__(self, state: State) -> None:
-        self._state = state
-        self.running: dict[Projection, dict[int, NativeProjection]] = {}
-        uses = Counter(population for it in state.projections for population, _ in it.sources.parts())
-        drives = (Drive(it) for it in state.projections if Drive.can_replace(it))
+    def __init__(
+        self, dt: float, populations: list[Population], projections: list[Wiring], lists: Lists
+    ) -> None:
+        self._dt, self._populations, self._projections, self._lists = dt, populations, projections, lists
+        self.running: dict[Wiring, dict[int, NativeProjection]] = {}
+        uses = Counter(population for it in projections for population, _ in it.sources.parts())
+        drives = (Drive(it) for it in projections if Drive.can_replace(it))
         self._drives = [it for it in drives if uses[it.source] == 1]
         # Those whose sources have come to fire themselves, in that order.
         self._ended: list[Drive] = []
 
-    def model(self) -> Model:
-        """Return the network as it is now."""
-        state = self._state
+    def model(self, now: float, current_sources: list[CurrentSource]) -> Model:
+        """Return the network as it is `now`, in ms."""
         self._ended += [it for it in self._drives if it.is_recorded and it not in self._ended]
         replaced = {part for it in self._drives for part in (it.source, it.projection)}
-        populations = [it for it in state.populations if it not in replaced] + [
+        populations = [it for it in self._populations if it not in replaced] + [
             it.source for it in self._ended
         ]
         entries = {it: self._entry(it) for it in populations}
@@ -54,16 +52,18 @@ class Translation:
             it["model"]: found for population, it in entries.items() if (found := _definition(population, it))
         }
         for drive in self._drives:
-            events = drive.native_entries(state.t, has_ended=drive in self._ended)
+            events = drive.native_entries(now, has_ended=drive in self._ended)
             entries[drive.target].setdefault("poisson", []).extend(events)
-        for source in state.current_sources:
+        for source in current_sources:
             for population, current in source.native_currents():
                 entries[population].setdefault("currents", []).append(current)
 
         projections: list[Tree] = []
-        kept = [it for it in state.projections if it not in replaced]
+        kept = [it for it in self._projections if it not in replaced]
         for projection in kept + [it.projection for it in self._ended]:
-            natives = projection.native(list(self.running.get(projection, {}).values()))
+            natives = native_projections.of(
+                projection, list(self.running.get(projection, {}).values()), self._lists
+            )
             self.running.setdefault(projection, dict(enumerate(natives, len(projections))))
             for native in natives:
                 projections.append(native.entry)
@@ -78,20 +78,20 @@ class Translation:
 
         tree = {
             "name": "PyNN",
-            "dt": state.dt,
+            "dt": self._dt,
             "populations": list(entries.values()),
             "projections": projections,
         }
         model = Model()
-        model._lists = state.lists
+        model._lists = self._lists
         return model._adopt(checked(given(**tree, neuron_models=definitions or None)))
 
     def silent_entries(self) -> list[tuple[Tree, Tree]]:
         """Return the sources that the first model lacked, each with its projection, as doing nothing."""
-        return [it.silent_entries() for it in self._ended]
+        return [it.silent_entries(*self.running[it.projection].values()) for it in self._ended]
 
     def _entry(self, population: Population) -> Tree:
-        celltype, state = population.celltype, self._state
+        celltype = population.celltype
         entry = {
             "name": population.name,
             "size": int(population.size),
@@ -99,7 +99,7 @@ class Translation:
         }
         entry["record"] = population.recorder.native_record()
         if isinstance(celltype, SpikeSourcePoisson):
-            _check_rate(population, state.dt)
+            _check_rate(population, self._dt)
         initial, assignments = {}, []
         for variable, values in population.first_values.items():
             name, factor = celltype.native_variable(variable)

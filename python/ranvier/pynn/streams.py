@@ -1,0 +1,56 @@
+"""From a script's generators to the streams that key what the ranks draw."""
+
+from __future__ import annotations
+
+import hashlib
+import json
+from collections import Counter
+from copy import deepcopy
+from typing import Any
+
+from pyNN import connectors
+from pyNN.random import NumpyRNG
+
+# That of the generator which PyNN gives to a connector without one.
+_DEFAULT_SEED = connectors._get_rng(None).seed
+
+
+class Streams:
+    """Gives the pairs of each projection a stream, and each of its drawn values another.
+
+    PyNN draws from copies of a `NumpyRNG`, so that one state gives the same numbers each time. Its state is
+    therefore all that counts. Any other generator stands for the simulator's own, which moves on at each use.
+    """
+
+    def __init__(self) -> None:
+        self._uses: Counter[tuple[str, object]] = Counter()
+
+    def of_pairs(self, connector: Any, description: object) -> int:
+        """Return the stream of a rule. Those with another `description` never share their numbers."""
+        if not hasattr(connector, "rng"):
+            return mixed(description)
+        generator = connector.rng
+        if type(generator) is not NumpyRNG or generator.seed == _DEFAULT_SEED:
+            return mixed(description, self.next_of("pairs", generator.seed))
+        # The connectors with a fixed number draw from the generator itself.
+        if isinstance(connector, connectors.FixedProbabilityConnector):
+            generator = deepcopy(generator)
+        return mixed(description, generator.next())
+
+    def of_value(self, name: str, generator: Any) -> int:
+        """Return the stream of a parameter of synapses, and leave its generator as it is."""
+        if type(generator) is not NumpyRNG:
+            return self.next_of(name, generator.seed)
+        upcoming = deepcopy(generator).next()
+        return mixed(upcoming) if generator.seed is not None else mixed(upcoming, self.next_of(name))
+
+    def next_of(self, name: str, seed: object = None) -> int:
+        """Return a new stream at each call, for the thing with this `name`."""
+        self._uses[name, seed] += 1
+        return mixed(seed, self._uses[name, seed])
+
+
+def mixed(*parts: object) -> int:
+    """Return a stream that depends on all `parts`, and is unrelated to each."""
+    text = json.dumps(parts, default=lambda numpys: numpys.tolist())
+    return int.from_bytes(hashlib.sha256(text.encode()).digest()[:4])

@@ -1,0 +1,137 @@
+"""The synapses of a projection: a rule for as long as that can be, and otherwise a list."""
+
+from __future__ import annotations
+
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ranvier._tree import Tree
+from ranvier.model import Model, Synapses
+from ranvier.pynn.cells import Input
+from ranvier.pynn.distributions import Shared, native_value
+from ranvier.pynn.ends import CellSet
+from ranvier.pynn.protocols import Population
+from ranvier.pynn.rules import Rule
+from ranvier.pynn.table import Table
+
+# A rule's weights and delays are checked on a draw for each synapse, within these limits.
+_CHECKED_DRAWS = 100, 10_000
+# So many targets are listed at a time, so that counting a projection's synapses takes little memory.
+_TARGETS_AT_ONCE = 4096
+
+
+class NativeProjection(NamedTuple):
+    """One projection of a model."""
+
+    entry: Tree
+    targets: CellSet
+    way: Input
+    """How they take its weights."""
+    rows: NDArray[np.int64] | slice
+    """Which rows of PyNN's table it has."""
+    tau_minus: Shared | None
+    """If it learns. PyNN gives this to synapses, and Ranvier, like NEST, to their targets."""
+
+
+@dataclass(eq=False)
+class Wiring:
+    """All that a model needs to know of a projection. Reading it changes nothing but its caches.
+
+    Attributes:
+        sources: The cells at one end.
+        targets: Those at the other.
+        connector: PyNN's.
+        synapse_type: PyNN's.
+        receptor_type: PyNN's name for it.
+        dt: The length of a step, in ms.
+        seed: That of all runs.
+        rule: How the ranks draw the synapses. It is `None` once they are a list.
+        streams: That of the `pairs` and that of each value which the ranks draw, by their native names.
+        shared: The parameters that are not columns of a list: with a rule, all of them.
+        listed: The synapses one by one. With a rule this is only a copy, which is made on demand.
+        native: The projections that stood for it in the last model, until it is changed.
+    """
+
+    sources: CellSet
+    targets: CellSet
+    connector: Any
+    synapse_type: Any
+    receptor_type: str
+    dt: float
+    seed: int
+    rule: Rule | None
+    streams: dict[str, int]
+    shared: dict[str, Shared] = field(default_factory=dict)
+    listed: Table | None = None
+    native: list[NativeProjection] | None = None
+    _count: int | None = None
+
+    @property
+    def count(self) -> int:
+        """The number of synapses."""
+        if self.listed is not None or not self.rule:
+            return len(self.table)
+        if self.rule.is_count_exact:
+            return int(self.rule.count)
+        if self._count is None:
+            self._count = sum(len(it.source) for it in self._drawn())
+        return self._count
+
+    @property
+    def table(self) -> Table:
+        """The synapses one by one, as they are at time 0 or were last set."""
+        if self.listed is None:
+            sources, targets, weights, delays = map(np.concatenate, zip(*self._drawn(), strict=True))
+            numbers = {name: it for name, it in self.shared.items() if isinstance(it, float)}
+            self.listed = Table(sources, targets, {"weight": weights, "delay": delays, **numbers})
+        return self.listed
+
+    def inputs(self) -> list[tuple[Input, CellSet]]:
+        """Return each way in which targets take the weights, with those targets. Mostly there is one."""
+        groups: dict[Input, list[Population]] = defaultdict(list)
+        for population, _ in self.targets.parts():
+            groups[population.celltype.native_input(self.receptor_type)].append(population)
+        return [(way, self.targets.subset(populations)) for way, populations in groups.items()]
+
+    def typical(self, value: Shared) -> NDArray[np.float64]:
+        """Return a number, or draws by which to check a distribution."""
+        count = int(np.clip(self.rule.count if self.rule else 1, *_CHECKED_DRAWS))
+        return np.array([value]) if isinstance(value, float) else value.sample(count)
+
+    def delay_extremes(self) -> list[float]:
+        """Return about the shortest and the longest delay, unless there are no synapses."""
+        delays = self.typical(self.shared["delay"]) if self.rule else self.table.columns["delay"]
+        return [float(delays.min()), float(delays.max())] if delays.size else []
+
+    def rule_entry(self, factor: float) -> Tree:
+        """Spell the rule as a projection of a model, with each weight times `factor`."""
+        assert self.rule
+        weight = native_value(self.shared["weight"], factor)
+        delay = native_value(self.shared["delay"], least=self.dt / 2)
+        return {**self.rule.keys, "stream": dict(self.streams), "weight": weight, "delay": delay}
+
+    def _drawn(self) -> Iterator[Synapses]:
+        """Yield the synapses that a run will draw for the rule, with PyNN's indices and weights.
+
+        They depend on nothing else in the network, so they are listed from a model of only the two ends.
+        """
+        pre, post, factor = self.sources, self.targets, self.inputs()[0][0].factor
+        populations = [it for it, _ in pre.union(post).parts()]
+        stand_ins = [{"name": it.name, "size": int(it.size), "model": "iaf_psc_delta"} for it in populations]
+        streams = {name: it for name, it in self.streams.items() if name in ("pairs", "weight", "delay")}
+        rule = self.rule_entry(factor) | {"stream": streams}
+        model = Model.from_dict({"dt": self.dt, "populations": stand_ins, "projections": [rule]})
+        ids = pre.ids_in(model)
+        for population, indices in post.parts():
+            for first in range(indices[0], indices[-1] + 1, _TARGETS_AT_ONCE):
+                some = model.populations[population.name][first : first + _TARGETS_AT_ONCE]
+                found = model.synapses(some, seed=self.seed)
+                source, target = pre.indices(ids[found.source]), post.indices(ids[found.target])
+                yield Synapses(
+                    source.astype(np.uint32), target.astype(np.uint32), found.weight / factor, found.delay
+                )
