@@ -17,7 +17,11 @@ CONNECTORS: dict[str, Callable[[int, Any], Any]] = {
     "outdegree": lambda size, rng: sim.FixedNumberPostConnector(size * 3 // 5, rng=rng),
     "total": lambda size, rng: sim.FixedTotalNumberConnector(size * size * 3 // 5, rng=rng),
 }
-READS = {"len": len, "get": lambda it: it.get("weight", "list"), "item": lambda it: it[0].delay}
+READS: dict[str, Callable[[Any], object]] = {
+    "len": len,
+    "get": lambda it: it.get("weight", "list"),
+    "item": lambda it: it[0].delay,
+}
 
 
 def uniform(seed: int | None, high: float = 0.9) -> Any:
