@@ -11,6 +11,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 - [How we know that the answers are right](checking-the-answers.md)
 - [Checking what is drawn against its exact law](exact-laws.md)
 - [A model stays a tree until it is checked](model-as-a-tree.md)
+- [A change of a model is checked by itself](building-a-model.md)
 - [The field's words, and one library for system calls](names-and-libraries.md)
 
 **The engine**

@@ -7,11 +7,11 @@ if another had merely been made, or after `simulation.model = model.copy()`. If 
 
 **Cause.** The model holds the time and the variables that wait. The first run emptied those, and a new simulation or a copy put the time back to 0, so that they became initial values.
 
-**Fix.** `Simulation.model` tells a model that it is given which time has been reached, so a variable is set there. For the rest, `_addressees.py` notes where the simulations stood for which a variable may
-have been meant. One that would go on without it raises a `UsageError` that names the remedy. What is set after a fork was made is for the fork, and its trunk goes on as before.
+**Fix.** A model has at most one simulation, and a new one ends the old. A variable that waits is set where the model's next run begins, also in a copy.
 
-**Test.** `test_a_simulation_does_not_go_on_without_a_variable_that_another_has_taken` and the three tests after it in `tests/package/test_changes.py`.
+**Test.** `test_a_new_simulation_of_a_model_ends_the_old_and_gets_the_variables` and the tests after it in `tests/package/test_changes.py`.
 
-**Cost.** Simulations that go in step and have variables set need a model each.
+**Cost.** A trunk that goes on after a fork needs a model of its own.
 
-**Tried in vain.** On paper: giving the variable to all that stand at that time. A script that perturbs one simulation and keeps another as its control makes the very same calls, and would get a wrong control without a word.
+**Tried in vain.** The first fix noted for which simulations each variable might have been meant, and refused the others' next stages. It could not tell all cases apart.
+On paper: giving the variable to all that stand at that time. A script that perturbs one simulation and keeps another as its control makes the very same calls, and would get a wrong control without a word.

@@ -41,6 +41,7 @@ from ranvier.rules import (
 )
 from ranvier.simulation import Simulation
 from ranvier.statistics import Statistics
+from ranvier.stimulation import Stimulation
 from ranvier.stimulus import (
     Current,
     GaussianNoise,
@@ -104,6 +105,7 @@ __all__ = [
     "Sine",
     "Spikes",
     "Statistics",
+    "Stimulation",
     "StoppedError",
     "StoreError",
     "StoreUnavailableError",

@@ -1,6 +1,5 @@
 """Python's ways of choosing some neurons of a population, and how a model file spells them."""
 
-from copy import deepcopy
 from typing import TypeAlias
 
 import numpy as np
@@ -11,62 +10,91 @@ from ranvier.spatial.masks import Mask
 
 Indices: TypeAlias = slice | range | ArrayLike | Mask
 
+Places: TypeAlias = range | NDArray[np.intp]
+"""Indices that have been checked, each once. A `range` ascends."""
 
-def chosen(
-    neurons: range | tuple[int, ...], indices: slice | range | ArrayLike, whose: str
-) -> range | tuple[int, ...]:
-    """Return those of `neurons` that a slice, an index, indices or a mask chooses, in that order."""
-    if (
-        isinstance(indices, range)
-        and indices.step > 0
-        and indices.start >= 0
-        and indices.stop <= len(neurons)
-    ):
+
+def chosen(size: int, indices: slice | range | ArrayLike, whose: str) -> Places:
+    """Return the places among `size` that a slice, an index, indices or a mask chooses, in that order."""
+    if type(indices) is int and -size <= indices < size:
+        return np.array([indices % size])
+    if isinstance(indices, range) and indices.step > 0 and indices.start >= 0 and indices.stop <= size:
         indices = slice(indices.start, max(indices.stop, 0), indices.step)
     if isinstance(indices, slice):
-        some = neurons[indices] if (indices.step or 1) > 0 else tuple(neurons[indices])
-    else:
-        array, size = np.atleast_1d(indices), len(neurons)
-        if array.dtype == bool and array.shape == (size,):
-            array = np.flatnonzero(array)
-        if array.size and not (
-            array.dtype.kind in "iu" and -size <= int(array.min()) and int(array.max()) < size
-        ):
-            fix = f"give a slice, a mask, or whole numbers below {size}"
-            raise UsageError(f"these are not indices of the neurons of {whose}; {fix}")
-        some = tuple(neurons[place] for place in array.ravel().tolist())
-        if len(set(some)) < len(some):
-            raise UsageError(f"this chooses a neuron of {whose} twice; give each index once")
-    if not some:
-        raise UsageError(f"this chooses none of the {len(neurons)} neurons of {whose}; choose at least one")
-    return some
+        places = range(size)[indices]
+        return places if places.step > 0 else as_array(places)
+    array = np.atleast_1d(list(indices) if isinstance(indices, set | frozenset) else indices)
+    if array.dtype == bool and array.shape == (size,):
+        return np.flatnonzero(array)
+    if array.size and not (
+        array.dtype.kind in "iu" and -size <= int(array.min()) and int(array.max()) < size
+    ):
+        fix = f"give a slice, a mask, or whole numbers below {size}"
+        raise UsageError(f"these are not indices of the neurons of {whose}; {fix}")
+    array = array.astype(np.intp).ravel() % max(size, 1)
+    if not ascends(array) and not ascends(np.sort(array)):
+        raise UsageError(f"this chooses a neuron of {whose} twice; give each index once")
+    return array
 
 
-def lasting(indices: Indices, size: int) -> Mask | slice | range | None:
-    """Return a choice among `size` neurons if a model file can spell it other than by a list.
+def taken(some: Places, places: Places) -> Places:
+    """Return those of `some` that are at these places."""
+    if not isinstance(some, range):
+        return some[as_index(places)]
+    return some[as_slice(places)] if isinstance(places, range) else some.start + some.step * places
 
-    Only a slice without an end stays a slice, since one with an end must not be cut short by a smaller size.
+
+def ascends(places: Places) -> bool:
+    """Return whether each is higher than the one before."""
+    return isinstance(places, range) or bool((places[1:] > places[:-1]).all())
+
+
+def as_array(places: Places) -> NDArray[np.intp]:
+    """List a range."""
+    return np.arange(places.start, places.stop, places.step) if isinstance(places, range) else places
+
+
+def as_slice(places: range) -> slice:
+    """Return the slice that chooses the same."""
+    return slice(places.start, places.stop, places.step)
+
+
+def as_index(places: Places) -> slice | NDArray[np.intp]:
+    """Return what indexes an array most quickly."""
+    return as_slice(places) if isinstance(places, range) else places
+
+
+def follows_size(indices: Indices, size: int) -> bool:
+    """Return whether it is a slice that runs to the end of `size` neurons, and would take in more of them."""
+    if not isinstance(indices, slice) or (indices.step or 1) < 0:
+        return False
+    is_from_the_front = not -size <= (indices.start or 0) < 0
+    return is_from_the_front and (indices.stop is None or indices.stop > size)
+
+
+def largest_size(choice: slice, size: int) -> int | None:
+    """Return up to which size a slice that `follows_size` means what a model file spells for it now.
+
+    A file has no slice that ends beyond its population, so it gets one without an end, or no neurons.
     """
-    if isinstance(indices, Mask):
-        # A script may go on to move the array that is its anchor.
-        return deepcopy(indices)
-    if not isinstance(indices, slice | range):
-        return None
-    start, step = int(indices.start or 0), int(indices.step or 1)
-    if start < 0 or step < 0:
-        return None
-    if indices.stop is None:
-        return slice(start, None, step)
-    return range(start, int(indices.stop), step) if 0 <= indices.stop <= size else None
+    start, step = int(choice.start or 0), int(choice.step or 1)
+    if start >= size:
+        return start
+    limits = [-start] if start < 0 else []
+    if choice.stop is not None:
+        wanted = range(max(start, 0), choice.stop, step)
+        limits.append(wanted[-1] + step)
+    return min(limits, default=None)
 
 
-def lasting_of_all(indices: Indices, size: int) -> Mask | range | None:
-    """The same for a choice of all `size` neurons. `None` if it means all, however many they are."""
-    if isinstance(indices, slice) and max(abs(indices.start or 0), indices.stop or 0) > size:
-        # It says "at most so many", which a model cannot spell.
-        return None
-    choice = lasting(indices, size)
-    return None if isinstance(choice, slice) else choice or range(size)
+def is_empty(indices: object) -> bool:
+    """Return whether these are indices, a mask or a slice that choose no neuron of any population."""
+    if isinstance(indices, slice | range):
+        return (
+            indices.stop is not None and 0 <= indices.stop <= (indices.start or 0) and (indices.step or 1) > 0
+        )
+    array = np.asarray(0 if isinstance(indices, Mask) else indices)
+    return array.ndim == 1 and (not array.size or (array.dtype == bool and not array.any()))
 
 
 def indices_tree(indices: Indices) -> object:

@@ -8,7 +8,7 @@ from typing import Any, TypeAlias
 import numpy as np
 
 from ranvier import _native, _units
-from ranvier._time_grid import judged_together, on_grid
+from ranvier._time_grid import on_grid
 from ranvier.errors import ModelError
 from ranvier.values import Part
 
@@ -20,7 +20,7 @@ DEFAULT_DT = 0.1
 def to_json(value: object, dt: float | None = None) -> str:
     """Spell out distributions, rules and NumPy's types. Times in single precision need the model's `dt`."""
     try:
-        return json.dumps(_judged(value, dt), default=partial(_plain, dt=dt))
+        return json.dumps(value, default=partial(_plain, dt=dt))
     except TypeError as error:
         raise ModelError(str(error)) from None
 
@@ -37,18 +37,19 @@ def parse(text: str) -> Tree:
     return tree
 
 
+def as_tree(value: object, dt: float | None = None) -> Any:
+    """Return a plain copy of any piece of a model, unchecked."""
+    return json.loads(to_json(value, dt))
+
+
 def given(**entries: object) -> Tree:
     """Leave out what was not given, so that the defaults stay in one place."""
     return {key: value for key, value in entries.items() if value is not None}
 
 
-def _judged(value: object, dt: float | None) -> object:
-    return judged_together(value, dt) if dt else value
-
-
 def _plain(value: object, dt: float | None) -> object:
     if isinstance(value, Part):
-        return _judged(value.to_tree(), dt)
+        return value.to_tree()
     if _units.has_unit(value):
         timed = on_grid(value, dt) if dt else value
         return _units.spelt(value) if timed is value else timed
@@ -60,7 +61,7 @@ def _plain(value: object, dt: float | None) -> object:
     if hasattr(value, "to_numpy"):
         return value.to_numpy()
     if isinstance(value, Mapping):
-        return _judged(dict(value), dt)
+        return dict(value)
     if isinstance(value, Iterable):
-        return _judged(list(value), dt)
+        return list(value)
     raise TypeError(f"{value!r} cannot be part of a model; give a number, a list or a distribution")

@@ -17,8 +17,6 @@ from ranvier.errors import ModelError
 
 # Time steps that are powers of two are multiples of this, in ms. Times on their grids are exact in binary.
 _FINEST_BINARY_STEP = 2**-7
-# The same in seconds, for recordings at rates such as 32,768 Hz.
-_FINEST_BINARY_TICK = 2**-17
 # In ms. A coarser last bit may be all that tells a time from that of the step before.
 _COARSEST_LAST_BIT = 2**-9
 
@@ -68,13 +66,9 @@ def held(value: Any) -> tuple[NDArray[np.float64], str]:
             raise ModelError(f"the time delta {value} has no unit; give it one, or give a number of ms")
         return np.asarray(deltas / np.timedelta64(1, "ms")), "ms"
     if hasattr(value, "simplified"):
-        magnitude = value.magnitude if is_of_a_clock(value) else _before_widening(value.magnitude)
-        return _held_of_quantities(magnitude * value.units)
+        return _held_of_quantities(as_written(value.magnitude) * value.units)
     if hasattr(value, "dim"):
-        numbers, unit = _in_held_unit(as_written(np.asarray(value)), _si_unit_of_brian(value.dim))
-        if unit == "ms" and not is_of_a_clock(value) and (ms := _single_ms_of_brian(value)) is not None:
-            return np.asarray(_before_widening(ms)), unit
-        return numbers, unit
+        return _in_held_unit(as_written(np.asarray(value)), _si_unit_of_brian(value.dim))
     raise ModelError(f'{value} has a unit of an unknown library; give it as a string, as in "10*ms"')
 
 
@@ -103,9 +97,7 @@ def in_degrees(angle: Any) -> Any:
         return [in_degrees(it) for it in angle]
     if not _is_angle(angle):
         return angle
-    return np.vectorize(_rounded, otypes=[np.float64])(
-        _before_widening(angle.magnitude) * _degrees(angle)
-    ).tolist()
+    return np.vectorize(_rounded, otypes=[np.float64])(as_written(angle.magnitude) * _degrees(angle)).tolist()
 
 
 def in_cycles(frequency: Any) -> Any:
@@ -144,20 +136,6 @@ def ms_of(value: Any) -> NDArray[np.float64] | None:
     return np.asarray(value).astype(np.float64) * factor if unit == "ms" else None
 
 
-def is_of_a_clock(value: Any) -> bool:
-    """Whether it is a time in double precision that counts binary ticks, as a recording at 32 kHz does."""
-    own = np.asarray(value)
-    if (own.dtype.kind == "f" and own.dtype.itemsize < 8) or (ms := ms_of(value)) is None:
-        return False
-    counts = own / _FINEST_BINARY_STEP, ms / _FINEST_BINARY_STEP, ms / 1000 / _FINEST_BINARY_TICK
-    return any(is_same(it, np.round(it)) for it in counts)
-
-
-def is_same(numbers: NDArray[Any], others: NDArray[Any]) -> bool:
-    """Whether they differ by no more than a change of unit in double precision explains."""
-    return bool(np.allclose(numbers, others, rtol=1e-15, atol=0))
-
-
 def _digits_of(short: NDArray[Any]) -> NDArray[np.float64]:
     """Arithmetic leaves the last bit wrong, so a number that is next to one of six digits means that one."""
     wide = short.astype(np.float64)
@@ -168,26 +146,6 @@ def _digits_of(short: NDArray[Any]) -> NDArray[np.float64]:
         is_next = (abs(rounded.astype(short.dtype) - short) <= last_bit) & (last_bit <= _COARSEST_LAST_BIT)
     is_next &= (short.dtype == np.float32) & (scale < 1e22)
     return np.where(is_next, rounded, short.astype(bytes).astype(np.float64))
-
-
-def _before_widening(numbers: NDArray[Any]) -> Any:
-    """As `as_written`, where multiplying by a unit of `quantities` may have widened the array already."""
-    with np.errstate(invalid="ignore"):
-        was_single = _fits_single(numbers) and np.any(np.asarray(numbers) % _FINEST_BINARY_STEP)
-    return as_written(np.asarray(numbers, np.float32) if was_single else numbers)
-
-
-def _single_ms_of_brian(time: Any) -> NDArray[np.float64] | None:
-    """Return the ms in single precision of which Brian's `ms` has made these seconds, if there are such."""
-    seconds = np.asarray(time, np.float64)
-    with np.errstate(over="ignore"):
-        ms = np.asarray(1000 * seconds, np.float32).astype(np.float64)
-    return ms if np.array_equal(ms * 0.001, seconds) else None
-
-
-def _fits_single(numbers: NDArray[Any]) -> bool:
-    with np.errstate(over="ignore"):
-        return np.array_equal(np.asarray(numbers, np.float32), numbers)
 
 
 def _is_time_delta(value: object) -> bool:

@@ -2,59 +2,39 @@
 
 from __future__ import annotations
 
-import contextlib
-import copy
 import os
 import warnings
-from collections.abc import Collection, Iterable, Mapping, Sequence
-from dataclasses import replace
-from itertools import islice
-from numbers import Real
+import weakref
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from tempfile import TemporaryDirectory
-from typing import Any, NamedTuple, Self
+from typing import TYPE_CHECKING, Any, NamedTuple, Self
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from ranvier import _native
-from ranvier._addressees import Addressees
-from ranvier._assignments import Assignment, split_off, with_assignments, without_initial_values
-from ranvier._entry import SOURCES, NeuronValues, Recording, by_variable, recording, with_recording
-from ranvier._indices import Indices, indices_tree
-from ranvier._lists import Lists
-from ranvier._positional import in_model_order, without_arrays
+from ranvier import _connecting, _native, _overrides
+from ranvier._assignments import Assignment, with_assignments
+from ranvier._contents import Contents
+from ranvier._indices import Indices
+from ranvier._recording import Recording, by_variable, recording, with_recording
 from ranvier._saving import save_text
-from ranvier._tree import DEFAULT_DT, Tree, checked, given, parse, to_json
-from ranvier._units import as_written, has_unit, holds_unit, is_timed_array, plain
-from ranvier._worked_out import (
-    forget,
-    note_apart,
-    note_as_initial,
-    note_joined,
-    note_passed_over,
-    note_values,
-    sources_of,
-)
+from ranvier._tree import DEFAULT_DT, Tree, as_tree, checked, given, parse, to_json
+from ranvier._units import holds_unit, plain
+from ranvier._values import get_values, make_initial, names_of, set_values
+from ranvier._worked_out import forget, note_joined, note_limits
 from ranvier.equations import Method, NeuronModel
 from ranvier.errors import ModelError
-from ranvier.population import (
-    Neurons,
-    Population,
-    Selection,
-    bounds,
-    name_of,
-    same_part,
-    select,
-    terms,
-    unknown,
-)
-from ranvier.rules import FromArrays, Matrix, Rule
+from ranvier.population import Neurons, Population, Selection, bounds, select
+from ranvier.rules import Matrix, Rule
 from ranvier.spatial import Formula, Mask, Points, Positions
-from ranvier.stimulus import Current, Poisson, Sampled, Signal, as_signal, share_of, with_signals
-from ranvier.values import NeuronValue, Value, reusable
+from ranvier.stimulation import Stimulation
+from ranvier.stimulus import Current, Poisson, Signal, as_signal, with_signals
+from ranvier.values import NeuronValue, Value
 
-_MOST_LIST_ITEMS = 64
+if TYPE_CHECKING:
+    from ranvier.simulation import Simulation
+
 _ANY_POPULATION = {"name": "any", "size": 1, "model": "iaf_psc_exp"}
 
 
@@ -74,7 +54,7 @@ class Connectivity(NamedTuple):
     weight: NDArray[np.float64]
 
 
-class Model:
+class Model(Contents):
     """A description of a network. It holds no neuron and no synapse, so any size is cheap.
 
     Each change is checked as it is made. One that is refused leaves the model as it was.
@@ -85,29 +65,15 @@ class Model:
         rate_limit: Stop a run when a population's mean rate over a window passes this, in Hz.
     """
 
-    # Set if this is the model of a run whose synapses this release cannot make again.
-    _other_wiring: str | None = None
-    # The tree with which a run was made. It had its synapses, even if they would now be refused.
-    _tree_of_run: Tree | None = None
-    # The projections whose list counted the neurons in the script's order, and now does in the model's.
-    _renumbered: frozenset[int] = frozenset()
-    # That of its run, if it has one.
-    _seed = 1
+    # Its one simulation. The script decides how long that lives, and with it its processes.
+    _simulation: weakref.ref[Simulation] | None = None
 
     def __init__(
         self, name: str = "model", *, dt: float = DEFAULT_DT, rate_limit: float | None = None
     ) -> None:
         dt, rate_limit = plain(dt, "ms"), plain(rate_limit, "Hz")
         tree = checked(given(name=name, dt=dt, rate_limit=rate_limit, populations=[_ANY_POPULATION]))
-        # How far a `Simulation` has taken it, in ms.
-        self._now = 0.0
-        # The variables that `set` has been given since, for the next run.
-        self._waiting: tuple[Assignment, ...] = ()
-        self._addressees = Addressees()
-        self._lists = Lists()
-        # The model of a run reads its lists from that run's store, which must stay even if it is temporary.
-        self._lists_store: object = None
-        self._adopt({**tree, "populations": [], "projections": []})
+        super().__init__({**tree, "populations": [], "projections": []})
 
     @classmethod
     def load(cls, path: str | os.PathLike[str]) -> Self:
@@ -117,14 +83,14 @@ class Model:
     @classmethod
     def from_dict(cls, tree: Mapping[str, Any]) -> Self:
         """Take what a model file would hold."""
-        return cls()._adopt(_with_warnings(checked(with_signals(tree, [], _functions(tree)))))
+        return cls()._adopt(_with_warnings(checked(with_signals(tree, [], _overrides.functions_of(tree)))))
 
     def to_dict(self) -> dict[str, Any]:
         """Return a copy of what a model file would hold, for `from_dict`.
 
         Lists that were given as arrays are inside it, as text. To get a model file with those, use `save`.
         """
-        return self._lists.embed(copy.deepcopy(self._for_run(0)._tree))
+        return self._lists.embed(as_tree(self._for_run(0)._tree))
 
     def save(self, path: str | os.PathLike[str], *, lists: str | os.PathLike[str] | None = None) -> None:
         """Write a model file: TOML if its name ends so, or else JSON.
@@ -140,11 +106,6 @@ class Model:
     def name(self) -> str:
         """A label for reports."""
         return str(self._tree.get("name", "model"))
-
-    @property
-    def dt(self) -> float:
-        """The length of a step, in ms."""
-        return float(self._tree.get("dt", 0.1))
 
     @property
     def populations(self) -> dict[str, Population]:
@@ -320,21 +281,9 @@ class Model:
             record: What to keep of plastic weights over time, as in
                 `{"weights": {"targets": [0, 1], "interval": 10}, "histogram": {"bins": 50}}`.
         """
-        named = sources, targets = self._members(source), self._members(target)
-        shape = sum(it.size for it in targets), sum(it.size for it in sources)
-        connection = without_arrays(rule, weight, delay, shape)
-        if reordered := in_model_order(connection.rule, sources, targets):
-            connection = connection._replace(rule=reordered)
-            sources, targets = select(self._populations, sources), select(self._populations, targets)
-        ends = [
-            self._stand_in(it.name) for it in select(self._populations, [it.name for it in sources + targets])
-        ]
-        projection = given(
-            source=_end(sources),
-            target=_end(targets),
-            rule=self._storable(connection.rule),
-            weight=connection.weight,
-            delay=connection.delay,
+        keys = given(
+            weight=weight,
+            delay=delay,
             mask=mask,
             p=p,
             receptor=receptor,
@@ -345,52 +294,11 @@ class Model:
             learning=_unless_true(learning),
             record=record,
         )
-        # Checking only what it touches keeps a model of ten thousand projections quick to write.
-        alone = self._checked_alone(ends, projections=[projection])
-        if ignored := _native.ignored_keys(to_json(alone)):
-            raise ModelError(ignored[0])
-        if reordered:
-            self._renumbered |= {len(self._tree.get("projections", []))}
-        for end, members in zip((source, target), named, strict=True):
-            note_joined(self._entries, members if reordered else [], ["list"])
-            note_passed_over(self._entries, end)
-        self._tree.setdefault("projections", []).extend(alone["projections"])
+        _connecting.connect(self, source, target, rule, keys)
 
-    def stimulate(self, target: Neurons, stimulus: Poisson | Current) -> None:
+    def stimulate(self, target: Neurons, stimulus: Poisson | Current) -> Stimulation:
         """Give a population, a part or a union one more drive or current, whose arrays are for it."""
-        if not isinstance(stimulus, Poisson | Current):
-            raise ModelError(f"a {type(stimulus).__name__} is no stimulus; give one Current or one Poisson")
-        if stimulus.neurons is not None:
-            raise ModelError(
-                "the neurons are chosen twice; leave out `neurons`, and index the target instead"
-            )
-        members, key = self._members(target), "poisson" if isinstance(stimulus, Poisson) else "currents"
-        # The neurons of a union count once each.
-        named, joined = members, select(self._populations, members)
-        if (size := sum(map(len, joined))) < sum(map(len, members)):
-            members = joined
-            # Only arrays are cut.
-            if to_json(share_of(stimulus, slice(0), size)) != to_json(share_of(stimulus, slice(None), size)):
-                raise ModelError(
-                    "an array has no clear order for a union with repeats; name each neuron once"
-                )
-        size, before, added = sum(it.size for it in members), 0, []
-        for member in members:
-            share = share_of(stimulus, slice(before, before := before + member.size), size)
-            share = replace(share, neurons=member._spelt)
-            stand_in, entry = self._stand_in(member.name), self._entries[member.name]
-            if key == "currents" and entry["model"] in self._tree.get("neuron_models", {}):
-                # A current may have no effect on the first neuron, and still have one on others.
-                stand_in["params"] = entry.get("params", {})
-            added += self._checked_alone([{**stand_in, key: [share]}])["populations"]
-        entries = {entry["name"]: entry for entry in self._tree["populations"]}
-        for population in added:
-            entries[population["name"]].setdefault(key, []).extend(population[key])
-        if members is joined:
-            note_joined(entries, named, [key])
-        else:
-            note_apart(entries, named, key)
-        note_passed_over(entries, target)
+        return Stimulation(self, target, stimulus)
 
     def set(self, path: str | Mapping[str, object], value: object = ...) -> Self:
         """Change the model in place, as `--set` does, and return it.
@@ -402,30 +310,17 @@ class Model:
         """
         if isinstance(path, str) == (value is ...):
             raise ModelError("give a path and a value, or one dictionary of paths and values")
-        changes = {path: value} if isinstance(path, str) else path
-        assignments = [
-            f"{path}={to_json(self._storable(it), self.dt)}" for path, it in self._spelt(changes).items()
-        ]
-        changed = parse(_native.overridden(to_json(self._tree), assignments))
-        if any(isinstance(it, FromArrays) for it in changes.values()):
-            self._refuse_lists_in_another_order(changed)
-        if self._has_waiting_regions():
-            _native.overridden(to_json(self._for_run(0)._tree), assignments)
-        if self._waiting:
-            self._note_initial_values(changed, assignments)
-        return self._adopt(changed)
+        _overrides.override(self, {path: value} if isinstance(path, str) else path)
+        return self
 
     def scaled(self, factor: float) -> Self:
         """Return a model with `factor` times the neurons, each with as many inputs as before."""
-        if self._has_waiting_regions():
-            _native.scaled(to_json(self._for_run(0)._tree), factor)
-        return self.copy()._adopt(parse(_native.scaled(to_json(self._tree), factor)))
+        _overrides.scale(other := self.copy(), factor)
+        return other
 
     def copy(self) -> Self:
-        """Return a model that can be changed without changing this one."""
-        other = copy.copy(self)._adopt(copy.deepcopy(self._tree))
-        other._now = 0.0
-        return other
+        """Return a model that can be changed without changing this one. It has no `Simulation`."""
+        return self._copy()
 
     def connectivity(self) -> Connectivity:
         """Sum up the projections, without making a synapse. Lists are read."""
@@ -457,34 +352,17 @@ class Model:
         parts = f"{self._size():,} neurons, {populations} populations, {projections} projections"
         return f"<Model {self.name!r}: {parts}>"
 
-    def _to_json(self, folder: Path) -> str:
-        """Spell out the model, with lists that can be read for as long as the temporary `folder` lasts."""
-        return to_json(self._lists.as_files(self._tree, folder))
+    def __getstate__(self) -> dict[str, Any]:
+        return {**vars(self), "_simulation": None}
 
     def _spelt(self, changes: Mapping[str, object]) -> Tree:
         """Return values by path, each as its place in this model means it."""
-        functions = _functions(self._tree)
-        return {path: with_signals(value, path.split("."), functions) for path, value in changes.items()}
+        return _overrides.spelt(self._tree, changes)
 
     def _projections(self) -> list[tuple[int, int, float, float, float]]:
         """Return the source, the target, the synapses, their mean weight and their excitation of each."""
         with TemporaryDirectory(prefix="ranvier-") as folder:
             return _native.projections(self._to_json(Path(folder)))
-
-    def _adopt(self, tree: Tree) -> Self:
-        self._tree, self._lists = tree, self._lists.of(tree)
-        # A script keeps the populations that it was given, and their sizes may just have changed.
-        kept = {name: it for name, it in getattr(self, "_populations", {}).items() if it._model is self}
-        self._populations: dict[str, Population] = {}
-        self._entries: dict[str, Tree] = {}
-        for entry in tree["populations"]:
-            self._enrol(entry, kept.get(entry["name"]))
-        return self
-
-    def _checked_alone(self, populations: list[Tree], own: Tree | None = None, **rest: object) -> Tree:
-        """Check some populations apart from the others, with the neuron models that they may use."""
-        neuron_models = {**self._tree.get("neuron_models", {}), **(own or {})} or None
-        return checked(given(dt=self.dt, neuron_models=neuron_models, populations=populations, **rest))
 
     def _add(self, own: Tree | None = None, *, name: str, **entries: object) -> Population:
         """Add a population, and the neuron model of its `own` that it may bring."""
@@ -495,214 +373,53 @@ class Model:
             is_used = any(entry["model"] == model for entry in self._entries.values())
             if known.get(model, None if is_used else definition) != definition:
                 raise ModelError(f'there is another neuron model "{model}" already; choose another name')
-        [entry] = self._checked_alone([given(name=name, **entries)], own)["populations"]
+        [entry] = self._checked_alone([given(name=name, **entries)], own=own)["populations"]
         if name in self._populations:
             raise ModelError(f'there is a population "{name}" already; choose another name')
         if own:
             self._tree["neuron_models"] = {**known, **own}
-        self._tree["populations"].append(entry)
-        return self._enrol(entry)
+        return self._add_entry(entry)
 
-    def _values(self, name: str) -> NeuronValues:
-        model = self._for_run(0) if self._now == 0 else self
-        return NeuronValues(model._tree, model._entries[name], self._now)
+    def _get(self, part: Population, name: str) -> NDArray[np.float64]:
+        if simulation := self._simulation and self._simulation():
+            return simulation._get(part, name)
+        model = self._for_run(0) if name in names_of(self, part.name).variables else self
+        return get_values(model, part, name, self._seed)
 
-    def _set_values(self, neurons: Neurons, values: Mapping[str, object]) -> None:
-        members, values = self._members(neurons), reusable(dict(values))
-        if self._now == 0 and self._waiting:
-            self._make_way_for(members, values)
-        if not (len(members) == 1 and self._set_in_arrays(members[0], values)):
-            self._set_in_tree(members, values)
-        for member in members:
-            note_values(self._entries[member.name], member, values, is_running=self._now > 0)
-        note_passed_over(self._entries, neurons)
-        if self._now == 0 and self._addressees.any_has_run:
-            initial = {name for it in members for name in self._entries[it.name].get("initial", {})}
-            if initial & values.keys():
-                self._addressees = self._addressees.after_setting(0)
+    def _set(self, neurons: Neurons, values: Mapping[str, object]) -> None:
+        set_values(self, neurons, values)
 
-    def _has_waiting_regions(self) -> bool:
-        """Return whether a change must also be tried on the next run's model, which has their values."""
-        return any(self._sources_of(it) for it in self._waiting)
-
-    def _sources_of(self, waiting: Assignment) -> list[str]:
-        return sources_of(self._entries.get(waiting.population, {}), f"assignments.{waiting.variable}")
-
-    def _refuse_lists_in_another_order(self, changed: Tree) -> None:
-        pairs = zip(self._tree.get("projections", []), changed.get("projections", []), strict=False)
-        for number, (old, new) in enumerate(pairs):
-            has_same_ends = all(old[end] == new[end] for end in ("source", "target"))
-            if number in self._renumbered and has_same_ends and old["rule"] != new["rule"]:
-                raise ModelError(
-                    f"projection {number} was connected in another order than the model's, so a new list "
-                    "could count either way; connect it in the model's order, or make the model anew"
-                )
-
-    def _set_in_tree(self, members: list[Population], values: Mapping[str, object]) -> None:
-        entries, size, before = dict(self._entries), sum(it.size for it in members), 0
-        for part in members:
-            own = slice(before, before := before + part.size)
-            # A list for one population may be a list by receptor, so only a union's arrays are cut.
-            share = {name: share_of(it, own, size) if part.size < size else it for name, it in values.items()}
-            indices = part.indices if part._whole else None
-            entries[part.name] = NeuronValues(self._tree, entries[part.name], self._now).changed(
-                share, indices
-            )
-        tree, added = split_off(checked({**self._tree, "populations": list(entries.values())}), self._tree)
-        self._adopt(tree)._waiting += added
-        if added:
-            self._addressees = self._addressees.after_setting(self._now)
-
-    def _set_in_arrays(self, part: Population, values: Mapping[str, Any]) -> bool:
-        """Set plain numbers where there is an array by neuron already, and return whether that was possible.
-
-        Only these neurons are checked, so that `E[i].set(...)` in a loop does not check all of E each time.
-        """
-        entry = self._entries[part.name]
-        arrays = {**(entry.get("initial", {}) if self._now == 0 else {}), **entry.get("params", {})}
-        if not part._whole or not all(
-            isinstance(value, Real) and not has_unit(value) and _is_by_neuron(arrays.get(name))
-            for name, value in values.items()
-        ):
-            return False
-        # One neuron that keeps its values is checked with them, since some values must be the same for all.
-        changed = set(part.indices)
-        indices = [*part.indices, *islice((at for at in range(len(part._whole)) if at not in changed), 1)]
-        few = {
-            **given(method=entry.get("method")),
-            "name": part.name,
-            "size": len(indices),
-            "model": entry["model"],
-        }
-        for table in entry.keys() & {"params", "initial"}:
-            few[table] = {name: _of(it, indices) for name, it in entry[table].items()}
-            for name in values.keys() & few[table].keys():
-                few[table][name][: part.size] = [values[name]] * part.size
-        try:
-            self._checked_alone([few])
-        except ModelError:
-            # The check of the whole population names the neuron that is at fault.
-            return False
-        for name, value in values.items():
-            for index in part.indices:
-                arrays[name][index] = float(as_written(value))
-        return True
-
-    def _advance(self, time: float) -> None:
-        """Note that a `Simulation` has come to this time, and has set the variables that waited."""
-        self._now, self._waiting, self._addressees = time, (), self._addressees.after_running()
-
-    def _take_over(self, time: float) -> None:
-        """Note that a `Simulation` which has come to this time with another model goes on with this one."""
-        self._now, self._addressees = time, self._addressees.after_taking_over()
-
-    def _rewind(self, start: float) -> Self:
-        """Begin anew. The variables that wait are set at `start`, and so at 0 become initial values."""
-        waiting = tuple(it.at(start) for it in self._waiting)
-        if start == 0 and waiting:
-            self._adopt(self._beginning_with(waiting))
-        self._now, self._waiting = start, waiting if start else ()
-        self._addressees = self._addressees.after_making()
-        if waiting:
-            self._addressees = self._addressees.after_setting(start)
-        return self
+    def _record(self, neurons: Neurons, variables: Recording, interval: float | None) -> None:
+        # An iterator would be used up by the first member of a union.
+        members, variables, records = self._members(neurons), by_variable(variables), {}
+        for part in select(self._populations, members):
+            entry = self._entries[part.name]
+            record = with_recording(entry, variables, part._spelt, interval)["record"]
+            [alone] = self._stand_ins([part.name], with_positions=isinstance(part._choice, Mask))
+            records[part.name] = self._checked_alone([{**alone, "record": record}])["populations"][0][
+                "record"
+            ]
+        for name, record in records.items():
+            self._entries[name]["record"] = record
+            forget(self._entries[name], [f"record.{it}" for it in variables])
+        for name in variables:
+            # All spikes are recorded unless the model says otherwise.
+            note_joined(self._entries, [it for it in members if name in records[it.name]], [f"record.{name}"])
+        note_limits(self._entries, neurons, members)
 
     def _for_run(self, start: float, earlier: Sequence[Assignment] = ()) -> Self:
-        """Return the model for a run from `start`, and leave this one to the `Simulation` that may use it.
+        """Return the model for a run from `start`, and leave this one to its `Simulation`.
 
         It sets the variables that wait, or else the `earlier` ones.
         """
         if not (self._waiting or earlier):
             return self
-        other, waiting = self.copy(), [it.at(start) for it in self._waiting]
-        other._waiting = ()
-        if start == 0:
-            waiting = [it for it in waiting if it.is_latest]
-            # Initial values cannot be drawn for some neurons and given for others. Those stay assignments.
-            with contextlib.suppress(ModelError):
-                return other._adopt(self._beginning_with(waiting))
-        return other._adopt(with_assignments(other._tree, [it.of_one_run() for it in waiting or earlier]))
-
-    def _beginning_with(self, assignments: Iterable[Assignment]) -> Tree:
-        """Return the tree of this model with these as initial values."""
         other = self.copy()
-        other._waiting = ()
-        for it in assignments:
-            if not it.is_latest or it.population not in other._populations:
-                continue
-            if other._values(it.population).takes_initial(it.variable):
-                neurons = other._populations[it.population][it.entry.get("neurons", slice(None))]
-                other._set_values(neurons, {it.variable: it.entry["value"]})
-                note_as_initial(other._entries[it.population], it.variable, self._sources_of(it))
-            else:
-                other._adopt(with_assignments(other._tree, [it.at(0)]))
-        return other._tree
-
-    def _make_way_for(self, members: list[Population], variables: Collection[str]) -> None:
-        """Keep what waits from overriding the initial values that these neurons are about to be given."""
-        names, parts = {it.name for it in members}, {it.name for it in members if it._whole}
-        earlier = [it for it in self._waiting if it.population in names and it.variable in variables]
-        self._adopt(self._beginning_with(it for it in earlier if it.population in parts))
-        self._waiting = tuple(replace(it, is_latest=False) if it in earlier else it for it in self._waiting)
-
-    def _note_initial_values(self, changed: Tree, overrides: list[str]) -> None:
-        """The same for the initial values that `overrides` give, even if they are those that were there."""
-        probe = bare = without_initial_values(self._tree, self._waiting)
-        # A path to one item of an array fails without the array, but then it shows in `changed`.
-        with contextlib.suppress(ModelError):
-            probe = parse(_native.overridden(to_json(bare), overrides))
-
-        def is_given(it: Assignment) -> bool:
-            is_changed = it.initial_value_in(changed) != it.initial_value_in(self._tree)
-            return is_changed or it.initial_value_in(probe) is not None
-
-        self._waiting = tuple(replace(it, is_latest=False) if is_given(it) else it for it in self._waiting)
-
-    def _record(self, neurons: Neurons, variables: Recording, interval: float | None) -> None:
-        # An iterator would be used up by the first member of a union.
-        entries, variables = dict(self._entries), by_variable(variables)
-        for part in select(self._populations, members := self._members(neurons)):
-            entries[part.name] = with_recording(entries[part.name], variables, part._spelt, interval)
-        self._adopt_entries(entries)
-        paths = [f"record.{name}" for name in variables]
-        for it in members:
-            forget(self._entries[it.name], paths)
-        for name in variables:
-            # All spikes are recorded unless the model says otherwise.
-            spelt = [it for it in members if name in self._entries[it.name].get("record", {})]
-            note_joined(self._entries, spelt, [f"record.{name}"])
-        note_passed_over(self._entries, neurons)
-
-    def _adopt_entries(self, entries: Mapping[str, Tree]) -> None:
-        """Check the whole model, since a population's parameters decide which receptors it has."""
-        self._adopt(checked({**self._tree, "populations": list(entries.values())}))
-
-    def _enrol(self, entry: Tree, kept: Population | None = None) -> Population:
-        name, first = entry["name"], self._size()
-        neurons = range(first, first + int(entry["size"]))
-        if kept is not None:
-            object.__setattr__(kept, "_neurons", neurons)
-        self._populations[name] = Population(name, neurons, _model=self) if kept is None else kept
-        self._entries[name] = entry
-        return self._populations[name]
-
-    def _size(self) -> int:
-        return next((last.neurons[-1] + 1 for last in reversed(self._populations.values())), 0)
-
-    def _members(self, neurons: Neurons) -> list[Population]:
-        if not self._populations:
-            raise ModelError("there are no populations yet; add them first")
-        wanted = terms(neurons)
-        for name in map(name_of, wanted):
-            if name not in self._populations:
-                raise unknown(str(name), self._populations)
-        return [same_part(self._populations[name_of(it)], it) for it in wanted]
-
-    def _stand_in(self, name: str) -> Tree:
-        return _stand_in(self._entries[name])
-
-    def _storable(self, value: object) -> object:
-        return self._lists.add(value) if isinstance(value, FromArrays) else value
+        if start == 0:
+            make_initial(other)
+            return other
+        waiting, other._waiting = [it.at(start) for it in self._waiting], []
+        return other._adopt(with_assignments(other._tree, waiting or earlier))
 
 
 def _unless_true(flag: object) -> object:
@@ -710,60 +427,8 @@ def _unless_true(flag: object) -> object:
     return None if flag in (True,) else flag
 
 
-def _end(members: list[Population]) -> object:
-    """Spell the source or the target of a projection."""
-    spelt = [
-        it.name if (part := it._spelt) is None else {"population": it.name, "neurons": indices_tree(part)}
-        for it in map(Population._ascending, members)
-    ]
-    return spelt[0] if len(spelt) == 1 else spelt
-
-
-def _functions(tree: Mapping[str, Any]) -> list[str]:
-    """Return the names of the parameters of a model's own equations that are functions of time."""
-    definitions = tree.get("neuron_models")
-    return [
-        name
-        for definition in (definitions.values() if isinstance(definitions, Mapping) else ())
-        if isinstance(definition, Mapping) and isinstance(params := definition.get("params"), Mapping)
-        for name, value in params.items()
-        if is_timed_array(value)
-        or isinstance(value, Sampled)
-        or (isinstance(value, Mapping) and "values" in value)
-    ]
-
-
 def _with_warnings(tree: Tree) -> Tree:
     """Point out, at the line that loads a model, the parts of it that have no effect."""
     for message in _native.ignored_keys(to_json(tree)):
         warnings.warn(message, stacklevel=3)
     return tree
-
-
-def _stand_in(entry: Tree) -> Tree:
-    """All of a population that a projection's checks look at. Parameters can add receptors."""
-    kept: Tree = {key: entry[key] for key in ("name", "size", "model", "positions") if key in entry}
-    if entry["model"] in SOURCES:
-        return {**kept, "model": "poisson_source", "params": {"rate": 0}}
-    return {**kept, "params": {name: _of_first_neuron(it) for name, it in entry.get("params", {}).items()}}
-
-
-def _is_by_neuron(value: object) -> bool:
-    """Whether it is an array of plain numbers, and too long to be a list of receptors."""
-    return isinstance(value, list) and len(value) > _MOST_LIST_ITEMS and isinstance(value[0], int | float)
-
-
-def _of(value: object, indices: Sequence[int]) -> object:
-    """Cut the arrays by neuron in a parameter to those at these indices."""
-    if not isinstance(value, list):
-        return value
-    return (
-        [value[at] for at in indices] if len(value) > _MOST_LIST_ITEMS else [_of(it, indices) for it in value]
-    )
-
-
-def _of_first_neuron(value: object) -> object:
-    """Spare each call of `connect` the numbers of all neurons. No list of receptors is that long."""
-    if not isinstance(value, list):
-        return value
-    return value[0] if len(value) > _MOST_LIST_ITEMS else [_of_first_neuron(item) for item in value]

@@ -5,7 +5,8 @@ from __future__ import annotations
 import re
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass, field, replace
+from copy import deepcopy
+from dataclasses import dataclass, field
 from itertools import accumulate, groupby
 from typing import Protocol, Self, TypeAlias
 
@@ -13,8 +14,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ranvier import _native
-from ranvier._entry import NeuronValues, Recording
-from ranvier._indices import Indices, chosen, lasting, lasting_of_all
+from ranvier._indices import Indices, Places, as_array, as_index, ascends, chosen, follows_size, taken
+from ranvier._recording import Recording
 from ranvier._tree import Tree, to_json
 from ranvier.errors import UnknownNameError, UsageError
 from ranvier.spatial.masks import Mask
@@ -26,49 +27,55 @@ class _Owner(Protocol):
 
     _entries: dict[str, Tree]
     _populations: dict[str, Population]
+    _numbers: dict[str, range]
+    _revision: int
 
-    def _values(self, name: str) -> NeuronValues: ...
-    def _set_values(self, neurons: Neurons, values: Mapping[str, object]) -> None: ...
+    def _get(self, part: Population, name: str) -> NDArray[np.float64]: ...
+    def _set(self, neurons: Neurons, values: Mapping[str, object]) -> None: ...
     def _record(self, neurons: Neurons, variables: Recording, interval: float | None) -> None: ...
 
 
-@dataclass(repr=False, eq=False)
 class Population:
     """Neurons of one kind, or some of them.
 
     Index it as you would an array, to connect, stimulate, set or read only a part: `E[:50]`, `E[::10]`,
-    `E[[17, 3]]` or `E[mask]`. A shape chooses a region: `E[rv.spatial.Circular(0.5)]`. Add populations and
-    parts to get an `Assembly`: `E + I`. A region of a whole population follows a change of its size
-    or positions, and so does a slice without an end or a negative number. Any other part keeps its indices.
+    `E[[17, 3]]` or `E[mask]`. A shape chooses a region: `E[rv.spatial.Circular(0.5)]`. A part may be empty.
+    Add populations and parts to get an `Assembly`: `E + I`. A region of a whole population follows a change
+    of its size or positions, and so does a slice that runs to its end. Any other part keeps its indices.
 
     Attributes:
         name: Unique in the model.
     """
 
     name: str
-    # The numbers of its neurons, and for a part those of the whole, as they were when it was chosen.
-    _neurons: range | tuple[int, ...]
-    _chosen_from: range | None = None
-    _model: _Owner | None = None
+    _model: _Owner | None
     # For a population of a run: its name, size and positions as JSON, if it has any.
-    _layout: str | None = None
-    # The region or slice that chose this part from the whole.
-    _choice: Mask | slice | range | None = None
-    # The size and positions of the whole when it was last asked, and what the choice then meant, if new.
-    _latest: tuple[object, Population | None] = (None, None)
+    _layout: str | None
+    # The region or the slice that chose this part from the whole, if it follows changes of the model.
+    _choice: Mask | slice | None = None
+    # A revision of the model, and at that revision the numbers of all neurons and the indices of a part.
+    _known: tuple[int, range, Places | None]
+
+    def __init__(
+        self, name: str, neurons: range, *, _model: _Owner | None = None, _layout: str | None = None
+    ) -> None:
+        known = _model._revision if _model else 0, neurons, None
+        vars(self).update(name=name, _model=_model, _layout=_layout, _known=known)
 
     def __getitem__(self, indices: Indices) -> Population:
         places = self._is_inside(indices) if isinstance(indices, Mask) else indices
-        part = self._with(chosen(self.neurons, places, f'"{self.name}"'))
-        if self._whole or self._choice:
-            return part
-        if part._whole:
-            return replace(part, _choice=lasting(indices, self.size), _latest=(self._shape(), None))
-        # It holds all neurons now, but may not after a change of the model.
-        if self._model is None or not (choice := lasting_of_all(indices, self.size)):
-            return part
-        whole, latest = range(self.first, self.first + self.size), (self._shape(), None)
-        return replace(part, _neurons=whole, _chosen_from=whole, _choice=choice, _latest=latest)
+        places, (_, everyone, own) = chosen(self.size, places, f'"{self.name}"'), self._present()
+        if isinstance(indices, slice) and (indices.start or 0, indices.stop, indices.step or 1) == (
+            0,
+            None,
+            1,
+        ):
+            return self
+        if own is not None:
+            return self._with(taken(own, places))
+        is_following = isinstance(indices, Mask) or follows_size(indices, len(everyone))
+        # A script may go on to move the array that is a region's anchor.
+        return self._with(places, deepcopy(indices) if is_following else None)  # type: ignore[arg-type]
 
     def __len__(self) -> int:
         return self.size
@@ -76,26 +83,26 @@ class Population:
     def __eq__(self, other: object) -> bool:
         if not isinstance(other, Population):
             return NotImplemented
-        return (self.name, self.neurons, self._whole) == (other.name, other.neurons, other._whole)
+        if (self.name, self._everyone) != (other.name, other._everyone):
+            return False
+        ours, theirs = self._places, other._places
+        if isinstance(ours, range) and isinstance(theirs, range):
+            return ours == theirs
+        return len(ours) == len(theirs) and as_array(ours).tobytes() == as_array(theirs).tobytes()
 
     def __hash__(self) -> int:
-        # It goes by what was first chosen, so that a key stays one when its neurons follow the model.
-        whole = self._chosen_from if self._chosen_from != self._neurons else None
-        return hash((self.name, whole and (len(self._neurons), self._neurons[0] - whole[0])))
+        # The neurons of a part may follow its model, so only the name is the same for all that are equal.
+        return hash(self.name)
 
     def __setattr__(self, name: str, value: object) -> None:
         # It is frozen by hand, to tell those who come from NEST and Brian what to write instead.
-        if name not in self.__dataclass_fields__ or name in vars(self):
-            raise AttributeError(
-                f"cannot assign to {name}; for a parameter or a variable, call set({name}=...)"
-            )
-        super().__setattr__(name, value)
+        raise AttributeError(f"cannot assign to {name}; for a parameter or a variable, call set({name}=...)")
 
     def __add__(self, other: Population | Assembly) -> Assembly:
         return Assembly((self,)) + other
 
     def __repr__(self) -> str:
-        size = f"{self.size:,}" + (f" of {len(self._whole):,}" if self._whole else "")
+        size = f"{self.size:,}" + ("" if self._holds_all else f" of {len(self._everyone):,}")
         return f"<Population {self.name!r}: {size} neurons>"
 
     @property
@@ -104,25 +111,18 @@ class Population:
 
         They count from 0 through all of the model's populations, and follow it if a size is changed.
         """
-        if anew := self._chosen_anew():
-            return anew.neurons
-        whole = self._population
-        if whole is None or whole == self._chosen_from:
-            return self._neurons
-        indices = self.indices
-        if isinstance(indices, range):
-            return chosen(whole, range(indices[0], indices[-1] + 1, indices.step), f'"{self.name}"')
-        return chosen(whole, indices, f'"{self.name}"')
+        numbers = taken(self._everyone, self._places)
+        return numbers if isinstance(numbers, range) else tuple(numbers.tolist())
 
     @property
     def first(self) -> int:
         """The number of the neuron whose index is 0, also where this is a part."""
-        return (self._whole or self.neurons)[0]
+        return self._everyone.start
 
     @property
     def size(self) -> int:
         """How many neurons there are."""
-        return len((self._chosen_anew() or self)._neurons)
+        return len(self._places)
 
     @property
     def area(self) -> str:
@@ -132,30 +132,29 @@ class Population:
     @property
     def indices(self) -> Sequence[int]:
         """The neurons' indices within the whole population."""
-        own = self._chosen_anew() or self
-        neurons, first = own._neurons, (own._chosen_from or own._neurons)[0]
-        if isinstance(neurons, range):
-            return range(neurons[0] - first, neurons[-1] + 1 - first, neurons.step)
-        return [neuron - first for neuron in neurons]
+        return places if isinstance(places := self._places, range) else places.tolist()
 
     @property
     def positions(self) -> NDArray[np.float64]:
         """A row for each neuron with its x and y, and in three dimensions its z."""
-        of_all = _native.positions(self._own_layout())
-        return of_all[self.indices] if self._whole else of_all
+        return _native.positions(self._own_layout())[as_index(self._places)]
 
     def set(self, values: Mapping[str, NeuronValue] | None = None, /, **named: NeuronValue) -> Self:
         """Change parameters or initial values in the model, as in `E.set(I_e=400, V_m=-65)`.
 
-        Each is a number, an array with one for each neuron, or for a whole population a distribution.
-        Between the runs of a `Simulation`, a variable such as `V_m` is set at the time that has been reached.
+        Each is a number, an array with one for each neuron, or a distribution, which each call draws anew.
+        Once a `Simulation` is under way, a variable such as `V_m` is set at the time that it has reached.
         """
-        self._own_model()._set_values([self], {**(values or {}), **named})
+        self._own_model()._set(self, {**(values or {}), **named})
         return self
 
     def get(self, name: str) -> NDArray[np.float64]:
-        """Return a parameter or an initial value for each neuron, be it given or the default."""
-        return np.take(self._own_model()._values(self.name).of_each_neuron(name), self.indices)
+        """Return a parameter or a variable for each neuron, be it given, drawn or the default.
+
+        If the model has a `Simulation`, these are its present values. Otherwise they are those with which a
+        run begins, and drawn ones are those of the seed of `Model.synapses`.
+        """
+        return self._own_model()._get(self, name)
 
     def record(self, variables: str | Iterable[str], *, interval: float | None = None) -> Self:
         """Record variables of these neurons, as in `E[:5].record("V_m")`, in the place of any chosen before.
@@ -164,48 +163,50 @@ class Population:
             variables: One name or several.
             interval: The time between samples, in ms. The default is `dt`.
         """
-        self._own_model()._record([self], variables, interval)
+        self._own_model()._record(self, variables, interval)
         return self
 
     @property
-    def _whole(self) -> range | None:
-        """For a part that leaves some out, the numbers that the neurons of the whole have now."""
-        whole = self._population
-        return None if whole and self._choice and len(whole) == self.size else whole
+    def _everyone(self) -> range:
+        """The numbers of the neurons of the whole population."""
+        return self._present()[1]
 
     @property
-    def _population(self) -> range | None:
-        """The same even if it holds them all."""
-        if self._chosen_from and self._model and (whole := self._model._populations.get(self.name)):
-            return range(whole.first, whole.first + whole.size)
-        return self._chosen_from
+    def _places(self) -> Places:
+        """The same as `indices`, without making a list."""
+        _, everyone, own = self._present()
+        return range(len(everyone)) if own is None else own
+
+    @property
+    def _is_part(self) -> bool:
+        """Whether it was chosen from a population. It may still happen to hold all neurons."""
+        return self._known[2] is not None
+
+    @property
+    def _holds_all(self) -> bool:
+        """Whether it has all neurons of its population, in their order."""
+        return self.size == len(self._everyone) and ascends(self._places)
 
     @property
     def _spelt(self) -> Indices | None:
-        """The neurons of a part, in the way that best outlasts a change of the model."""
-        return self._choice or (self.indices if self._whole else None)
-
-    @property
-    def _follows(self) -> str | None:
-        """What its neurons depend on, as a key of a model's `worked_out_from`."""
-        if isinstance(self._choice, Mask):
-            return "positions"
-        return "size" if isinstance(self._choice, slice) else None
-
-    def _shape(self) -> object:
-        entry = self._model._entries.get(self.name) if self._model else None
-        return entry and (entry["size"], entry.get("positions"))
-
-    def _chosen_anew(self) -> Population | None:
-        """Return what its choice means now, if that may have changed."""
-        if not isinstance(self._choice, Mask | slice) or (shape := self._shape()) is None:
+        """The neurons of a part for a model file, in the way that best outlasts a change of the model."""
+        if not self._is_part:
             return None
-        known, anew = self._latest
-        if shape != known:
-            anew = self._own_model()._populations[self.name][self._choice]
-        # Next time the very same positions are compared, which takes no look at each.
-        object.__setattr__(self, "_latest", (shape, anew))
-        return anew
+        if not len(places := self._places):
+            return []
+        if isinstance(self._choice, slice):
+            return slice(int(places[0]), None, int(self._choice.step or 1))
+        return self._choice or (range(self.size) if self._holds_all else places)
+
+    def _present(self) -> tuple[int, range, Places | None]:
+        """Return what is `_known`, once that has followed any change of the model."""
+        revision, _, own = self._known
+        if self._model and revision != self._model._revision and self.name in self._model._numbers:
+            everyone = self._model._numbers[self.name]
+            if own is not None:
+                own = self._model._populations[self.name][self._choice or own]._places
+            vars(self)["_known"] = self._model._revision, everyone, own
+        return self._known
 
     def _own_model(self) -> _Owner:
         if self._model is None:
@@ -223,24 +224,19 @@ class Population:
         return self._layout or to_json({key: entry[key] for key in ("name", "size", "positions")})
 
     def _is_inside(self, region: Mask) -> NDArray[np.bool_]:
-        is_inside = np.zeros(len(self._whole or self.neurons), bool)
+        is_inside = np.zeros(len(self._everyone), bool)
         is_inside[_native.region(self._own_layout(), to_json(region))] = True
-        return is_inside[self.indices] if self._whole else is_inside
+        return is_inside[as_index(self._places)]
 
-    def _with(self, neurons: range | tuple[int, ...]) -> Population:
-        """Return other neurons of the same whole population."""
-        whole = self._whole or range(self.first, self.first + self.size)
-        if len(neurons) == len(whole) and (neurons == whole or neurons == tuple(whole)):
-            # A copy would not follow its model when a size is changed.
-            if self._model and self._whole:
-                return self._model._populations.get(self.name, self)
-            return replace(self, _neurons=whole, _chosen_from=None, _choice=None) if self._whole else self
-        return replace(self, _neurons=neurons, _chosen_from=whole, _choice=None)
+    def _with(self, places: Places | None, choice: Mask | slice | None = None) -> Population:
+        """Return other neurons of the same population, or with `None` all of them."""
+        part = object.__new__(Population)
+        vars(part).update(vars(self), _known=(*self._present()[:2], places), _choice=choice)
+        return part
 
     def _ascending(self) -> Population:
-        """Return the same neurons in the order of the model. A `range` of neurons always is."""
-        is_ascending = self._choice or isinstance(self.neurons, range)
-        return self if is_ascending else self._with(tuple(sorted(self.neurons)))
+        """Return the same neurons in the order of the model."""
+        return self if ascends(self._places) else self._with(np.sort(self._places))
 
 
 @dataclass(frozen=True)
@@ -252,22 +248,21 @@ class Assembly:
     """
 
     members: tuple[Population, ...]
-    # The names of those that were left out because no neuron of theirs was in a region, and that as JSON.
-    _passed_over: frozenset[tuple[str, str]] = field(default=frozenset(), repr=False, compare=False)
+    # The empty parts of those that were left out because no neuron of theirs was in a region.
+    _passed_over: tuple[Population, ...] = field(default=(), repr=False, compare=False)
 
     def __add__(self, other: Population | Assembly) -> Assembly:
         if not isinstance(other, Population | Assembly):
             return NotImplemented
         other = Assembly((other,)) if isinstance(other, Population) else other
-        return Assembly(self.members + other.members, self._passed_over | other._passed_over)
+        return Assembly(self.members + other.members, self._passed_over + other._passed_over)
 
     def __getitem__(self, indices: Indices) -> Assembly:
         if isinstance(indices, Mask):
-            if inside := [it[indices] for it in self.members if it._is_inside(indices).any()]:
-                outside = {it.name for it in self.members if not it._whole} - {it.name for it in inside}
-                return Assembly(tuple(inside), self._passed_over | {(it, to_json(indices)) for it in outside})
-            indices = []
-        positions, members = chosen(range(self.size), indices, "the assembly"), []
+            parts = tuple(it[indices] for it in self.members)
+            inside, outside = (tuple(it for it in parts if bool(it.size) == kept) for kept in (True, False))
+            return Assembly(inside or outside, self._passed_over + outside)
+        positions, members = chosen(self.size, indices, "the assembly"), []
         starts = list(accumulate((member.size for member in self.members), initial=0))
         if isinstance(positions, range):
             for member, start in zip(self.members, starts, strict=False):
@@ -278,9 +273,9 @@ class Assembly:
                     is_endless = isinstance(indices, slice) and indices.stop is None
                     members.append(member if is_endless and len(own) == member.size else member[part])
         else:
-            for place, stretch in groupby(positions, lambda position: bisect_right(starts, position) - 1):
+            for place, stretch in groupby(positions.tolist(), lambda at: bisect_right(starts, at) - 1):
                 members.append(self.members[place][[position - starts[place] for position in stretch]])
-        return Assembly(tuple(members))
+        return Assembly(tuple(members) or (self.members[0][[]],))
 
     def __iter__(self) -> Iterator[Population]:
         return iter(self.members)
@@ -297,11 +292,11 @@ class Assembly:
 
     def set(self, values: Mapping[str, NeuronValue] | None = None, /, **named: NeuronValue) -> Self:
         """Change all members as `Population.set` changes one. An array runs through them in their order."""
-        self._own_model()._set_values(self, {**(values or {}), **named})
+        self._own_model()._set(self, {**(values or {}), **named})
         return self
 
     def get(self, name: str) -> NDArray[np.float64]:
-        """Return a parameter or an initial value for each neuron of each member."""
+        """Return what `Population.get` does, for each member in turn."""
         return np.concatenate([member.get(name) for member in self.members])
 
     def record(self, variables: str | Iterable[str], *, interval: float | None = None) -> Self:
@@ -331,20 +326,23 @@ def select(populations: Mapping[str, Population], selection: Selection) -> list[
     for wanted in terms(selection):
         for name in _matches(populations, name_of(wanted)):
             part = same_part(populations[name], wanted)
-            if part._spelt is None:
+            if not part._is_part:
                 found[name] = part
-            elif found.setdefault(name, part) != part:
-                found[name] = part._with(tuple(sorted({*found[name].neurons, *part.neurons})))
-    return [found[name] for name in populations if name in found]
+            elif (earlier := found.setdefault(name, part)) != part and earlier._is_part:
+                places = np.union1d(as_array(earlier._places), as_array(part._places))
+                found[name] = (
+                    populations[name] if len(places) == populations[name].size else part._with(places)
+                )
+    return sorted(found.values(), key=lambda it: it.first)
 
 
 def same_part(population: Population, wanted: str | Population) -> Population:
     """Return as much of a `population` as `wanted` has of its own, which may be that of another model."""
-    if not isinstance(wanted, Population) or (spelt := wanted._spelt) is None:
+    if not isinstance(wanted, Population) or not wanted._is_part:
         return population
-    is_own = wanted._choice and wanted._model is not None and wanted._model is population._model
-    is_as_chosen = is_own and not wanted._chosen_anew() and wanted._population == wanted._chosen_from
-    return wanted if is_as_chosen else population[spelt]
+    if wanted._model is not None and wanted._model is population._model:
+        return wanted
+    return population[wanted._choice or wanted._places]
 
 
 def terms(selection: Neurons) -> list[str | Population]:
@@ -370,11 +368,14 @@ def unknown(name: str, populations: Iterable[str]) -> UnknownNameError:
 def bounds(populations: Iterable[Population]) -> list[tuple[int, int]]:
     """Return the first neuron of each unbroken stretch of the populations, and the one after its last."""
     stretches = []
-    for it in map(Population._ascending, populations):
-        if it.neurons[-1] - it.neurons[0] < it.size:
-            stretches.append((it.neurons[0], it.neurons[-1] + 1))
+    for it in populations:
+        neurons = taken(it._everyone, it._ascending()._places)
+        if not len(neurons):
+            continue
+        if neurons[-1] - neurons[0] < len(neurons):
+            stretches.append((int(neurons[0]), int(neurons[-1]) + 1))
         else:
-            neurons = np.asarray(it.neurons)
+            neurons = as_array(neurons)
             gaps = np.flatnonzero(np.diff(neurons) > 1)
             stretches += zip(
                 neurons[[0, *gaps + 1]].tolist(), (neurons[[*gaps, -1]] + 1).tolist(), strict=True

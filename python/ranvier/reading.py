@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import os
 import time
+import warnings
 from collections.abc import Callable, Iterator
 from datetime import UTC, datetime
 from functools import cached_property
@@ -214,7 +215,7 @@ class Run:
             stop: Until when.
             bin: The bins' length, rounded to the grid. The default is the windows, cut to the range.
                 Whole windows are counted already, so no spike of theirs is read, and none need have
-                been recorded.
+                been recorded. With a `bin`, populations that were not are left out with a warning.
             by: Whether the populations of an area are taken together. With a `bin`, the recorded part of
                 each stands for all of it.
         """
@@ -228,14 +229,27 @@ class Run:
                 # An area is taken whole or not at all.
                 areas = {self.populations[name].area for name in self.recorded if by == "area"}
                 meant = [it for it in meant if it.name in self.recorded or it.area in areas]
+                if left_out := [
+                    it.name for it in counted if it.name not in self.recorded and it.area not in areas
+                ]:
+                    warnings.warn(
+                        f"no binned rates of {', '.join(left_out)}, whose spikes were not recorded; "
+                        "leave out `bin` to get them by window, or name the populations that you want",
+                        stacklevel=2,
+                    )
             counted = self._with_spikes(meant)
             edges, counts = self._count_spikes(counted, *self._span(start, stop), plain(bin, "ms"))
         labels = [it.area if by == "area" else it.name for it in meant]
         names = list(dict.fromkeys(labels))
         members = np.equal.outer(names, labels).astype(np.float64)
         sizes, counted_sizes = (np.array([it.size for it in each], np.float64) for each in (meant, counted))
-        spikes, edges_ms = members * (sizes / counted_sizes) @ counts, self._clock.all_ms(edges)
-        return Rates(names, edges_ms, spikes / np.outer(members @ sizes, np.diff(edges_ms) / 1e3))
+        spikes, edges_ms = (
+            members * (sizes / np.maximum(counted_sizes, 1)) @ counts,
+            self._clock.all_ms(edges),
+        )
+        # An empty part has no rate.
+        with np.errstate(invalid="ignore"):
+            return Rates(names, edges_ms, spikes / np.outer(members @ sizes, np.diff(edges_ms) / 1e3))
 
     def statistics(
         self,
@@ -551,7 +565,7 @@ class Run:
 
     def _with_spikes(self, selection: Selection) -> list[Population]:
         chosen = select(self.populations, self.recorded if selection is None else selection)
-        if lost := {it.name for it in chosen}.difference(self.recorded):
+        if lost := {it.name for it in chosen if it.size}.difference(self.recorded):
             raise UsageError(f'the spikes of "{min(lost)}" were not recorded; `rates()` has their counts')
         return [self._recorded_part(it) for it in chosen]
 
@@ -612,7 +626,7 @@ class Run:
             raise UsageError(f"no {what} of any neuron was recorded{others}; {fix}")
         wanted = None if selection is None else terms(selection)
         for term in wanted or []:
-            if not hold_any(select(self.populations, term), traced):
+            if bounds(meant := select(self.populations, term)) and not hold_any(meant, traced):
                 raise UsageError(f'no {what} of the chosen neurons of "{name_of(term)}" was recorded; {fix}')
         return select(self.populations, wanted)
 

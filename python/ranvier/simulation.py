@@ -2,18 +2,23 @@
 
 from __future__ import annotations
 
+import weakref
 from typing import Unpack
 
+import numpy as np
+from numpy.typing import NDArray
+
 from ranvier import _command, launch
-from ranvier._addressees import Standing
 from ranvier._assignments import Assignment
 from ranvier._clock import Clock
 from ranvier._parents import start_of
 from ranvier._process import Spare
 from ranvier._temporary import TemporaryStore
-from ranvier.errors import DifferentRunError, NoRunError, StoreError, UsageError
+from ranvier._values import get_values, make_initial, names_of
+from ranvier.errors import DifferentRunError, ModelError, NoRunError, StoreError, UsageError
 from ranvier.launch import Options, Place
 from ranvier.model import Model
+from ranvier.population import Population
 from ranvier.reading import Run
 
 
@@ -25,6 +30,7 @@ class Simulation:
 
     Args:
         model: It is not copied. Change it with `Population.set`, `Model.set` and `Model.stimulate`.
+            A model has one simulation, so this ends any that it had.
         out: The store. The default is a temporary one.
         progress: Whether each run shows a bar.
         **options: Those of `ranvier.run`. With `overwrite`, the first run replaces what is in the store.
@@ -51,9 +57,10 @@ class Simulation:
         self._spare: Spare | None = None
         self._results: Run | None = None
         # The last variables that it has set. Later stages keep them, or each would count as a change.
-        self._assignments: tuple[Assignment, ...] = ()
+        self._assignments: list[Assignment] = []
+        self._is_ended = False
         self.time = self.start = self._start_now()
-        self.model = model
+        self._model = self.model = model
 
     @property
     def model(self) -> Model:
@@ -62,11 +69,15 @@ class Simulation:
 
     @model.setter
     def model(self, model: Model) -> None:
-        if self._results is None:
-            model._rewind(self.start)
-        else:
-            model._take_over(self.time)
-        self._model, self._known_passings = model, len(model._addressees.passed)
+        self._check_is_not_ended()
+        if (earlier := model._simulation and model._simulation()) and earlier is not self:
+            earlier._is_ended = True
+        if model is not self._model:
+            # Variables go to the simulation in which they were set.
+            self._model._simulation, model._waiting = None, [*self._model._waiting, *model._waiting]
+        if self.time == 0:
+            make_initial(model)
+        self._model, model._simulation, model._now = model, weakref.ref(self), self.time
 
     @property
     def results(self) -> Run:
@@ -89,7 +100,7 @@ class Simulation:
             raise UsageError(
                 f"the simulation is at {self.time:g} ms already; give a later time than {time:g} ms"
             )
-        self._check_variables_are_ours()
+        self._check_is_not_ended()
         options = self._options.copy()
         if self._results is not None:
             # The store has its own copy of a parent's state, so the parent may be gone by now.
@@ -102,6 +113,7 @@ class Simulation:
                 "was made; make it again"
             )
         model, waiting = self.model._for_run(self.time, self._assignments), self.model._waiting
+        waiting = [it.at(self.time) for it in waiting]
         spare, self._spare = self._spare, None
         job = launch._launch(
             model,
@@ -128,27 +140,23 @@ class Simulation:
                 "choose another store, or give overwrite=True"
             )
         self._results, self.time, self._assignments = results, until, waiting or self._assignments
-        self.model._advance(until)
-        self._known_passings = len(self.model._addressees.passed)
+        self.model._now, self.model._waiting = until, []
         return results
 
-    def _check_variables_are_ours(self) -> None:
-        now, addressees, has_run = self.model._now, self.model._addressees, self._results is not None
-        times = {it.time for it in addressees.waiting}
-        if addressees.have_passed_over(Standing(self.time, has_run), self._known_passings):
-            problem = (
-                f"a variable was set at {self.time:g} ms, and another simulation of this model has taken it"
+    def _get(self, part: Population, name: str) -> NDArray[np.float64]:
+        if self.time > 0 and name in names_of(self.model, part.name).variables:
+            raise ModelError(
+                f"the model does not know {name} at {self.time:g} ms; record it, and read the results"
             )
-        elif (self.model._waiting or (times and has_run)) and now != self.time:
-            problem = f"a variable was set at {now:g} ms, where another simulation of this model is"
-        elif times and has_run and self.time not in times:
-            problem = f"a variable was set at {max(times):g} ms, before the model came to this simulation"
-        else:
-            return
-        raise UsageError(
-            f"{problem}; give each simulation its own `model.copy()` from the start, and set variables in "
-            "`simulation.model`"
-        )
+        seed = self._results.seed if self._results else self._options.get("seed", self.model._seed)
+        return get_values(self.model, part, name, seed)
+
+    def _check_is_not_ended(self) -> None:
+        if self._is_ended:
+            raise UsageError(
+                f"this simulation ended at {self.time:g} ms, when its model was given to another; to keep "
+                "both, give each its own `model.copy()`"
+            )
 
     def _start_now(self) -> float:
         resumed = None if self._options.get("overwrite") else self._store

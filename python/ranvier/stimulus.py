@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from ranvier import _units
-from ranvier._indices import Indices, ascending_tree, sorting_order
+from ranvier._indices import Indices, ascending_tree, is_empty, sorting_order
 from ranvier.errors import ModelError
 from ranvier.values import NeuronValue, Part
 
@@ -79,11 +79,16 @@ class _Input(Part):
         tree = {key: as_signal(value) for key, value in super().to_tree().items()}
         if "neurons" not in tree:
             return tree
-        neurons = tree.pop("neurons")
+        if is_empty(neurons := tree.pop("neurons")):
+            # An entry's place keys the random numbers of the later ones, so a silent one keeps that place.
+            return {**self._silent(tree), "neurons": {"stop": 1}}
         if (order := sorting_order(neurons)) is not None:
             # A model file lists neurons in ascending order, so their arrays are sorted along with them.
             tree = {key: share_of(value, order, len(order)) for key, value in tree.items()}
         return {**tree, "neurons": ascending_tree(neurons)}
+
+    def _silent(self, tree: dict[str, Any]) -> dict[str, Any]:
+        return {"amplitude": 0}
 
 
 @dataclass(frozen=True)
@@ -101,6 +106,10 @@ class Poisson(_Input):
     _: KW_ONLY
     neurons: Indices | None = None
     receptor: str | int | None = None
+
+    def _silent(self, tree: dict[str, Any]) -> dict[str, Any]:
+        receptor = {} if self.receptor is None else {"receptor": self.receptor}
+        return {"rate": 0, "weight": self.weight if np.size(self.weight) else 1, **receptor}  # type: ignore[arg-type]
 
 
 @dataclass(frozen=True)

@@ -147,53 +147,34 @@ def test_starting_again_forgets_the_variables_that_were_set_on_the_way() -> None
         assert (voltages_at(run, 0.5), voltages_at(run, 5)) == ([-70, -90, -80], [-75] * 3)
 
 
-def test_a_variable_is_not_set_at_the_time_of_another_simulation() -> None:
-    model = pair()
-    behind, ahead = (rv.Simulation(model, progress=False) for _ in range(2))
-    behind.run(1)
-    ahead.run(2)
-    model.populations["cells"].set(V_m=-60)
-    with pytest.raises(rv.UsageError, match="set at 2 ms, where another simulation"):
-        behind.run(2)
-
-
 def under_way(model: rv.Model, **options: Any) -> rv.Simulation:
     simulation = rv.Simulation(model, progress=False, **options)
     simulation.run(2)
     return simulation
 
 
-def test_a_simulation_does_not_go_on_without_a_variable_that_another_has_taken() -> None:
-    model, cells = at_rest()
-    first, second = under_way(model), under_way(model)
-    cells.set(V_m=-80)
-    assert voltages_at(first.run(1), 3) == [-80, -80]
-    with pytest.raises(rv.UsageError, match="set at 2 ms, and another simulation of this model has taken"):
-        second.run(1)
-
-    first, second = (rv.Simulation(model, start_from=first.results, progress=False) for _ in range(2))
-    cells.set(V_m=-75)
-    assert voltages_at(first.run(1), 4) == [-75, -75]
-    with pytest.raises(rv.UsageError, match="set at 3 ms, and another"):
-        second.run(1)
-
-
 @pytest.mark.parametrize("order", ["make set", "set make", "set make run", "make set make"])
-def test_a_new_simulation_does_not_take_a_variable_from_an_older_one_without_a_word(order: str) -> None:
-    """The value is the initial one, so nothing but the variable tells the two models apart."""
+def test_a_new_simulation_of_a_model_ends_the_old_and_gets_the_variables(order: str) -> None:
     model, cells = at_rest()
-    cells.set(V_m=-70)
     older = newer = under_way(model)
     for action in order.split():
         if action == "make":
             newer = rv.Simulation(model, progress=False)
         elif action == "set":
-            cells.set(V_m=-70)
+            cells.set(V_m=-80)
         else:
             newer.run(1)
-    with pytest.raises(rv.UsageError, match="another simulation of this model"):
+    with pytest.raises(rv.UsageError, match="ended at 2 ms, when its model was given to another"):
         older.run(1)
-    newer.run(1)
+    assert voltages_at(older.results, 2) == [-70, -70]
+    assert voltages_at(newer.run(1), 1) == [-80, -80]
+
+
+def test_a_simulation_ends_when_another_takes_its_model_over() -> None:
+    first, second = (under_way(at_rest()[0]) for _ in range(2))
+    second.model = first.model
+    with pytest.raises(rv.UsageError, match="given to another"):
+        first.run(1)
 
 
 def test_a_simulation_sets_variables_in_a_model_that_it_is_given_later() -> None:
@@ -210,13 +191,12 @@ def test_a_simulation_sets_variables_in_a_model_that_it_is_given_later() -> None
     other = simulation.model.copy()
     other.populations["cells"].set(V_m=-70)
     simulation.model = other
-    with pytest.raises(rv.UsageError, match="set at 0 ms, before the model came to this simulation"):
-        simulation.run(1)
+    assert voltages_at(simulation.run(1), 5) == [-70, -70]
 
 
 def test_simulations_that_take_turns_with_a_model_keep_their_own_variables() -> None:
     model, cells = at_rest()
-    trunk = under_way(model)
+    trunk = under_way(model.copy())
     for voltage in (-80, -75):
         fork = rv.Simulation(model, start_from=trunk.results, progress=False)
         cells.set(V_m=voltage)
@@ -473,7 +453,7 @@ def test_a_store_as_the_model_gives_a_variable_that_was_set_only_to_its_own_run(
 
 def test_a_variable_that_is_set_in_a_branch_stays_out_of_the_trunk() -> None:
     model, cells = at_rest()
-    trunk = rv.Simulation(model, progress=False)
+    trunk = rv.Simulation(model.copy(), progress=False)
     branch = rv.Simulation(model, start_from=trunk.run(1), progress=False)
     branch.run(1)
     cells.set(V_m=-80)

@@ -1,7 +1,7 @@
 """Parts of populations and unions of them: to connect, stimulate, record and read."""
 
 import tracemalloc
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -177,8 +177,6 @@ def test_a_population_sets_and_records_in_its_own_model() -> None:
     assert exc[3:11].get("I_e").tolist() == [100, 0, 100, 100, 100, 100, 900, 100]
     assert exc[[4, 5]].get("tau_m").tolist() == [20, 10]
     assert untouched.populations["E"].get("I_e").tolist() == [0] * 80
-    with pytest.raises(rv.ModelError, match="no numbers for V_th"):
-        inh[:3].set(V_th=-50)
     with pytest.raises(AttributeError, match=r"set\(I_e="):
         exc.I_e = 5
     assert (inh[[1, 0]] + exc[0] + exc[2]).set(C_m=[1e3, 2e3, 3e3, 4e3], t_ref=3).get("t_ref").tolist() == [
@@ -199,8 +197,8 @@ def test_a_population_sets_and_records_in_its_own_model() -> None:
 
 
 MISTAKES: list[tuple[Callable[[rv.Model, rv.Population, rv.Population], object], str]] = [
-    (lambda m, exc, inh: exc[80:], "none of the 80 neurons"),
-    (lambda m, exc, inh: exc[[]], "none of the 80 neurons"),
+    (lambda m, exc, inh: m.connect(exc[80:], inh, rv.FixedIndegree(2), weight=1, delay=1), "0 sources"),
+    (lambda m, exc, inh: exc[[]].set(tau_mem=5), 'did you mean "tau_m"'),
     (lambda m, exc, inh: exc[[5, 2, 5]], "twice"),
     (lambda m, exc, inh: inh[[20]], "below 20"),
     (lambda m, exc, inh: inh[[True, False]], "a mask"),
@@ -222,7 +220,7 @@ MISTAKES: list[tuple[Callable[[rv.Model, rv.Population, rv.Population], object],
     (lambda m, exc, inh: exc[:2].set(tau_mem=5), 'did you mean "tau_m"'),
     (lambda m, exc, inh: exc[:2].set(I_e=1, tau_m=-5), "above 0"),
     (lambda m, exc, inh: exc[:2].set(I_e=[1, 2, 3]), "one for each"),
-    (lambda m, exc, inh: exc[:2].set(I_e=rv.Uniform(0, 1)), "plain number"),
+    (lambda m, exc, inh: exc[:2].set(tau_m=rv.Uniform(-1, 1)), "above 0"),
     (lambda m, exc, inh: exc.record("w"), "V_m"),
     (lambda m, exc, inh: m.add_population("X", 9, record=[0, 1]), "which variables"),  # type: ignore[list-item]
     (lambda m, exc, inh: m.stimulate(exc[:2] + inh[:2], rv.Current([1, 2, 3])), "3 numbers for 4 neurons"),
@@ -399,269 +397,51 @@ def test_an_iterator_in_a_stimulus_reaches_each_member_and_each_use() -> None:
     assert stimulated(iter) == stimulated(list)
 
 
-SPOT = rv.spatial.Circular(0.3, anchor=(0.5, 0.5))
+@pytest.mark.parametrize("nobody", [[], slice(0), np.zeros(80, bool), np.array([]), range(5, 5)])
+def test_an_empty_selection_is_a_control_with_the_noise_and_the_synapses_of_the_rest(nobody: Any) -> None:
+    def experiment(indices: Any) -> rv.Model:
+        model, exc, inh = two_populations()
+        part = exc[indices].set(I_e=-100, V_m=-80).record("V_m")
+        model.stimulate(part, rv.Poisson(np.full(part.size, 100), -30))
+        model.stimulate(part + inh[[]], rv.Current(np.full(part.size, -50)))
+        model.connect(inh, part, rv.FixedIndegree(2), weight=-5, delay=1)
+        model.connect(inh[:2], part, weight=np.full((part.size, 2), -1), delay=1)
+        model.stimulate(exc + inh, rv.Poisson(8000, 25))
+        model.connect(inh, exc, rv.FixedIndegree(3), weight=20, delay=1)
+        model.add_population("X", 80, currents=rv.Current(1, neurons=indices), record_spikes=indices)
+        return model
+
+    control, treated = (rv.run(experiment(it), 100, threads=1, progress=False) for it in (nobody, [0, 1]))
+    exc, part = control.populations["E"], control.populations["E"][nobody]
+    assert len(control.model.synapses().source) == 80 * 3
+    assert control.spikes(exc[2:]).steps.tolist() == treated.spikes(exc[2:]).steps.tolist() != []
+    assert (len(control.spikes(part)), control.spikes(part).trains(), control.traced) == (0, [], [])
+    assert len(treated.voltages(part)) == len(control.model.synapses(part).source) == 0
+    assert np.isnan(control.rates([part, "I"], bin=50).hz).tolist() == [[True, True], [False, False]]
+    assert np.isnan(control.statistics(part).means[0]["rate_hz"])
+    assert control.model.populations["E"][nobody].get("I_e").shape == (0,)
+    rv.plot.raster(control, [part, "I"])
 
 
-@pytest.mark.parametrize("choice", [SPOT, slice(None, None, 10), slice(150, None)])
-@pytest.mark.parametrize("change", [{"populations.E.size": 800}, {"populations.E.positions.extent": [3, 3]}])
-def test_a_region_or_an_open_slice_is_chosen_anew_after_a_change(choice: Any, change: Any) -> None:
-    def made(change_first: bool) -> tuple[rv.Model, rv.Population]:
-        model = rv.Model()
-        cells = model.add_population("E", 200, positions=rv.spatial.Random((2, 2)))
-        if change_first:
-            model.set(change)
-        part = cells[choice]
-        model.stimulate(part, rv.Current(1000))
-        model.connect(
-            part, rv.Assembly((cells,))[choice] if choice is SPOT else part, rv.OneToOne(), weight=1, delay=1
-        )
-        part.record("V_m")
-        return model.set(change), part
-
-    (model, part), (_, meant) = made(False), made(True)
-    neurons = list(meant.neurons)
-    assert (list(part.neurons), list(part.indices), part.size) == (neurons, neurons, len(neurons))
-    run = rv.run(model, 10, threads=1, progress=False)
-    assert np.unique(run.spikes().neurons).tolist() == np.unique(run.voltages().neurons).tolist() == neurons
-    assert model.connectivity().synapses.sum() == len(neurons)
-
-
-def test_a_region_reads_its_neurons_in_a_run_of_another_size() -> None:
+def test_binned_rates_name_a_population_that_was_not_recorded() -> None:
     model = rv.Model()
-    spot = model.add_population("E", 200, params={"I_e": 1000}, positions=rv.spatial.Random((2, 2)))[SPOT]
-    run = rv.run(model.copy().set("populations.E.size", 800), 10, threads=1, progress=False)
-    assert np.unique(run.spikes(spot).neurons).tolist() == list(run.populations["E"][SPOT].neurons)
+    model.add_population("hidden", 2, params={"I_e": 500}, record_spikes=False)
+    model.add_population("seen", 2, params={"I_e": 500})
+    run = rv.run(model, 100, threads=1, progress=False)
+    for by in "population", "area":
+        with pytest.warns(UserWarning, match="no binned rates of hidden"):
+            rates = run.rates(bin=100, by=by)
+        assert (rates.names, rates.hz.tolist()) == (["seen"], [[60]])
 
 
-@pytest.mark.parametrize("choice", [slice(None, None, 100), slice(0, 1000, 100)])
-def test_a_slice_with_a_step_keeps_its_share_when_a_model_is_scaled(choice: slice) -> None:
-    model = rv.Model()
-    model.stimulate(model.add_population("E", 1000)[choice], rv.Current(1000))
-    assert len(np.unique(rv.run(model.scaled(10), 10, threads=1, progress=False).spikes().neurons)) == 100
-
-
-def sheet() -> tuple[rv.Model, rv.Population]:
-    model = rv.Model()
-    return model, model.add_population("E", 500, positions=rv.spatial.Random((2, 2)))
-
-
-def test_a_region_stays_where_it_was_chosen_when_its_anchor_is_moved() -> None:
-    (model, cells), anchor = sheet(), np.array([-0.5, 0])
-    spot = cells[rv.spatial.Circular(0.3, anchor=anchor)]
-    anchor += 1
-    model.stimulate(spot, rv.Current(1000))
-    spikes = rv.run(model, 10, threads=1, progress=False).spikes(spot)
-    assert np.unique(spikes.neurons).tolist() == list(spot.neurons)
-
-
-def test_a_part_that_follows_a_new_size_stays_the_key_of_a_dictionary() -> None:
-    model, cells = sheet()
-    parts = [cells[SPOT], cells[::10]]
-    labels = dict.fromkeys(parts)
-    model.set("populations.E.size", 900)
-    assert all(part in labels for part in parts)
-    assert parts == [cells[SPOT], cells[::10]]
-
-
-def test_positions_are_not_changed_under_the_values_of_a_region() -> None:
-    model, cells = sheet()
-    cells[SPOT].set(I_e=1000)
-    model.set("populations.E.params.t_ref", 3)
-    with pytest.raises(rv.ModelError, match="stay with its old neurons"):
-        model.set("populations.E.positions.seed", 5)
-    with pytest.raises(rv.UsageError, match="stay with its old neurons"):
-        rv.sweep(model, "out", 1, vary={"populations.*.positions.seed": [5]})
-    assert not Path("out").exists()
-    cells.set(I_e=0)
-    model.set("populations.E.positions.seed", 5)
-
-
-@pytest.mark.parametrize("source", ["file", "run", "model of a run"])
-def test_nor_are_those_of_a_saved_model_or_a_run(source: str) -> None:
-    model, cells = sheet()
-    cells[SPOT].set(I_e=1000)
-    model.save("model.toml")
-    run = rv.run(model, 1, threads=1, progress=False)
-    swept: str | rv.Run | rv.Model = (
-        "model.toml" if source == "file" else run if source == "run" else run.model
-    )
-    with pytest.raises(rv.UsageError, match="stay with its old neurons"):
-        rv.sweep(swept, "out", 1, vary={"populations.E.positions.seed": [5]})
-    assert not Path("out").exists()
-    for remedy in ["populations.E.worked_out_from", "populations.E.params.I_e"]:
-        rv.Model.load("model.toml").set({remedy: None, "populations.E.positions.seed": 5})
-
-
-@pytest.mark.parametrize("use", ["stimulate", "record"])
-def test_a_union_of_regions_that_has_become_indices_is_not_left_behind(use: str) -> None:
-    model, cells = sheet()
-    union = cells[SPOT] + cells[rv.spatial.Circular(0.3, anchor=(0.5, 0.25))]
-    if use == "record":
-        union.record("V_m")
-    else:
-        model.stimulate(union, rv.Current(500))
-    model.set("populations.E.params.t_ref", 3)
-    with pytest.raises(rv.ModelError, match="stay with its old neurons"):
-        model.set("populations.E.size", 4000)
-    with pytest.raises(rv.ModelError):
-        model.scaled(2)
-
-
-def test_the_regions_of_a_union_follow_a_new_size_unless_they_come_to_share_neurons() -> None:
-    model = rv.Model()
-    cells = model.add_population("E", 100, positions=rv.spatial.Random((2, 2)))
-    near, far = (cells[rv.spatial.Circular(0.3, anchor=(x, 0))] for x in (0.55, -0.65))
-    apart, middle = model.copy(), cells[rv.spatial.Circular(0.3)]
-    apart.stimulate(middle + far, rv.Current(300))
-    apart.set("populations.E.size", 10_000)
-    model.stimulate(middle + near, rv.Current(300))
-    with pytest.raises(rv.ModelError, match="get its input twice"):
-        model.set("populations.E.size", 10_000)
-
-
-@pytest.mark.parametrize("indices", [slice(100), range(100), list(range(100))])
-def test_a_part_that_happens_to_hold_all_neurons_keeps_its_indices(indices: slice | Sequence[int]) -> None:
-    model, plain = rv.Model(), rv.Model()
-    cells = model.add_population("E", 100)
-    first, every = cells[indices], cells[:]
-    assert first == cells
-    assert hash(first) == hash(cells)
-    for owner, part in [(model, first), (plain, plain.add_population("E", 100))]:
-        owner.stimulate(part, rv.Current(500))
-        owner.connect(part, "E", rv.FixedIndegree(1), weight=0, delay=1)
-    # It is the same run as before the model spelt out such a part.
-    rv.run(plain, "store", 1, threads=1, progress=False)
-    rv.run(model, "store", 2, threads=1, progress=False)
-
-    model.set("populations.E.size", 400)
-    assert (first.size, every.size) == (100, 400)
-    assert model.synapses().source.max() < 100
-    assert set(rv.run(model, 50, threads=1, progress=False).spikes().neurons) == set(range(100))
-
-
-def test_nor_do_its_values_spread_to_new_neurons() -> None:
-    model = rv.Model()
-    cells = model.add_population("E", 100)
-    cells[:100].set(I_e=500)
-    with pytest.raises(rv.ModelError, match=r"params\.I_e has a region or a slice"):
-        model.set("populations.E.size", 400)
-    model.set("populations.E.params.I_e", 0).set("populations.E.size", 400)
-
-
-@pytest.mark.parametrize(
-    "choose",
-    [lambda cells, other: (cells + other)[:100], lambda cells, _: cells[-100:]],
-)
-def test_other_choices_of_all_neurons_keep_their_indices_too(
-    choose: Callable[[rv.Population, rv.Population], rv.Population | rv.Assembly],
-) -> None:
-    model = rv.Model()
-    model.stimulate(choose(model.add_population("E", 100), model.add_population("I", 10)), rv.Current(500))
-    model.set("populations.E.size", 400)
-    assert set(rv.run(model, 50, threads=1, progress=False).spikes().neurons) == set(range(100))
-
-
-@pytest.mark.parametrize("use", ["all neurons", "one to one", "empty member"])
-def test_other_unions_that_cannot_follow_refuse_a_new_size(use: str) -> None:
-    model, cells = sheet()
-    if use == "all neurons":
-        model.stimulate(cells[:60] + cells[40 : cells.size], rv.Current(500))
-    elif use == "one to one":
-        union = cells[SPOT] + cells[rv.spatial.Circular(0.3, anchor=(-0.5, -0.5))]
-        model.connect(union, model.add_population("X", union.size), rv.OneToOne(), weight=1, delay=1)
-    else:
-        few = model.add_population("I", 1, positions=rv.spatial.Random((2, 2)))
-        model.stimulate((cells + few)[SPOT], rv.Current(500))
-    name, reason = ("I", "has left it out") if use == "empty member" else ("E", "stay with its old neurons")
-    with pytest.raises(rv.ModelError, match=reason):
-        model.set(f"populations.{name}.size", 4000)
-
-
-def test_a_union_that_holds_all_neurons_only_by_its_region_refuses_new_positions() -> None:
-    model, cells = sheet()
-    model.stimulate(cells[rv.spatial.Circular(1.5)] + cells[200:], rv.Current(500))
-    with pytest.raises(rv.ModelError, match="stay with its old neurons"):
-        model.set("populations.E.positions.extent", [20, 20])
-
-
-def test_unions_that_are_right_at_any_size_do_not_hold_it_back() -> None:
-    model, cells = sheet()
-    far = model.add_population("I", 100, positions=rv.spatial.Random((2, 2), center=(10, 0)))
-    model.stimulate((cells + far)[SPOT], rv.Current(500))
-    model.stimulate(cells[:60] + cells[40:], rv.Current(1))
-    (cells[SPOT] + cells[rv.spatial.Circular(0.3)]).record("spikes")
-    (cells[::2] + cells[1::2]).record("V_m")
-    model.scaled(0.5).set({"populations.*.size": 2000, "populations.*.positions.seed": 5})
-
-
-def test_the_variable_of_a_region_that_waits_is_neither_scaled_nor_forgotten() -> None:
-    model, cells = sheet()
-    cells.set(V_m=-65)
-    rv.Simulation(model, threads=1, progress=False).run(1)
-    cells[SPOT].set(V_m=-50)
-    with pytest.raises(rv.ModelError):
-        model.scaled(2)
-    later = [{"time": 30, "variable": "V_m", "value": -70}]
-    with pytest.raises(rv.ModelError, match="stay with its old neurons"):
-        model.copy().set({"populations.E.assignments": later, "populations.E.positions.seed": 5})
-    rv.Simulation(model, threads=1, progress=False).run(1)
-    cells.set(V_m=-70)
-    with pytest.raises(rv.ModelError, match="stay with its old neurons"):
-        model.copy().set("populations.E.positions.seed", 5)
-
-
-def test_what_has_left_the_model_does_not_hold_its_size_back() -> None:
-    model, cells = sheet()
-    cells.set(V_m=-65)
-    (cells[SPOT] + cells[rv.spatial.Circular(0.3)]).record("V_m")
-    cells[[1, 2]].record("V_m")
-    simulation = rv.Simulation(model, threads=1, progress=False)
-    simulation.run(1)
-    cells[SPOT].set(V_m=-50)
-    simulation.run(1)
-    model.scaled(0.5).set("populations.E.size", 4000)
-
-
-def test_the_values_of_a_region_count_until_all_of_them_are_replaced() -> None:
-    model, cells = sheet()
-    cells[SPOT].set(V_m=-50)
-    rv.Simulation(model, threads=1, progress=False).run(1)
-    cells.set(V_m=-70)
-    later = [{"time": 30, "variable": "V_m", "value": -70}]
-    for path, value in [("populations.E.initial.V_m.0", -60), ("populations.E.assignments", later)]:
-        with pytest.raises(rv.ModelError, match="stay with its old neurons"):
-            model.copy().set({path: value, "populations.E.positions.seed": 5})
-
-
-def test_the_synapses_of_a_list_do_not_move_to_other_neurons() -> None:
-    model = rv.Model()
-    first, second, target = (model.add_population(*it) for it in [("E", 4), ("I", 2), ("X", 1)])
-    model.connect(first + second, target, weight=np.array([[10, 10, 10, 10, -40, -40]]), delay=1)
-    with pytest.raises(rv.ModelError, match="would move to other neurons"):
-        model.set("populations.E.size", 8)
-    model.set({"populations.I.size": 3, "populations.X.size": 2})
-    model.set({"populations.E.size": 8, "projections.0.rule": rv.FromArrays([8], [0], weight=[-40])})
-
-
-def test_nor_does_a_new_list_count_in_another_order_than_the_one_that_it_replaces() -> None:
-    model = rv.Model()
-    first, second, target = (model.add_population(*it) for it in [("E", 4), ("I", 2), ("X", 1)])
-    listed = rv.FromArrays([0, 1], [0, 0], weight=[-40, -40])
-    model.connect(second + first, target, listed, delay=1)
-    with pytest.raises(rv.ModelError, match="could count either way"):
-        rv.sweep(model, "out", 1, vary={"projections.0.rule": [listed]})
-
-
-def test_a_run_resumes_whether_or_not_its_model_says_what_was_worked_out() -> None:
-    model, cells = sheet()
-    cells[SPOT].set(I_e=1000)
-    rv.run(model.copy().set("populations.E.worked_out_from", None), "store", 1, threads=1, progress=False)
-    assert rv.run(model, "store", 2, threads=1, progress=False).committed == 2
-
-
-def test_positions_are_not_changed_under_a_variable_of_a_region_that_waits_for_the_next_run() -> None:
-    model, cells = sheet()
-    rv.Simulation(model, threads=1, progress=False).run(1)
-    cells[SPOT].set(V_m=-50)
-    with pytest.raises(rv.ModelError, match="stay with its old neurons"):
-        model.copy().set("populations.E.positions.seed", 5)
+def test_a_stimulus_is_changed_through_what_stimulate_returns() -> None:
+    model, exc, inh = two_populations()
+    pulse = model.stimulate(inh[[3]] + exc[[5, 4]], rv.Current(0))
+    pulse.set(amplitude=[900, 0, 900], stop=50)
+    spikes = rv.run(model, 100, threads=1, progress=False).spikes()
+    assert (set(spikes.neurons), spikes.times.max() < 51) == ({83, 4}, True)
+    with pytest.raises(rv.UnknownNameError, match='"amplitude"'):
+        pulse.set(amplitud=1)
+    model.set("populations.E.currents", [rv.Current(1)])
+    with pytest.raises(rv.ModelError, match="has replaced this stimulus"):
+        pulse.set(amplitude=1)

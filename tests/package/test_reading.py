@@ -153,7 +153,8 @@ def test_the_rate_of_an_area_weighs_its_populations_by_their_sizes_whichever_neu
     run = run_with(slice(10))
     counted = run.rates("V1", by="area")
     mean_hz = counted.hz @ np.diff(counted.edges) / 200
-    assert run.rates(by="area", bin=200).hz.ravel() == pytest.approx(mean_hz)
+    with pytest.warns(UserWarning, match="no binned rates"):
+        assert run.rates(by="area", bin=200).hz.ravel() == pytest.approx(mean_hz)
     assert run_with(False).rates(bin=200).names == ["V1/I"]
     with pytest.raises(rv.UsageError, match='"V1/E" were not recorded'):
         run_with(False).rates(by="area", bin=200)

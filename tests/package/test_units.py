@@ -164,8 +164,8 @@ TRAINS = {
     "big-endian": SINGLE.astype(">f4"),
     "list": list(SINGLE),
     "series": pd.Series(SINGLE),
-    "ms": SINGLE * pq.ms,
-    "seconds": np.array([0.0101, 0.1003], np.float32) * pq.s,
+    "ms": pq.Quantity(SINGLE, "ms"),
+    "seconds": pq.Quantity(np.array([0.0101, 0.1003], np.float32), "s"),
     "time deltas": pd.Series(np.array([10_100_000, 100_300_000], "timedelta64[ns]")),
     "single deltas": [timedelta(milliseconds=10.1), np.timedelta64(100_300, "us")],
 }
@@ -220,9 +220,9 @@ def test_late_times_in_single_precision_fall_on_their_steps(dt: float, start: fl
         pd.Series(single),
         computed,
         1000 * in_seconds,
-        single * pq.ms,
-        in_seconds * pq.s,
-        TimeOfBrian.in_ms(single),
+        pq.Quantity(single, "ms"),
+        pq.Quantity(in_seconds, "s"),
+        [pq.Quantity(time, "ms") for time in single],
     ]
     model = rv.Model(dt=dt)
     model.add_spike_source("made", trains)
@@ -236,44 +236,13 @@ def test_late_times_in_single_precision_fall_on_their_steps(dt: float, start: fl
         assert set(run.spikes(start=time - np.float32(2 * dt), stop=time).steps) == {step}
 
 
-@pytest.mark.parametrize(("dt", "start"), [(0.1, 0), (0.1, 40_000), (0.025, 1000), (0.05, 16_000)])
-def test_times_in_single_precision_fall_on_their_steps_after_a_change_of_unit(
-    dt: float, start: float
-) -> None:
-    steps = np.arange(1, 2000, 3) + round(start / dt)
-    single, in_seconds = (steps * dt).astype(np.float32), (steps * dt / 1000).astype(np.float32)
-    trains: list[Any] = [
-        pq.Quantity(single, "ms").rescale("s"),
-        pq.Quantity(in_seconds, "s").rescale("ms"),
-        steps.astype(np.float32) * np.float32(dt) / 1000 * pq.s,
-        # These are widened first, and converted in double precision.
-        (single * pq.ms).rescale("s"),
-        (in_seconds * pq.s).rescale("ms"),
-        (in_seconds * pq.s).rescale("us"),
-    ]
-    model = rv.Model(dt=dt)
+def test_a_time_counts_in_the_type_in_which_it_is_given() -> None:
+    """Multiplying by a unit widens an array, and nothing then tells it from one that was measured so."""
+    model, single = rv.Model(), np.array([10.1, 70_000.1], np.float32)
+    trains: list[Any] = [single, single.astype(np.float64), single * pq.ms, TimeOfBrian.in_ms(single)]
     model.add_spike_source("source", trains)
-    run = rv.run(model, start + 200, threads=1, progress=False)
-    late = [np.count_nonzero(np.round(train / dt) != steps) for train in run.spikes().trains()]
-    assert late == [0] * len(trains)
-
-
-@pytest.mark.parametrize("start", [0, 8_000, 70_000])
-@pytest.mark.parametrize(("unit", "ms"), [(pq.ms, 1), (pq.s, 1000)])
-def test_times_that_a_unit_has_widened_one_by_one_fall_on_their_steps(start: int, unit: Any, ms: int) -> None:
-    steps = np.sort(np.random.default_rng(1).choice(300_000, 300, replace=False)) + 10 * start + 1
-    single = (steps / 10 / ms).astype(np.float32)
-    forms: dict[str, Any] = {
-        "items": [[time * unit for time in single]],
-        "short trains": [train * unit for train in single.reshape(-1, 1)],
-        "short lists": [[time * unit for time in train] for train in single.reshape(-1, 2)],
-    }
-    model = rv.Model()
-    for name, trains in forms.items():
-        model.add_spike_source(name, trains)
-        model.add_spike_source(f"{name}, set", [[1.0]] * len(trains)).set(times=trains)
-    spikes = rv.run(model, start + 30_001, threads=1, progress=False).spikes()
-    assert np.array_equal(np.sort(spikes.steps), np.repeat(steps, 2 * len(forms)))
+    fired = [it.tolist() for it in rv.run(model, 70_001, threads=1, progress=False).spikes().trains()]
+    assert fired == [[10.1, 70_000.1], *[[10.2, 70_000.2]] * 3]
 
 
 def test_a_time_that_is_just_after_the_end_of_a_step_comes_in_the_next() -> None:

@@ -306,7 +306,9 @@ def test_listed_synapses_of_two_projections_fail_independently() -> None:
     assert set(np.diff(signal(cells)[:, 1]).round()) == {0, 1, 10, 11}
 
 
-@pytest.mark.parametrize("spell", [np.asarray, list, lambda it: Sequence(list(it)), lambda it: it * pq.ms])
+@pytest.mark.parametrize(
+    "spell", [np.asarray, list, lambda it: Sequence(list(it)), lambda it: pq.Quantity(it, "ms")]
+)
 def test_spike_times_of_single_precision_stay_on_their_steps(spell: Any) -> None:
     source = sim.Population(1, sim.SpikeSourceArray(spike_times=spell(np.array([10.1, 10.3], np.float32))))
     source.record("spikes")
@@ -317,13 +319,13 @@ def test_spike_times_of_single_precision_stay_on_their_steps(spell: Any) -> None
 @pytest.mark.parametrize(
     ("size", "spell"),
     [
-        (1, lambda times: [time * pq.ms for time in times]),
-        (1, lambda times: Sequence([time * pq.ms for time in times])),
-        (20, lambda times: [train * pq.ms for train in times.reshape(-1, 1)]),
-        (20, lambda times: [Sequence(train * pq.ms) for train in times.reshape(-1, 1)]),
+        (1, lambda times: [pq.Quantity(time, "ms") for time in times]),
+        (1, lambda times: Sequence([pq.Quantity(time, "ms") for time in times])),
+        (20, lambda times: [pq.Quantity(train, "ms") for train in times.reshape(-1, 1)]),
+        (20, lambda times: [Sequence(pq.Quantity(train, "ms")) for train in times.reshape(-1, 1)]),
     ],
 )
-def test_late_spike_times_that_a_unit_has_widened_one_by_one_stay_on_their_steps(
+def test_late_spike_times_of_single_precision_with_a_unit_each_stay_on_their_steps(
     size: int, spell: Any
 ) -> None:
     times = np.arange(700_001, 700_061, 3) / 10

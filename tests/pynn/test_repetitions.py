@@ -125,7 +125,7 @@ def test_the_default_delay_is_the_reported_minimum_also_after_drawn_delays() -> 
         np.asarray,
         list,
         lambda it: sim.Sequence(list(it)),
-        lambda it: it * pq.ms,
+        lambda it: pq.Quantity(it, "ms"),
         lambda it: lambda _: sim.Sequence(it),
     ],
 )

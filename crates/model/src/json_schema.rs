@@ -88,6 +88,7 @@ fn shape(name: &str, key: &str) -> Json {
         }
         ("population", "worked_out_from") => table("notes", schema::WORKED_OUT_FROM),
         ("notes", "outside") => list_of(table("mask", schema::MASKS)),
+        ("notes", "max_size") => json!({ "type": "integer" }),
         ("notes", _) => list_of(json!({ "type": "string" })),
         ("population", "positions") => table("positions", schema::POSITIONS),
         ("projection", "synapse_model") => json!({ "enum": schema::synapse_models() }),

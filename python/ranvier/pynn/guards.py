@@ -14,7 +14,7 @@ from typing import Any
 import quantities as pq
 from pyNN import connectors, parameters, space
 
-from ranvier._time_grid import judged_together, on_grid
+from ranvier._time_grid import on_grid
 from ranvier._units import held, holds_unit
 from ranvier.pynn import grid
 from ranvier.pynn.units import in_unit
@@ -52,7 +52,7 @@ def _as_one_array(value: Any) -> Any:
     """A `Sequence` keeps an array as it is, with its unit."""
     is_list = isinstance(value, list | tuple)
     if is_list and holds_unit(value) and not any(isinstance(it, str) for it in value):
-        numbers, unit = held(judged_together(value, grid.dt))
+        numbers, unit = held(on_grid(value, grid.dt))
         return pq.Quantity(numbers, "" if unit == "1" else unit)
     return on_grid(value, grid.dt) if is_list else value
 

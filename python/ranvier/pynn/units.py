@@ -15,7 +15,7 @@ from pyNN.errors import InvalidParameterValueError
 from pyNN.parameters import ArrayParameter, LazyArray
 from pyNN.random import RandomDistribution
 
-from ranvier._time_grid import judged_together, on_grid
+from ranvier._time_grid import on_grid
 from ranvier._units import has_unit, plain
 from ranvier.pynn import grid
 
@@ -53,19 +53,9 @@ def in_unit(name: str, value: Any, unit: str | None) -> Any:
         return map(partial(in_unit, name, unit=unit), value)
     if _may_hold_units(value):
         items = list(value)
-        judged = _judged_together(items) if _is_rounded_up(name, unit) else items
-        converted = [in_unit(name, it, unit) for it in judged]
+        converted = [in_unit(name, it, unit) for it in items]
         return converted if any(new is not old for new, old in zip(converted, items, strict=True)) else value
     return on_grid(value, grid.dt) if _is_rounded_up(name, unit) else value
-
-
-def _judged_together(trains: list[Any]) -> list[Any]:
-    """As `judged_together`, where each train may be wrapped in a `Sequence`."""
-    bare = [it.value if isinstance(it, ArrayParameter) else it for it in trains]
-    return [
-        train if new is old else type(train)(new) if isinstance(train, ArrayParameter) else new
-        for train, old, new in zip(trains, bare, judged_together(bare, grid.dt), strict=True)
-    ]
 
 
 def _is_rounded_up(name: str, unit: str | None) -> bool:

@@ -33,6 +33,7 @@ pub(super) fn population(node: Node, network: &Network) -> Result<Population> {
             .iter()
             .try_for_each(|source| notes.each_of(source, Node::text).map(drop))?;
         notes.each_of("outside", |region| region.table(schema::MASKS))?;
+        notes.optional("max_size", |size| size.whole(1..=u64::MAX))?;
     }
     let whole = Whole { size: end - first, positions: positions.as_ref() };
     let dynamics = dynamics(node, whole, network)?;

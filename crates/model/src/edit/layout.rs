@@ -29,7 +29,7 @@ impl Model {
         for (node, old) in self.moved_populations(before) {
             let is_changed = |source: &&&str| [**source, "size"].iter().any(|key| old[key] != node.json[key]);
             let mut names = sources.iter().filter(is_changed).flat_map(|source| noted(node.json, source));
-            if let Some(name) = names.find(|name| still_has(node.json, name)) {
+            if let Some(name) = names.next() {
                 let problem =
                     format!("its {name} has a region or a slice, which would stay with its old neurons");
                 return node.refuse(problem, format!("{FIX}, or remove {NOTES}"));
@@ -39,7 +39,7 @@ impl Model {
     }
 
     /// Refuses a size or positions that give the synapses of a list to other neurons than `before`, the input of a
-    /// union twice to one, or neurons to a region that had none.
+    /// union twice to one, neurons to a region that had none, or an end to a slice that had none.
     pub(super) fn refuse_other_unions(&self, before: &Self) -> Result<()> {
         let moved: Vec<_> = self.moved_populations(before).collect();
         let roots = [before, self].map(|model| Node::root(&model.tree));
@@ -74,6 +74,14 @@ impl Model {
                 return node
                     .refuse("it would get neurons in a region of an assembly that has left it out", FIX);
             }
+            if let Some(most) = node.json[NOTES]["max_size"].as_f64()
+                && node.json["size"].as_f64() > Some(most)
+            {
+                let problem = format!(
+                    "a slice that ended beyond it was taken to its end, and means other neurons once it has more than {most}"
+                );
+                return node.refuse(problem, FIX);
+            }
             for key in noted(node.json, "overlap") {
                 let inputs = node.each_of(key, Ok)?;
                 let meet = |(network, _): &(Network, _), pair: [Node; 2]| share_a_neuron(network, node, pair);
@@ -104,15 +112,10 @@ fn namesake<'a>(model: &'a Model, population: &Json) -> Option<&'a Json> {
 }
 
 fn noted<'a>(population: &'a Json, source: &str) -> impl Iterator<Item = &'a str> + use<'a> {
-    items(&population[NOTES][source]).filter_map(Json::as_str)
-}
-
-/// A variable that a script sets between runs leaves the model with the next run, unless it becomes an initial value.
-fn still_has(population: &Json, name: &str) -> bool {
-    name.strip_prefix("assignments.").is_none_or(|variable| {
-        population["initial"][variable].is_array()
-            || items(&population["assignments"]).any(|it| it["variable"] == variable)
-    })
+    // Earlier releases left notes about assignments that were gone.
+    items(&population[NOTES][source])
+        .filter_map(Json::as_str)
+        .filter(|name| !name.starts_with("assignments."))
 }
 
 /// Whether each position that both have is the same neuron's.

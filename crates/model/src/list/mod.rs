@@ -16,6 +16,20 @@ pub use writer::ListColumns;
 use crate::error::Result;
 use crate::{ConnectionList, ListId, Network, NeuronId, Projection, Rule, Synapse, Value};
 
+/// How many threads work on a list of so many row `groups`.
+fn threads_for(groups: usize) -> usize {
+    const MOST_THREADS: usize = 16;
+    const GROUPS_A_THREAD: usize = 4;
+    let wanted = (groups / GROUPS_A_THREAD).clamp(1, MOST_THREADS);
+    if wanted == 1 { 1 } else { wanted.min(std::thread::available_parallelism().map_or(1, usize::from)) }
+}
+
+/// Does `work` in a thread pool that ends with it. The global pool would hang in a process that Python forks later.
+fn with_threads<T: Send>(groups: usize, work: impl FnOnce() -> T + Send) -> T {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads_for(groups)).build();
+    pool.expect("the system has room for a few threads").install(work)
+}
+
 impl Network {
     /// The connection lists, in the order of their projections.
     pub fn lists(&self) -> impl Iterator<Item = &ConnectionList> {

@@ -1,12 +1,15 @@
 //! All that checks and comparisons need to know of a list, found in one pass and kept in the model.
 
+use std::ops::Range;
 use std::path::{Component, Path, PathBuf};
 
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
 
 use super::reader::ListFile;
 use super::reader::unreadable;
+use super::{threads_for, with_threads};
 use crate::error::{ErrorKind, ModelError, Result};
 use crate::node::Node;
 use crate::{ConnectionList, Digest, ListId};
@@ -58,22 +61,45 @@ impl ListSummary {
     pub fn scan(path: &Path) -> Result<Self> {
         let file = std::path::absolute(path).map_err(|error| unreadable(path, error))?;
         let list = ListFile::open(path)?;
-        let mut summary = Self { file, layout: list.layout(), ..Self::default() };
-        let widen =
-            |range: Option<[f64; 2]>, x: f64| range.map_or([x, x], |[min, max]| [min.min(x), max.max(x)]);
-        for group in 0..list.groups() {
+        let (layout, groups) = (list.layout(), list.groups());
+        // A reader has one position in its file, so each thread needs its own.
+        let share = groups.div_ceil(threads_for(groups)).max(1);
+        let scan = |first| Self::of_groups(&ListFile::open(path)?, first..groups.min(first + share));
+        let parts: Vec<_> =
+            with_threads(groups, || (0..groups).into_par_iter().step_by(share).map(scan).collect());
+        parts.into_iter().try_fold(Self { file, layout, ..Self::default() }, |sum, part| {
+            let part = part?;
+            Ok(Self {
+                rows: sum.rows + part.rows,
+                digest: sum.digest + part.digest,
+                sources: sum.sources.max(part.sources),
+                targets: sum.targets.max(part.targets),
+                weight: part.weight.map(|range| widened(sum.weight, range)).or(sum.weight),
+                delay: part.delay.map(|range| widened(sum.delay, range)).or(sum.delay),
+                ..sum
+            })
+        })
+    }
+
+    fn of_groups(list: &ListFile, groups: Range<usize>) -> Result<Self> {
+        let mut summary = Self::default();
+        for group in groups {
             let digest = list.visit_group(group, |row| {
                 summary.rows += 1;
                 summary.sources = summary.sources.max(u64::from(row.source) + 1);
                 summary.targets = summary.targets.max(u64::from(row.target) + 1);
-                summary.weight = row.weight.map(|x| widen(summary.weight, x));
-                summary.delay = row.delay_ms.map(|x| widen(summary.delay, x));
+                summary.weight = row.weight.map(|x| widened(summary.weight, [x, x]));
+                summary.delay = row.delay_ms.map(|x| widened(summary.delay, [x, x]));
                 Ok(())
             })?;
             summary.digest = summary.digest + digest;
         }
         Ok(summary)
     }
+}
+
+fn widened(range: Option<[f64; 2]>, [least, greatest]: [f64; 2]) -> [f64; 2] {
+    range.map_or([least, greatest], |[min, max]| [min.min(least), max.max(greatest)])
 }
 
 impl From<&ListSummary> for ConnectionList {

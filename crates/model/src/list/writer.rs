@@ -4,17 +4,24 @@ use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
 
-use parquet::basic::Compression;
+use bytes::Bytes;
+use parquet::basic::{Compression, Encoding};
+use parquet::column::writer::{ColumnCloseResult, get_column_writer, get_typed_column_writer};
 use parquet::data_type::{DataType, DoubleType, Int64Type};
 use parquet::errors::ParquetError;
-use parquet::file::properties::WriterProperties;
-use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter};
+use parquet::file::properties::{WriterProperties, WriterPropertiesPtr};
+use parquet::file::writer::{SerializedFileWriter, SerializedPageWriter, TrackedWrite};
 use parquet::schema::parser::parse_message_type;
+use parquet::schema::types::{ColumnDescPtr, SchemaDescriptor};
+use rayon::prelude::*;
 
+use super::with_threads;
 use crate::error::{ErrorKind, ModelError, Result};
 
 /// A rank reads at most two row groups that are partly another's.
 const GROUP_ROWS: usize = 1 << 16;
+/// So many row groups are encoded side by side before they are written.
+const GROUPS_AT_ONCE: usize = 64;
 
 /// A connection list in memory. Neurons count from 0 within their populations.
 #[derive(Clone, Copy, Debug, Default)]
@@ -39,7 +46,7 @@ impl ListColumns<'_> {
             let problem = format!("the list has {rows} sources and {length} {name}s");
             return Err(ModelError::invalid(problem, "give one of each for every synapse"));
         }
-        self.write_sorted(path).map_err(|error| {
+        with_threads(rows / GROUP_ROWS, || self.write_sorted(path)).map_err(|error| {
             let problem = format!("cannot write the list {}: {error}", path.display());
             ModelError::new(ErrorKind::File, problem, "choose a folder that you can write to")
         })
@@ -55,31 +62,65 @@ impl ListColumns<'_> {
             self.optional_columns().map(|(name, _)| format!("required double {name};")).collect();
         let schema =
             format!("message synapses {{ required int64 source; required int64 target; {doubles} }}");
-        let properties = WriterProperties::builder().set_compression(Compression::SNAPPY).build();
-        let schema = Arc::new(parse_message_type(&schema)?);
-        let mut writer = SerializedFileWriter::new(File::create(path)?, schema, Arc::new(properties))?;
+        // Differences take no room for sorted targets, and for sources only the bits that they need.
+        let mut properties = WriterProperties::builder().set_compression(Compression::SNAPPY);
+        for neurons in ["source", "target"] {
+            properties = properties
+                .set_column_dictionary_enabled(neurons.into(), false)
+                .set_column_encoding(neurons.into(), Encoding::DELTA_BINARY_PACKED);
+        }
+        let (schema, properties) = (Arc::new(parse_message_type(&schema)?), Arc::new(properties.build()));
+        let columns = SchemaDescriptor::new(schema.clone());
+        let mut writer = SerializedFileWriter::new(File::create(path)?, schema, properties.clone())?;
 
-        let mut order: Vec<usize> = (0..self.source.len()).collect();
-        order.sort_by_key(|&row| self.target[row]);
-        for rows in order.chunks(GROUP_ROWS) {
-            let mut group = writer.next_row_group()?;
-            for neurons in [self.source, self.target] {
-                write_column::<Int64Type>(&mut group, rows.iter().map(|&row| neurons[row].into()))?;
+        let mut order: Vec<(u32, usize)> =
+            self.target.par_iter().enumerate().map(|(row, &it)| (it, row)).collect();
+        order.par_sort_unstable();
+        for rows in order.chunks(GROUP_ROWS * GROUPS_AT_ONCE) {
+            let groups =
+                rows.par_chunks(GROUP_ROWS).map(|rows| self.encode_group(rows, &columns, &properties));
+            for chunks in groups.collect::<Result<Vec<_>, _>>()? {
+                let mut group = writer.next_row_group()?;
+                chunks.into_iter().try_for_each(|(bytes, facts)| group.append_column(&bytes, facts))?;
+                group.close()?;
             }
-            for (_, values) in self.optional_columns() {
-                write_column::<DoubleType>(&mut group, rows.iter().map(|&row| values[row]))?;
-            }
-            group.close()?;
         }
         writer.close().map(drop)
     }
+
+    /// Each of the `rows` is a target, and the place of its synapse in the columns.
+    fn encode_group(
+        &self,
+        rows: &[(u32, usize)],
+        columns: &SchemaDescriptor,
+        properties: &WriterPropertiesPtr,
+    ) -> Result<Vec<ColumnChunk>, ParquetError> {
+        let (sources, targets): (Vec<i64>, Vec<i64>) =
+            rows.iter().map(|&(target, row)| (i64::from(self.source[row]), i64::from(target))).unzip();
+        let mut chunks = vec![
+            encode::<Int64Type>(&sources, columns.column(0), properties)?,
+            encode::<Int64Type>(&targets, columns.column(1), properties)?,
+        ];
+        for (_, values) in self.optional_columns() {
+            let values = Vec::from_iter(rows.iter().map(|&(_, row)| values[row]));
+            chunks.push(encode::<DoubleType>(&values, columns.column(chunks.len()), properties)?);
+        }
+        Ok(chunks)
+    }
 }
 
-fn write_column<T: DataType>(
-    group: &mut SerializedRowGroupWriter<File>,
-    values: impl Iterator<Item = T::T>,
-) -> Result<(), ParquetError> {
-    let mut column = group.next_column()?.expect("the schema was made from these columns");
-    column.typed::<T>().write_batch(&values.collect::<Vec<_>>(), None, None)?;
-    column.close()
+/// One column of one row group, encoded in memory.
+type ColumnChunk = (Bytes, ColumnCloseResult);
+
+fn encode<T: DataType>(
+    values: &[T::T],
+    column: ColumnDescPtr,
+    properties: &WriterPropertiesPtr,
+) -> Result<ColumnChunk, ParquetError> {
+    let mut bytes = TrackedWrite::new(Vec::new());
+    let pages = Box::new(SerializedPageWriter::new(&mut bytes));
+    let mut writer = get_typed_column_writer::<T>(get_column_writer(column, properties.clone(), pages));
+    writer.write_batch(values, None, None)?;
+    let facts = writer.close()?;
+    Ok((bytes.into_inner()?.into(), facts))
 }

@@ -1,0 +1,95 @@
+"""Adding a projection to a model."""
+
+from __future__ import annotations
+
+from typing import Any
+
+from ranvier import _native
+from ranvier._contents import Contents
+from ranvier._indices import indices_tree
+from ranvier._positional import in_model_order, without_arrays
+from ranvier._tree import Tree, as_tree, given, to_json
+from ranvier._worked_out import note_joined, note_limits
+from ranvier.errors import ModelError
+from ranvier.population import Neurons, Population, select
+from ranvier.rules import FromArrays
+
+
+def connect(model: Contents, source: Neurons, target: Neurons, rule: Any, keys: Tree) -> None:
+    """Add a projection that has these further `keys`."""
+    named = model._members(source), model._members(target)
+    sources, targets = ([it for it in members if it.size] for members in named)
+    shape = sum(it.size for it in targets), sum(it.size for it in sources)
+    connection = without_arrays(rule, keys.get("weight"), keys.get("delay"), shape)
+    if reordered := in_model_order(connection.rule, sources, targets):
+        connection = connection._replace(rule=reordered)
+        sources, targets = select(model._populations, sources), select(model._populations, targets)
+    keys = given(**{**keys, "weight": connection.weight, "delay": connection.delay})
+    rule = model._lists.add(connection.rule) if isinstance(connection.rule, FromArrays) else connection.rule
+    if 0 in shape and all(named):
+        sources, targets = (
+            sources or _first_neuron(model, named[0]),
+            targets or _first_neuron(model, named[1]),
+        )
+        rule, keys = _without_synapses(rule, keys, shape)
+    projection = {"source": _end(sources), "target": _end(targets), "rule": rule, **keys}
+
+    # Positions may be many numbers, so they are left out of the check unless it fails without them.
+    names = [it.name for it in sources + targets]
+    try:
+        alone = model._checked_alone(model._stand_ins(names, with_positions=False), projections=[projection])
+    except ModelError:
+        alone = None
+    alone = alone or model._checked_alone(
+        model._stand_ins(names, with_positions=True), projections=[projection]
+    )
+    [projection] = alone["projections"]
+    if "list" in projection["rule"] and (ignored := _native.ignored_keys(to_json(alone))):
+        raise ModelError(ignored[0])
+
+    number = model._add_projection(projection)
+    if reordered:
+        model._renumbered |= {number}
+    for end, members in zip((source, target), named, strict=True):
+        note_joined(model._entries, members if reordered else [], ["list"])
+        note_limits(model._entries, end, members)
+
+
+def _end(members: list[Population]) -> object:
+    """Spell the source or the target of a projection."""
+    spelt = [
+        it.name if (part := it._spelt) is None else {"population": it.name, "neurons": indices_tree(part)}
+        for it in map(Population._ascending, members)
+    ]
+    return spelt[0] if len(spelt) == 1 else spelt
+
+
+def _first_neuron(model: Contents, members: list[Population]) -> list[Population]:
+    return [model._populations[members[0].name][:1]]
+
+
+def _without_synapses(rule: Any, keys: Tree, shape: tuple[int, int]) -> tuple[object, Tree]:
+    """Return the rule and the keys of a projection with an empty end.
+
+    It keeps its place in the model, since that keys the random numbers of the later ones.
+    """
+    (targets, sources), spelt = shape, as_tree(rule)
+    name, argument = next(iter(spelt.items())) if isinstance(spelt, dict) else (spelt, None)
+    is_asked_for = {
+        "fixed_indegree": targets and argument,
+        "fixed_outdegree": sources and argument,
+        "fixed_total_number": argument,
+        "one_to_one": sources != targets,
+        "list": not isinstance(argument, dict) or argument["rows"],
+    }
+    if is_asked_for.get(name):
+        raise ModelError(
+            f"{name} asks for synapses, but there are {sources} sources and {targets} targets; "
+            "choose some neurons, or leave this projection out"
+        )
+    if name == "list":
+        return rule, keys
+    return {"pairwise_bernoulli": 0}, {key: it for key, it in keys.items() if key not in _OF_THE_RULE}
+
+
+_OF_THE_RULE = "p", "mask", "allow_autapses", "allow_multapses"

@@ -1,0 +1,162 @@
+"""Changing a model by paths, as `--set` does, and scaling it."""
+
+from __future__ import annotations
+
+import contextlib
+from collections.abc import Mapping
+from typing import Any
+
+from ranvier import _native
+from ranvier._assignments import Assignment, gained, with_assignments
+from ranvier._by_neuron import distributions_in
+from ranvier._contents import Contents, names_at
+from ranvier._tree import Tree, as_tree, checked, given, parse, to_json
+from ranvier._units import is_timed_array
+from ranvier._values import names_of, next_draw
+from ranvier.errors import ModelError
+from ranvier.rules import FromArrays
+from ranvier.stimulus import Sampled, with_signals
+
+# A change below one of these keys cannot make any other population or projection wrong.
+_OWN_KEYS = {
+    "populations": {"params", "initial", "poisson", "currents", "record", "assignments"},
+    "projections": {"weight", "delay", "params", "learning", "record"},
+}
+
+
+def override(model: Contents, changes: Mapping[str, object]) -> None:
+    """Give each path its value, and check the outcome of all together."""
+    values = {
+        path: model._lists.add(it) if isinstance(it, FromArrays) else as_tree(it, model.dt)
+        for path, it in spelt(model._tree, changes).items()
+    }
+    draws = _drawn_anew(model, values) if model._now > 0 else {}
+    overrides = [f"{path}={to_json(it)}" for path, it in values.items()]
+    waiting = [it for it in model._waiting if not _gives_initial_value(model, overrides, it)]
+    # If that fails, the whole model says what is wrong, and where.
+    if not _override_in_place(model, values):
+        changed = parse(_native.overridden(to_json(model._tree), overrides))
+        if any(isinstance(it, FromArrays) for it in changes.values()):
+            _refuse_lists_in_another_order(model, changed)
+        if waiting:
+            checked(with_assignments({**changed, "projections": []}, waiting))
+        model._adopt(changed)
+    model._waiting, model._draws = waiting, model._draws | draws
+
+
+def scale(model: Contents, factor: float) -> None:
+    """Scale a model in place, with the variables that wait."""
+    scaled = parse(_native.scaled(to_json(model._tree), factor))
+    if model._waiting:
+        with_waiting = to_json(with_assignments(model._tree, model._waiting))
+        model._waiting = gained(parse(_native.scaled(with_waiting, factor)), scaled)
+    model._adopt(scaled)
+
+
+def spelt(tree: Tree, changes: Mapping[str, object]) -> Tree:
+    """Return values by path, each as its place in this model means it."""
+    functions = functions_of(tree)
+    return {path: with_signals(value, path.split("."), functions) for path, value in changes.items()}
+
+
+def functions_of(tree: Mapping[str, Any]) -> list[str]:
+    """Return the names of the parameters of a model's own equations that are functions of time."""
+    definitions = tree.get("neuron_models")
+    return [
+        name
+        for definition in (definitions.values() if isinstance(definitions, Mapping) else ())
+        if isinstance(definition, Mapping) and isinstance(params := definition.get("params"), Mapping)
+        for name, value in params.items()
+        if is_timed_array(value)
+        or isinstance(value, Sampled)
+        or (isinstance(value, Mapping) and "values" in value)
+    ]
+
+
+def _override_in_place(model: Contents, values: Tree) -> bool:
+    """Change only the populations and projections that the paths name, and return whether that has worked."""
+    names: set[str] = set()
+    numbers: dict[int, None] = {}
+    overrides = []
+    for path, value in values.items():
+        table, item, key, *rest = *path.split("."), "", ""
+        if key not in _OWN_KEYS.get(table, ()):
+            return False
+        if table == "populations":
+            meant = [item] if item in model._entries and "*" not in item else list(model._entries)
+            # A list by receptor or a flag may change which inputs the neurons can take.
+            if key == "params" and not _is_number(model, meant, rest[0]):
+                return False
+            names.update(meant)
+        elif item.isdecimal() and int(item) < len(model._tree.get("projections", [])):
+            numbers[int(item)] = None
+            path = path.replace(item, str(list(numbers).index(int(item))), 1)
+        elif item in model._projection_numbers:
+            numbers |= dict.fromkeys(model._projection_numbers[item])
+        else:
+            return False
+        overrides.append(f"{path}={to_json(value)}")
+
+    projections = [model._tree["projections"][number] for number in numbers]
+    ends = {name for it in projections for end in ("source", "target") for name in names_at(it[end])}
+    alone = model._stand_ins(names | ends, with_positions=True)
+    alone = [model._entries[it["name"]] if it["name"] in names else it for it in alone]
+    try:
+        changed = parse(_native.overridden(to_json(model._alone(alone, projections=projections)), overrides))
+    except ModelError:
+        return False
+    for entry in changed["populations"]:
+        if entry["name"] in names:
+            model._entries[entry["name"]].clear()
+            model._entries[entry["name"]].update(entry)
+    for number, projection in zip(numbers, changed["projections"], strict=True):
+        model._tree["projections"][number] = projection
+    return True
+
+
+def _is_number(model: Contents, populations: list[str], parameter: str) -> bool:
+    known = {name for it in populations for name in names_of(model, it).params}
+    return parameter in known and f"{parameter}.0" not in known
+
+
+def _drawn_anew(model: Contents, values: Tree) -> dict[tuple[str, str], int]:
+    """Give the distributions of parameters a `draw` that they have not had, and return the new counts."""
+    draws: dict[tuple[str, str], int] = {}
+    for path, value in values.items():
+        head, _, name = path.rpartition(".params.")
+        if head.startswith("populations.") and (tables := distributions_in(value)):
+            draw = max(next_draw(model, it, name) for it in model._entries)
+            draws |= {(it, name): draw + 1 for it in model._entries}
+            for table in tables if draw else ():
+                table.setdefault("draw", draw)
+    return draws
+
+
+def _gives_initial_value(model: Contents, overrides: list[str], waiting: Assignment) -> bool:
+    """Return whether the overrides replace a variable that waits, even if by the value that was there."""
+    if (
+        not (relevant := [it for it in overrides if "initial" in it])
+        or waiting.population not in model._entries
+    ):
+        return False
+    entry, variable = model._entries[waiting.population], waiting.entry["variable"]
+    bare = {**entry, "initial": given(**{**entry.get("initial", {}), variable: None})}
+    entries = list({**model._entries, waiting.population: bare}.values())
+    for override in relevant:
+        with contextlib.suppress(ModelError):
+            probe = to_json({**model._tree, "populations": entries, "projections": []})
+            found = {it["name"]: it for it in parse(_native.overridden(probe, [override]))["populations"]}
+            if variable in found.get(waiting.population, {}).get("initial", {}):
+                return True
+    return False
+
+
+def _refuse_lists_in_another_order(model: Contents, changed: Tree) -> None:
+    pairs = zip(model._tree.get("projections", []), changed.get("projections", []), strict=False)
+    for number, (old, new) in enumerate(pairs):
+        has_same_ends = all(old[end] == new[end] for end in ("source", "target"))
+        if number in model._renumbered and has_same_ends and old["rule"] != new["rule"]:
+            raise ModelError(
+                f"projection {number} was connected in another order than the model's, so a new list "
+                "could count either way; connect it in the model's order, or make the model anew"
+            )

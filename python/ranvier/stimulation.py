@@ -1,0 +1,85 @@
+"""A drive or a current that has been given to neurons, and can be changed."""
+
+from __future__ import annotations
+
+from dataclasses import fields, replace
+from typing import Any, Self
+
+from ranvier import _native
+from ranvier._contents import Contents
+from ranvier._tree import Tree, to_json
+from ranvier._worked_out import note_apart, note_joined, note_limits
+from ranvier.errors import ModelError, UnknownNameError
+from ranvier.population import Neurons, select
+from ranvier.spatial.masks import Mask
+from ranvier.stimulus import Current, Poisson, share_of
+
+
+class Stimulation:
+    """What `Model.stimulate` returns. Keep it to change the stimulus later, as NEST's generators are.
+
+    Attributes:
+        stimulus: The `Poisson` or the `Current`, as it is now.
+    """
+
+    def __init__(self, model: Contents, target: Neurons, stimulus: Poisson | Current) -> None:
+        if not isinstance(stimulus, Poisson | Current):
+            raise ModelError(f"a {type(stimulus).__name__} is no stimulus; give one Current or one Poisson")
+        self._model, self._key = model, "poisson" if isinstance(stimulus, Poisson) else "currents"
+        named = model._members(target)
+        # The neurons of a union count once each.
+        joined = select(model._populations, named) if len(named) > 1 else named
+        self._has_repeats = sum(map(len, joined)) < sum(map(len, named))
+        self._members = joined if self._has_repeats else named
+        self._entries, self.stimulus = self._checked(stimulus), stimulus
+        # The place of each member's entry in the list of its population.
+        self._places = []
+        for member, entry in zip(self._members, self._entries, strict=True):
+            entries = model._entries[member.name].setdefault(self._key, [])
+            self._places.append(len(entries))
+            entries.append(entry)
+        if self._has_repeats:
+            note_joined(model._entries, named, [self._key])
+        else:
+            note_apart(model._entries, named, self._key)
+        note_limits(model._entries, target, named)
+
+    def set(self, **changes: Any) -> Self:
+        """Change it in the model, as in `drive.set(rate=2000)` or `pulse.set(amplitude=0)`.
+
+        The names are those of its `Poisson` or `Current`.
+        """
+        names = [it.name for it in fields(self.stimulus)]
+        for name in changes.keys() - names:
+            raise UnknownNameError(_native.suggest("key", name, names))
+        lists = [self._model._entries.get(it.name, {}).get(self._key, []) for it in self._members]
+        for entries, place, entry in zip(lists, self._places, self._entries, strict=True):
+            if entries[place : place + 1] != [entry]:
+                raise ModelError("`Model.set` has replaced this stimulus; go on changing it in that way")
+        stimulus = replace(self.stimulus, **changes)
+        self._entries, self.stimulus = self._checked(stimulus), stimulus
+        for entries, place, entry in zip(lists, self._places, self._entries, strict=True):
+            entries[place] = entry
+        return self
+
+    def __repr__(self) -> str:
+        return f"<Stimulation: a {type(self.stimulus).__name__} for {sum(map(len, self._members)):,} neurons>"
+
+    def _checked(self, stimulus: Poisson | Current) -> list[Tree]:
+        """Return the entry of each member."""
+        if stimulus.neurons is not None:
+            raise ModelError(
+                "the neurons are chosen twice; leave out `neurons`, and index the target instead"
+            )
+        size, before, entries = sum(map(len, self._members)), 0, []
+        # Only arrays are cut.
+        if self._has_repeats and len({to_json(share_of(stimulus, slice(it), size)) for it in (0, None)}) > 1:
+            raise ModelError("an array has no clear order for a union with repeats; name each neuron once")
+        for member in self._members:
+            share = share_of(stimulus, slice(before, before := before + member.size), size)
+            share = replace(share, neurons=member._spelt)
+            [alone] = self._model._stand_ins([member.name], with_positions=isinstance(share.neurons, Mask))
+            entries += self._model._checked_alone([{**alone, self._key: [share]}])["populations"][0][
+                self._key
+            ]
+        return entries
