@@ -280,6 +280,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 
 ## Other broken promises
 
+- [One fault of two machines cost two epochs](one-fault-cost-two-epochs.md)
 - [A `prune` that was killed hid the rest of a run](a-killed-prune-hid-the-rest-of-a-run.md)
 - [A current was refused because it had no effect on the first neuron](a-current-is-judged-by-the-first-neuron.md)
 - [The record of a launch was written where its store had been](a-launchs-record-made-a-second-store.md)

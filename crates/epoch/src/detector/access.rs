@@ -7,6 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+/// Complaints that come within this fraction of the patience are settled together.
+const TOGETHER_DIVISOR: u32 = 8;
+
 #[derive(Debug, Default)]
 pub(crate) struct StoreAccess {
     /// By the ids of the machines that say that they cannot use the store.
@@ -34,12 +37,19 @@ impl StoreAccess {
         self.complaints.values().any(|&complaint| complaint != Complaint::OwnFault)
     }
 
-    /// A complaint is settled once trials have passed for the time of the `patience`.
+    /// A complaint is settled once trials have passed for the time of the `patience`. One fault reaches several machines a
+    /// moment apart, and each verdict costs an epoch. So it waits for the complaints that came just after it.
     pub fn note_passed_trial(&mut self, now: Duration, patience: Duration) {
+        let open = Vec::from_iter(self.complaints.values().filter_map(|complaint| match *complaint {
+            Complaint::Tested(since) if now - since < patience => Some(since),
+            _ => None,
+        }));
+        let waits =
+            |since| open.iter().any(|other| other.saturating_sub(since) <= patience / TOGETHER_DIVISOR);
         for complaint in self.complaints.values_mut() {
             *complaint = match *complaint {
                 Complaint::Untested => Complaint::Tested(now),
-                Complaint::Tested(since) if now - since >= patience => Complaint::OwnFault,
+                Complaint::Tested(since) if !waits(since) => Complaint::OwnFault,
                 other => other,
             };
         }
