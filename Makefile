@@ -24,8 +24,8 @@ else
 JOBS := 1
 endif
 
-.PHONY: demo test $(SUITES) build-tests test-s3 ceph test-cephfs test-mpich test-slurm mutants lint lint-rust lint-python docs
-.PHONY: pages pictures validate bench bench-brian bench-mpi wheel test-wheel build package
+.PHONY: demo test $(SUITES) build-tests test-s3 test-s3-store test-s3-python test-s3-faults ceph test-cephfs test-mpich test-slurm
+.PHONY: mutants lint lint-rust lint-python docs pages pictures validate bench bench-brian bench-mpi wheel test-wheel build package
 
 demo: build
 	$(RANVIER) run examples/microcircuit.json --out scratch/demo --overwrite --duration 1000
@@ -63,10 +63,16 @@ $(PYNN): | $(BIN)/maturin
 	$(BIN)/pip download --quiet --no-deps --no-binary PyNN --dest target PyNN==$(PYNN_VERSION)
 	tar --extract --file $(PYNN).tar.gz --directory target
 
-# Apart from `make test`, since it takes Ceph from Debian's packages.
-test-s3: build package ceph
+# Apart from `make test`, since they take Ceph from Debian's packages. Each has a Ceph of its own.
+test-s3: test-s3-store test-s3-python test-s3-faults
+
+test-s3-store: ceph
 	$(QUIET_CORES) tools/ceph/with-ceph.sh cargo test $(TEST_BUILD) --test store s3 -- --ignored
+
+test-s3-python: package ceph
 	$(QUIET_CORES) tools/ceph/with-ceph.sh $(PYTEST) tests/package/test_s3.py
+
+test-s3-faults: build package ceph
 	$(QUIET_CORES) tools/ceph/with-ceph.sh $(PYTEST) tests/under_faults -k ceph
 
 ceph:
