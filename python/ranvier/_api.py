@@ -5,7 +5,7 @@ import ranvier.sonata as sonata
 import ranvier.spatial as spatial
 from ranvier._table import Table
 from ranvier.activity import Events, Rates, Samples, Spikes, Voltages
-from ranvier.catalog import diff, list_runs
+from ranvier.catalog import diff, list_runs, remove, restore
 from ranvier.equations import NeuronModel
 from ranvier.errors import (
     DamagedStoreError,
@@ -125,6 +125,8 @@ __all__ = [
     "open",
     "plan",
     "plot",
+    "remove",
+    "restore",
     "run",
     "sonata",
     "spatial",

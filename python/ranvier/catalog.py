@@ -1,4 +1,4 @@
-"""Finding runs, and telling how two differ."""
+"""Finding runs, telling how two differ, and restoring and removing them."""
 
 from __future__ import annotations
 
@@ -56,17 +56,41 @@ def diff(first: Run | str | os.PathLike[str], second: Run | str | os.PathLike[st
         What `ranvier diff --json` prints: a sentence for each difference in the `model`, the pairs of
             `fields` and `rates_hz` that differ, and whether and from when the `spikes` do.
     """
-    runs = [it for it in (first, second) if isinstance(it, Run)]
-    stores = [it.store if isinstance(it, Run) else _command.location(it) for it in (first, second)]
+    runs = [it if isinstance(it, Run) else Run(it) for it in (first, second)]
     _check_whole(runs)
-    differences = parse(_command.call(["diff", *stores, "--json"], StoreError))
-    # The command has compared what was in the stores by then.
+    names = _command.flags({"run_id": runs[0]._identity(), "other_run_id": runs[1]._identity()})
+    differences = parse(_command.call(["diff", *(it.store for it in runs), *names, "--json"], StoreError))
+    # The command has compared what the runs had committed by then.
     _check_whole(runs)
     return differences
 
 
+def restore(store: str | os.PathLike[str], run: str | None = None) -> Run:
+    """Make a retired run the current one of its store again, and return it. The current one is retired.
+
+    Args:
+        store: A directory or an `s3://` URL.
+        run: Its name in `status()["retired"]`, or the start of that. The default is the latest retired run.
+    """
+    words = [_command.location(store), *([] if run is None else [run])]
+    return Run(store, _command.call(["restore", *words], StoreError).strip())
+
+
+# These two switches have no gain to measure. The options of `ranvier remove` say when to turn them on.
+def remove(store: str | os.PathLike[str], *, retired: bool = False, force: bool = False) -> None:
+    """Delete the runs in a store for good, unless one is live. Other files there stay.
+
+    Args:
+        store: A directory or an `s3://` URL.
+        retired: Whether to delete only the retired runs, and keep the current one.
+        force: Whether machines that fell silent without signing off have ended, and are not just paused.
+    """
+    flags = _command.flags({"retired": retired, "force": force})
+    _command.call(["remove", _command.location(store), *flags], StoreError)
+
+
 def _check_whole(runs: list[Run]) -> None:
-    """Refuse a run whose store now holds another, or a longer one."""
+    """Refuse a run whose store now holds more of it."""
     for run in runs:
         if run._is_passed():
             raise UsageError(

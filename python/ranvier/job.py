@@ -21,7 +21,6 @@ from ranvier.activity import Spikes
 from ranvier.errors import (
     DifferentRunError,
     ModelError,
-    NoRunError,
     RanvierError,
     RunawayError,
     RunError,
@@ -188,11 +187,7 @@ class Job:
     def _run(self) -> Run:
         """Return its results. They end with its duration, if the store had gone further already."""
         if self._results is None:
-            run = Run(self.store)
-            if run._log.identity != self._summary.get("run_id", run._log.identity):
-                raise NoRunError(
-                    f"the run that was in {self.store} has been overwritten; give each run its own store"
-                )
+            run = Run(self.store, self._summary.get("run_id"))
             run._ending_at(self._until(run))
             self._results = run if run._is_passed() else run._ending_at(None)
         return self._results

@@ -46,8 +46,8 @@ class Run:
     """The results in a store. Each call sees all that is committed by then.
 
     One that a `Simulation` returned sees only as far as that stage, even if the store has gone further. So
-    does one for which `run` found a store that was past its `duration`. If another run takes its place in the
-    store, reading is an error.
+    does one for which `run` found a store that was past its `duration`. If another run replaces it in the
+    store, it goes on showing the retired one.
 
     Times are in ms. A range includes `stop` and leaves out `start`, so neighbouring ranges share no spike.
 
@@ -65,9 +65,9 @@ class Run:
             are those of these results, or `None` if they end within a window of a longer run.
     """
 
-    def __init__(self, store: str | os.PathLike[str]) -> None:
+    def __init__(self, store: str | os.PathLike[str], run: str | None = None) -> None:
         self.store = _command.location(store)
-        self._log = _native.Log(self.store)
+        self._log = _native.Log(self.store, run)
         origin = self._log.origin()
         self.seed: int = origin["seed"]
         self.trial: int = origin["trial"]
@@ -473,7 +473,7 @@ class Run:
 
     def __reduce__(self) -> tuple[object, ...]:
         kept = {"summary": self.summary, "_end": self._end}
-        return _reopened, (self.store, self._log.identity, self._temporary, self._log.bookmark), kept
+        return _reopened, (self.store, self._log.name, self._temporary), kept
 
     def __repr__(self) -> str:
         results = self._log.results()
@@ -500,9 +500,7 @@ class Run:
 
     def _identity(self) -> str:
         """Return what tells the command which run is meant. A backup has its identity too."""
-        record, checksum = bookmark = self._log.bookmark
-        self._log.refuse_copy(bookmark)
-        return f"{self._log.identity}@{record}.{checksum}"
+        return self._log.name
 
     def _call(self, verb: str, arguments: list[str], failure: type[StoreError] = StoreError) -> None:
         """Have the command work on this run, and on no other that may be in its store by then."""
@@ -681,27 +679,24 @@ class Run:
 
 # `wait` spares a script its own polling, which has no gain to measure. It is off because a misspelt store
 # would be waited for without end. Turn it on for a job that is still queued. The journal has no entry on it.
-def open(store: str | os.PathLike[str], *, wait: bool = False) -> Run:
+def open(store: str | os.PathLike[str], *, run: str | None = None, wait: bool = False) -> Run:
     """Open a finished or live run.
 
     Args:
         store: A directory, or an `s3://` URL with the usual `AWS_` variables set.
+        run: The name of a retired run, as `status()` lists it. The default is the current one.
         wait: Whether to wait for a run that has not begun, in the place of raising `NoRunError`.
     """
-    while wait:
+    while wait and run is None:
         with contextlib.suppress(NoRunError, StoreUnavailableError):
             return Run(store)
         time.sleep(POLL_S)
-    return Run(store)
+    return Run(store, run)
 
 
-def _reopened(store: str, identity: str, _temporary: object, bookmark: tuple[int, int] = (0, 0)) -> Run:
+def _reopened(store: str, name: str, _temporary: object, _bookmark: object = None) -> Run:
     """Open a run that was pickled or copied. Pickling its `_temporary` store has kept that."""
-    run = Run(store)
-    if run._log.identity != identity:
-        raise NoRunError(f"the run that was in {store} has been overwritten; give each run its own store")
-    run._log.refuse_copy(bookmark)
-    return run
+    return Run(store, name)
 
 
 def _neurons_of(traces: list[_Trace]) -> list[int]:

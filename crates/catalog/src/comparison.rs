@@ -47,10 +47,11 @@ pub enum SpikeComparison {
 
 impl Comparison {
     /// Reads spikes only if the digests cannot settle it, and then only as far as the first that differs.
-    pub async fn of(first: &str, second: &str) -> Result<Self, Error> {
-        let entries = [json!(CatalogEntry::at(first).await?), json!(CatalogEntry::at(second).await?)];
-        let stores = [Store::open(first)?, Store::open(second)?];
-        let logs = [stores[0].existing_summary().await?, stores[1].existing_summary().await?];
+    pub async fn of([first, second]: [Store; 2]) -> Result<Self, Error> {
+        let logs = [first.existing_summary().await?, second.existing_summary().await?];
+        let stores = [first.of_run(logs[0].run()), second.of_run(logs[1].run())];
+        let entries =
+            [json!(CatalogEntry::at(&stores[0]).await?), json!(CatalogEntry::at(&stores[1]).await?)];
         let mut fields = differing(&entries);
         fields.retain(|name, _| name != "store" && name != "written_unix_ms");
         Ok(Self {

@@ -54,16 +54,14 @@ pub struct CatalogEntry {
 impl CatalogEntry {
     /// Reads the end of a store's log, its heartbeats and its provenance. It does not wait for a sign of life from machines
     /// that seem silent.
-    pub async fn at(location: &str) -> Result<Self, Error> {
-        Ok(Self::at_a_glance(location).await?.0)
+    pub async fn at(store: &Store) -> Result<Self, Error> {
+        Ok(Self::at_a_glance(store).await?.0)
     }
 
-    pub(crate) async fn at_a_glance(location: &str) -> Result<(Self, Option<Silence>), Error> {
-        let store = Store::open(location)?;
+    pub(crate) async fn at_a_glance(store: &Store) -> Result<(Self, Option<Silence>), Error> {
         let log = store.existing_summary().await?;
         let (StatusReport { results, state, provenance, .. }, silence) =
-            StatusReport::at_a_glance(&store).await?;
-        store.confirm(log.run()).await?;
+            StatusReport::at_a_glance(&store.of_run(log.run())).await?;
         let (header, first) = (log.header(), provenance.launches.first());
         let git = first.and_then(|launch| launch.git.as_ref());
         let entry = Self {

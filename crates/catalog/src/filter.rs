@@ -39,6 +39,11 @@ impl Filter {
             && self.chooses_time(entry.written_unix_ms)
     }
 
+    /// Whether it has a pattern for notes, which this one matches.
+    pub fn asks_for_note(&self, note: &str) -> bool {
+        self.note.as_ref().is_some_and(|pattern| WildMatch::new(pattern).matches(note))
+    }
+
     /// Whether it chooses by time.
     pub fn asks_for_age(&self) -> bool {
         self.written_before_unix_ms.or(self.written_after_unix_ms).is_some()

@@ -31,7 +31,8 @@ impl Catalog {
         let mut catalog =
             Self { problems: found.errors.iter().map(ToString::to_string).collect(), ..Self::default() };
         // All runs are seen once before any is seen again, so those whose machines are silent are watched together.
-        let glance = async |location: String| (CatalogEntry::at_a_glance(&location).await, location);
+        let look = async |location: &str| CatalogEntry::at_a_glance(&Store::open(location)?).await;
+        let glance = async |location: String| (look(&location).await, location);
         let glances: Vec<_> =
             stream::iter(found.locations).map(glance).buffered(STORES_AT_ONCE).collect().await;
         let confirm = |(glance, location): (Result<(CatalogEntry, _), _>, String)| async move {

@@ -11,7 +11,7 @@ use ranvier_model::{Digest, Network, NeuronId, Sample, Spike, Step};
 use ranvier_run::{Results, StatusReport};
 use ranvier_statistics::{NeuronGroup, Statistics};
 use ranvier_store::{
-    Bookmark, Commit, History, LogSummary, PopulationInfo, Query, Reader, RecordedEvent, RunId, Store,
+    Commit, History, LogSummary, PopulationInfo, Query, Reader, RecordedEvent, RunId, Store,
 };
 use serde::Serialize;
 use tokio::sync::Mutex;
@@ -41,10 +41,13 @@ pub struct Log {
 
 #[pymethods]
 impl Log {
+    /// Opens the current run, or else the `run` that another's `name` has named.
     #[new]
-    fn open(py: Python, location: String) -> Result<Self> {
+    #[pyo3(signature = (location, run=None))]
+    fn open(py: Python, location: String, run: Option<&str>) -> Result<Self> {
+        let run = run.map(str::parse).transpose().map_err(|why: String| PythonError::usage(&why))?;
         let (summary, directory) = wait(py, async || {
-            let store = Store::open(&location)?;
+            let store = Store::open(&location)?.expecting(run);
             Ok((store.existing_summary().await?, store.is_directory().then_some(store)))
         })?;
         Ok(Self {
@@ -63,28 +66,18 @@ impl Log {
         self.identity.into()
     }
 
-    /// Tells the log that has been read from that of a copy which is older, or has gone another way.
+    /// Names this run, and tells its log from that of a copy which is older or has gone another way.
     #[getter]
-    fn bookmark(&self, py: Python) -> Bookmark {
-        self.summary(py).bookmark()
-    }
-
-    /// Fails if such a copy is in the store. Whether the run is there at all is for others to say.
-    fn refuse_copy(&self, py: Python, bookmark: Bookmark) -> Result<()> {
-        wait(py, async || {
-            let store = self.store()?;
-            let is_there = store.run_id().await? == Some(self.identity);
-            Ok(if is_there { store.confirm_bookmark(self.identity, bookmark).await } else { Ok(()) }?)
-        })
+    fn name(&self, py: Python) -> String {
+        let (record, checksum) = self.summary(py).bookmark();
+        format!("{}@{record}.{checksum}", self.identity())
     }
 
     /// Takes in new records. Gives the committed step.
     fn refresh(&self, py: Python) -> Result<Step> {
         wait(py, async || {
             let (mut log, store) = (self.summary.lock().await, self.store()?);
-            if !store.follow(&mut log).await? {
-                store.confirm_bookmark(self.identity, log.bookmark()).await?;
-            }
+            store.refresh(&mut *log).await?;
             Ok(log.committed())
         })
     }
@@ -102,7 +95,7 @@ impl Log {
     fn is_over(&self, py: Python) -> Result<bool> {
         wait(py, async || {
             let (mut log, store) = (self.summary.lock().await, self.store()?);
-            store.follow(&mut log).await?;
+            store.refresh(&mut *log).await?;
             Ok(ranvier_run::is_over(&store, &log).await?)
         })
     }
@@ -110,7 +103,7 @@ impl Log {
     /// Copies the run into an empty folder. Says whether the copy is whole, which it is not if the run went on meanwhile.
     fn copy_to(&self, py: Python, folder: PathBuf) -> Result<bool> {
         let is_whole = wait(py, async || Ok(self.store()?.copy_run(self.identity, &folder).await?))?;
-        self.refuse_copy(py, self.bookmark(py)).map(|()| is_whole)
+        self.confirm(py).map(|()| is_whole)
     }
 
     fn origin<'py>(&self, py: Python<'py>) -> Result<Bound<'py, PyAny>> {
@@ -212,14 +205,8 @@ impl Log {
     }
 
     fn status<'py>(&self, py: Python<'py>) -> Result<Bound<'py, PyAny>> {
-        let status = wait(py, async || {
-            let store = self.store()?;
-            let status = StatusReport::of(&store).await;
-            // That is the status of whichever run is there.
-            store.confirm(self.identity).await?;
-            Ok(status?)
-        })?;
-        self.refuse_copy(py, self.bookmark(py))?;
+        let status = wait(py, async || Ok(StatusReport::of(&self.store()?).await?))?;
+        self.confirm(py)?;
         plain(py, &status)
     }
 
@@ -317,7 +304,13 @@ impl Log {
 impl Log {
     /// The connections to S3 belong to the runtime of one call, so that store is opened anew.
     fn store(&self) -> Result<Store> {
-        Ok(self.directory.clone().map_or_else(|| Store::open(&self.location), Ok)?)
+        Ok(self.directory.clone().map_or_else(|| Store::open(&self.location), Ok)?.of_run(self.identity))
+    }
+
+    /// Fails if the run is gone, or a copy that has gone another way has taken its place.
+    fn confirm(&self, py: Python) -> Result<()> {
+        let bookmark = self.summary(py).bookmark();
+        wait(py, async || Ok(self.store()?.confirm_bookmark(self.identity, bookmark).await?))
     }
 
     fn populations(&self, py: Python) -> Result<Network> {

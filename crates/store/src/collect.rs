@@ -12,8 +12,8 @@ use ranvier_model::Step;
 
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::layout::{
-    HEARTBEATS, INPUTS, LISTS, LOG, SPIKES, STATE, TEMP_MARK, bare, owner_of, parse_part_name,
-    parse_record_name, part_key, target_of,
+    HEARTBEATS, INPUTS, LISTS, LOG, SPIKES, STATE, TEMP_MARK, bare, parse_part_name, parse_record_name,
+    part_key, target_of,
 };
 use crate::{Author, Commit, EpochRecord, History, LogSummary, Parts, Result, Store};
 
@@ -77,15 +77,15 @@ impl Store {
         let named = history.commits().iter().flat_map(|commit| &commit.inputs);
         dead.extend(self.dead_parts(INPUTS, history, named).await?);
         dead.extend(self.dead_temp_files(history, 0).await?);
-        Ok(self.delete_dead(history, dead).await? + self.remove_leftovers(history.run(), None).await?)
+        Ok(self.delete_dead(history, dead).await? + self.collect_runs().await?)
     }
 
     /// What is dead by `log` may be needed by an older copy of the run, if that has been put in its place.
     async fn delete_dead(&self, log: &LogSummary, dead: Vec<String>) -> Result<usize> {
-        if !dead.is_empty() && self.lacks_record(log.run(), log.records() - 1).await? {
-            return Err(self.gone());
+        if !dead.is_empty() {
+            self.confirm_bookmark(log.run(), log.bookmark()).await?;
         }
-        self.delete_garbage(log.run(), dead).await
+        self.delete_all(dead).await
     }
 
     /// The spikes parts of an epoch beyond `last_step`, and unfinished writes at that step once it is committed.
@@ -129,8 +129,7 @@ impl Store {
         self.dead_parts(STATE, log, log.first_state().into_iter().chain(log.state())).await
     }
 
-    /// `named` are all the parts in `folder` that the log still names. The parts of other runs count as dead, and
-    /// [`Store::delete_garbage`] makes sure of that.
+    /// `named` are all the parts in `folder` that the log still names.
     async fn dead_parts<'a>(
         &self,
         folder: &str,
@@ -145,7 +144,7 @@ impl Store {
             let is_dead = |name: &str| {
                 let target = target_of(name);
                 if !log.run().owns(name) {
-                    return owner_of(name).is_some() && parse_part_name(target).is_some();
+                    return false;
                 }
                 if needed.contains(&part_key(folder, author, target)) {
                     return name != target;

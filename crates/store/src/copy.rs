@@ -8,8 +8,8 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 
-use crate::layout::{FIRST_RECORD, HEADERS, HEARTBEATS, PROBES, SECRET, TEMP_MARK, header_key, name_in};
-use crate::{BackendError, Result, RunId, Store, StoreError};
+use crate::layout::{HEARTBEATS, PROBES, SECRET, TEMP_MARK};
+use crate::{BackendError, Kept, Result, RunId, Store, StoreError};
 
 /// A connection list need not fit in memory, so objects are copied in pieces of this size.
 const PIECE_BYTES: u64 = 32 << 20;
@@ -20,20 +20,10 @@ impl Store {
     pub async fn copy_run(&self, run: RunId, folder: &Path) -> Result<bool> {
         // Nothing that a log needs is deleted before the log has grown.
         let records = self.listed_records(run, 1).await?;
-        let (mut keys, _) = self.objects_of_runs().await?;
-        keys.retain(|key| run.owns(name_in(key)) && is_lasting(key));
+        let mut keys = self.objects_by_run().await?.remove(&run).unwrap_or_default();
+        keys.retain(|key| is_lasting(key));
         for key in &keys {
             self.copy_object(key, &folder.join(key)).await?;
-        }
-        // The original may have only one of its two headers.
-        let header = if self.headers_of(run).await?.first == Some(run) {
-            FIRST_RECORD.into()
-        } else {
-            header_key(run)
-        };
-        for key in [FIRST_RECORD.into()].into_iter().chain((!run.is_old()).then(|| header_key(run))) {
-            self.copy_object(&header, &folder.join(&key)).await?;
-            keys.push(key);
         }
         let folders: BTreeSet<_> = keys.iter().flat_map(|key| Path::new(key).ancestors().skip(1)).collect();
         for path in folders.into_iter().map(|name| folder.join(name)) {
@@ -43,8 +33,11 @@ impl Store {
                 outcome => outcome.map_err(|error| cannot_write(&path, &error))?,
             }
         }
-        let is_whole = self.listed_records(run, 1).await? == records && folder.join(FIRST_RECORD).exists();
+        let is_whole = self.listed_records(run, 1).await? == records;
         self.confirm(run).await?;
+        if self.runs().await?.kept_of(run) == Some(Kept::Trimmed) {
+            return Err(StoreError::RunTrimmed { location: self.to_string(), run });
+        }
         Ok(is_whole)
     }
 
@@ -66,11 +59,9 @@ impl Store {
     }
 }
 
-/// The headers are copied apart. The others only concern the processes of the original. A launch on the copy makes a secret of its own.
+/// The others only concern the processes of the original. A store with one run needs no run log.
 fn is_lasting(key: &str) -> bool {
-    !(key == FIRST_RECORD
-        || key.starts_with(HEADERS)
-        || key.ends_with(SECRET)
+    !(key.ends_with(SECRET)
         || key.starts_with(HEARTBEATS)
         || key.starts_with(PROBES)
         || key.contains(TEMP_MARK))

@@ -27,16 +27,42 @@ pub enum StoreError {
     #[error("there is no run in {0}")]
     NoRun(String),
     /// The run that was being read or written is no longer in its place.
-    #[error("this run is gone: it has been overwritten or removed from {0}, or moved away")]
+    #[error("this run is gone: it has been removed from {0} or moved away, or a copy has taken its place")]
     RunGone(String),
+    /// Another run has replaced the one that was being computed or followed.
+    #[error(
+        "this run has been retired, since another has replaced it in {0}; it keeps what it has committed, and \
+         `ranvier restore {0}` brings it back"
+    )]
+    RunRetired(String),
+    /// The parts of a retired run have been deleted.
+    #[error(
+        "this run is retired, and {location} has kept only its log; `ranvier restore {location} {run}` computes it again"
+    )]
+    RunTrimmed {
+        /// The directory or URL.
+        location: String,
+        /// Which run it is.
+        run: RunId,
+    },
+    /// Nothing tells which run is current.
+    #[error(
+        "in {location}, {key} {why}; copy the store again into an empty place, or delete the folder `run-log` and \
+         choose a run with `ranvier restore`"
+    )]
+    DamagedRunLog {
+        /// The directory or URL.
+        location: String,
+        /// The name of a record of the run log.
+        key: String,
+        /// What is wrong with it.
+        why: String,
+    },
     /// The place holds the rest of a run whose removal has not ended.
     #[error(
         "{0} holds the rest of a run whose removal was cut short, or is still at work; `ranvier remove {0}` deletes it"
     )]
     HalfRemoved(String),
-    /// The place holds another run than the one that was [expected](crate::Store::expecting).
-    #[error("the run that was in {0} has been overwritten; give each run its own store")]
-    OtherRun(String),
     /// A record of the log cannot be trusted, and so nothing after it can.
     #[error("the log record {key} {why}; restore it from a backup, or run again into a new store")]
     DamagedLog {
@@ -89,6 +115,11 @@ impl StoreError {
     /// Whether the same call may succeed later. A call that failed so may still have taken effect.
     pub fn is_transient(&self) -> bool {
         matches!(self, Self::Backend(BackendError::Transient(_) | BackendError::Full(_)))
+    }
+
+    /// Whether the run has been removed or retired, so that it cannot be taken further.
+    pub fn has_lost_its_run(&self) -> bool {
+        matches!(self, Self::RunGone(_) | Self::RunRetired(_))
     }
 
     /// Whether the store had no room.

@@ -3,7 +3,8 @@
 use futures::{StreamExt, stream};
 
 use crate::backend::CALLS_IN_FLIGHT;
-use crate::layout::{FIRST_RECORD, FOLDERS, HEADERS, LOG, PROBES, SPIKES, STATE, is_header_copy};
+use crate::layout::{FOLDERS, HEADERS, LOG, RUN_LOG, is_header};
+use crate::old::FIRST_RECORD;
 use crate::{BackendError, Result, Store, StoreError};
 
 /// The outcome of a search.
@@ -41,24 +42,18 @@ impl Store {
     }
 
     async fn check_no_run_is_left_over(&self) -> Result<()> {
-        self.check_no_header_is_lost().await?;
-        self.check_holds_no_results().await?;
+        self.header().await?;
         self.check_no_removal_is_unfinished().await
     }
 
     async fn look_into(&self, prefix: String) -> Result<Folder, BackendError> {
         let mut names = self.backend.folders(prefix.trim_end_matches('/')).await?;
         let has = |folder| names.iter().any(|name| name == folder);
-        let may_have_held_a_run = [LOG, SPIKES, STATE, PROBES].into_iter().any(has);
+        let may_have_held_a_run = [LOG, RUN_LOG].into_iter().any(has);
         let is_store = has(LOG)
             && self.backend.get_range(&format!("{prefix}{FIRST_RECORD}"), 0..1).await?.is_some()
             || has(HEADERS)
-                && self
-                    .backend
-                    .list(&format!("{prefix}{HEADERS}"))
-                    .await?
-                    .iter()
-                    .any(|it| is_header_copy(it));
+                && self.backend.list(&format!("{prefix}{HEADERS}")).await?.iter().any(|it| is_header(it));
         names.retain(|name| !(name.starts_with('.') || is_store && FOLDERS.contains(&name.as_str())));
         Ok(Folder {
             below: names.iter().map(|name| format!("{prefix}{name}/")).collect(),

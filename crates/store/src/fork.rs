@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::layout::{STATE, fork_mark_key, owner_of, parse_part_name, part_key, part_name};
+use crate::layout::{STATE, owner_of, parse_part_name, part_key, part_name};
 use crate::part::{SectionFilter, SectionKind, malformed};
 use crate::{
     Author, EncodedPart, History, LogSummary, ParentRun, Part, Parts, Result, RunHeader, RunId, Store,
@@ -73,10 +73,6 @@ impl Store {
 
     /// One part at a time, since all of them need not fit in this machine's memory.
     pub async fn copy_next_part(&self, copy: &mut StateCopy) -> Result<()> {
-        // Without the mark, these parts would pass for the rest of a fork that has lost its log.
-        if copy.copied.is_empty() {
-            self.backend.put(&fork_mark_key(copy.run), Vec::new()).await?;
-        }
         if let Some(part) = self.copy_part(copy, copy.copied.len()).await? {
             copy.copied.push(part);
         }
@@ -86,7 +82,6 @@ impl Store {
     /// Deletes a copy that will not be finished. A whole one stays, since a header that names it may be on its way.
     pub async fn abandon_copy(&self, copy: &StateCopy) -> Result<()> {
         let (author, copied) = (Author::Fork(self.writer), copy.copied.iter().filter(|_| !copy.is_whole()));
-        // The mark stays, since a part whose write has failed may still arrive.
         let keys = copied.filter_map(|part| Some(part_key(STATE, author, part.name.as_ref()?)));
         self.delete_all(keys.collect()).await.map(drop)
     }
@@ -119,7 +114,7 @@ impl Store {
         Ok(())
     }
 
-    /// The last step of [`Store::fork`], once the `copy` is whole. See [`Store::create_run_noting`] for `on_creation`.
+    /// The last step of [`Store::fork`], once the `copy` is whole.
     pub async fn create_fork(
         &self,
         mut header: RunHeader,
@@ -129,15 +124,12 @@ impl Store {
         self.name_parent(&mut header, copy).await?;
         let history = self.create_run_noting(header, on_creation).await?;
         if history.run() == copy.run {
-            self.check_drafts_are_safe(&history).await?;
             self.copy_missing_parts(copy).await?;
-            // The run can begin even if its mark stays.
-            _ = self.backend.delete(&fork_mark_key(copy.run)).await;
         }
         Ok(history)
     }
 
-    /// While a launch is paused, another run may come and go in its place, and delete its copy as a leftover.
+    /// While a launch is paused, a removal may come and go, and delete its copy.
     async fn copy_missing_parts(&self, copy: &StateCopy) -> Result<()> {
         let present = self.backend.list(&format!("{STATE}/{}", Author::Fork(self.writer))).await?;
         for (number, part) in copy.copied.iter().enumerate() {
@@ -151,14 +143,14 @@ impl Store {
     /// The copies that other launches are making here, or have given up. One of an earlier step than our `copy` is left
     /// out, since the parent no longer keeps the rest of that state.
     pub async fn rival_copies(&self, copy: &StateCopy) -> Result<Vec<CopyProgress>> {
-        let mut parts_by_run = BTreeMap::new();
+        let (runs, mut parts_by_run) = (self.runs().await?, BTreeMap::new());
         for folder in self.backend.list(STATE).await? {
             if matches!(folder.parse(), Ok(Author::Fork(writer)) if writer != self.writer) {
                 let names = self.backend.list(&format!("{STATE}/{folder}")).await?;
                 names
                     .iter()
                     .filter(|name| parse_part_name(name) >= Some(copy.lineage.committed()))
-                    .filter_map(|name| owner_of(name))
+                    .filter_map(|name| owner_of(name).filter(|&run| !runs.knows(run)))
                     .for_each(|run| *parts_by_run.entry(run).or_default() += 1);
             }
         }

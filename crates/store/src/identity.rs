@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Bookmark;
 
-/// Marks the identity of an old run on its way to a rank. No store holds such a text.
+/// Begins the identity of a run of format 1 or 2.
 const OLD_MARK: &str = "old-";
 
 /// Tells a run from every other that has been in the same place, even from one with the same model and seed. A copy of
@@ -39,7 +39,7 @@ impl RunId {
 
 impl fmt::Display for RunId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:016x}", self.number)
+        write!(f, "{}{:016x}", if self.is_old() { OLD_MARK } else { "" }, self.number)
     }
 }
 
@@ -47,14 +47,17 @@ impl FromStr for RunId {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let id = u64::from_str_radix(text, 16).ok().map(Self::new);
+        let id = match text.strip_prefix(OLD_MARK) {
+            Some(writer) => Some(Self::of_old_run(writer)),
+            None => u64::from_str_radix(text, 16).ok().map(Self::new),
+        };
         id.filter(|id| id.to_string() == text).ok_or_else(|| format!("`{text}` is not the identity of a run"))
     }
 }
 
 impl From<RunId> for String {
     fn from(id: RunId) -> Self {
-        if id.is_old() { format!("{OLD_MARK}{id}") } else { id.to_string() }
+        id.to_string()
     }
 }
 
@@ -62,7 +65,7 @@ impl TryFrom<String> for RunId {
     type Error = String;
 
     fn try_from(text: String) -> Result<Self, String> {
-        text.strip_prefix(OLD_MARK).map_or_else(|| text.parse(), |writer| Ok(Self::of_old_run(writer)))
+        text.parse()
     }
 }
 
@@ -89,6 +92,6 @@ impl FromStr for ExpectedRun {
             .split_once('.')
             .and_then(|(record, checksum)| record.parse().ok().zip(checksum.parse().ok()));
         let bookmark = bookmark.ok_or_else(|| format!("`{place}` is no place in a log"))?;
-        Ok(Self { id: id.to_owned().try_into()?, bookmark })
+        Ok(Self { id: id.parse()?, bookmark })
     }
 }

@@ -8,7 +8,9 @@ use ranvier_model::{ListId, Step};
 use serde::{Deserialize, Serialize};
 
 use crate::RunId;
+use crate::old::FIRST_RECORD;
 
+pub const RUN_LOG: &str = "run-log";
 pub const LOG: &str = "log";
 pub const HEADERS: &str = "headers";
 pub const LOG_CHECKPOINTS: &str = "log-checkpoints";
@@ -20,11 +22,9 @@ pub const HEARTBEATS: &str = "notices";
 pub const PROBES: &str = "probes";
 pub const PROVENANCE: &str = "provenance";
 /// The folders that a run makes at the top of its store.
-pub const FOLDERS: [&str; 10] =
-    [LOG, HEADERS, LOG_CHECKPOINTS, SPIKES, STATE, INPUTS, LISTS, HEARTBEATS, PROBES, PROVENANCE];
+pub const FOLDERS: [&str; 11] =
+    [RUN_LOG, LOG, HEADERS, LOG_CHECKPOINTS, SPIKES, STATE, INPUTS, LISTS, HEARTBEATS, PROBES, PROVENANCE];
 
-/// The run header. This is the one key that all runs in a place share.
-pub const FIRST_RECORD: &str = "log/0000000000.json";
 /// The name of the run's note, in the folder [`PROVENANCE`].
 pub const NOTE: &str = "note";
 /// The last note that came with a launch. If the run's note is another, it was written by hand.
@@ -34,19 +34,6 @@ pub const OUTDATED_NOTE: &str = "outdated-note";
 /// Begins the name of the word that a machine has left, in that folder too.
 pub const FAREWELL: &str = "left-";
 pub const SECRET: &str = "secret";
-/// Says that a run was removed from among other files, so that the next may begin there.
-pub const REMOVED: &str = "probes/run-removed";
-/// Begins the name of a kept model. It is hidden, so that a new run does not take it for a foreign file.
-pub const KEPT_MODEL: &str = ".kept-model-";
-
-/// The name of a mark in [`PROBES`], which says that a run's header is missing because a removal has taken it.
-pub const BEING_REMOVED: &str = "being-removed";
-
-/// The name of a mark in [`PROBES`], which says that a fork's first state has no header yet, since it is being copied.
-pub const BEING_FORKED: &str = "being-forked";
-
-/// Is in the name of a mark in [`PROBES`], by which a process says that it is deleting a run's drafts.
-const DISCARDED_BY: &str = "discarded-by-";
 
 /// Ends the name of a heartbeat that was set aside, because its machine had long been silent.
 pub const SILENT_MARK: &str = ".silent";
@@ -141,16 +128,16 @@ pub fn name_in(key: &str) -> &str {
 }
 
 pub fn record_key(run: RunId, number: u64) -> String {
-    if number == 0 { FIRST_RECORD.into() } else { run.key(LOG, &record_name(number)) }
+    if number == 0 { header_key(run) } else { run.key(LOG, &record_name(number)) }
 }
 
-/// The key of the run's own copy of its first record.
+/// The headers have a folder of their own, so that a short listing shows all runs.
 pub fn header_key(run: RunId) -> String {
-    run.key(HEADERS, &record_name(0))
+    if run.is_old() { FIRST_RECORD.into() } else { run.key(HEADERS, &record_name(0)) }
 }
 
-/// Whether this is the name of such a copy.
-pub fn is_header_copy(name: &str) -> bool {
+/// Whether this is the name of some run's header.
+pub fn is_header(name: &str) -> bool {
     owner_of(name).is_some() && bare(name) == record_name(0)
 }
 
@@ -186,46 +173,13 @@ pub fn window_glob(run: RunId, folder: &str, author: Author, end: Step) -> Strin
     part_key(folder, author, &run.name(&format!("{end:010}-*.part")))
 }
 
-/// The first part of each share of a window's state is a *witness*: beside its record it proves that this run has not been
-/// removed. `None` for any other key.
-pub fn witnessed_run(key: &str) -> Option<RunId> {
-    let (author, name) = key.strip_prefix(STATE)?.strip_prefix('/')?.split_once('/')?;
-    let is_of_a_window = matches!(author.parse(), Ok(Author::Epoch(_) | Author::Repair(_)));
-    owner_of(name).filter(|_| is_of_a_window && bare(name).matches('-').count() == 1)
-}
-
 /// The step in a part's name.
 pub fn parse_part_name(name: &str) -> Option<Step> {
     bare(name).strip_suffix(".part")?.split_once('-')?.0.parse().ok()
 }
 
-pub fn removal_mark_key(run: RunId) -> String {
-    run.key(PROBES, BEING_REMOVED)
-}
-
-pub fn fork_mark_key(run: RunId) -> String {
-    run.key(PROBES, BEING_FORKED)
-}
-
-pub fn is_fork_mark(key: &str) -> bool {
-    bare(name_in(key)) == BEING_FORKED
-}
-
-/// Only the `writer` itself deletes its mark, since nobody else can know that it has ended.
-pub fn discard_mark_key(run: RunId, writer: u64) -> String {
-    run.key(PROBES, &format!("{DISCARDED_BY}{writer:016x}"))
-}
-
-pub fn is_discard_mark(name: &str) -> bool {
-    bare(name).starts_with(DISCARDED_BY) && !name.contains(TEMP_MARK)
-}
-
 pub fn farewell_key(run: RunId, machine: &str) -> String {
     run.key(PROVENANCE, &format!("{FAREWELL}{machine}"))
-}
-
-pub fn kept_model_key(run: RunId) -> String {
-    format!("{KEPT_MODEL}{run}.json")
 }
 
 pub fn list_key(run: RunId, list: &ListId) -> String {
@@ -244,11 +198,6 @@ fn bare_list_name(list: &ListId) -> String {
 /// Whether this is the name of some run's secret, or of an unfinished write of one.
 pub fn is_secret(name: &str) -> bool {
     bare(target_of(name)) == SECRET
-}
-
-/// The same, but not for the plain name of formats 1 and 2, which a user's file may have.
-pub fn is_secret_of_a_run(name: &str) -> bool {
-    owner_of(name).is_some() && is_secret(name)
 }
 
 /// The name that a temporary file was meant to take. Any other name is returned unchanged.

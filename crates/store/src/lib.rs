@@ -3,7 +3,8 @@
 //! A rank encodes its [`RankOutput`] in [`Piece`]s. Its machine [packs](ShareBuilder) those into parts and
 //! [writes](Store::write) them, which gives the machine's [`Share`] of a window. The leader then
 //! [appends](Store::append) a [`Commit`] of all shares. Readers fold the log into a [`LogSummary`], and read only the
-//! parts that the log names. `docs/store-format.md` describes the bytes.
+//! parts that the log names. A second log says which [`Runs`] the store holds.
+//! `docs/store-format.md` describes the bytes.
 //!
 //! Above the [`Backend`] nothing spawns a task or reads the wall clock, so all of it can be simulated.
 //! Nothing there retries either, unless it is [asked to](Store::with_patience): after a [transient](StoreError::is_transient) error, make the same call again.
@@ -12,30 +13,28 @@ mod age;
 pub mod backend;
 mod collect;
 mod copy;
-mod drafts;
 mod error;
 mod finding;
 mod fork;
 mod heartbeats;
 mod identity;
 mod inputs;
-mod kept_model;
 mod layout;
 mod lists;
 mod log;
-mod mixed;
 mod note;
-mod occupant;
+mod old;
 mod part;
 mod piece;
 mod provenance;
 mod reader;
-mod removal;
 mod repair;
 mod room;
+mod runs;
 mod seal;
 mod secret;
 mod share;
+mod shims;
 mod state;
 mod store;
 mod trial;
@@ -48,7 +47,6 @@ pub use finding::FoundStores;
 pub use fork::{CopyProgress, StateCopy};
 pub use identity::{ExpectedRun, RunId};
 pub use inputs::{EditSummary, Input, digest_of_bytes};
-pub use kept_model::LatestModel;
 pub use layout::{Author, SILENT_MARK};
 pub use lists::Downloads;
 pub use log::*;
@@ -56,7 +54,7 @@ pub use part::{EncodedPart, RecordedEvent};
 pub use piece::{Piece, RankOutput};
 pub use provenance::{BatchJob, GitState, LaunchRecord, Provenance};
 pub use reader::{Batch, Query, Reader, SpikeSpread};
-pub use removal::RunObjects;
+pub use runs::{Kept, RetiredRun, Runs};
 pub use share::{PART_BYTES, ShareBuilder};
 pub use state::{SavedState, StateReader};
 pub use store::Store;

@@ -102,8 +102,7 @@ impl Store {
     /// Finds a file on this machine that holds `list`, and checks every row of it. That is a copy in the
     /// store's directory, or the original, or else a download, which is left in the `folder`.
     ///
-    /// Since the rows are checked, the copy of any run will do. So a model outlives the run that it was read from, if
-    /// the next run there has the same lists.
+    /// Since the rows are checked, the copy of any run in the store will do.
     pub async fn fetch_list(&self, list: &ConnectionList, folder: &Path) -> Result<PathBuf> {
         let downloads = Downloads::default();
         let path = self.find_list(list, folder, &downloads).await?;
@@ -117,9 +116,10 @@ impl Store {
         folder: &Path,
         downloads: &Downloads,
     ) -> Result<PathBuf> {
-        let run = self.run_id().await?.unwrap_or_default();
-        let mut keys = self.keys_where(LISTS, |name| is_copy_of(&list.id, name)).await?;
-        keys.sort_by_key(|key| *key != list_key(run, &list.id));
+        let runs = Vec::from_iter(self.expected.map(|it| it.id).into_iter().chain(self.runs().await?.all()));
+        let present = self.keys_where(LISTS, |name| is_copy_of(&list.id, name)).await?;
+        let keys = runs.iter().map(|&run| list_key(run, &list.id)).filter(|key| present.contains(key));
+        let (run, keys) = (runs.first().copied().unwrap_or_default(), Vec::from_iter(keys));
         let mut copies = Vec::new();
         for key in &keys {
             copies.extend(self.plain_file(key).await.ok().flatten());

@@ -5,6 +5,9 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{BackendError, Store};
 
+/// The first bytes of a sealed object, which hold its checksum.
+pub const HEAD: std::ops::Range<u64> = 0..18;
+
 const TAIL: &[u8] = b"}\n";
 
 fn head(crc32: u32) -> String {
@@ -30,6 +33,12 @@ impl Store {
 pub fn unseal<T: DeserializeOwned>(sealed: &[u8]) -> Result<T, String> {
     let body = body_of(sealed).ok_or("fails its checksum")?;
     serde_json::from_slice(body).map_err(|error| format!("is not in this version's format ({error})"))
+}
+
+/// The checksum that a sealed object claims to have. Its [`HEAD`] is enough.
+pub fn checksum_of(sealed: &[u8]) -> Option<u32> {
+    let digits = sealed.strip_prefix(br#"{"crc32":""#)?.get(..8)?;
+    u32::from_str_radix(str::from_utf8(digits).ok()?, 16).ok()
 }
 
 fn body_of(sealed: &[u8]) -> Option<&[u8]> {

@@ -245,7 +245,7 @@ impl Store {
         }
         let mut latest = log.clone();
         match self.refresh(&mut latest).await {
-            Ok(_) if latest.state() == log.state() => error,
+            Ok(_) if latest.state() == log.state() => self.unless_gone(log.run(), error).await,
             Ok(_) => StoreError::Superseded(log.committed()),
             Err(error) => error,
         }

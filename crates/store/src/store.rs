@@ -1,23 +1,30 @@
 //! Opening a store, and making sure that it is fit for a run.
 
-use std::{fmt, path::Path, sync::Arc};
+use std::sync::{Arc, Mutex};
+use std::{fmt, path::Path};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 
 use crate::backend::{Directory, Patient, S3};
-use crate::layout::{FOLDERS, PROBES, REMOVED, is_secret, is_secret_of_a_run, record_key, target_of};
-use crate::{Backend, BackendError, Creation, ExpectedRun, History, Result, RunId, StoreError};
+use crate::layout::{FOLDERS, PROBES, RUN_LOG, is_secret, target_of};
+use crate::runs::Seen;
+use crate::{Backend, BackendError, Creation, ExpectedRun, Result, RunId, StoreError};
 
 const RACES_ON_SUSPICION: usize = 16;
 
-/// A handle on a run's store. It caches nothing, is cheap to clone, and displays as its location.
+/// A handle on a run's store. It is cheap to clone, and displays as its location.
 #[derive(Clone)]
 pub struct Store {
     pub(crate) backend: Arc<dyn Backend>,
     pub(crate) writer: u64,
-    /// The only run that may be read through this handle, if it is not whichever is there.
+    /// The run that is read through this handle, if it is not the current one.
     pub(crate) expected: Option<ExpectedRun>,
+    /// The run that counts as absent, and is retired if one is created.
+    pub(crate) replaced: Option<RunId>,
+    /// Whether its calls fail once their run is retired.
+    pub(crate) is_of_a_launch: bool,
+    pub(crate) seen: Arc<Mutex<Seen>>,
 }
 
 impl Store {
@@ -38,12 +45,22 @@ impl Store {
 
     /// A store on any backend. No other process may use the same `writer` id.
     pub fn new(backend: Arc<dyn Backend>, writer: u64) -> Self {
-        Self { backend, writer, expected: None }
+        Self { backend, writer, expected: None, replaced: None, is_of_a_launch: false, seen: Arc::default() }
     }
 
-    /// The same store, for a caller that means a certain run. No other run's log is then read in its place.
+    /// The same store, for a caller that means a certain run, whether that is current or retired.
     pub fn expecting(self, run: Option<ExpectedRun>) -> Self {
         Self { expected: run, ..self }
+    }
+
+    /// The same, for a caller that has read nothing of that run yet.
+    pub fn of_run(&self, run: RunId) -> Self {
+        self.clone().expecting(Some(run.into()))
+    }
+
+    /// The same store, in which `old` counts as absent while it is current. Creating a run retires it.
+    pub fn replacing(&self, old: RunId) -> Self {
+        Self { replaced: Some(old), ..self.clone() }
     }
 
     /// Whether the caller means a certain run, and so must not make a new one if that is gone.
@@ -51,38 +68,25 @@ impl Store {
         self.expected.is_some()
     }
 
-    /// The same store, for a caller that decides itself when to try again.
+    /// The same store, for a launch. That decides itself when to try again, and must stop once its run is retired.
     pub fn without_retries(&self) -> Self {
-        Self { backend: self.backend.without_retries().unwrap_or_else(|| self.backend.clone()), ..*self }
-    }
-
-    /// The same store, for a caller that will change the run whose log it has read as `history`. Nothing is changed through
-    /// it in a copy that is put in the place of that run, and is older or has gone another way.
-    pub async fn tied_to(&self, history: &History) -> Result<Self> {
-        let tied =
-            Self { backend: self.backend.with_landmark().unwrap_or_else(|| self.backend.clone()), ..*self };
-        // The landmark is taken before the log is compared, so that both are of one place.
-        tied.sync_record(history.run(), &record_key(history.run(), history.records() - 1)).await?;
-        let mut found = History::new(history.header().clone());
-        tied.read_through(&mut found, history.records()).await?;
-        if found == *history { Ok(tied) } else { Err(self.gone()) }
+        let backend = self.backend.without_retries().unwrap_or_else(|| self.backend.clone());
+        Self { backend, is_of_a_launch: true, ..self.clone() }
     }
 
     /// The same store, for a caller that looks for damage or mends it. To that, an object with a bad sector is damaged. Others
     /// must take it for an outage, which it may be.
     pub fn past_bad_sectors(&self) -> Self {
-        Self { backend: self.backend.past_bad_sectors().unwrap_or_else(|| self.backend.clone()), ..*self }
-    }
-
-    /// For a launch that ends, and has dropped its calls. If a copy has replaced its run, this deletes what they wrote there.
-    pub async fn take_back_late_writes(&self) {
-        self.backend.take_back_late_writes().await
+        Self {
+            backend: self.backend.past_bad_sectors().unwrap_or_else(|| self.backend.clone()),
+            ..self.clone()
+        }
     }
 
     /// The same store, for a caller that has too much to lose. Its calls wait for as long as the medium is away or full,
     /// and tell `on_wait` why when they begin to.
     pub fn with_patience(&self, on_wait: impl Fn(&str) + Send + Sync + 'static) -> Self {
-        Self { backend: Arc::new(Patient::new(self.backend.clone(), on_wait)), ..*self }
+        Self { backend: Arc::new(Patient::new(self.backend.clone(), on_wait)), ..self.clone() }
     }
 
     /// Whether the store is in a file system, and not on S3.
@@ -104,22 +108,15 @@ impl Store {
 
     async fn refuse_foreign_files(&self) -> Result<()> {
         match self.first_foreign_name().await? {
-            Some(name) if !self.holds_a_run().await? && !self.has_held_a_run().await? => {
+            Some(name) if !self.has_held_a_run().await? => {
                 Err(self.unfit(format!("it holds `{name}` and no run; choose a new or empty place")))
             }
             _ => Ok(()),
         }
     }
 
-    /// It need not be one that can be read, since it may be about to be overwritten.
-    async fn holds_a_run(&self) -> Result<bool> {
-        Ok(self.run_id().await?.is_some() || self.header().await?.is_some())
-    }
-
-    /// A removal leaves a marker, or else the run's secret if there is no room for that.
     async fn has_held_a_run(&self) -> Result<bool> {
-        Ok(self.backend.get_range(REMOVED, 0..1).await?.is_some()
-            || self.backend.list("").await?.iter().any(|name| is_secret_of_a_run(name)))
+        Ok(!self.backend.list(RUN_LOG).await?.is_empty() || self.runs().await?.all().next().is_some())
     }
 
     /// The name of a file or a folder at the top of the store that is no part of a run, and is not hidden.
@@ -162,6 +159,10 @@ impl Store {
         let bytes = self.backend.get_text(key).await?.ok_or_else(|| self.vanished(key))?;
         self.backend.make_durable(key).await?;
         Ok(bytes)
+    }
+
+    pub(crate) async fn exists(&self, key: &str) -> Result<bool> {
+        Ok(self.backend.get_range(key, 0..1).await?.is_some())
     }
 
     /// The names in a folder that are of this run.

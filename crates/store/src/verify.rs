@@ -54,8 +54,6 @@ pub enum PartContent {
     List,
     /// A checkpoint of the log that readers would use, though it does not sum up the log's records.
     LogCheckpoint,
-    /// The first record or its copy. Each stands in for the other.
-    HeaderCopy,
 }
 
 impl PartContent {
@@ -83,6 +81,20 @@ impl Store {
         outcome
     }
 
+    /// Whether all is sound from which the run's other parts can be computed again: its log, its lists, its inputs and the
+    /// state from which it was forked.
+    pub async fn has_sound_sources(&self) -> Result<bool> {
+        let history = self.existing_history().await?;
+        let mut damage = self.verify_lists(&history).await?;
+        if let Some(first) = history.first_state() {
+            damage.extend(self.verify_state(history.header(), first, PartContent::FirstState).await?);
+        }
+        for commit in history.commits() {
+            self.inputs_of(commit).await?;
+        }
+        Ok(damage.is_empty())
+    }
+
     async fn find_damage(&self) -> Result<Verification> {
         let (history, wrong_checkpoints, unusable_checkpoints) = self.verify_log().await?;
         self.check_no_epoch_is_lost(&history).await?;
@@ -96,12 +108,6 @@ impl Store {
             damage.extend(self.verify_state(header, first, PartContent::FirstState).await?);
         }
         damage.extend(wrong_checkpoints);
-        damage.extend(self.fault_of_headers(&history).await?.map(|(key, why)| Damage {
-            key,
-            why: why.into(),
-            end: header.start(),
-            content: PartContent::HeaderCopy,
-        }));
         damage.extend(self.verify_lists(&history).await?);
         let windows: Vec<_> =
             history.commits().iter().map(|commit| self.verify_window(header, commit)).collect();
@@ -120,8 +126,7 @@ impl Store {
             PartContent::FirstState
             | PartContent::Inputs
             | PartContent::List
-            | PartContent::LogCheckpoint
-            | PartContent::HeaderCopy => true,
+            | PartContent::LogCheckpoint => true,
         });
         damage.sort_by_key(|damage| damage.end);
         Ok(Verification { history, damage, state_checked, unusable_checkpoints })
@@ -131,10 +136,10 @@ impl Store {
     /// checkpoints that are wrong, and those that are unusable.
     async fn verify_log(&self) -> Result<(History, Vec<Damage>, Vec<String>)> {
         let (mut restored, mut wrong, mut unusable) = (Vec::new(), Vec::new(), Vec::new());
-        let header = self.durable_header().await?.ok_or_else(|| StoreError::NoRun(self.to_string()))?;
+        let header = self.header().await?.ok_or_else(|| StoreError::NoRun(self.to_string()))?;
         let run = header.id;
         for records in self.list_checkpoints(run).await?.into_iter().rev() {
-            match self.restore(&header, records).await? {
+            match self.read_checkpoint(&header, records).await? {
                 Restored::Summary(summary) => restored.push(summary),
                 Restored::Unusable(why) => unusable.push(format!("{} {why}", checkpoint_key(run, records))),
                 Restored::Deleted => {}
@@ -224,11 +229,9 @@ impl Store {
         parts: &Parts,
         content: PartContent,
     ) -> Result<Vec<Damage>> {
-        // Format 1 did not save state as named columns, so only its checksums and its neurons can be checked.
-        let is_format_1 = parts.shares.iter().flatten().any(|part| part.name.is_none());
         let mut held = Vec::new();
         let inspect = |section: Section| match section.header.kind {
-            SectionKind::States if is_format_1 => {
+            SectionKind::States if crate::old::has_no_columns(parts) => {
                 held.push(section.header.neurons());
                 true
             }

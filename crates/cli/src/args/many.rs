@@ -167,6 +167,12 @@ pub struct DiffArgs {
     // Off unless a program reads the output, for the reasons at `RunArgs::json`.
     #[arg(long)]
     pub json: bool,
+    /// The run in STORE that is meant, which may be retired
+    #[arg(long, hide = true)]
+    pub run_id: Option<ExpectedRun>,
+    /// The same for OTHER
+    #[arg(long, hide = true)]
+    pub other_run_id: Option<ExpectedRun>,
 }
 
 #[derive(Debug, Args)]

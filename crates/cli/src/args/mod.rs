@@ -54,7 +54,9 @@ pub enum CliCommand {
     Plan(PlanArgs),
     /// Check every committed part of a store
     Verify(VerifyArgs),
-    /// Delete the run in a store, unless it is live. Other files there stay
+    /// Bring back a run that --overwrite has retired
+    Restore(RestoreArgs),
+    /// Delete the runs in a store for good, unless one is live. Other files there stay
     Remove(RemoveArgs),
     /// List the runs below a folder
     List(ListArgs),
@@ -428,9 +430,20 @@ pub struct PlanArgs {
 }
 
 #[derive(Debug, Args)]
+pub struct RestoreArgs {
+    /// A directory or an s3:// URL
+    pub store: String,
+    /// The run's name as `ranvier status` lists it, or the start of that [default: the latest retired run]
+    pub run: Option<String>,
+}
+
+#[derive(Debug, Args)]
 pub struct RemoveArgs {
     /// A directory or an s3:// URL
     pub store: String,
+    /// Delete only the retired runs, and keep the current one
+    #[arg(long, conflicts_with = "force")]
+    pub retired: bool,
     /// Take machines that fell silent without signing off to have ended, and not to be paused
     // Frees a store whose machines died on other hosts; there is no gain to measure. It is off because a
     // paused machine looks the same. Turn it on once the scheduler says that the job has ended

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use ranvier_catalog::{Catalog, CatalogEntry, Filter};
-use ranvier_run::{SilentMachines, refuse_if_in_use, remove_chosen_run};
+use ranvier_run::{SilentMachines, refuse_if_in_use, remove_runs, retired_runs};
 use ranvier_store::Store;
 use serde_json::json;
 
@@ -97,11 +97,30 @@ async fn reason_to_keep(entry: &CatalogEntry, filter: &Filter, trust_clocks: boo
     } else if filter.note.is_none() && entry.note.is_some() {
         Some("it has a note; to include it, give --note with a pattern".to_owned())
     } else {
+        match protection_of_retired_runs(entry, filter).await {
+            Ok(None) => {}
+            Ok(reason) => return reason,
+            Err(error) => return Some(format!("its retired runs cannot be read: {error}")),
+        }
         match doubt_about_age(entry, filter, trust_clocks).await {
             Ok(doubt) => doubt.map(str::to_owned),
             Err(error) => Some(format!("its age cannot be checked: {error}")),
         }
     }
+}
+
+/// The retired runs in a store go with its current one, so they have the same protection.
+async fn protection_of_retired_runs(entry: &CatalogEntry, filter: &Filter) -> Result<Option<String>> {
+    let retired = retired_runs(&Store::open(&entry.store)?).await?;
+    let protected = retired.iter().find_map(|run| match (&run.user, &run.note) {
+        (Some(user), _) if *user != entry.user && *user != ranvier_run::user() => {
+            Some((run, format!("was made by {user}")))
+        }
+        (_, Some(note)) if !filter.asks_for_note(note) => Some((run, "has a note".to_owned())),
+        _ => None,
+    });
+    let free = format!("`ranvier remove {} --retired` deletes it", entry.store);
+    Ok(protected.map(|(run, why)| format!("its retired run {} {why}; {free}", run.run)))
 }
 
 /// The removal checks this too, but a run that it would keep must not be shown as one to delete.
@@ -127,12 +146,13 @@ async fn doubt_about_age(
 
 /// Deleting many runs takes a while, in which someone may have extended or replaced this one, or given it a note.
 async fn delete_if_still_chosen(location: &str, filter: &Filter, trust_clocks: bool) -> Result<()> {
-    let entry = CatalogEntry::at(location).await?;
+    let entry = CatalogEntry::at(&Store::open(location)?).await?;
     ensure!(
         filter.chooses(&entry) && reason_to_keep(&entry, filter, trust_clocks).await.is_none(),
         "it has changed meanwhile"
     );
-    Ok(remove_chosen_run(&Store::open(location)?, entry.run).await?)
+    remove_runs(&Store::open(location)?, Some(entry.run), SilentMachines::MayReturn).await?;
+    Ok(())
 }
 
 /// Returns the folder's location, spelt like those of the runs, and the runs that the filter chooses.

@@ -4,6 +4,7 @@ use std::io::{self, Write};
 
 use anyhow::Result;
 use ranvier_catalog::{Comparison, SpikeComparison};
+use ranvier_store::Store;
 use serde_json::Value;
 
 use crate::args::DiffArgs;
@@ -13,8 +14,9 @@ use crate::output::{print_columns, print_json, print_table, printable};
 /// Wider values, such as command lines, are printed one below the other and not side by side.
 const WIDEST_CELL: usize = 48;
 
-pub async fn diff(DiffArgs { first, second, json }: DiffArgs) -> Result<Exit> {
-    let comparison = Comparison::of(&first, &second).await?;
+pub async fn diff(DiffArgs { first, second, json, run_id, other_run_id }: DiffArgs) -> Result<Exit> {
+    let stores = [Store::open(&first)?.expecting(run_id), Store::open(&second)?.expecting(other_run_id)];
+    let comparison = Comparison::of(stores).await?;
     if json {
         print_json(&comparison)?;
         return Ok(Exit::Done);

@@ -11,6 +11,7 @@ mod positions;
 mod provenance;
 mod query;
 mod remove;
+mod restore;
 mod run;
 mod schema;
 mod statistics;
@@ -41,6 +42,7 @@ pub use self::verify::verify;
 pub use self::weights::weights;
 use crate::args::{LayoutArgs, ModelArgs};
 use crate::output::note;
+pub use restore::restore;
 
 impl ModelArgs {
     /// Loads the model. Overrides refer to the model as it is written, so they are applied before scaling. A connection

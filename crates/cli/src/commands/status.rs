@@ -1,7 +1,8 @@
 //! `ranvier status`
 
 use anyhow::Result;
-use ranvier_run::{MachineStatus, StatusReport};
+use bytesize::ByteSize;
+use ranvier_run::{MachineStatus, RetiredReport, StatusReport};
 use ranvier_store::{LaunchRecord, Provenance, Store};
 
 use crate::output::{date, machines_in_use, print_json, print_table, results_table, too_few};
@@ -45,7 +46,22 @@ fn table(status: &StatusReport) -> Vec<(&'static str, String)> {
         rows.extend(status.machines.iter().map(|machine| ("machine", describe(machine))));
     }
     rows.extend(provenance_table(&status.provenance));
+    rows.extend(status.retired.iter().map(|run| ("retired", describe_retired(run))));
     rows
+}
+
+fn describe_retired(run: &RetiredReport) -> String {
+    let content = run.model.as_ref().zip(run.seed).zip(run.committed_ms);
+    let facts =
+        [
+            Some(format!("{}{}", ByteSize(run.bytes), if run.whole { "" } else { " (only its log)" })),
+            Some(content.map_or("damaged".into(), |((model, seed), ms)| {
+                format!("{ms} ms of {model} with seed {seed}")
+            })),
+            run.launched_unix_ms.map(date),
+            run.note.as_ref().and_then(|note| note.lines().next()).map(|line| format!("\"{line}\"")),
+        ];
+    format!("{}: {}", run.run, facts.into_iter().flatten().collect::<Vec<_>>().join(", "))
 }
 
 /// The first launch in full, and the last in short.

@@ -28,18 +28,14 @@ pub async fn verify(args: VerifyArgs) -> Result<Exit> {
     let mut repaired = Vec::new();
     if args.repair {
         // A repair may simulate for hours, and cannot go on from where another has ended.
-        let store = store.tied_to(&verification.history).await?;
+        let store = store.of_run(verification.history.run());
         let store = store.with_patience(|why| note(format_args!("waiting for the store: {why}")));
         recompute(&store, &verification).await?;
         verification.unusable_checkpoints.clear();
         if !verification.damage.is_empty() {
-            let again = store.verify().await;
-            // That is about whichever run is there by now.
-            store.confirm(verification.history.run()).await?;
-            repaired = std::mem::replace(&mut verification, again?).damage;
+            repaired = std::mem::replace(&mut verification, store.verify().await?).damage;
         }
         store.collect(&verification.history).await?;
-        store.forget_failed_removal().await?;
     }
     for remark in &verification.unusable_checkpoints {
         note(format_args!("note: {remark}; that only costs time, and `--repair` replaces it"));

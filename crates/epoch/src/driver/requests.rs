@@ -69,6 +69,10 @@ impl LogFold for LogTail {
         &self.summary
     }
 
+    fn summary_mut(&mut self) -> &mut LogSummary {
+        &mut self.summary
+    }
+
     fn apply(&mut self, record: Record) -> Result<(), LogViolation> {
         self.summary.apply(record.clone())?;
         self.unseen.push(record);

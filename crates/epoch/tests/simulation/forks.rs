@@ -194,15 +194,20 @@ fn a_launch_does_not_make_a_removed_run_again_under_its_identity() {
         scenario(CLUSTER, async |world| {
             let (fork, _) = warm_up(world).await;
             let (machine, store) = (launch(world, &fork, 1).remove(0), world.medium.store(0));
-            while !world.medium.disk().visible.keys().any(|key| key.starts_with("headers/")) {
+            while !world
+                .medium
+                .disk()
+                .visible
+                .keys()
+                .any(|key| key.starts_with("run-log/") && !key.contains('~'))
+            {
                 sleep(SECOND / 1000).await;
             }
             sleep(delay).await;
             machine.set_paused(true);
             world.auditor.is_dismissed.set(true);
-            let objects = store.run_objects(&[]).await.unwrap().unwrap();
-            let removed = objects.run();
-            store.remove_run(objects).await.unwrap();
+            let removed = store.run_id().await.unwrap();
+            store.remove_runs(removed).await.unwrap();
             // So the launch meets a passing error before it can see that its run is gone.
             world.medium.disk().weather.is_away = true;
             machine.set_paused(false);

@@ -14,8 +14,7 @@ use crate::machines::{Fate, Machine};
 use crate::world::World;
 
 /// What the schedules that replace a run must reach.
-pub const REPLACEMENT_OUTCOMES: [&str; 2] =
-    ["a machine found its run gone", "a late deletion took the first record of the next run"];
+pub const REPLACEMENT_OUTCOMES: [&str; 1] = ["a machine found its run gone"];
 
 /// The world of the run that was removed.
 pub struct EarlierRun {
@@ -53,11 +52,11 @@ impl EarlierRun {
             }));
         }
         let (remover, pause) = (medium.store(0), lasting());
-        let objects = remover.run_objects(&[]).await.unwrap().unwrap();
-        medium.disk().removed_run = objects.run();
+        let removed = remover.run_id().await.unwrap();
+        medium.disk().removed_run = removed;
         sleepers.push(world.spawn(async move {
             sleep(pause).await;
-            _ = remover.remove_run(objects).await;
+            _ = remover.remove_runs(removed).await;
         }));
 
         world.trace("FAULT the earlier run is removed".into());
@@ -85,12 +84,7 @@ impl EarlierRun {
                 None => {}
             }
         }
-        let reached = [found_it_gone, !world.medium.disk().visible.contains_key("log/0000000000.json")];
-        REPLACEMENT_OUTCOMES
-            .into_iter()
-            .zip(reached)
-            .filter_map(|(outcome, is_reached)| is_reached.then_some(outcome))
-            .collect()
+        REPLACEMENT_OUTCOMES.into_iter().filter(|_| found_it_gone).collect()
     }
 }
 
@@ -99,8 +93,5 @@ fn has_opened(machine: &Machine) -> bool {
 }
 
 pub async fn remove(store: &Store) -> Result<(), StoreError> {
-    match store.run_objects(&[]).await? {
-        Some(objects) => store.remove_run(objects).await,
-        None => Ok(()),
-    }
+    store.remove_runs(store.run_id().await?).await.map(drop)
 }

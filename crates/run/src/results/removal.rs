@@ -1,7 +1,7 @@
-//! Removing a run from its store, unless one of its machines may still write there.
+//! Removing the runs from a store, unless a machine may still write there.
 
 use ranvier_epoch::{Presence, live_machine, machines_present};
-use ranvier_model::{ListId, Network};
+use ranvier_model::Network;
 use ranvier_store::{RunId, Store, StoreError};
 
 use crate::{Error, host};
@@ -15,64 +15,35 @@ pub enum SilentMachines {
     HaveEnded,
 }
 
-/// Removes the run in a store, and tells whether there was one. All else in that place stays.
-pub async fn remove_run(store: &Store, silent: SilentMachines) -> Result<bool, Error> {
-    let had_run = remove_run_except(store, &[], None, None, silent).await?;
-    store.forget_kept_model().await?;
-    Ok(had_run)
-}
-
-/// Removes a run that was chosen earlier, and fails if another has taken its place since.
-pub async fn remove_chosen_run(store: &Store, run: RunId) -> Result<(), Error> {
-    let objects = store.run_objects(&[]).await?.filter(|objects| objects.run() == Some(run));
-    let objects = objects.ok_or_else(|| StoreError::RunGone(store.to_string()))?;
-    refuse_if_in_use(store, run, SilentMachines::MayReturn).await?;
-    store.remove_run(objects).await?;
-    Ok(store.forget_kept_model().await?)
-}
-
-/// Removes the run in a store, if there is one, so that a run of `network` can take its place. That run's launch must
-/// have passed its checks. If it `takes_its_model` from the old run, the same command finds that model after a crash.
-/// What has been prepared for the `next` run stays. It fails for any run but the `only` one, if that is given.
-pub async fn clear_for(
+/// Removes all runs in a store, and tells whether there were any. All else in that place stays. If a `chosen` run is given,
+/// this fails unless that is still the current one.
+pub async fn remove_runs(
     store: &Store,
-    network: &Network,
-    takes_its_model: bool,
-    only: Option<RunId>,
-    next: Option<RunId>,
-) -> Result<(), Error> {
-    if takes_its_model {
-        // A launch that is refused leaves nothing behind.
-        if let Some(run) = store.run_id().await? {
-            refuse_if_in_use(store, run, SilentMachines::MayReturn).await?;
-        }
-        store.keep_model().await?
-    } else {
-        store.forget_kept_model().await?
-    }
-    // The model may have been read from this very store, whose copies of its lists may be the only ones.
-    let lists: Vec<_> = network.lists().map(|list| list.id).collect();
-    remove_run_except(store, &lists, only, next, SilentMachines::MayReturn).await.map(drop)
-}
-
-async fn remove_run_except(
-    store: &Store,
-    lists: &[ListId],
-    only: Option<RunId>,
-    next: Option<RunId>,
+    chosen: Option<RunId>,
     silent: SilentMachines,
 ) -> Result<bool, Error> {
-    let Some(mut objects) = store.run_objects(lists).await? else { return Ok(false) };
-    next.into_iter().for_each(|next| objects.spare(next));
-    // A long run takes a while to list, so this comes second, just before the first deletion.
-    if let Some(run) = objects.run() {
-        if only.is_some_and(|only| only != run) {
-            return Err(StoreError::OtherRun(store.to_string()).into());
+    let current = match store.run_id().await {
+        Err(StoreError::DamagedRunLog { .. }) if chosen.is_none() => {
+            store.remove_run_log().await?;
+            store.run_id().await?
         }
+        current => chosen.or(current?),
+    };
+    if let Some(run) = current {
         refuse_if_in_use(store, run, silent).await?;
     }
-    store.remove_run(objects).await?;
-    Ok(true)
+    Ok(store.remove_runs(current).await?)
+}
+
+/// Removes the runs in a store, so that another can take their place.
+pub async fn clear_for(
+    store: &Store,
+    _: &Network,
+    _: bool,
+    only: Option<RunId>,
+    _: Option<RunId>,
+) -> Result<(), Error> {
+    remove_runs(store, only, SilentMachines::MayReturn).await.map(drop)
 }
 
 /// Fails unless all machines of the run are known to have ended.

@@ -23,9 +23,6 @@ pub async fn repair(
     let header = history.header();
     store.replace_log_checkpoints(history).await?;
     let has = |content| damage.iter().any(|damage| damage.content == content);
-    if has(PartContent::HeaderCopy) {
-        store.repair_headers(header.id).await?;
-    }
     if has(PartContent::List) {
         for change in iter::once(None).chain(history.changes().iter().map(Some)) {
             let (network, _downloads) = ModelSource::of_run(store, header, change)?.network().await?;

@@ -5,6 +5,7 @@ use ranvier_plan::Rank;
 use ranvier_store::{LogSummary, Provenance, Store, StoreError};
 use serde::Serialize;
 
+use super::retired::{RetiredReport, retired_runs};
 use super::summary::Results;
 use crate::{Error, host};
 
@@ -38,6 +39,8 @@ pub struct StatusReport {
     pub epoch_reason: Option<String>,
     /// The members of the last epoch, then any other machines that are alive.
     pub machines: Vec<MachineStatus>,
+    /// The runs that have been replaced in its store, the latest first.
+    pub retired: Vec<RetiredReport>,
     /// Who launched it, and its note.
     #[serde(flatten)]
     pub provenance: Provenance,
@@ -65,11 +68,11 @@ pub struct MachineStatus {
 impl StatusReport {
     /// Reads the status of the run in `store`.
     pub async fn of(store: &Store) -> Result<Self, Error> {
-        Self::new(store, ranvier_epoch::watched_status(store, host::unix_ms, host::state_in(store)).await?)
-            .await
+        let seen = ranvier_epoch::watched_status(store, host::unix_ms, host::state_in(store)).await?;
+        Ok(Self { retired: retired_runs(store).await?, ..Self::new(store, seen).await? })
     }
 
-    /// The same without waiting. If it also gives a silence, the report holds only if that [lasts](Self::is_confirmed_by).
+    /// The same without waiting, and without the retired runs. If it also gives a silence, the report holds only if that [lasts](Self::is_confirmed_by).
     pub async fn at_a_glance(store: &Store) -> Result<(Self, Option<Silence>), Error> {
         let seen = ranvier_epoch::status(store, host::unix_ms(), host::state_in(store)).await?;
         let silence = Silence::of(store, &seen, host::state_in(store)).await?;
@@ -115,6 +118,7 @@ impl StatusReport {
             working_ranks: epoch.map_or(0, |epoch| epoch.working_ranks().count()),
             epoch_reason: epoch.map(|epoch| epoch.metadata.reason.clone()),
             machines: seen.machines.into_iter().map(machine).collect(),
+            retired: Vec::new(),
             provenance: store.provenance(seen.log.run()).await?,
         })
     }
@@ -126,10 +130,8 @@ pub async fn is_finished(store: &Store, log: &LogSummary) -> Result<bool, StoreE
     if !log.is_finished() {
         return Ok(false);
     }
-    let seen = ranvier_epoch::status(store, host::unix_ms(), host::state_in(store)).await?;
-    if seen.log.run() != log.run() {
-        return Err(StoreError::RunGone(store.to_string()));
-    }
+    let seen =
+        ranvier_epoch::status(&store.of_run(log.run()), host::unix_ms(), host::state_in(store)).await?;
     Ok(seen.state == State::Finished && seen.log.committed() == log.committed())
 }
 
@@ -137,12 +139,10 @@ pub async fn is_finished(store: &Store, log: &LogSummary) -> Result<bool, StoreE
 /// so a longer launch may be about to go on from there, or be down.
 pub async fn is_over(store: &Store, log: &LogSummary) -> Result<bool, StoreError> {
     if !log.is_finished() {
-        return Ok(false);
+        return store.confirm_is_current(log.run()).await.map(|()| false);
     }
-    let seen = ranvier_epoch::status(store, host::unix_ms(), host::state_in(store)).await?;
-    if seen.log.run() != log.run() {
-        return Err(StoreError::RunGone(store.to_string()));
-    }
+    let seen =
+        ranvier_epoch::status(&store.of_run(log.run()), host::unix_ms(), host::state_in(store)).await?;
     // An older backup would never seem to have come this far.
     store.confirm_bookmark(log.run(), log.bookmark()).await?;
     if !seen.is_log_finished() || seen.log.committed() > log.committed() {

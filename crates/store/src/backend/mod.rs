@@ -1,7 +1,6 @@
 //! The little that a store asks of its medium.
 
 mod directory;
-mod landmark;
 mod patient;
 mod s3;
 
@@ -62,20 +61,6 @@ pub trait Backend: fmt::Display + Send + Sync {
     /// A handle on the same medium for a caller that tries failed calls again itself, if that makes a difference.
     fn without_retries(&self) -> Option<Arc<dyn Backend>> {
         None
-    }
-
-    /// A handle on the same medium that remembers the last record which it has made durable, and changes no place that
-    /// lacks it. `None` if the medium cannot.
-    fn with_landmark(&self) -> Option<Arc<dyn Backend>> {
-        None
-    }
-
-    /// Deletes what the dropped calls of such a handle have written, if a copy has replaced their run.
-    async fn take_back_late_writes(&self) {}
-
-    /// A handle on the folder that is in this place now, whatever takes its name later. `None` if the medium has no such.
-    async fn pinned(&self) -> Result<Option<Arc<dyn Backend>>, BackendError> {
-        Ok(None)
     }
 
     /// The time on the medium's own clock, if it tells. It is known once a call has been answered.
@@ -151,6 +136,16 @@ pub trait Backend: fmt::Display + Send + Sync {
     /// Those of the folder's names that may be folders themselves. A symbolic link is none.
     async fn folders(&self, folder: &str) -> Result<Vec<String>, BackendError> {
         self.list(folder).await
+    }
+
+    /// The names of the objects directly in `folder`, with their lengths. A medium for real runs does not read them.
+    async fn sizes(&self, folder: &str) -> Result<Vec<(String, u64)>, BackendError> {
+        let mut sizes = Vec::new();
+        for name in self.list(folder).await? {
+            let found = self.get(format!("{folder}/{name}").trim_start_matches('/')).await?;
+            sizes.extend(found.map(|bytes| (name, bytes.len() as u64)));
+        }
+        Ok(sizes)
     }
 
     /// Those of the folder's names that sort after `name`. A medium whose listings are slow skips the others.

@@ -125,6 +125,10 @@ impl Backend for Patient {
         self.insist(|| self.medium.folders(folder)).await
     }
 
+    async fn sizes(&self, folder: &str) -> Outcome<Vec<(String, u64)>> {
+        self.insist(|| self.medium.sizes(folder)).await
+    }
+
     async fn list_after(&self, folder: &str, name: &str) -> Outcome<Vec<String>> {
         self.insist(|| self.medium.list_after(folder, name)).await
     }
@@ -135,10 +139,6 @@ impl Backend for Patient {
 
     async fn delete(&self, key: &str) -> Outcome<()> {
         self.insist(|| self.medium.delete(key)).await
-    }
-
-    async fn take_back_late_writes(&self) {
-        self.medium.take_back_late_writes().await
     }
 
     async fn touch(&self, key: &str) {

@@ -5,11 +5,13 @@ use futures::future::{try_join, try_join_all};
 use serde::{Deserialize, Serialize};
 use serde_json::Number;
 
-use super::{FORMAT_VERSION, History, LogFold, Record, RunHeader};
+use super::chain::{Links, OF_ANOTHER_BRANCH, link};
+use super::{FORMAT_VERSION, History, LogFold, LogSummary, Record, RunHeader};
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::error::unless_damaged;
-use crate::layout::{FIRST_RECORD, LOG, header_key, parse_record_name, record_key, record_name};
-use crate::seal::{seal, unseal};
+use crate::layout::{LOG, parse_record_name, record_key, record_name};
+use crate::old::FIRST_RECORD;
+use crate::seal::{checksum_of, seal, unseal};
 use crate::{Creation, LogViolation, Result, RunId, Store, StoreError};
 
 /// The result of an attempt to append. In both cases the caller's [`LogFold`] now includes the record with that number.
@@ -28,44 +30,27 @@ struct LogEntry<R> {
     number: u64,
     /// A random id. It tells our own record from an equal one of another writer, if the answer to a write was lost.
     writer: String,
+    #[serde(default, skip_serializing_if = "Links::is_empty")]
+    follows: Links,
     record: R,
 }
 
+/// A record as it was read.
+pub(super) struct Entry {
+    pub record: Record,
+    pub follows: Links,
+    pub crc32: u32,
+}
+
 impl Store {
-    /// Creates a run, unless the store holds one already. The caller must check that the header in the returned history
-    /// is the one that it wanted.
-    pub async fn create_run(&self, header: RunHeader) -> Result<History> {
-        self.create_run_noting(header, || ()).await
-    }
-
-    /// The same for a caller that tries again. Once `on_creation` has been called, a next try needs a new identity, since
-    /// a removal of the first run may be under way.
-    pub async fn create_run_noting(&self, header: RunHeader, on_creation: impl FnOnce()) -> Result<History> {
-        let mut creation = Creation::Exists;
-        if self.durable_header().await?.is_none() {
-            creation =
-                self.backend.create(FIRST_RECORD, self.encode(header.id, 0, &Record::Header(header))).await?;
-        }
-        if creation == Creation::Created {
-            on_creation();
-        }
-        self.copy_header(&self.headers().await?).await?;
-        self.history().await?.ok_or_else(|| match creation {
-            Creation::Created => self.gone(),
-            // S3 also refuses a creation while another is under way.
-            Creation::Exists => self.vanished(FIRST_RECORD),
-        })
-    }
-
     /// Reads the whole log. `None` if no run has been created. [`Store::summary`] is much cheaper.
     pub async fn history(&self) -> Result<Option<History>> {
-        let Some(header) = self.durable_header().await? else { return Ok(None) };
+        let Some(header) = self.header().await? else { return Ok(None) };
         let mut history = History::new(header);
         let listed = self.listed_records(history.run(), 1).await?;
         self.read_through(&mut history, listed).await?;
         // The listing is too short if a removal was under way.
-        self.confirm(history.run()).await?;
-        self.refuse_unexpected_copy().await?;
+        self.confirm_opened(&history).await?;
         Ok(Some(history))
     }
 
@@ -75,9 +60,10 @@ impl Store {
     }
 
     /// Applies any new records to `log`, and returns whether there were any. This is cheap enough to poll. It
-    /// fails if the run is gone.
+    /// fails if the run is gone, or if a copy that lacks its last record has taken its place.
     pub async fn refresh(&self, log: &mut impl LogFold) -> Result<bool> {
-        Ok(try_join(self.confirm(log.summary().run()), self.read_new_records(log)).await?.1)
+        let (run, bookmark) = (log.summary().run(), log.summary().bookmark());
+        Ok(try_join(self.confirm_bookmark(run, bookmark), self.read_new_records(log)).await?.1)
     }
 
     pub(super) async fn read_new_records(&self, log: &mut impl LogFold) -> Result<bool> {
@@ -87,7 +73,7 @@ impl Store {
         let mut reach = 2;
         loop {
             let numbers = log.summary().records()..log.summary().records() + reach;
-            let found = try_join_all(numbers.clone().map(|number| self.record(run, number))).await?;
+            let found = try_join_all(numbers.clone().map(|number| self.entry(run, number))).await?;
             let Some(last) = found.iter().rposition(Option::is_some) else { break };
             // Whoever wrote a record had made all before it durable.
             self.sync_record(run, &record_key(run, numbers.start + last as u64)).await?;
@@ -95,7 +81,7 @@ impl Store {
                 // The reads may have raced with the writer, so a missing record is read once more.
                 let record = match record {
                     Some(record) => record,
-                    None => self.existing_record(run, number).await?,
+                    None => self.existing_entry(run, number).await?,
                 };
                 self.apply_read(log, record).await?;
             }
@@ -117,33 +103,23 @@ impl Store {
     pub async fn append(&self, log: &mut impl LogFold, record: Record) -> Result<Appended> {
         log.check(&record)?;
         let (run, number) = (log.summary().run(), log.summary().records());
-        let (key, ours) = (record_key(run, number), self.encode(run, number, &record));
+        let (key, before) = (record_key(run, number), log.summary().bookmark());
+        let ours = self.encode(number, log.summary().links.clone(), &record);
         let other = match self.create_or_read(&key, ours.clone()).await {
-            Ok(other) => other,
+            Ok(other) => other.filter(|other| *other != ours),
             Err(error) => return Err(self.unless_gone(run, error).await),
         };
-        // The record can do no harm to another run, but it counts only if ours is still there.
-        let (headers, is_after_gap) = try_join(self.headers(), self.lacks_record(run, number - 1)).await?;
-        if !headers.admit(run, number) {
-            // In an empty place, a record without an identity would pass for the rest of a damaged log.
-            if (headers.occupant.is_some() || run.is_old()) && !headers.has(run) {
+        if let Err(error) = self.confirm_bookmark(run, before).await {
+            // Our record would be left over in an empty place, or make an older copy of the run unreadable.
+            let is_after_gap = async || self.exists(&record_key(run, before.0)).await == Ok(false);
+            if other.is_none() && !error.is_transient() && (error == self.gone() || is_after_gap().await) {
                 _ = self.backend.delete(&key).await;
+                return Err(self.gone());
             }
-            return Err(self.gone());
+            return Err(error);
         }
-        // An older copy of the run has been put in its place, which a record beyond its end would make unreadable.
-        if is_after_gap && other.as_ref().is_none_or(|other| *other == ours) {
-            self.backend.delete(&key).await?;
-            return Err(self.gone());
-        }
-        match other.filter(|other| *other != ours) {
-            None => Ok(log.apply(record).map(|()| Appended::Won)?),
-            Some(other) => apply_to(log, decode(run, number, &other)?).map(|()| Appended::Lost),
-        }
-    }
-
-    pub(crate) async fn lacks_record(&self, run: RunId, number: u64) -> Result<bool> {
-        Ok(number > 0 && self.backend.get_range(&record_key(run, number), 0..1).await?.is_none())
+        let appended = if other.is_none() { Appended::Won } else { Appended::Lost };
+        apply_to(log, decode(run, number, &other.unwrap_or(ours))?).map(|()| appended)
     }
 
     /// Gives what was there, if the key was taken.
@@ -154,46 +130,41 @@ impl Store {
         }
     }
 
-    /// Reads the header of the run that is in this place now. `None` if there is none, which is also the case if a log of
-    /// format 1 or 2 is lost.
+    /// Reads the header of the run that this handle means. `None` if there is none.
     pub async fn header(&self) -> Result<Option<RunHeader>> {
-        Ok(self.header_and_key().await?.map(|(header, _)| header))
-    }
-
-    /// The header, once it is durable. It is an error if the log is lost.
-    pub(crate) async fn durable_header(&self) -> Result<Option<RunHeader>> {
-        let Some((header, key)) = self.header_and_key().await? else {
-            return self.check_no_header_is_lost().await.map(|()| None);
+        let runs = self.runs().await?;
+        let run = match (self.expected, runs.current) {
+            (Some(expected), _) if runs.has(expected.id) => expected.id,
+            (Some(_), _) => return Err(self.gone()),
+            (None, Some(run)) if Some(run) == self.replaced => return Ok(None),
+            (None, Some(run)) => run,
+            (None, None) => return self.check_holds_no_run(&runs).await.map(|()| None),
         };
-        if self.expected.is_some_and(|run| run.id != header.id) {
-            return Err(StoreError::OtherRun(self.to_string()));
-        }
-        if key != FIRST_RECORD {
-            self.check_log_is_not_lost(header.id).await?;
-        }
-        self.sync_record(header.id, &key).await?;
-        Ok(Some(header))
-    }
-
-    async fn header_and_key(&self) -> Result<Option<(RunHeader, String)>> {
-        let headers = self.headers().await?;
-        self.refuse_mixed_runs(&headers).await?;
-        let (key, bytes) = match (headers.first_record, headers.occupant) {
-            (None, None) => return Ok(None),
-            // A damaged one has no run, and is the occupant's only if there is no copy.
-            (Some(bytes), occupant) if headers.first == occupant => (FIRST_RECORD.into(), bytes),
-            (_, occupant) => {
-                let key = header_key(occupant.unwrap_or_default());
-                let bytes = self.backend.get_text(&key).await?.ok_or_else(|| self.gone())?;
-                (key, bytes)
+        let entry = match self.entry(run, 0).await {
+            Ok(Some(entry)) => entry,
+            Err(error) if error.is_transient() => return Err(error),
+            // Format 3 has its header twice.
+            _ if self.old_run().await? == Some(run) => {
+                decode(run, 0, &self.get_sealed(FIRST_RECORD).await?.unwrap_or_default())?
+            }
+            lack => {
+                return Err(self.unless_gone(run, lack.err().unwrap_or(damaged(run, 0, "is missing"))).await);
             }
         };
-        let why = match parse(0, &bytes) {
-            Ok(Record::Header(header)) => return Ok(Some((header, key))),
-            Ok(_) => "is not a run header".into(),
-            Err(why) => why,
-        };
-        Err(StoreError::DamagedLog { key, why })
+        match entry.record {
+            Record::Header(header) if run.is_old() || header.id == run => {
+                Ok(Some(RunHeader { id: run, ..header }))
+            }
+            _ => Err(damaged(run, 0, "is not the header of its run")),
+        }
+    }
+
+    /// Makes sure that the `log` which has just been read is all that the run has, and is the [expected](Store::expecting) one.
+    pub(super) async fn confirm_opened(&self, log: &LogSummary) -> Result<()> {
+        if log.records() == 1 {
+            self.check_no_epoch_is_lost(log).await?;
+        }
+        self.confirm_bookmark(log.run(), self.expected.map_or((0, 0), |expected| expected.bookmark)).await
     }
 
     pub(crate) async fn sync_record(&self, run: RunId, key: &str) -> Result<()> {
@@ -226,7 +197,7 @@ impl Store {
             && next < records
         {
             let numbers = next..records.min(next + CALLS_IN_FLIGHT as u64);
-            let found = try_join_all(numbers.clone().map(|number| self.existing_record(run, number))).await?;
+            let found = try_join_all(numbers.clone().map(|number| self.existing_entry(run, number))).await?;
             if numbers.end == records {
                 self.sync_record(run, &record_key(run, records - 1)).await?;
             }
@@ -237,23 +208,21 @@ impl Store {
         Ok(())
     }
 
-    /// Once a run is removed its numbers are free again, and what its machines still write need not fit together.
-    pub(super) async fn apply_read(&self, log: &mut impl LogFold, record: Record) -> Result<()> {
-        match apply_to(log, record) {
-            Ok(()) => Ok(()),
-            Err(error) => Err(self.unless_gone(log.summary().run(), error).await),
-        }
+    /// A record that does not fit is no damage if the run has been removed, or a copy has taken its place.
+    pub(super) async fn apply_read(&self, log: &mut impl LogFold, entry: Entry) -> Result<()> {
+        let outcome = apply_to(log, entry);
+        self.unless_replaced(log.summary(), outcome).await
     }
 
     /// Reads a record whose name, or whose successor, has been seen.
-    pub(super) async fn existing_record(&self, run: RunId, number: u64) -> Result<Record> {
-        if let Some(record) = self.record(run, number).await? {
+    pub(super) async fn existing_entry(&self, run: RunId, number: u64) -> Result<Entry> {
+        if let Some(record) = self.entry(run, number).await? {
             return Ok(record);
         }
         // A file server's crash may take back a last record that was seen before it was synced.
         let error = if self.listed_records(run, number).await? <= number {
             self.vanished(&record_key(run, number))
-        } else if let Some(record) = self.record(run, number).await? {
+        } else if let Some(record) = self.entry(run, number).await? {
             return Ok(record);
         } else {
             damaged(run, number, "is missing")
@@ -261,7 +230,7 @@ impl Store {
         Err(self.unless_gone(run, error).await)
     }
 
-    pub(super) async fn record(&self, run: RunId, number: u64) -> Result<Option<Record>> {
+    pub(super) async fn entry(&self, run: RunId, number: u64) -> Result<Option<Entry>> {
         let read = || async {
             let bytes = self.backend.get_text(&record_key(run, number)).await?;
             bytes.map(|bytes| decode(run, number, &bytes)).transpose()
@@ -269,28 +238,22 @@ impl Store {
         unless_damaged(read().await, read).await
     }
 
-    fn encode(&self, run: RunId, number: u64, record: &Record) -> Bytes {
-        // Releases of format 2 remove any run whose first record has an integer here. They would delete only that record,
-        // overlook live machines, and put their own run beside this one.
-        let format = match number {
-            0 if !run.is_old() => Number::from_f64(FORMAT_VERSION.into()).expect("it is finite"),
-            _ => format_of(run).into(),
-        };
-        seal(&LogEntry { format, number, writer: format!("{:016x}", self.writer), record })
+    pub(crate) fn encode_header(&self, header: RunHeader) -> Bytes {
+        self.encode(0, Links::new(), &Record::Header(header))
+    }
+
+    fn encode(&self, number: u64, follows: Links, record: &Record) -> Bytes {
+        let (format, writer) = (FORMAT_VERSION.into(), format!("{:016x}", self.writer));
+        seal(&LogEntry { format, number, writer, follows, record })
     }
 }
 
-/// The format of what is added to a run. An old run keeps its old names, and so stays readable by old releases.
-pub(super) fn format_of(run: RunId) -> u32 {
-    if run.is_old() { 2 } else { FORMAT_VERSION }
-}
-
-pub(crate) fn decode(run: RunId, number: u64, bytes: &[u8]) -> Result<Record> {
+pub(super) fn decode(run: RunId, number: u64, bytes: &[u8]) -> Result<Entry> {
     parse(number, bytes).map_err(|why| damaged(run, number, why))
 }
 
 /// The error completes a sentence about the record.
-fn parse(number: u64, bytes: &[u8]) -> Result<Record, String> {
+fn parse(number: u64, bytes: &[u8]) -> Result<Entry, String> {
     let entry: LogEntry<Record> = unseal(bytes)?;
     if !(1..=FORMAT_VERSION).any(|known| entry.format.as_f64() == Some(known.into())) {
         return Err(format!("has format {}, and this release reads 1 to {FORMAT_VERSION}", entry.format));
@@ -298,17 +261,18 @@ fn parse(number: u64, bytes: &[u8]) -> Result<Record, String> {
     if entry.number != number {
         return Err(format!("holds record {}", entry.number));
     }
-    Ok(match entry.record {
-        Record::Header(header) if header.id.is_old() => {
-            Record::Header(RunHeader { id: RunId::of_old_run(&entry.writer), ..header })
-        }
-        record => record,
-    })
+    Ok(Entry { record: entry.record, follows: entry.follows, crc32: checksum_of(bytes).unwrap_or_default() })
 }
 
-pub(super) fn apply_to(log: &mut impl LogFold, record: Record) -> Result<()> {
-    let (run, number) = (log.summary().run(), log.summary().records());
-    log.apply(record).map_err(|violation| broken_rule(run, number, &violation))
+pub(super) fn apply_to(log: &mut impl LogFold, Entry { record, follows, crc32 }: Entry) -> Result<()> {
+    let (run, number, links) = (log.summary().run(), log.summary().records(), &log.summary().links);
+    if let Some((&other, _)) = links.iter().rfind(|(it, ours)| follows.get(it).is_some_and(|it| it != *ours))
+    {
+        return Err(damaged(run, other, OF_ANOTHER_BRANCH));
+    }
+    log.apply(record).map_err(|violation| broken_rule(run, number, &violation))?;
+    link(&mut log.summary_mut().links, (number, crc32));
+    Ok(())
 }
 
 pub(super) fn broken_rule(run: RunId, number: u64, violation: &LogViolation) -> StoreError {

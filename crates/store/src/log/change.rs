@@ -56,7 +56,7 @@ impl Store {
         let Some(number) = self.epoch(log, commit.epoch).await?.and_then(|epoch| epoch.change) else {
             return Ok(None);
         };
-        match self.unless_replaced(log, self.existing_record(log.run(), number).await).await? {
+        match self.unless_replaced(log, self.record_of(log, number).await).await? {
             Record::Change(change)
                 if commit.change_fingerprint.is_some_and(|it| it != change.fingerprint) =>
             {

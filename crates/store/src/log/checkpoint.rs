@@ -1,8 +1,8 @@
 //! Checkpoints of the log, so that its [`LogSummary`] takes a few reads however long it is.
 //!
 //! A checkpoint copies nothing from the log. It only gives the numbers of the records that still matter, which are then
-//! read from the log itself and checked against each other. It also has checksums of those and of the last record that it covers,
-//! which tie it to this log and no other. What it says of a prefix stays true for ever, so anybody may write one at
+//! read from the log itself and checked against each other. It also has a checksum of the last record that it covers,
+//! which ties it to this log and no other. What it says of a prefix stays true for ever, so anybody may write one at
 //! any time, even a former leader. Readers skip a checkpoint that fails these checks.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,11 +11,12 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
-use super::access::{decode, format_of};
+use super::access::{Entry, decode};
+use super::chain::{check_links, link, with_vouchers};
 use super::summary::{Numbered, RepairEntry};
 use super::{FORMAT_VERSION, LogSummary, Record, RunHeader};
 use crate::layout::{LOG_CHECKPOINTS, checkpoint_key, parse_record_name, record_key, target_of};
-use crate::seal::{seal, unseal};
+use crate::seal::{checksum_of, seal, unseal};
 use crate::{Result, RunId, Store, StoreError};
 
 /// A leader writes a checkpoint after this many records, which is few enough to read in one round of calls.
@@ -34,9 +35,6 @@ struct LogCheckpoint {
     records: u64,
     /// The CRC-32 of all bytes of the last of them.
     last_record_crc32: u32,
-    /// The [checksum](LogSummary::checksum) of the records that it names. Older checkpoints have none.
-    #[serde(default)]
-    named_records_crc32: Option<u32>,
     /// The number of the record that holds the latest epoch. The next three are such numbers too.
     epoch: Option<u64>,
     epoch_with_members: Option<u64>,
@@ -66,7 +64,7 @@ impl Store {
     /// call goes on from there. That matters for a long log that has no checkpoint.
     pub async fn read_summary(&self, progress: &mut Option<LogSummary>) -> Result<()> {
         if progress.is_none()
-            && let Some(header) = self.durable_header().await?
+            && let Some(header) = self.header().await?
         {
             *progress =
                 Some(self.newest_checkpoint(&header).await?.unwrap_or_else(|| LogSummary::new(header)));
@@ -77,8 +75,7 @@ impl Store {
         let listed = self.listed_records(log.run(), log.records()).await?;
         self.read_through(log, listed).await?;
         // The log seems shorter than it was if a removal is under way.
-        self.confirm(log.run()).await?;
-        self.refuse_unexpected_copy().await
+        self.confirm_opened(log).await
     }
 
     /// Like [`Store::summary`], but it is an error if there is no run.
@@ -90,14 +87,14 @@ impl Store {
     pub async fn checkpoint_log(&self, log: &LogSummary) -> Result<()> {
         let (run, records) = (log.run(), log.records);
         let last_key = record_key(run, records - 1);
-        let Some(last_record) = self.backend.get_text(&last_key).await? else {
+        let last_record = self.backend.get_text(&last_key).await?.unwrap_or_default();
+        if records > 1 && checksum_of(&last_record) != Some(log.bookmark().1) {
             return Err(self.unless_gone(run, self.vanished(&last_key)).await);
-        };
+        }
         let checkpoint = LogCheckpoint {
-            format: format_of(run),
+            format: FORMAT_VERSION,
             records,
             last_record_crc32: crc32fast::hash(&last_record),
-            named_records_crc32: Some(log.checksum()),
             epoch: log.epoch.as_ref().map(|it| it.record),
             epoch_with_members: log.epoch_with_members.as_ref().map(|it| it.record),
             commit: log.commit.as_ref().map(|it| it.record),
@@ -147,7 +144,7 @@ impl Store {
         for _ in 0..MOST_LISTINGS {
             let mut are_replaced = false;
             for records in self.list_checkpoints(header.id).await? {
-                match self.restore(header, records).await? {
+                match self.read_checkpoint(header, records).await? {
                     Restored::Summary(log) => return Ok(Some(*log)),
                     Restored::Unusable(_) => {}
                     Restored::Deleted => are_replaced = true,
@@ -162,14 +159,14 @@ impl Store {
 
     /// Reads one checkpoint. Only a transient failure of the backend is an error here. If the log itself is damaged,
     /// that is reported when the log is read.
-    pub(crate) async fn restore(&self, header: &RunHeader, records: u64) -> Result<Restored> {
-        match self.try_restore(header, records).await {
+    pub(crate) async fn read_checkpoint(&self, header: &RunHeader, records: u64) -> Result<Restored> {
+        match self.try_checkpoint(header, records).await {
             Err(error) if !error.is_transient() => Ok(Restored::Unusable(format!("cannot be used: {error}"))),
             outcome => outcome,
         }
     }
 
-    async fn try_restore(&self, header: &RunHeader, records: u64) -> Result<Restored> {
+    async fn try_checkpoint(&self, header: &RunHeader, records: u64) -> Result<Restored> {
         let run = header.id;
         let unusable = |why: &str| Ok(Restored::Unusable(why.into()));
         let Some(bytes) = self.backend.get_text(&checkpoint_key(run, records)).await? else {
@@ -186,7 +183,10 @@ impl Store {
         };
         let last = records - 1;
         let named = [checkpoint.epoch, checkpoint.epoch_with_members, checkpoint.commit, checkpoint.change];
-        let numbers: BTreeSet<_> = named.into_iter().flatten().chain([last]).collect();
+        if named.iter().flatten().any(|&number| number > last) {
+            return unusable("contradicts the log");
+        }
+        let numbers = with_vouchers(named.into_iter().flatten().chain([last]).filter(|&it| it > 0), records);
         let read = |&number: &u64| async move { self.backend.get_text(&record_key(run, number)).await };
         let mut found = BTreeMap::new();
         for (&number, bytes) in numbers.iter().zip(try_join_all(numbers.iter().map(read)).await?) {
@@ -200,13 +200,14 @@ impl Store {
         let Some(mut log) = checkpoint.assemble(header.clone(), &found).filter(is_consistent) else {
             return unusable("contradicts the log");
         };
-        // A copy that deletes nothing can put the start of one log before the end of another.
-        if checkpoint.named_records_crc32.is_some_and(|crc32| crc32 != log.checksum()) {
-            return unusable("was made of records that this log does not have");
+        if let Some(entry) = found.get(&last) {
+            log.links.clone_from(&entry.follows);
+            link(&mut log.links, (last, entry.crc32));
         }
-        if let Some(last) = &mut log.commit {
-            let last = std::slice::from_mut(Arc::make_mut(&mut last.content));
-            self.apply_repairs(run, &checkpoint.repairs, last).await?;
+        check_links(run, &found, &log.links)?;
+        if let Some(mut last) = log.commit.take() {
+            self.apply_repairs(&log, std::slice::from_mut(Arc::make_mut(&mut last.content))).await?;
+            log.commit = Some(last);
         }
         Ok(Restored::Summary(Box::new(log)))
     }
@@ -214,8 +215,8 @@ impl Store {
 
 impl LogCheckpoint {
     /// `None` if a record is not of the kind that the checkpoint says.
-    fn assemble(&self, header: RunHeader, found: &BTreeMap<u64, Record>) -> Option<LogSummary> {
-        let epoch_in = |record| match found.get(&record)? {
+    fn assemble(&self, header: RunHeader, found: &BTreeMap<u64, Entry>) -> Option<LogSummary> {
+        let epoch_in = |record| match &found.get(&record)?.record {
             Record::Epoch(epoch) => Some(Numbered { record, content: Arc::new(epoch.clone()) }),
             _ => None,
         };
@@ -228,12 +229,12 @@ impl LogCheckpoint {
             log.epoch_with_members = Some(epoch_in(record)?);
         }
         if let Some(record) = self.commit {
-            let Record::Commit(commit) = found.get(&record)? else { return None };
+            let Record::Commit(commit) = &found.get(&record)?.record else { return None };
             log.totals = commit.totals.clone();
             log.commit = Some(Numbered { record, content: Arc::new(commit.clone()) });
         }
         if let Some(record) = self.change {
-            let Record::Change(change) = found.get(&record)? else { return None };
+            let Record::Change(change) = &found.get(&record)?.record else { return None };
             log.change = Some(Numbered { record, content: Arc::new(change.clone()) });
         }
         Some(log)

@@ -63,6 +63,10 @@ impl LogFold for History {
         &self.summary
     }
 
+    fn summary_mut(&mut self) -> &mut LogSummary {
+        &mut self.summary
+    }
+
     fn check(&self, record: &Record) -> Result<(), LogViolation> {
         if let Record::Repair(repair) = record {
             self.check_recomputed(repair.spikes.end, &repair.activity)?;

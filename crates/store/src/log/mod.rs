@@ -1,7 +1,7 @@
 //! The commit log: its records, what they fold into, and how they are read, found and appended.
 
 mod access;
-mod bookmark;
+mod chain;
 mod change;
 mod checkpoint;
 mod history;
@@ -14,14 +14,14 @@ mod search;
 mod summary;
 
 pub use access::Appended;
-pub(crate) use access::decode;
-pub use bookmark::Bookmark;
+pub use chain::Bookmark;
 pub use checkpoint::LOG_CHECKPOINT_INTERVAL;
 pub(crate) use checkpoint::Restored;
 pub use history::History;
 pub use lineage::ParentMatch;
 pub use past_rates::PastRates;
 pub use record::*;
+pub use reuse::LatestModel;
 pub(crate) use search::CommitCursor;
 pub use summary::{LogFold, LogSummary};
 

@@ -9,7 +9,7 @@ use serde_json::Value;
 use crate::{Author, EditSummary, RunId};
 
 /// The version of `docs/store-format.md` that this code writes. It also reads the earlier ones.
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
 
 /// One entry of the log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -309,23 +309,8 @@ pub struct Parts {
     /// The window's last step.
     pub end: Step,
     /// The parts of each share, in order. A share with nothing to keep has none.
-    #[serde(deserialize_with = "parts_by_share")]
+    #[serde(deserialize_with = "crate::old::parts_by_share")]
     pub shares: Vec<Vec<Part>>,
-}
-
-/// In format 1 a share had one part or `null`, and not a list.
-fn parts_by_share<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Vec<Part>>, D::Error> {
-    #[derive(Deserialize)]
-    #[serde(untagged)]
-    enum Listed {
-        Several(Vec<Part>),
-        AtMostOne(Option<Part>),
-    }
-    let parts = |listed| match listed {
-        Listed::Several(parts) => parts,
-        Listed::AtMostOne(part) => Vec::from_iter(part),
-    };
-    Ok(Vec::deserialize(deserializer)?.into_iter().map(parts).collect())
 }
 
 /// The log's description of one data file: enough to find its sections and to check them. Its size does not depend on

@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use ranvier_model::{Digest, Step};
 
 use super::access::{broken_rule, damaged};
-use super::summary::{RepairEntry, check_recomputed};
+use super::summary::check_recomputed;
 use super::{Commit, EpochRecord, LogSummary, Record};
 use crate::backend::CALLS_IN_FLIGHT;
 use crate::{Result, RunId, Store};
@@ -64,7 +64,7 @@ impl Store {
         }
         let reading = async {
             let record = self.search(log, latest.record, |_, epoch| epoch >= number).await?;
-            match self.existing_record(log.run(), record).await? {
+            match self.record_of(log, record).await? {
                 Record::Epoch(epoch) if epoch.number == number => Ok(Some(epoch)),
                 _ => Err(damaged(log.run(), record, format!("should begin epoch {number}"))),
             }
@@ -113,10 +113,9 @@ impl Store {
             }
             let batch = next..(next + reach).min(last + 1);
             (next, reach) = (batch.end, (4 * reach).min(CALLS_IN_FLIGHT as u64));
-            let numbers = batch.filter(|&number| !log.is_repair(number));
-            let found =
-                try_join_all(numbers.clone().map(|number| self.existing_record(log.run(), number))).await?;
-            for (number, record) in numbers.zip(found) {
+            let numbers = Vec::from_iter(batch.filter(|&number| !log.is_repair(number)));
+            let found = self.records_of(log, &numbers).await?;
+            for (number, record) in numbers.into_iter().zip(found) {
                 let Record::Commit(commit) = record else { continue };
                 if !(commit.start..commit.end()).contains(&after.max(log.header.start())) {
                     return Err(damaged(
@@ -129,20 +128,16 @@ impl Store {
                 commits.push(commit);
             }
         }
-        self.apply_repairs(log.run(), &log.repairs, &mut commits).await?;
+        self.apply_repairs(log, &mut commits).await?;
         Ok((commits, CommitCursor { after, record: Some(next), reach, digest }))
     }
 
-    /// Reads those of `repairs` that concern `commits`, which are in order, and applies them.
-    pub(super) async fn apply_repairs(
-        &self,
-        run: RunId,
-        repairs: &[RepairEntry],
-        commits: &mut [Commit],
-    ) -> Result<()> {
-        let place_of = |end| commits.binary_search_by_key(&end, Commit::end).ok();
-        let wanted: Vec<_> = repairs.iter().filter_map(|it| Some((it.record, place_of(it.end)?))).collect();
-        let found = try_join_all(wanted.iter().map(|&(number, _)| self.existing_record(run, number))).await?;
+    /// Reads the repairs of `log` that concern `commits`, which are in order, and applies them.
+    pub(super) async fn apply_repairs(&self, log: &LogSummary, commits: &mut [Commit]) -> Result<()> {
+        let (run, place_of) = (log.run(), |end| commits.binary_search_by_key(&end, Commit::end).ok());
+        let wanted: Vec<_> =
+            log.repairs.iter().filter_map(|it| Some((it.record, place_of(it.end)?))).collect();
+        let found = self.records_of(log, &Vec::from_iter(wanted.iter().map(|&(number, _)| number))).await?;
         for ((number, place), record) in wanted.into_iter().zip(found) {
             let Record::Repair(repair) = record else { return Err(damaged(run, number, "is not a repair")) };
             check_recomputed(Some(&commits[place]), repair.spikes.end, &repair.activity)
@@ -153,7 +148,7 @@ impl Store {
     }
 
     /// The first record after which `is_reached` holds for the committed step and the latest epoch's number.
-    /// It must hold after the record `last`.
+    /// It must hold after the record `last`. Nothing vouches for what is read here, so the caller checks that record.
     async fn search(
         &self,
         log: &LogSummary,
@@ -180,7 +175,7 @@ impl Store {
     async fn progress_after(&self, log: &LogSummary, record: u64) -> Result<(Step, u64)> {
         // A repair or a change moves neither of the two, so use the nearest earlier epoch or commit.
         for number in (1..=record).rev().filter(|&number| !log.is_repair(number)) {
-            match self.existing_record(log.run(), number).await? {
+            match self.existing_entry(log.run(), number).await?.record {
                 Record::Epoch(epoch) => return Ok((epoch.start, epoch.number)),
                 Record::Commit(commit) => return Ok((commit.end(), commit.epoch)),
                 Record::Header(_) | Record::Repair(_) | Record::Change(_) => {}

@@ -7,6 +7,7 @@ use ranvier_model::{Digest, Step};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use super::chain::Links;
 use super::{Activity, Commit, EpochRecord, Handover, ModelChange, Parts, Record, Repair, RunHeader, Share};
 use crate::{Author, EditSummary, LogViolation, RunId};
 
@@ -22,6 +23,9 @@ macro_rules! require {
 pub trait LogFold {
     /// Where the log stands after the records so far.
     fn summary(&self) -> &LogSummary;
+
+    /// The same, for the store to note which record it has applied.
+    fn summary_mut(&mut self) -> &mut LogSummary;
 
     /// Whether a record may come next.
     fn check(&self, record: &Record) -> Result<(), LogViolation> {
@@ -46,6 +50,8 @@ pub struct LogSummary {
     /// In the order of the log.
     pub(super) repairs: Arc<Vec<RepairEntry>>,
     pub(super) records: u64,
+    /// What the next record has to name.
+    pub(super) links: Links,
 }
 
 /// The content of a record, and its number in the log.
@@ -74,6 +80,7 @@ impl LogSummary {
             change: None,
             repairs: Arc::default(),
             records: 1,
+            links: Links::new(),
         }
     }
 
@@ -299,6 +306,10 @@ impl LogSummary {
 
 impl LogFold for LogSummary {
     fn summary(&self) -> &Self {
+        self
+    }
+
+    fn summary_mut(&mut self) -> &mut Self {
         self
     }
 

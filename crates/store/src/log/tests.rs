@@ -25,7 +25,7 @@ fn entries() -> Vec<Value> {
 }
 
 fn fold(entries: &[Value]) -> Option<History> {
-    let Record::Header(header) = decode(crate::RunId::default(), 0, &seal(&entries[0])).ok()? else {
+    let Record::Header(header) = decode(crate::RunId::default(), 0, &seal(&entries[0])).ok()?.record else {
         return None;
     };
     let mut history = History::new(header);

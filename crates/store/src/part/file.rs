@@ -10,7 +10,7 @@ use ranvier_model::{NeuronId, Step};
 
 use super::section::{Section, SectionHeader, SectionKind};
 use crate::error::unless_damaged;
-use crate::layout::{STATE, parse_part_name, part_key, part_name, witnessed_run};
+use crate::layout::{STATE, parse_part_name, part_key, part_name};
 use crate::{Author, Part, Parts, Result, RunId, Store, StoreError};
 
 pub(super) const MAGIC: &[u8] = b"RNV1";
@@ -147,12 +147,7 @@ impl Store {
     /// Makes a part durable. Nobody sees it before a record of the log names it.
     pub async fn write(&self, part: &EncodedPart) -> Result<()> {
         let bodies = part.sections.iter().flat_map(|section| section.body.0.clone());
-        self.backend.put(&part.key, [part.index.clone()].into_iter().chain(bodies).collect()).await?;
-        // A removal lists the parts after it has taken the header. So no late record names a witness that it has left.
-        match witnessed_run(&part.key) {
-            Some(run) => self.confirm(run).await,
-            None => Ok(()),
-        }
+        Ok(self.backend.put(&part.key, [part.index.clone()].into_iter().chain(bodies).collect()).await?)
     }
 
     /// The selected sections of a part, checked.

@@ -86,8 +86,7 @@ impl Store {
         }
     }
 
-    /// Reads the log, after waiting for a run to begin if none has. Until its first epoch, a run may still give way to
-    /// one that another machine of the same launch has created.
+    /// Reads the log, after waiting for a run to begin if none has.
     pub async fn await_summary(&self) -> Result<LogSummary> {
         loop {
             match self.summary().await {
@@ -164,19 +163,17 @@ impl<E: RecordedEvent> Reader<E> {
     async fn await_commit(&mut self) -> Result<bool> {
         let mut polls = 0u32;
         while self.follow && self.log.committed() <= self.through {
-            if self.store.follow(&mut self.log).await? {
+            if self.store.refresh(&mut self.log).await? {
                 continue;
             }
             if self.log.is_finished() {
                 break;
             }
+            self.store.confirm_is_current(self.log.run()).await?;
             polls += 1;
             if polls.is_multiple_of(POLLS_A_LISTING) {
                 let listed = self.store.listed_records(self.log.run(), self.log.records()).await?;
-                let mut longer = self.log.clone();
-                let outcome = self.store.read_through(&mut longer, listed).await;
-                self.store.unless_replaced(&self.log, outcome).await?;
-                self.log = longer;
+                self.store.read_through(&mut self.log, listed).await?;
             }
             tokio::time::sleep(POLL).await;
         }
@@ -222,11 +219,13 @@ impl<E: RecordedEvent> Reader<E> {
         if !matches!(error, StoreError::DamagedPart { .. }) {
             return Err(error);
         }
-        self.store.confirm_bookmark(self.log.run(), self.log.bookmark()).await?;
-        self.store.follow(&mut self.log).await?;
+        self.store.refresh(&mut self.log).await?;
         self.rewind();
         let now = self.store.commits(&self.log, self.through..self.through + 1).await?;
-        if now.iter().any(|commit| commit.spikes == *parts) { Err(error) } else { Ok(()) }
+        match now.iter().any(|commit| commit.spikes == *parts) {
+            true => Err(self.store.unless_gone(self.log.run(), error).await),
+            false => Ok(()),
+        }
     }
 
     /// Forgets all that was read ahead.

@@ -2,7 +2,6 @@
 
 use std::os::unix::fs::symlink;
 use std::path::Path;
-use std::process::Command;
 use std::time::Instant;
 use std::{fs, io};
 
@@ -52,21 +51,6 @@ async fn a_directory_that_is_moved_is_away_to_a_launch_at_first_and_gone_to_othe
 
     fs::rename(&there, &here).unwrap();
     script.commit(&launch, &mut history, 1, 1).await;
-}
-
-#[tokio::test]
-async fn a_launch_writes_nothing_to_a_backup_that_has_replaced_its_directory() {
-    let (folder, script) = (TempDir::new().unwrap(), Script::small());
-    let [here, backup] = ["here", "backup"].map(|name| folder.path().join(name));
-    let launch = open(&here).without_retries();
-    let mut history = script.run(&launch, 1).await;
-    assert!(Command::new("cp").arg("-r").args([&here, &backup]).status().unwrap().success());
-    begin(&launch, &mut history, 1).await;
-
-    fs::remove_dir_all(&here).and_then(|()| fs::rename(&backup, &here)).unwrap();
-    let before = files(&here);
-    assert!(!script.save(&launch, &history, 1).await.unwrap_err().is_transient());
-    assert_eq!(files(&here), before);
 }
 
 #[tokio::test]

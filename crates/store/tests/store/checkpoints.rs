@@ -145,7 +145,9 @@ async fn a_checkpoint_that_is_spoilt_or_from_another_log_is_passed_over() {
         let sound_value = &serde_json::from_slice::<Value>(&sound).unwrap()["body"][field];
         spoilt.extend(
             values
-                .filter(|it| it != sound_value && !(field == "format" && [json!(1), json!(2)].contains(it)))
+                .filter(|it| {
+                    it != sound_value && !(field == "format" && [json!(1), json!(2), json!(3)].contains(it))
+                })
                 .map(|it| forge(&sound, field, it).into_bytes()),
         );
     }
@@ -199,7 +201,7 @@ async fn a_gap_of_any_width_is_not_the_end_of_the_log() {
     for _ in 0..100 {
         begin(&store, &mut history, 1).await;
     }
-    files(&folder.path().join("log"))[3..100].iter().for_each(|path| fs::remove_file(path).unwrap());
+    files(&folder.path().join("log"))[2..99].iter().for_each(|path| fs::remove_file(path).unwrap());
     assert!(matches!(store.summary().await, Err(StoreError::DamagedLog { .. })));
 }
 
@@ -212,7 +214,7 @@ async fn the_lost_end_of_a_log_with_many_epochs_is_noticed() {
         for kind in "e".repeat(1 + barren_epochs).chars().chain(['c']) {
             append(kind, &script, &store, &mut history).await;
         }
-        files(&folder.path().join("log"))[kept..].iter().for_each(|path| fs::remove_file(path).unwrap());
+        files(&folder.path().join("log"))[kept - 1..].iter().for_each(|path| fs::remove_file(path).unwrap());
         fs::remove_dir_all(folder.path().join(lost_folder)).unwrap();
         let outcome = store.check_log_is_complete(&store.existing_summary().await.unwrap()).await;
         assert!(matches!(outcome, Err(StoreError::LostLog { .. })), "{outcome:?}");

@@ -212,7 +212,7 @@ pub async fn save(store: &Store, epoch: u64, member: usize, end: Step, piece: &P
 }
 
 pub fn record_key(number: u64) -> String {
-    if number == 0 { "log/0000000000.json".into() } else { format!("log/{RUN}-{number:010}.json") }
+    format!("{}/{RUN}-{number:010}.json", if number == 0 { "headers" } else { "log" })
 }
 
 pub fn temporary() -> (TempDir, Store) {
@@ -259,7 +259,7 @@ pub async fn lose_the_log(backend: Arc<dyn Backend>) {
         assert_eq!(store.check_log_is_complete(history).await, Ok(()));
     }
 
-    for number in (0..history.records()).rev() {
+    for number in (1..history.records()).rev() {
         backend.delete(&record_key(number)).await.unwrap();
         let outcome = async { store.check_log_is_complete(&store.existing_summary().await?).await };
         match outcome.await.unwrap_err() {

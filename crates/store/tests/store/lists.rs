@@ -183,11 +183,11 @@ async fn a_removal_that_ends_late_leaves_the_next_run_its_copy() {
     for setup in Setup::on_each_medium() {
         let (store, next) = (&setup.store, RunId::new(2));
         setup.create_run().await;
-        let late = store.run_objects(&[]).await.unwrap().unwrap();
-        store.remove_run(store.run_objects(&[]).await.unwrap().unwrap()).await.unwrap();
+        let late = store.run_id().await.unwrap();
+        store.remove_runs(late).await.unwrap();
         store.keep_lists(next, &setup.network).await.unwrap();
         store.create_run(RunHeader::new(next, Value::Null, &setup.network, 1, 1)).await.unwrap();
-        store.remove_run(late).await.unwrap();
+        _ = store.remove_runs(late).await;
         assert_eq!((setup.damage().await, setup.copies().len()), (vec![], 1));
     }
 }

@@ -127,23 +127,13 @@ async fn a_long_log_reads_the_same_at_once_and_by_refreshing() {
 async fn a_lost_or_damaged_record_is_not_the_end_of_the_log() {
     let ((folder, store), script) = (temporary(), Script::small());
     let history = script.run(&store, 3).await;
-    let log = files(&folder.path().join("log"));
-    let copy = files(&folder.path().join("headers")).remove(0);
+    let log = ["headers", "log"].map(|name| files(&folder.path().join(name))).concat();
     for (number, path) in log.iter().enumerate().take(log.len() - 1) {
         let sound = fs::read(path).unwrap();
         let mut flipped = sound.clone();
         flipped[sound.len() / 2] ^= 1;
         for spoilt in [None, Some(flipped), Some(Vec::new()), Some(fs::read(&log[number + 1]).unwrap())] {
             spoilt.as_ref().map_or_else(|| fs::remove_file(path), |bytes| fs::write(path, bytes)).unwrap();
-            let mut path = path;
-            if number == 0 {
-                // The copy of the header stands in, unless it is spoilt too.
-                fs::write(&copy, &sound).unwrap();
-                assert_eq!(store.existing_history().await.unwrap(), history);
-                let Some(bytes) = spoilt else { continue };
-                fs::write(&copy, bytes).unwrap();
-                path = &copy;
-            }
             let names_it =
                 |error| matches!(error, StoreError::DamagedLog { key, .. } if path.ends_with(&key));
             assert!(names_it(store.history().await.unwrap_err()));
@@ -170,10 +160,7 @@ async fn what_a_failed_fork_or_a_deleted_run_leaves_is_no_lost_log() {
     script.run(&store, 1).await;
     files(folder.path()).iter().for_each(|file| fs::remove_file(file).unwrap());
     let lineage = script.run(&parent, 1).await;
-    store.fork(script.header(), &parent, &lineage).await.unwrap();
-    for header in ["log", "headers"].iter().flat_map(|it| files(&folder.path().join(it))) {
-        fs::remove_file(header).unwrap();
-    }
+    store.copy_remaining_parts(&mut StateCopy::new(RunId::new(2), &parent, &lineage)).await.unwrap();
     assert_eq!(store.history().await, Ok(None));
 }
 

@@ -12,8 +12,7 @@ use serde_json::json;
 use tokio::sync::RwLock;
 
 use crate::fixture::*;
-use crate::late_requests::{Request, arrive_in_a_backup};
-use crate::replacing::{Fate, Place, Process, pause_at_each_call, wake_in_a_copy_that_has_gone_another_way};
+use crate::replacing::{Fate, Place, Process, pause_at_each_call};
 
 /// A test that harms the cluster has it to itself.
 static CLUSTER: RwLock<()> = RwLock::const_new(());
@@ -58,17 +57,11 @@ async fn versioning_that_is_turned_on_under_a_writer_ends_it_at_its_next_creatio
 
 #[tokio::test]
 #[ignore = "needs Ceph"]
-async fn a_run_stays_whole_if_a_policy_protects_some_of_it() {
+async fn a_run_stays_whole_if_a_policy_protects_it() {
     let _shared = CLUSTER.read().await;
     // The other gateways may hear of a policy a moment later.
     let gateway = variable("AWS_ENDPOINT_URL").split(',').next().unwrap().to_owned();
-    for (pattern, is_protected) in [
-        ("run/state/*", true),
-        ("*.part", true),
-        ("run/provenance/*.json", true),
-        ("run/provenance/*-note", true),
-        ("other/*", false),
-    ] {
+    for (pattern, is_protected) in [("run/*", true), ("*.json*", true), ("other/*", false)] {
         let name = format!("policy-{}", fastrand::u32(..));
         ask(&name, &["--request", "PUT"]);
         let store = Store::new(Arc::new(S3::at(&format!("{name}/run"), &gateway).unwrap().with_retries()), 1);
@@ -85,7 +78,7 @@ async fn a_run_stays_whole_if_a_policy_protects_some_of_it() {
         let policy = json!({ "Version": "2012-10-17", "Statement": [denial] }).to_string();
         ask(&format!("{name}?policy="), &["--request", "PUT", "--data", &policy]);
 
-        let removed = store.remove_run(store.run_objects(&[]).await.unwrap().unwrap()).await;
+        let removed = store.remove_runs(Some(RUN)).await;
         assert_eq!(removed.is_err(), is_protected, "{pattern}: {removed:?}");
         assert_eq!(spikes(&store).await.ok(), is_protected.then(|| script.recorded(2 * WINDOW)), "{pattern}");
     }
@@ -107,26 +100,7 @@ async fn a_process_that_is_paused_at_any_call_leaves_the_next_run_alone() {
         Box::new(move || bucket.clone())
     };
     for process in [Process::Launch, Process::Leader, Process::Repair, Process::Removal, Process::Reader] {
-        pause_at_each_call(place, process, RUN, &[Fate::Overwritten]).await;
-    }
-}
-
-#[tokio::test]
-#[ignore = "needs Ceph"]
-async fn a_paused_launch_leaves_alone_a_backup_that_was_put_back() {
-    let _shared = CLUSTER.read().await;
-    let bucket = Arc::new(bucket_at(&fresh_location()).with_retries());
-    wake_in_a_copy_that_has_gone_another_way(Box::new(move || bucket.clone())).await;
-}
-
-#[tokio::test]
-#[ignore = "needs Ceph"]
-async fn so_does_a_request_that_was_on_its_way() {
-    let _shared = CLUSTER.read().await;
-    let endpoints = variable("AWS_ENDPOINT_URL");
-    for request in [Request::Deletion, Request::Part, Request::Record, Request::AbandonedPart] {
-        let gateway = endpoints.split(',').next().unwrap();
-        arrive_in_a_backup(request, &fresh_location()["s3://".len()..], gateway).await;
+        pause_at_each_call(place, process, RUN, &[Fate::Retired, Fate::Overwritten]).await;
     }
 }
 

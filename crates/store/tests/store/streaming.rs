@@ -1,10 +1,9 @@
 //! Windows that come in many parts, and those of the first format, which came in one.
 
-use std::fs;
 
 use ranvier_model::{NeuronStates, Spike, Step};
 use ranvier_store::*;
-use serde_json::{Value, json};
+use serde_json::Value;
 
 use crate::fixture::*;
 use crate::tap::Tap;
@@ -176,30 +175,4 @@ async fn collection_spares_a_window_that_is_handed_over_until_a_later_epoch_void
         assert_eq!(store.append(&mut history, commit).await.is_err(), is_voided);
         assert_eq!(store.verify().await.unwrap().damage, []);
     }
-}
-
-#[tokio::test]
-async fn a_store_of_the_first_format_can_be_read() {
-    let ((folder, store), script) = (temporary(), Script { id: RunId::default(), ..Script::small() });
-    script.run(&store, 3).await;
-    for path in files(&folder.path().join("log")) {
-        let mut body = serde_json::from_slice::<Value>(&fs::read(&path).unwrap()).unwrap()["body"].take();
-        body["format"] = json!(1);
-        for kind in ["spikes", "state"] {
-            let shares =
-                body.pointer_mut(&format!("/record/commit/{kind}/shares")).and_then(Value::as_array_mut);
-            for share in shares.into_iter().flatten() {
-                *share = share[0].take();
-                share.as_object_mut().unwrap().retain(|field, _| !["name", "first_step"].contains(&&**field));
-            }
-        }
-        let body = body.to_string();
-        fs::write(
-            path,
-            format!("{{\"crc32\":\"{:08x}\",\"body\":{body}}}\n", crc32fast::hash(body.as_bytes())),
-        )
-        .unwrap();
-    }
-    assert!(spikes(&store).await.unwrap() == script.recorded(3 * WINDOW));
-    assert_eq!(store.verify().await.unwrap().damage, []);
 }

@@ -246,8 +246,9 @@ fn a_run_writes_no_record_and_deletes_no_state_before_all_earlier_files_are_dura
             }
         }
     }
-    // A header, its copy, an epoch and two commits, each of which names two parts from each of three machines.
-    assert_eq!((records, parts, deletions), (5, 12, 3));
+    // The start of the run log, an epoch and two commits, each of which names two parts from each of three machines. The
+    // header is written as a part is.
+    assert_eq!((records, parts, deletions), (4, 13, 3));
 }
 
 #[test]

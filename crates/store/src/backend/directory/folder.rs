@@ -129,6 +129,14 @@ impl Folder {
         })
     }
 
+    /// The names in it, with the length of each file.
+    pub fn sizes(&self) -> io::Result<Vec<(String, u64)>> {
+        let size =
+            |name: &str| fstatat(&self.0, name, AtFlags::AT_SYMLINK_NOFOLLOW).ok().map(|it| it.st_size);
+        let sized = |name: String| size(&name).map(|bytes| (name, bytes.unsigned_abs()));
+        Ok(self.open_folder(".")?.names(false)?.into_iter().filter_map(sized).collect())
+    }
+
     /// Fails unless it is empty.
     pub fn remove_folder(&self, name: &str) -> io::Result<()> {
         Ok(unlinkat(&self.0, name, UnlinkatFlags::RemoveDir)?)

@@ -22,7 +22,7 @@ use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
-use std::{fmt, path, slice};
+use std::{fmt, path};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -37,9 +37,8 @@ use self::sharing::{Readers, is_open_to_readers, share};
 use self::temp_file::TempFile;
 use self::way::{Intent, Way};
 pub use self::way::{check_links_to, follow_links_to};
-use super::landmark::{HEAD, Landmark};
 use super::{Access, Backend, BackendError, Creation, FileCheck};
-use crate::layout::{LOG, is_secret, name_in, parse_part_name};
+use crate::layout::is_secret;
 
 /// Linux's number for the error that ceph-fuse gives once its server has evicted it.
 const ESHUTDOWN: i32 = 108;
@@ -64,10 +63,8 @@ pub struct Directory {
     anchored: Arc<Mutex<HashSet<PathBuf>>>,
     seen: Arc<Root>,
     way: Arc<Way>,
-    /// Only the handle of a launch or a repair has one.
-    landmark: Option<Arc<Landmark>>,
-    /// The root, if it is not to be looked up again.
-    pinned: Option<Arc<Folder>>,
+    /// For how long a root that is missing counts as away.
+    patience: Duration,
     reads_past_bad_sectors: bool,
 }
 
@@ -80,8 +77,7 @@ impl Directory {
             anchored: Arc::default(),
             seen: Arc::default(),
             way: Arc::default(),
-            landmark: None,
-            pinned: None,
+            patience: Duration::ZERO,
             reads_past_bad_sectors: false,
         }
     }
@@ -118,34 +114,14 @@ impl Directory {
     }
 
     fn open_root(&self) -> io::Result<Folder> {
-        if let Some(root) = &self.pinned {
-            return root.open_folder(".");
-        }
-        self.seen.open(&self.root, if self.landmark.is_some() { PATIENCE } else { Duration::ZERO })
+        self.seen.open(&self.root, self.patience)
     }
 
-    /// The root, in which the object with this `name` is about to be written or deleted.
-    fn open_root_to_change(&self, name: &str) -> io::Result<Folder> {
+    /// The root, in which an object is about to be written or deleted.
+    fn open_root_to_change(&self) -> io::Result<Folder> {
         let root = self.open_root()?;
         self.way.check(&root, &self.root, Intent::Adding)?;
-        self.check_landmark(&root, name)?;
         Ok(root)
-    }
-
-    fn check_landmark(&self, root: &Folder, name: &str) -> io::Result<()> {
-        let Some(record) = self.landmark.as_ref().and_then(|it| it.guarding(name)) else { return Ok(()) };
-        let file = root.open_folder(LOG).and_then(|log| log.open_file(name_in(&record.key)));
-        let found = if_found(file.and_then(|file| read(file, HEAD)))?;
-        record.check(found).map_err(|why| io::Error::new(ErrorKind::InvalidData, why))
-    }
-
-    /// Takes a record that another has written for the landmark, unless it belongs to a copy that has gone another way.
-    fn move_landmark_to(&self, key: &str, log: &Folder) -> io::Result<()> {
-        let Some(landmark) = self.landmark.as_ref().filter(|_| Landmark::can_be(key)) else { return Ok(()) };
-        let head = if_found(log.open_file(name_in(key)).and_then(|file| read(file, HEAD)))?;
-        self.check_landmark(&self.open_root()?, key)?;
-        head.iter().for_each(|head| landmark.note(key, head));
-        Ok(())
     }
 
     /// Opening each folder on the way also makes an NFS client forget what it remembers of the names in them.
@@ -228,7 +204,7 @@ impl Directory {
         let (target, folders) = names.split_last().ok_or(ErrorKind::IsADirectory)?;
         self.anchor(&self.root)?;
         // The root is made only once. What was written to a second one would be missing if the first came back.
-        let root = if_found(self.open_root_to_change(target))?;
+        let root = if_found(self.open_root_to_change())?;
         let root = root.ok_or_else(|| io::Error::new(ErrorKind::InvalidData, VANISHED))?;
         let (mut path, mut folder) = (self.root.to_path_buf(), None);
         for name in folders {
@@ -241,10 +217,6 @@ impl Directory {
         };
         let temp_file = TempFile::new(folder.map_or_else(|| root.try_clone(), Ok)?, target, mode)?;
         _ = share(temp_file.as_file(), root.as_file(), readers);
-        // If we have been paused, a removal may have ended meanwhile. One that comes from now on finds this file.
-        if parse_part_name(target).is_some() {
-            self.check_landmark(&root, target)?;
-        }
         Ok(temp_file)
     }
 }
@@ -257,14 +229,7 @@ impl Backend for Directory {
     }
 
     async fn create(&self, key: &str, bytes: Bytes) -> Result<Creation, BackendError> {
-        self.at("create", key, move |this, names| {
-            let creation = this.temp_file(names)?.write(slice::from_ref(&bytes))?.link()?;
-            if creation == Creation::Created {
-                this.landmark.iter().for_each(|landmark| landmark.note(&names.join("/"), &bytes));
-            }
-            Ok(creation)
-        })
-        .await
+        self.at("create", key, move |this, names| this.temp_file(names)?.write(&[bytes])?.link()).await
     }
 
     /// A file that is there stays, because replacing it would fail a reader on another NFS client.
@@ -286,18 +251,9 @@ impl Backend for Directory {
         Some(self.root.join(key))
     }
 
-    /// That caller is a launch. It waits for a directory that is moved away and back, and leaves any copy of it alone.
+    /// That caller is a launch. It waits for a directory that is moved away and back.
     fn without_retries(&self) -> Option<Arc<dyn Backend>> {
-        self.with_landmark()
-    }
-
-    fn with_landmark(&self) -> Option<Arc<dyn Backend>> {
-        Some(Arc::new(Self { landmark: Some(Arc::default()), ..self.clone() }))
-    }
-
-    async fn pinned(&self) -> Result<Option<Arc<dyn Backend>>, BackendError> {
-        let root = self.at("read", "", |this, _| if_found(this.open_root())).await?;
-        Ok(root.map(|root| Arc::new(Self { pinned: Some(root.into()), ..self.clone() }) as _))
+        Some(Arc::new(Self { patience: PATIENCE, ..self.clone() }))
     }
 
     async fn access(&self, key: &str) -> Result<Option<(Access, u64)>, BackendError> {
@@ -411,7 +367,7 @@ impl Backend for Directory {
                 // A read-only mount has nothing to sync. But a file system that we have written to was not mounted so.
                 Err(_) if this.anchored().is_empty() && folder.is_read_only_by_choice() => Ok(()),
                 Err(_) => Err(io::Error::new(ErrorKind::InvalidData, HAS_FAILED)),
-                Ok(()) => this.move_landmark_to(&names.join("/"), &folder),
+                Ok(()) => Ok(()),
             }
         })
         .await
@@ -459,10 +415,15 @@ impl Backend for Directory {
         Ok(self.at("list", folder, list).await?.unwrap_or_default())
     }
 
+    async fn sizes(&self, folder: &str) -> Result<Vec<(String, u64)>, BackendError> {
+        let list = |this: &Self, names: &[&str]| if_found(this.open_folder(names).and_then(|it| it.sizes()));
+        Ok(self.at("list", folder, list).await?.unwrap_or_default())
+    }
+
     async fn delete(&self, key: &str) -> Result<(), BackendError> {
         self.at("delete", key, |this, names| {
             let (name, folders) = names.split_last().ok_or(ErrorKind::IsADirectory)?;
-            let folder = this.open_root_to_change(name).and_then(|root| root.open_below(folders));
+            let folder = this.open_root_to_change().and_then(|root| root.open_below(folders));
             if_found(folder.and_then(|folder| folder.remove_file(name))).map(drop)
         })
         .await

@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use super::folder::Folder;
-use crate::layout::{FIRST_RECORD, LOG};
+use crate::layout::{HEADERS, LOG};
 
 /// So long a launch waits for a directory that has been moved or deleted, before it takes its run for gone.
 pub const PATIENCE: Duration = Duration::from_secs(8);
@@ -40,7 +40,9 @@ impl Root {
             (Ok(root), last) => {
                 let device = root.as_file().metadata()?.dev();
                 // A file system may come back under another number.
-                if last.as_ref().is_some_and(|last| last.device != device) && root.open_folder(LOG).is_err() {
+                if last.as_ref().is_some_and(|last| last.device != device)
+                    && [HEADERS, LOG].iter().all(|it| root.open_folder(it).is_err())
+                {
                     return Err(unmounted());
                 }
                 let known = last.filter(|last| last.device == device).map(|last| last.place);
@@ -51,7 +53,7 @@ impl Root {
             (Err(error), Some(last)) if error.kind() == ErrorKind::NotFound => {
                 // The links that led to it may have been deleted with it.
                 let is_deleted = || {
-                    !last.place.join(FIRST_RECORD).exists()
+                    [HEADERS, LOG].iter().all(|folder| !last.place.join(folder).exists())
                         && nearest_device(&last.place) == Some(last.device)
                 };
                 if nearest_device(path) != Some(last.device) && !is_deleted() {

@@ -4,7 +4,7 @@
 //! that time in its `Date` header. The S3 client can only sign by this machine's clock, so where that is far off we
 //! sign its requests again on their way out.
 
-use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, SystemTime};
 
@@ -23,31 +23,17 @@ use object_store::{ClientOptions, CredentialProvider};
 /// With an offset up to this, the client's own signature is left as it is.
 const HARMLESS_OFFSET_MS: i64 = 60_000;
 
-/// Ceph refuses a deletion if its object was written in a later second than this header says.
-const UNMODIFIED_SINCE: &str = "x-amz-delete-if-unmodified-since";
-
-tokio::task_local! {
-    /// The value of that header for a request, since the S3 client cannot be given one.
-    pub static UNMODIFIED_SINCE_UNIX_S: u64;
-}
-
 /// The service's clock, as far as its answers have shown it.
 #[derive(Debug, Default)]
 pub struct ServiceClock {
     /// How far it is ahead of this machine's.
     offset_ms: AtomicI64,
-    is_of_ceph: AtomicBool,
 }
 
 impl ServiceClock {
     /// The service's time.
     pub fn unix_ms(&self) -> u64 {
         (local_unix_ms() + self.offset_ms.load(Relaxed)).max(0) as u64
-    }
-
-    /// Whether the service is Ceph. That shows once an object has been read.
-    pub fn is_of_ceph(&self) -> bool {
-        self.is_of_ceph.load(Relaxed)
     }
 
     /// Builds a client that keeps this clock up to date, and signs by it.
@@ -82,7 +68,6 @@ impl Signer {
         let mut scope = field("Credential=")?.rsplit('/').skip(1);
         let (service, region) = (scope.next()?, scope.next()?);
         let signed = field("SignedHeaders=")?.split(';').filter(|&name| name != "x-amz-date");
-        let signed = signed.chain([UNMODIFIED_SINCE]);
 
         let provider = self.credentials.get()?.upgrade()?;
         let AwsCredential { key_id, secret_key, token } = &*provider.get_credential().await.ok()?;
@@ -120,18 +105,11 @@ struct SigningClient {
 impl SigningClient {
     async fn send(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let clock = &self.signer.clock;
-        let condition =
-            UNMODIFIED_SINCE_UNIX_S.try_with(|unix_s| format!("{unix_s}.0").try_into().ok()).ok().flatten();
-        let has_condition = condition.is_some();
-        if let Some(value) = condition {
-            request.headers_mut().insert(UNMODIFIED_SINCE, value);
-        }
-        if has_condition || clock.offset_ms.load(Relaxed).abs() > HARMLESS_OFFSET_MS {
+        if clock.offset_ms.load(Relaxed).abs() > HARMLESS_OFFSET_MS {
             self.signer.sign_again(&mut request).await;
         }
         let sent_ms = local_unix_ms();
         let response = self.http.execute(request).await?;
-        clock.is_of_ceph.fetch_or(response.headers().contains_key("x-rgw-object-type"), Relaxed);
         let date =
             response.headers().get("date").and_then(|it| httpdate::parse_http_date(it.to_str().ok()?).ok());
         if let Some(date) = date {

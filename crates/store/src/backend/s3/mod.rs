@@ -1,10 +1,8 @@
 //! A store in an S3 bucket, behind one or more gateways.
 
 mod clock;
-mod copies;
 mod gateways;
 mod multipart;
-mod rights;
 #[cfg(test)]
 mod tests;
 mod versioning;
@@ -13,7 +11,6 @@ use std::{fmt, ops::Range, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
@@ -27,7 +24,6 @@ use tokio::time::{Instant, sleep};
 
 use self::clock::ServiceClock;
 use self::gateways::{Failure, Gateways, root_cause};
-use super::landmark::Landmark;
 use super::{Backend, BackendError, Creation, FileCheck};
 use crate::backend::CALLS_IN_FLIGHT;
 
@@ -47,8 +43,6 @@ pub struct S3 {
     fences_versions: Arc<OnceCell<()>>,
     /// For how long a call that no gateway has served is tried again.
     patience: Duration,
-    /// Only the handle of a launch or a repair has one.
-    landmark: Option<Arc<Landmark>>,
 }
 
 impl S3 {
@@ -101,7 +95,6 @@ impl S3 {
             has_key,
             fences_versions: Arc::default(),
             patience: Duration::ZERO,
-            landmark: None,
         })
     }
 
@@ -246,24 +239,13 @@ impl Backend for S3 {
     async fn put(&self, key: &str, chunks: Vec<Bytes>) -> Result<(), BackendError> {
         let (path, payload) = (self.path(key), PutPayload::from_iter(chunks));
         if payload.content_length() > multipart::PIECE_BYTES {
-            self.check_landmark(key).await?;
             return self.put_multipart(key, payload).await;
-        }
-        // However late it arrives, the write must not replace a part that a copy has committed since.
-        if self.record_guarding(key).is_some()
-            && self.create_by_landmark(key, &payload).await? == Creation::Created
-        {
-            return Ok(());
         }
         self.call(payload.content_length() as u64, |s3| s3.put(&path, payload.clone())).await.map(drop)
     }
 
     async fn create(&self, key: &str, bytes: Bytes) -> Result<Creation, BackendError> {
-        let creation = self.create_by_landmark(key, &bytes.clone().into()).await?;
-        if creation == Creation::Created {
-            self.landmark.iter().for_each(|landmark| landmark.note(key, &bytes));
-        }
-        Ok(creation)
+        self.put_if_absent(key, &bytes.into(), Attributes::new()).await
     }
 
     async fn upload(
@@ -275,27 +257,12 @@ impl Backend for S3 {
         self.put_file(key, file, check).await
     }
 
-    async fn check_removal(&self, keys: &[String]) -> Result<(), BackendError> {
-        self.check_right_to_delete(keys).await
-    }
-
     async fn overwrite(&self, key: &str, bytes: Bytes) -> Result<(), BackendError> {
         self.put(key, vec![bytes]).await
     }
 
     fn without_retries(&self) -> Option<Arc<dyn Backend>> {
-        Some(Arc::new(Self { patience: Duration::ZERO, landmark: Some(Arc::default()), ..self.clone() }))
-    }
-
-    fn with_landmark(&self) -> Option<Arc<dyn Backend>> {
-        Some(Arc::new(Self { landmark: Some(Arc::default()), ..self.clone() }))
-    }
-
-    async fn take_back_late_writes(&self) {
-        let unconfirmed = self.landmark.as_ref().and_then(|it| it.unconfirmed().first().cloned());
-        if let Some(key) = unconfirmed {
-            _ = self.check_landmark(&key).await;
-        }
+        Some(Arc::new(Self { patience: Duration::ZERO, ..self.clone() }))
     }
 
     fn unix_ms(&self) -> Option<u64> {
@@ -309,12 +276,8 @@ impl Backend for S3 {
             .map(|found| found.meta.last_modified.timestamp_millis().max(0).cast_unsigned()))
     }
 
-    /// S3 shows an object only once it is durable. So there is only the landmark to move.
-    async fn make_durable(&self, key: &str) -> Result<(), BackendError> {
-        if let Some(landmark) = self.landmark.as_ref().filter(|_| Landmark::can_be(key)) {
-            let (head, _) = try_join(self.certain_head_of(key), self.check_landmark(key)).await?;
-            head.iter().for_each(|head| landmark.note(key, head));
-        }
+    /// S3 shows an object only once it is durable.
+    async fn make_durable(&self, _key: &str) -> Result<(), BackendError> {
         Ok(())
     }
 
@@ -342,6 +305,12 @@ impl Backend for S3 {
         self.list_between(folder, "", None, false).await
     }
 
+    async fn sizes(&self, folder: &str) -> Result<Vec<(String, u64)>, BackendError> {
+        let folder = &self.path(folder);
+        let objects = self.call(0, |s3| s3.list_with_delimiter(Some(folder))).await?.objects;
+        Ok(objects.iter().filter_map(|it| Some((it.location.filename()?.to_owned(), it.size))).collect())
+    }
+
     async fn list_after(&self, folder: &str, name: &str) -> Result<Vec<String>, BackendError> {
         self.list_between(folder, name, None, true).await
     }
@@ -355,7 +324,8 @@ impl Backend for S3 {
     }
 
     async fn delete(&self, key: &str) -> Result<(), BackendError> {
-        self.delete_by_landmark(key).await
+        self.abort_if_marker(key).await?;
+        self.delete_object(key).await
     }
 }
 

@@ -51,7 +51,6 @@ pub fn client_of(gateways: usize, service: impl HttpConnector + Clone) -> S3 {
         has_key: true,
         fences_versions: Arc::default(),
         patience: Duration::ZERO,
-        landmark: None,
     }
 }
 

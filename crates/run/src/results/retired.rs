@@ -1,0 +1,156 @@
+//! The runs that others have replaced in a store: listing them, trimming the older ones, and bringing one back.
+
+use bytesize::ByteSize;
+use futures::{StreamExt, TryStreamExt, stream};
+use ranvier_epoch::Timing;
+use ranvier_model::Step;
+use ranvier_store::{Kept, LogSummary, RetiredRun, RunId, Store, StoreError};
+use serde::Serialize;
+
+use super::repair::repair;
+use super::source::other_numerics;
+use crate::{Error, host};
+
+/// So many of the latest retired runs stay whole.
+const KEPT_WHOLE: usize = 2;
+
+const RUNS_AT_ONCE: usize = 16;
+
+/// What `ranvier status` shows of a retired run. Scripts rely on these fields' names.
+#[derive(Clone, Debug, Serialize)]
+pub struct RetiredReport {
+    /// Its name for `ranvier restore`.
+    pub run: String,
+    /// What it takes in the store.
+    pub bytes: u64,
+    /// False if `restore` has to compute its results again.
+    pub whole: bool,
+    /// Its model's name. This and the next two are `None` if its log cannot be read.
+    pub model: Option<String>,
+    /// The seed from which its random numbers derive.
+    pub seed: Option<u64>,
+    /// The time through which it was saved.
+    pub committed_ms: Option<f64>,
+    /// When it was first launched.
+    pub launched_unix_ms: Option<u64>,
+    /// Who launched it.
+    pub user: Option<String>,
+    /// The command line of that launch.
+    pub command: Option<String>,
+    /// What a person has written about it.
+    pub note: Option<String>,
+}
+
+/// Describes the retired runs in a store, the latest first.
+pub async fn retired_runs(store: &Store) -> Result<Vec<RetiredReport>, StoreError> {
+    let retired = store.runs().await?.retired;
+    if retired.is_empty() {
+        return Ok(Vec::new());
+    }
+    let bytes = store.bytes_by_run().await?;
+    let describe = async |RetiredRun { id, kept }| {
+        let log = match store.of_run(id).existing_summary().await {
+            Err(error) if error.is_transient() => return Err(error),
+            log => log.ok(),
+        };
+        let provenance = store.provenance(id).await?;
+        let (header, launch) = (log.as_ref().map(LogSummary::header), provenance.launches.first());
+        Ok(RetiredReport {
+            run: id.to_string(),
+            bytes: bytes.get(&id).copied().unwrap_or_default(),
+            whole: kept != Kept::Trimmed,
+            model: header.map(|header| header.model["name"].as_str().unwrap_or("model").to_owned()),
+            seed: header.map(|header| header.seed),
+            committed_ms: log.as_ref().map(|log| log.header().time_grid().ms(log.committed())),
+            launched_unix_ms: launch.map(|launch| launch.unix_ms),
+            user: launch.map(|launch| launch.user.clone()),
+            command: launch.map(|launch| launch.command.clone()),
+            note: provenance.note,
+        })
+    };
+    stream::iter(retired).map(describe).buffered(RUNS_AT_ONCE).try_collect().await
+}
+
+/// Trims the retired runs but for the latest, and deletes garbage. If any runs are retired, it gives a sentence for the user
+/// that says what they take.
+pub async fn tidy(store: &Store) -> Result<Option<String>, Error> {
+    let mut older = Vec::new();
+    for run in store.runs().await?.retired.into_iter().skip(KEPT_WHOLE) {
+        if run.kept != Kept::Trimmed && can_be_computed_again(store, run.id).await.unwrap_or(false) {
+            older.push(run.id);
+        }
+    }
+    store.trim(&older, KEPT_WHOLE).await?;
+    store.collect_runs().await?;
+    let retired = store.runs().await?.retired;
+    if retired.is_empty() {
+        return Ok(None);
+    }
+    let bytes = store.bytes_by_run().await?;
+    let size = ByteSize(retired.iter().filter_map(|run| bytes.get(&run.id)).sum());
+    let runs = match retired.len() {
+        1 => format!("the retired run takes {size}; `ranvier restore {store}` brings it back"),
+        count => {
+            format!("{count} retired runs take {size}; `ranvier restore {store}` brings the latest back")
+        }
+    };
+    Ok(Some(format!("{runs}, and `ranvier remove {store} --retired` frees the room")))
+}
+
+/// Whether [`restore`] could give this run its parts again, with this release and on this machine.
+async fn can_be_computed_again(store: &Store, run: RunId) -> Result<bool, StoreError> {
+    let store = store.of_run(run);
+    let log = store.existing_summary().await?;
+    let timing = log.last_commit().map(Timing::of).unwrap_or_default();
+    let fits = timing.peak_rss_bytes.saturating_mul(timing.update_us.len() as u64) <= host::memory_bytes();
+    Ok(fits && other_numerics(log.header()).is_none() && store.has_sound_sources().await?)
+}
+
+/// The run in `store` whose identity begins with `name`, or else the latest retired one.
+pub async fn run_to_restore(store: &Store, name: Option<&str>) -> Result<RunId, Error> {
+    let runs = store.runs().await?;
+    let Some(name) = name else {
+        let none = || Error::Refused(format!("there is no retired run in {store}"));
+        return runs.retired.first().map(|run| run.id).ok_or_else(none);
+    };
+    match Vec::from_iter(runs.all().filter(|run| run.to_string().starts_with(name)))[..] {
+        [run] => Ok(run),
+        [] => Err(Error::Refused(format!("there is no run {name} in {store}; `ranvier status` lists them"))),
+        _ => {
+            Err(Error::Refused(format!("several runs in {store} begin with `{name}`; give more of the name")))
+        }
+    }
+}
+
+/// Makes `run` the current one, and gives the run that it has retired. What the store has not kept is computed first, so
+/// nothing changes if that fails. Meanwhile `on_window` is told the step that has been reached, and the last.
+pub async fn restore(
+    store: &Store,
+    run: RunId,
+    mut on_window: impl FnMut(Step, Step),
+) -> Result<Option<RunId>, Error> {
+    let (runs, its_own) = (store.runs().await?, store.of_run(run));
+    let is_computable = async || Ok::<_, Error>(other_numerics(its_own.existing_summary().await?.header()));
+    match runs.kept_of(run) {
+        None | Some(Kept::Whole) => {}
+        Some(kept) => match is_computable().await? {
+            Some(difference) if kept == Kept::Trimmed => {
+                return Err(Error::Refused(format!(
+                    "only the log of that run was kept, and {difference}; restore it with the release that made it"
+                )));
+            }
+            Some(_) => {}
+            None => {
+                store.reopen(run).await?;
+                let verification = its_own.verify().await?;
+                let last = verification.history.committed();
+                repair(&its_own, &verification, |end| on_window(end, last)).await?;
+            }
+        },
+    }
+    let replaced = store.runs().await?.current;
+    if store.restore(run, replaced).await? != Some(run) {
+        return Err(Error::Refused(format!("another run has begun in {store} meanwhile; restore again")));
+    }
+    Ok(replaced.filter(|&it| it != run))
+}

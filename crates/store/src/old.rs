@@ -1,0 +1,75 @@
+//! What it takes to read the formats 1 to 3.
+//!
+//! Such a store has no run log, and its records name none before them. Its run's header is [`FIRST_RECORD`], of which
+//! format 3 keeps a copy where format 4 has its header. In formats 1 and 2 no name begins with an identity. In format 1 a
+//! share has one part at most, which has no name, and its state has no columns.
+
+use serde::de::IgnoredAny;
+use serde::{Deserialize, Deserializer};
+
+use crate::layout::record_key;
+use crate::seal::unseal;
+use crate::{Part, Parts, Result, RunId, Store};
+
+/// The run header.
+pub const FIRST_RECORD: &str = "log/0000000000.json";
+
+/// How the names of the marks begin that format 3 has left among the probes.
+pub const MARKS: [&str; 4] = ["being-removed", "being-forked", "discarded-by-", "run-removed"];
+
+/// As much of a first record as can be read in every format.
+#[derive(Deserialize)]
+struct AnyFirstRecord {
+    writer: String,
+    record: AnyRecord,
+}
+
+#[derive(Deserialize)]
+struct AnyRecord {
+    genesis: AnyHeader,
+}
+
+#[derive(Deserialize)]
+struct AnyHeader {
+    id: Option<RunId>,
+}
+
+impl Store {
+    /// The run whose header is the first record. A run of format 1 or 2 that has lost it still shows by its record 1.
+    pub(crate) async fn old_run(&self) -> Result<Option<RunId>> {
+        let (nameless, second) = (RunId::default(), record_key(RunId::default(), 1));
+        let (first, second) =
+            futures::future::try_join(self.get_sealed(FIRST_RECORD), self.get_sealed(&second)).await?;
+        Ok(match first.and_then(|bytes| unseal(&bytes).ok()) {
+            Some(AnyFirstRecord { writer, record }) => {
+                Some(record.genesis.id.unwrap_or_else(|| RunId::of_old_run(&writer)))
+            }
+            None => second.filter(|bytes| unseal::<IgnoredAny>(bytes).is_ok()).map(|_| nameless),
+        })
+    }
+}
+
+/// Whether this is one of the objects without which nothing shows whose the others are. They are deleted last.
+pub fn shows_its_run(key: &str) -> bool {
+    key == FIRST_RECORD || key == record_key(RunId::default(), 1)
+}
+
+/// In format 1 a share had one part or `null`, and not a list.
+pub fn parts_by_share<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Vec<Part>>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged)]
+    enum Listed {
+        Several(Vec<Part>),
+        AtMostOne(Option<Part>),
+    }
+    let parts = |listed| match listed {
+        Listed::Several(parts) => parts,
+        Listed::AtMostOne(part) => Vec::from_iter(part),
+    };
+    Ok(Vec::deserialize(deserializer)?.into_iter().map(parts).collect())
+}
+
+/// Whether this state is of format 1, so that only its checksums and its neurons can be checked.
+pub fn has_no_columns(state: &Parts) -> bool {
+    state.shares.iter().flatten().any(|part| part.name.is_none())
+}

@@ -1,0 +1,113 @@
+//! Appending to the run log: beginning, restoring and trimming runs.
+
+use super::{Kept, RetiredRun, Runs};
+use crate::layout::header_key;
+use crate::{History, Result, RunHeader, RunId, Store, StoreError};
+
+impl Runs {
+    fn make_current(&mut self, run: RunId) {
+        self.retired.retain(|it| it.id != run);
+        if let Some(id) = self.current.replace(run) {
+            self.retired.insert(0, RetiredRun { id, kept: Kept::Whole });
+        }
+    }
+}
+
+impl Store {
+    /// Begins a run, unless the store has a current one that this handle is not [replacing](Store::replacing). The caller
+    /// must check that the header in the returned history is the one that it wanted.
+    ///
+    /// If this gives [`StoreError::RunGone`], the header's identity is spent, and the next try needs another.
+    pub async fn create_run(&self, header: RunHeader) -> Result<History> {
+        let (run, key, bytes) = (header.id, header_key(header.id), self.encode_header(header));
+        if self.run_id().await?.is_none() {
+            self.backend.put(&key, vec![bytes.clone()]).await?;
+            let begin = |runs: &mut Runs| {
+                if runs.current.is_none_or(|it| Some(it) == self.replaced) && !runs.has(run) {
+                    // After a whole removal, only this handle still knows that the run has been here.
+                    if runs.deleted.contains(&run) || self.seen().begun == Some(run) {
+                        return Err(self.gone());
+                    }
+                    runs.make_current(run);
+                }
+                Ok(())
+            };
+            let runs = self.change_runs(begin).await?;
+            if !runs.has(run) {
+                _ = self.backend.delete(&key).await;
+            } else if !self.exists(&key).await? {
+                // A whole removal has come and gone between the header and the record.
+                self.backend.put(&key, vec![bytes]).await?;
+            }
+        }
+        self.history().await?.ok_or_else(|| self.gone())
+    }
+
+    /// Writes the header of a run that is to have some records before it is [made current](Store::restore), and gives a handle
+    /// on which they can be appended. From the first of them on it counts as retired.
+    pub async fn draft_run(&self, header: RunHeader) -> Result<(Store, History)> {
+        // Without a record, the current run is only the one that has come furthest.
+        let record = |runs: &mut Runs| {
+            runs.has_unrecorded = false;
+            Ok(())
+        };
+        self.change_runs(record).await?;
+        self.backend.put(&header_key(header.id), vec![self.encode_header(header.clone())]).await?;
+        Ok((Self { is_of_a_launch: false, ..self.of_run(header.id) }, History::new(header)))
+    }
+
+    /// Makes a retired run the current one, if that is still `replacing`, which is retired in its turn. Gives the run that
+    /// is current afterwards. A run that is not whole must have been [reopened](Store::reopen) and repaired.
+    pub async fn restore(&self, run: RunId, replacing: Option<RunId>) -> Result<Option<RunId>> {
+        let restore = |runs: &mut Runs| {
+            match runs.kept_of(run) {
+                _ if runs.current != replacing || runs.current == Some(run) => {}
+                None => return Err(self.gone()),
+                Some(Kept::Trimmed) => {
+                    return Err(StoreError::RunTrimmed { location: self.to_string(), run });
+                }
+                Some(Kept::Whole | Kept::Unchecked) => runs.make_current(run),
+            }
+            Ok(())
+        };
+        Ok(self.change_runs(restore).await?.current)
+    }
+
+    /// Declares the parts of these runs to be garbage, unless they are current or among the `latest` retired ones. The caller
+    /// must be able to compute them again. [`Store::collect_runs`] deletes them.
+    pub async fn trim(&self, chosen: &[RunId], latest: usize) -> Result<()> {
+        let trim = |runs: &mut Runs| {
+            let older = runs.retired.iter_mut().skip(latest);
+            older.filter(|run| chosen.contains(&run.id)).for_each(|run| run.kept = Kept::Trimmed);
+            Ok(())
+        };
+        self.change_runs(trim).await.map(drop)
+    }
+
+    /// Lets a trimmed run have parts again.
+    pub async fn reopen(&self, run: RunId) -> Result<()> {
+        let reopen = |runs: &mut Runs| {
+            let trimmed = runs.retired.iter_mut().filter(|it| it.id == run && !it.is_whole());
+            trimmed.for_each(|it| it.kept = Kept::Unchecked);
+            Ok(())
+        };
+        self.change_runs(reopen).await.map(drop)
+    }
+
+    /// Appends records until `change` finds nothing left to change. So it does not matter who has won a number, or
+    /// whether the answer to an earlier try was lost.
+    pub(super) async fn change_runs(&self, change: impl Fn(&mut Runs) -> Result<()>) -> Result<Runs> {
+        loop {
+            let before = self.runs().await?;
+            let mut runs = before.clone();
+            change(&mut runs)?;
+            if runs == before {
+                return Ok(runs);
+            }
+            let current = runs.current;
+            if self.record_runs(runs).await? {
+                self.seen().begun = current;
+            }
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! Which runs a store holds, and which of them is the current one.
+//!
+//! A store has no compare-and-swap, so this is a second numbered log, the *run log*. Each of its records is made by
+//! create-if-absent and holds the whole answer, so a reader needs only the last. The names of a run's objects begin with
+//! its identity. So runs lie side by side, and no call for one can touch another, however late it comes.
+
+mod changing;
+mod log;
+mod objects;
+mod removal;
+
+use std::collections::BTreeSet;
+use std::sync::{MutexGuard, PoisonError};
+
+use futures::future::{try_join, try_join_all, try_join3};
+use serde::{Deserialize, Serialize};
+
+use self::log::Tip;
+use crate::layout::{HEADERS, header_key, is_header, owner_of, record_key};
+use crate::{Result, RunId, Store, StoreError};
+
+/// The runs in a store.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Runs {
+    /// The run that commands mean unless they name another. Only this one is ever taken further.
+    pub current: Option<RunId>,
+    /// The runs that have been replaced, the latest first.
+    pub retired: Vec<RetiredRun>,
+    /// Their objects are garbage, and they never become current. Some are launches that never began their run.
+    deleted: BTreeSet<RunId>,
+    /// The record that says so.
+    #[serde(skip)]
+    tip: Tip,
+    /// Whether some of the runs were found in the store, and are not in that record.
+    #[serde(skip)]
+    has_unrecorded: bool,
+}
+
+/// A run that another has replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetiredRun {
+    /// Its identity.
+    pub id: RunId,
+    /// How much of it the store has.
+    pub kept: Kept,
+}
+
+/// How much a store has of a retired run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kept {
+    /// All that it had committed.
+    Whole,
+    /// Its log, its lists, its inputs and the state from which it was forked. Its other parts are garbage.
+    Trimmed,
+    /// Its parts are no garbage, but some may be missing: it is being computed again, or no record has named it before.
+    Unchecked,
+}
+
+impl RetiredRun {
+    /// Whether it can be restored without computing anything.
+    pub fn is_whole(&self) -> bool {
+        self.kept == Kept::Whole
+    }
+}
+
+impl Runs {
+    /// The current run, and then the retired ones.
+    pub fn all(&self) -> impl Iterator<Item = RunId> {
+        self.current.into_iter().chain(self.retired.iter().map(|run| run.id))
+    }
+
+    /// Whether the run is current or retired.
+    pub fn has(&self, run: RunId) -> bool {
+        self.all().any(|it| it == run)
+    }
+
+    /// `None` unless the run is retired.
+    pub fn kept_of(&self, run: RunId) -> Option<Kept> {
+        self.retired.iter().find(|it| it.id == run).map(|it| it.kept)
+    }
+
+    /// Whether the run is current, retired or deleted.
+    pub(crate) fn knows(&self, run: RunId) -> bool {
+        self.has(run) || self.deleted.contains(&run)
+    }
+}
+
+/// What a handle and its clones remember of the run log.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Seen {
+    /// The last record that was read.
+    tip: Tip,
+    /// The current run by that record.
+    current: Option<RunId>,
+    /// The current run by the last record that they have written.
+    begun: Option<RunId>,
+}
+
+impl Store {
+    /// Reads which runs the store holds.
+    pub async fn runs(&self) -> Result<Runs> {
+        let listing = async { Ok(self.backend.list(HEADERS).await?) };
+        let (mut runs, names, old) = try_join3(self.recorded_runs(), listing, self.old_run()).await?;
+        let headers = names.iter().filter(|name| is_header(name)).filter_map(|name| owner_of(name));
+        let found: BTreeSet<_> = headers.chain(old).collect();
+        // A store that was too full for a record has deleted retired runs without one.
+        for RetiredRun { id, .. } in runs.retired.clone() {
+            if !found.contains(&id) && !self.exists(&header_key(id)).await? {
+                runs.retired.retain(|run| run.id != id);
+            }
+        }
+        let unknown: Vec<_> = found.into_iter().filter(|&run| !runs.knows(run)).collect();
+        self.take_in(&mut runs, &unknown, old).await?;
+        let mut seen = self.seen();
+        (seen.tip, seen.current) = (runs.tip, runs.current);
+        Ok(runs)
+    }
+
+    /// The identity of the current run, unless there is none or this handle is [replacing](Store::replacing) it.
+    pub async fn run_id(&self) -> Result<Option<RunId>> {
+        Ok(self.runs().await?.current.filter(|&run| Some(run) != self.replaced))
+    }
+
+    /// Fails with [`StoreError::RunGone`] if the run has been removed or moved. The handle of a launch also fails, with
+    /// [`StoreError::RunRetired`], if it is no longer current. That usually takes two small reads.
+    pub async fn confirm(&self, run: RunId) -> Result<()> {
+        if try_join(self.is_still_current(run), self.exists(&header_key(run))).await? == (true, true) {
+            return Ok(());
+        }
+        let runs = self.runs().await?;
+        match runs.kept_of(run) {
+            Some(_) if self.is_of_a_launch => Err(StoreError::RunRetired(self.to_string())),
+            _ if runs.has(run) => Ok(()),
+            _ => Err(self.gone()),
+        }
+    }
+
+    /// The same for a caller that waits for the run to go on, which a retired one does not.
+    pub async fn confirm_is_current(&self, run: RunId) -> Result<()> {
+        Self { is_of_a_launch: true, ..self.clone() }.confirm(run).await
+    }
+
+    /// Whether this handle has last seen `run` as the current one, and the run log has not grown since.
+    pub(crate) async fn is_still_current(&self, run: RunId) -> Result<bool> {
+        let Seen { tip, current, .. } = *self.seen();
+        Ok(current == Some(run) && !self.exists(&tip.next_key()).await?)
+    }
+
+    /// An object that is missing is no damage, and a write that fails no outage, if the run is gone or trimmed.
+    pub(crate) async fn unless_gone(&self, run: RunId, error: StoreError) -> StoreError {
+        let is_trimmed = async || self.runs().await.is_ok_and(|it| it.kept_of(run) == Some(Kept::Trimmed));
+        match self.confirm(run).await {
+            Ok(()) if matches!(error, StoreError::DamagedPart { .. }) && is_trimmed().await => {
+                StoreError::RunTrimmed { location: self.to_string(), run }
+            }
+            Ok(()) => error,
+            Err(other) if error.is_transient() && !other.has_lost_its_run() => error,
+            Err(other) => other,
+        }
+    }
+
+    pub(crate) fn gone(&self) -> StoreError {
+        StoreError::RunGone(self.to_string())
+    }
+
+    fn seen(&self) -> MutexGuard<'_, Seen> {
+        self.seen.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Adds those of the `unknown` runs that have begun, though no record names them. They are of an older format, or
+    /// have been copied here. If there is no current run, the one that has come furthest is that.
+    async fn take_in(&self, runs: &mut Runs, unknown: &[RunId], old: Option<RunId>) -> Result<()> {
+        // Before format 4, a launch that had lost its place could write a record 1, but never a record 2.
+        let progress = async |&run: &RunId| {
+            let (first, second) = (record_key(run, 1), record_key(run, 2));
+            let (first, second) = try_join(self.exists(&first), self.exists(&second)).await?;
+            Result::<_>::Ok((if second { 2 } else { u8::from(first) }, run))
+        };
+        let mut found = try_join_all(unknown.iter().map(progress)).await?;
+        found.retain(|&(records, run)| records > 0 || Some(run) == old);
+        if found.is_empty() {
+            return Ok(());
+        }
+        self.check_run_log_is_one(runs.tip).await?;
+        runs.has_unrecorded = true;
+        found.sort_unstable();
+        if runs.current.is_none() && !matches!(found[..], [.., (a, _), (b, _)] if a == b) {
+            runs.current = found.pop().map(|(_, run)| run);
+        }
+        runs.retired.extend(found.into_iter().map(|(_, id)| RetiredRun { id, kept: Kept::Unchecked }));
+        Ok(())
+    }
+}
