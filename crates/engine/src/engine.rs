@@ -1,18 +1,61 @@
 //! The engine as its caller sees it.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
-use ranvier_model::{NeuronId, NeuronStates, Payload, Sample, Spike, Step};
+use ranvier_model::{
+    Answer, Change, Network, NeuronId, NeuronStates, Payload, Query, Sample, Seeds, Spike, Step,
+};
 
-use crate::{NeuronFault, StateError};
+use crate::{BuildError, Config, CpuEngine, NeuronFault, StateError};
+
+/// Wires the `owned` neurons, to go on after `step`. At step 0 they are in their initial state, and at any other they
+/// wait for [`Engine::load`].
+pub fn build(
+    network: Arc<Network>,
+    seeds: Seeds,
+    owned: &[Range<NeuronId>],
+    config: &Config,
+    step: Step,
+) -> Result<Box<dyn Engine>, BuildError> {
+    Ok(Box::new(CpuEngine::build(network, seeds, owned, config, step)?))
+}
 
 /// Some neurons of a network, with their incoming synapses.
 ///
 /// In turn, let it [`receive`](Self::receive) what other engines have fired and [`advance`](Self::advance).
 /// If it was built at a later step than 0, first [`load`](Self::load) its neurons' state at that step, and let it
 /// receive the spikes that were then in flight, its own too, with their [payloads](Self::payloads_in_flight).
-pub trait Engine {
+pub trait Engine: Send {
+    /// Becomes what [`build`] would give, but keeps the synapses that it has and that are still right.
+    ///
+    /// If it `keeps_state`, it must have just taken that very step, the `network` must be one that may continue its own,
+    /// and only the newcomers wait for [`load`](Self::load). Either way it forgets its samples and all spikes, so it has
+    /// to receive those in flight again. After an error it is of no more use.
+    fn restart(
+        &mut self,
+        network: Arc<Network>,
+        seeds: Seeds,
+        owned: &[Range<NeuronId>],
+        config: &Config,
+        step: Step,
+        keeps_state: bool,
+    ) -> Result<(), BuildError>;
+
+    /// Makes a change to its network that is stamped with the last step taken. From then on it gives the bits of an
+    /// engine that was built for the changed network and loaded with its state. That state is the same before and after,
+    /// except at step 0, where it follows from the network.
+    ///
+    /// It fails only if a list cannot be read, and is then of no more use.
+    fn edit(&mut self, change: &Change) -> Result<(), BuildError>;
+
+    /// Its own neurons' part of the answer to a query that has passed [`Network::check_query`]. It shows all edits so far,
+    /// and changes no later bit. The engine must have received all others' spikes through the last step taken.
+    ///
+    /// It fails as [`edit`](Self::edit) does.
+    fn read(&mut self, query: &Query) -> Result<Answer, BuildError>;
+
     /// The last step taken.
     fn step(&self) -> Step;
 

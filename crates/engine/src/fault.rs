@@ -1,7 +1,7 @@
 //! Equations that cannot be followed any further, and weights that run away.
 
 use ranvier_equations::MOST_SUBSTEPS;
-use ranvier_model::{Network, NeuronId, Population, Step};
+use ranvier_model::{MiscountedWeights, Network, NeuronId, Population, Step};
 
 /// A step of one neuron that has no valid result. It recurs in any run of the same model with the same seeds.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -59,4 +59,8 @@ pub enum FaultKind {
          past the Wmax of {limit}; lower lambda or the rates, or raise alpha. If such weights are meant, give a larger Wmax"
     )]
     RunawayWeight { projection: usize, presynaptic: NeuronId, weight: f64, limit: f64 },
+    #[error(
+        "projections[{projection}].assignments gives it {} weights for {} synapses; give one for each", .counts.weights, .counts.synapses
+    )]
+    MiscountedWeights { projection: usize, counts: MiscountedWeights },
 }

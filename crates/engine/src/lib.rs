@@ -27,11 +27,11 @@ mod sync;
 
 pub use config::{BuildError, Config, StateError, SynapseMode};
 pub use cpu::CpuEngine;
-pub use engine::{Engine, Tally};
+pub use engine::{Engine, Tally, build};
 pub use fault::{FaultKind, NeuronFault};
 pub use layout::{CostModel, Footprint, LinearCost, PopulationCost, footprint};
 pub use limits::check;
-pub use neurons::state_bytes;
+pub use neurons::{state_bytes, values_at_start};
 pub use ordered::{
     ARCHIVED_SPIKE_BYTES, awaited_ms_each, saved_bytes_each, saved_synapses, usual_archive_bytes_each,
     weights_column,

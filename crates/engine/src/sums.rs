@@ -31,7 +31,12 @@ impl Sums {
         self.column(receptor)
     }
 
-    /// The same for changing only those of the targets of some `entries`.
+    /// The sum of one neuron.
+    pub(crate) fn get(&self, receptor: usize, neuron: usize) -> i64 {
+        bytemuck::cast_slice(&self.lines)[receptor * self.stride + neuron]
+    }
+
+    /// A receptor's sums, for changing only those of the targets of some `entries`.
     #[inline(always)]
     pub(crate) fn at(&mut self, receptor: usize, entries: &[u32]) -> &mut [i64] {
         let (added, are_all) = &mut self.added[receptor];
@@ -64,6 +69,10 @@ impl Sums {
                 .map(|&entry| entry as usize & mask)
                 .for_each(|at| take(at, std::mem::take(&mut sums[at])));
         }
+    }
+
+    pub(crate) fn clear(&mut self) {
+        self.lines.fill(CacheLine([0; 8]));
     }
 
     /// Adds `other` to these sums, and leaves zeros there.

@@ -3,7 +3,7 @@
 use std::fs;
 use std::sync::Arc;
 
-use ranvier_engine::{Config, CpuEngine};
+use ranvier_engine::{Config, CpuEngine, Engine};
 use ranvier_model::Model;
 use serde_json::json;
 
@@ -24,9 +24,9 @@ fn a_rollback_drops_its_plastic_synapses_before_it_builds_them_anew() {
     let network = Arc::new(Model::from_tree(model).unwrap().check().unwrap());
     let (all, config, empty_mib) = ([0..1000, 1000..51_000], Config::default(), peak_mib());
 
-    let mut engine = CpuEngine::build(network, 1, &all, &config, 0).unwrap();
+    let mut engine = CpuEngine::build(Arc::clone(&network), 1, &all, &config, 0).unwrap();
     let built_mib = peak_mib() - empty_mib;
-    engine.reassign(&all, &config, 0, false).unwrap();
+    engine.restart(network, 1.into(), &all, &config, 0, false).unwrap();
     let rebuilt_mib = peak_mib() - empty_mib;
     println!("{built_mib} MiB after the build, and {rebuilt_mib} after the rollback");
     assert!(built_mib > 80 && rebuilt_mib < built_mib * 5 / 4);

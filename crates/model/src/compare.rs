@@ -53,6 +53,8 @@ pub(crate) enum Aspect {
     Initial,
     /// The same for weights that learn.
     InitialWeight,
+    /// The list of synapses that learn, with their initial weights if it has any.
+    PlasticList,
     Recording,
 }
 
@@ -123,7 +125,8 @@ fn facts(model: &Model) -> Result<[Vec<Vec<Fact>>; 3]> {
         } else {
             Aspect::Circuit
         };
-        wiring.formula(aspect, "rule", rule_text(projection, list_digest));
+        let of_rule = if projection.rule.list().is_some() && learns { Aspect::PlasticList } else { aspect };
+        wiring.formula(of_rule, "rule", rule_text(projection, list_digest));
         wiring.add(aspect, "allow_autapses", projection.allow_autapses);
         wiring.add(aspect, "allow_multapses", projection.allow_multapses);
         wiring.add(aspect, "stream", projection.stream);
@@ -152,6 +155,9 @@ fn facts(model: &Model) -> Result<[Vec<Vec<Fact>>; 3]> {
             .filter_map(|it| receptor_name(&network.populations[it.target].dynamics, it.receptor));
         wiring.circuit("receptor", joined(receptors.map(str::to_owned), ", "));
         wiring.synapses(pairs, &network);
+        let assignments =
+            pairs.iter().flat_map(|pair| pair.assignments.iter().map(|it| it.text(pair, &network)));
+        wiring.experiment("assignments", joined(assignments, " and "));
         projections.push(wiring.facts);
     }
 
@@ -372,13 +378,8 @@ impl FactList {
             "params",
             joined(model.params.iter().map(|(name, _)| name.clone()).chain(functions), ", "),
         );
-        let without_declarations = without_declarations(equations);
         for (name, value) in &model.params {
-            // One that only `initial` reads is an initial value by another name.
-            let is_initial = mentions(initial, name)
-                && !mentions(&without_declarations, name)
-                && !texts[1..].iter().any(|(_, text)| mentions(text, name));
-            let aspect = if is_initial { Aspect::Initial } else { Aspect::Experiment };
+            let aspect = if model.only_initializes(name) { Aspect::Initial } else { Aspect::Experiment };
             self.add(aspect, &format!("params.{name}"), value);
         }
         for SampledFunction { name, interval_ms, columns, values } in &model.functions {
@@ -433,28 +434,6 @@ fn receptor_name(target: &Dynamics, receptor: Receptor) -> Option<&str> {
         }
         _ => None,
     }
-}
-
-/// The `equations` but for comments, and for statements that only give a name its unit, as `tau : ms (constant)` does.
-fn without_declarations(equations: &str) -> String {
-    let code = equations.lines().filter_map(|line| line.split('#').next());
-    let (mut kept, mut is_new_statement) = (String::new(), true);
-    for piece in code.flat_map(|line| line.split(';')).filter(|piece| !piece.trim().is_empty()) {
-        let before_unit = piece.split_once(':').map(|(before, _)| before.trim());
-        let is_name = before_unit.is_some_and(|it| it.chars().all(|it| it.is_alphanumeric() || it == '_'));
-        if !(is_new_statement && is_name) {
-            kept.extend([piece, "\n"]);
-        }
-        is_new_statement = before_unit.is_some();
-    }
-    kept
-}
-
-/// Whether a text of a neuron model has this parameter, or the list of which it is an item, other than in a comment.
-fn mentions(text: &str, parameter: &str) -> bool {
-    let name = parameter.split('.').next().unwrap_or(parameter);
-    let code = text.lines().filter_map(|line| line.split('#').next());
-    code.flat_map(|line| line.split(|it: char| !it.is_alphanumeric() && it != '_')).any(|word| word == name)
 }
 
 /// A text of a neuron model without its comments, spaces and empty lines, in quotes.

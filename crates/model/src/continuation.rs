@@ -1,5 +1,8 @@
 //! Which models can go on from the saved state of another.
 
+use ranvier_plasticity::RULES;
+use serde_json::Value as Json;
+
 use crate::compare::{Aspect, differences};
 use crate::error::{ModelError, Result};
 use crate::{Dynamics, Model, Network, Step, moved_input};
@@ -27,14 +30,17 @@ impl Model {
         let mut relisted = Vec::new();
         for (aspect, difference) in differences(self, earlier)? {
             let fix = match (aspect, continuation) {
-                (Aspect::Circuit, _) => {
-                    "change only weights, and the params, poisson, currents and assignments of populations, or start from time 0"
-                }
+                (Aspect::Circuit, _) => "leave that as it was, or start from time 0",
                 (Aspect::Initial, Continuation::Change) => {
                     "to set a variable now, add to the population's assignments"
                 }
                 (Aspect::InitialWeight, _) => {
-                    "leave it, since these synapses go on with the weights that they have learnt"
+                    "leave it, since these synapses go on with the weights that they have learnt; to give them others, \
+                     add to the projection's assignments (set_weights in Python)"
+                }
+                (Aspect::PlasticList, _) => {
+                    "keep the list, since these synapses go on with the weights that they have learnt; to give them \
+                     others, add to the projection's assignments (set_weights in Python)"
                 }
                 (Aspect::Recording, Continuation::Change) => {
                     "start a new store from this one, which may record other things"
@@ -55,6 +61,33 @@ impl Model {
         moved_input::check(&network, &earlier)?;
         relisted.dedup();
         Ok(Relisted(relisted))
+    }
+
+    /// This model with the weights that a script has given to the lists of an `earlier` one before this `step`, from
+    /// which it goes on. They belong to the run, as learnt weights do. A list with other rows or another `weight` drops them.
+    pub fn inheriting(mut self, earlier: &Self, step: Step) -> Result<Self> {
+        let is_set = |entry: &&Json| entry["this_run_only"] == true;
+        for (number, theirs) in earlier.tree["projections"].as_array().into_iter().flatten().enumerate() {
+            let entries = theirs["assignments"].as_array().into_iter().flatten().filter(is_set);
+            let ours = &self.tree["projections"][number];
+            let [digest, weight] =
+                ["/rule/list/digest", "/weight"].map(|key| [ours, theirs].map(|it| it.pointer(key)));
+            let learns = RULES.iter().any(|rule| theirs["synapse_model"] == rule.name);
+            if learns || digest[0] != digest[1] || weight[0] != weight[1] || entries.clone().next().is_none()
+            {
+                continue;
+            }
+            let time_ms = earlier.check_populations()?.time_ms(step);
+            let own = ours["assignments"].as_array().cloned().unwrap_or_default();
+            let is_past = |entry: &&Json| entry["time"].as_f64().is_some_and(|ms| ms < time_ms);
+            // A model that was taken from the run has them already.
+            let (past, others) =
+                (entries.filter(is_past), own.iter().filter(|it| !(is_set(it) && is_past(it))));
+            let (later, before): (Vec<_>, Vec<_>) = others.partition(is_set);
+            self.tree["projections"][number]["assignments"] =
+                before.into_iter().chain(past).chain(later).cloned().collect();
+        }
+        Ok(self)
     }
 
     /// How its initial values differ from those of `earlier`. That has no effect on a fork.
@@ -115,22 +148,6 @@ impl Network {
             Some(Dynamics::SpikeSource(trains)) => &trains.steps,
             _ => &[],
         }
-    }
-
-    /// Describes an assignment that is new in this network, and comes too late for a run that goes on from the state of
-    /// `earlier` at `step`.
-    pub fn missed_assignment(&self, earlier: &Self, step: Step) -> Option<String> {
-        self.populations.iter().zip(&earlier.populations).find_map(|(ours, theirs)| {
-            let missed = ours.assignments.iter().find(|it| it.step < step && !theirs.assignments.contains(it))?;
-            Some(format!(
-                "populations.{}.assignments sets {} at {} ms, which is past; give it a time of {} ms or later, \
-                 or start from time 0",
-                ours.name,
-                ours.dynamics.state_variables()[missed.variable],
-                self.time_ms(missed.step),
-                self.time_ms(step)
-            ))
-        })
     }
 }
 

@@ -14,9 +14,9 @@ pub fn json_schema() -> Json {
     root["$schema"] = "http://json-schema.org/draft-07/schema#".into();
     root["title"] = "A Ranvier model".into();
     root["required"] = json!(["populations"]);
-    let mut signal = table("signal", &[schema::SCHEDULE, schema::WAVEFORMS].concat());
+    let mut signal = table("signal", &[schema::SCHEDULE, schema::WAVEFORMS, schema::EXCEPTIONS].concat());
     signal["items"] = reference("signal");
-    let mut value = table("value", schema::DISTRIBUTIONS);
+    let mut value = table("value", &[schema::DISTRIBUTIONS, schema::EXCEPTIONS].concat());
     value["items"] = reference("value");
     let mut end = table("part", schema::PART);
     end["items"] = reference("end");
@@ -76,7 +76,12 @@ fn shape(name: &str, key: &str) -> Json {
             table(key, schema::distribution(key))
         }
         ("signal", "values") | ("drive" | "params", "rate") | ("current", "amplitude") => reference("signal"),
-        ("projection", "source" | "target") => reference("end"),
+        ("signal" | "value", "all") | ("exception", "value") => reference("value"),
+        ("signal" | "value", "except") => list_of(table("exception", schema::EXCEPTION)),
+        ("projection", "assignments") => list_of(table("weight_assignment", schema::WEIGHT_ASSIGNMENT)),
+        ("projection", "source" | "target") | ("weight_assignment", "sources" | "targets") => {
+            reference("end")
+        }
         ("projection", "rule") => {
             json!({ "anyOf": [{ "enum": schema::RULES }, { "type": "object", "allOf": [table("rule", schema::RULES)] }] })
         }
@@ -179,6 +184,7 @@ fn description(table: &str, key: &str) -> Option<&'static str> {
         ("projection", "params") => "Those of the synapse model, with NEST's names and units.",
         ("projection", "learning") => "If false, plastic synapses keep the weights that they have.",
         ("projection", "record") => "The weights of chosen synapses, or a histogram, at regular times.",
+        ("projection", "assignments") => "Weights that plastic or listed synapses are given at later times.",
         ("projection", "delay") => "In ms, rounded to the nearest step.",
         ("population", "positions") => {
             "Where the neurons lie: drawn within an extent, on a grid, or at given points."

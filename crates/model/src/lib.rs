@@ -21,7 +21,9 @@ mod json_schema;
 mod library;
 mod list;
 mod list_id;
+mod live;
 mod mean_field;
+mod missed_input;
 mod model;
 mod moved_input;
 mod named_values;
@@ -43,6 +45,7 @@ mod syntax;
 mod time_grid;
 mod units;
 mod view;
+mod weight_assignment;
 
 pub use activity::{NeuronId, Payload, Sample, Spike, Step};
 pub use continuation::{Continuation, GivenSpike, Relisted};
@@ -55,10 +58,13 @@ pub use error::{ErrorKind, ErrorPlace, ModelError, PathKey};
 pub use json_schema::json_schema;
 pub use list::{ListColumns, ListSummary};
 pub use list_id::{ConnectionList, ListId};
+pub use live::{
+    Answer, Change, ChosenPair, Edit, Edited, Editor, GivenValue, Query, StimulusKind, SynapseChoice,
+};
 pub use mean_field::{last_spike_ages, rates_after_hz, stationary_rates_hz, stimulus_changes};
 pub use model::Model;
 pub use network::*;
-pub use neuron_value::NeuronValue;
+pub use neuron_value::{MixedValue, NeuronValue};
 pub use ranvier_random::{Distribution, Family, Value};
 pub use ranvier_space::Positions;
 pub use receptor::Receptor;
@@ -73,3 +79,4 @@ pub use synapse::{Stdp, SynapseModel, WeightBins, WeightRecord};
 pub use time_grid::TimeGrid;
 pub use units::{in_held_unit, si_unit};
 pub use view::View;
+pub use weight_assignment::{AssignedWeights, MiscountedWeights, WeightAssignment};

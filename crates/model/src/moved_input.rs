@@ -87,9 +87,5 @@ fn distributions(spans: &[Span], other: Option<&NeuronValue>) -> Vec<Value> {
         Waveform::Steady(value) => vec![value],
         Waveform::Sine(sine) => vec![&sine.offset, &sine.amplitude, &sine.frequency_hz, &sine.phase_degrees],
     });
-    let drawn = |value: &NeuronValue| match *value {
-        NeuronValue::Common(value @ Value::Drawn(_)) => Some(value),
-        _ => None,
-    };
-    values.chain(other).filter_map(drawn).collect()
+    values.chain(other).flat_map(NeuronValue::distributions).collect()
 }

@@ -1,6 +1,6 @@
 //! A population's parameters and initial values under the names that a model file gives them, defaults included.
 
-use crate::{Dynamics, EquationModel, NeuronValue, PscShape, in_held_unit};
+use crate::{Dynamics, EquationModel, IntervalDistribution, NeuronValue, PscShape, in_held_unit};
 
 impl Dynamics {
     /// The parameters of neurons. The items of a list are `tau_syn.0`, `tau_syn.1` and so on. Sources have none here.
@@ -31,6 +31,35 @@ impl Dynamics {
             Self::Equations(model) => model.params.iter().map(|(name, value)| (&**name, value)).collect(),
             _ => Vec::new(),
         }
+    }
+
+    /// The parameter with this `name`, and the number that keys its draws. The rate of a source is none of these.
+    pub fn parameter(&self, name: &str) -> Option<(usize, &NeuronValue)> {
+        match self {
+            Self::Iaf(iaf) => {
+                iaf.params.named(name).filter(|_| self.named_params().iter().any(|it| it.0 == name))
+            }
+            Self::Equations(model) => model
+                .params
+                .iter()
+                .enumerate()
+                .find_map(|(place, it)| (it.0 == name).then_some((place, &it.1))),
+            Self::RenewalSource(process) => match (&process.intervals, name) {
+                (IntervalDistribution::Gamma { order: value }, "order")
+                | (IntervalDistribution::Refractory { dead_time_ms: value }, "dead_time") => Some((0, value)),
+                _ => None,
+            },
+            Self::PoissonSource(_) | Self::SpikeSource(_) => None,
+        }
+    }
+
+    /// The names of the parameters that have a number for each neuron, also of sources.
+    pub fn readable_parameters(&self) -> Vec<&str> {
+        let of_sources = ["order", "dead_time"]
+            .into_iter()
+            .filter(|name| self.is_source() && self.parameter(name).is_some());
+        let named = self.named_params().into_iter().map(|(name, _)| name);
+        named.chain(self.rate_hz().map(|_| "rate")).chain(of_sources).collect()
     }
 
     /// The variables that can be given a value at time 0, each with that value unless the model's `initial`

@@ -47,6 +47,11 @@ pub(crate) const WORKED_OUT_FROM: Keys = &["size", "positions", "overlap", "outs
 pub(crate) const INITIAL: Keys = &["V_m"];
 pub(crate) const DRIVE: Keys = &["rate", "weight", "receptor", "start", "stop", "neurons"];
 pub(crate) const ASSIGNMENT: Keys = &["time", "variable", "value", "neurons", "this_run_only"];
+pub(crate) const WEIGHT_ASSIGNMENT: Keys =
+    &["time", "sources", "targets", "weight", "factor", "weights", "this_run_only"];
+/// A value of neurons, and others for some of them.
+pub(crate) const EXCEPTIONS: Keys = &["all", "except"];
+pub(crate) const EXCEPTION: Keys = &["neurons", "value"];
 pub(crate) const SCHEDULE: Keys = &["times", "values", "interval"];
 pub(crate) const SINE: Keys = &["offset", "amplitude", "frequency", "phase"];
 pub(crate) const CURRENT: Keys = &["amplitude", "noise", "start", "stop", "neurons"];
@@ -74,6 +79,7 @@ pub(crate) const PROJECTION: Keys = &[
     "params",
     "learning",
     "record",
+    "assignments",
 ];
 /// What can have a random stream of its own in a projection.
 pub(crate) const STREAMS: Keys =
@@ -133,11 +139,11 @@ pub(crate) const WAVEFORMS: Keys = &["sine", "uniform", "normal", "lognormal", "
 /// The keys of one of the [`DISTRIBUTIONS`].
 pub(crate) fn distribution(name: &str) -> Keys {
     match name {
-        "uniform" => &["min", "max"],
-        "normal" => &["mean", "std", "min", "max", "clip", "scale", "offset"],
-        "lognormal" => &["mean", "std", "min", "max", "negative", "clip", "scale", "offset"],
-        "exponential" => &["mean", "min", "max", "negative", "clip", "scale", "offset"],
-        "gamma" => &["shape", "scale", "min", "max", "negative", "clip", "offset"],
+        "uniform" => &["min", "max", "draw"],
+        "normal" => &["mean", "std", "min", "max", "clip", "scale", "offset", "draw"],
+        "lognormal" => &["mean", "std", "min", "max", "negative", "clip", "scale", "offset", "draw"],
+        "exponential" => &["mean", "min", "max", "negative", "clip", "scale", "offset", "draw"],
+        "gamma" => &["shape", "scale", "min", "max", "negative", "clip", "offset", "draw"],
         _ => &[],
     }
 }
@@ -199,6 +205,7 @@ pub(crate) fn keys_at(path: &[&str], model: &str) -> Keys {
         ["neuron_models", _] => NEURON_MODEL,
         ["neuron_models", _, "weights"] => WEIGHTS,
         ["projections"] => PROJECTION,
+        ["projections", "assignments"] => WEIGHT_ASSIGNMENT,
         ["projections", "source" | "target"] => PART,
         ["projections", "record"] => WEIGHT_RECORDS,
         ["projections", "record", "weights"] => CHOSEN_WEIGHTS,

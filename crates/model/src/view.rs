@@ -38,6 +38,13 @@ impl View {
         Self(Indices::Listed(indices.into()))
     }
 
+    /// The `indices` may be in any order and repeat, but not be empty.
+    pub fn of_any(mut indices: Vec<u32>) -> Self {
+        indices.sort_unstable();
+        indices.dedup();
+        Self::listed(indices)
+    }
+
     /// How many neurons it has.
     pub fn size(&self) -> u32 {
         match &self.0 {

@@ -201,7 +201,7 @@ fn iaf_texts(shape: PscShape) -> (String, &'static str) {
 /// population and of its neuron model.
 fn values(dynamics: &Dynamics, entries: [&Json; 2]) -> Texts {
     let text = |value: &NeuronValue| match (value, value.extremes()) {
-        (NeuronValue::Each(_), (least, most)) => {
+        (NeuronValue::Each(_) | NeuronValue::Mixed(_), (least, most)) => {
             format!("{} to {}, by neuron", rounded(least), rounded(most))
         }
         (common, _) => common.to_string(),

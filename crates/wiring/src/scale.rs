@@ -91,7 +91,9 @@ fn heaviest(projection: &Projection) -> f64 {
         None if has_weight_formula(projection) => (0.0, 1.0 + 1e-6),
         None => (InverseCdf::RAREST, 1.0),
     };
-    margin * projection.weight.quantile(rarest).abs().max(projection.weight.quantile(1.0 - rarest).abs())
+    let initial =
+        projection.weight.quantile(rarest).abs().max(projection.weight.quantile(1.0 - rarest).abs());
+    margin * projection.heaviest_assigned().unwrap_or(initial)
 }
 
 fn has_weight_formula(projection: &Projection) -> bool {

@@ -16,7 +16,7 @@ use crate::delivery::{
     self, BlockProjection, Inputs, InputsContext, PartialInput, Preparation, STEPS_AHEAD, SpikeHistory,
 };
 use crate::lock::lock;
-use crate::neurons::{self, Neurons};
+use crate::neurons::{self, Arrivals, Neurons};
 use crate::ordered::{OrderedInput, RecentSpikes};
 use crate::short_term::SourceFactors;
 use crate::{NeuronFault, StateError};
@@ -273,12 +273,13 @@ impl Block {
         &self,
         histories: &[SpikeHistory],
         step: Step,
-        BlockState { neurons, ordered, factors, payloads, .. }: &mut BlockState,
+        state: &mut BlockState,
         is_divided: bool,
         scratch: &mut ThreadScratch,
     ) -> Work {
+        let BlockState { neurons, ordered, factors, payloads, .. } = state;
         let (coming, ThreadScratch { delivery, neurons: own_scratch, .. }) =
-            (&self.coming[(step % STEPS_AHEAD) as usize], scratch);
+            (&self.coming[(step % STEPS_AHEAD) as usize], &mut *scratch);
         let mut input = lock(&coming.input);
         let (mut sums, deliver) =
             (self.inputs.finish(histories, &mut input.0, delivery), std::mem::take(&mut input.1));
@@ -299,8 +300,41 @@ impl Block {
         factors
             .iter_mut()
             .for_each(|factors| factors.follow(step, &neurons.spikes[fired_before..], payloads));
+        if neurons.samples_arrivals(step) {
+            self.with_arrivals(histories, step, state, scratch, |neurons, arrivals| {
+                neurons.sample(step, arrivals)
+            });
+        } else {
+            neurons.sample(step, &|_, _| 0.0);
+        }
         self.progress.reach(step);
         work
+    }
+
+    /// Shows the neurons after `step` with the input that the next step will add to their currents. All spikes for that
+    /// step must be known. It changes no later bit.
+    #[inline(never)]
+    pub fn with_arrivals<T>(
+        &self,
+        histories: &[SpikeHistory],
+        step: Step,
+        BlockState { neurons, ordered, .. }: &mut BlockState,
+        ThreadScratch { delivery, .. }: &mut ThreadScratch,
+        show: impl FnOnce(&mut Neurons, Arrivals) -> T,
+    ) -> T {
+        let mut input = lock(&self.coming[((step + 1) % STEPS_AHEAD) as usize].input);
+        let unordered = self.inputs.preview(histories, &mut input.0, delivery);
+        let (sources, mut others) =
+            (RecentSpikes { histories, history_of: &self.history_of }, self.inputs.no_sums(delivery));
+        ordered.iter_mut().for_each(|input| input.preview(step + 1, &sources, &mut others));
+        let shown = show(neurons, &|receptor, place| {
+            (unordered.get(receptor, place) + others.get(receptor, place)) as f64 * self.scale.quantum()
+        });
+        if !ordered.is_empty() {
+            others.clear();
+        }
+        delivery.sums.give_back(others);
+        shown
     }
 
     /// Gathers what is known of the input of one coming step. Says whether there was such work.

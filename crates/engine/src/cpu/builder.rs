@@ -1,12 +1,12 @@
 //! Making the blocks match the layout: at first, and whenever it changes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 use std::thread;
 
 use fearless_simd::Level;
-use ranvier_model::{ModelError, Network, NeuronId, NeuronStates, Seeds, Step};
+use ranvier_model::{ModelError, Network, NeuronId, NeuronStates, Projection, Seeds, Step};
 use ranvier_wiring::{self as wiring, FixedPointScale, Listing};
 
 use super::block::{Block, BlockState};
@@ -22,11 +22,12 @@ use crate::short_term::SourceFactors;
 
 pub struct Builder {
     level: Level,
-    network: Arc<Network>,
-    seeds: Seeds,
-    synapses: SynapseBuilder,
+    pub seeds: Seeds,
+    pub synapses: SynapseBuilder,
     /// By population.
     scales: BTreeMap<usize, FixedPointScale>,
+    /// The projections whose ordered inputs were made for another network, and are not right for this one.
+    outdated: BTreeSet<usize>,
 }
 
 /// What the blocks that are there are still good for.
@@ -34,46 +35,92 @@ pub struct Builder {
 pub enum Keep {
     /// The neurons go on from another step.
     Synapses,
-    /// They go on from their own, with new histories.
+    /// They go on from their own, in another network or trial.
+    SavedState,
+    /// They go on as they are, with new histories.
     State,
     EventsInFlight,
 }
 
+/// Ordered inputs that only need a state, by the first neuron of their block and by their projection.
+type SpareInputs = Mutex<BTreeMap<(NeuronId, usize), Box<dyn OrderedInput>>>;
+
 impl Builder {
-    pub fn new(level: Level, network: Arc<Network>, seeds: Seeds) -> Self {
-        let synapses = SynapseBuilder::new(level, Arc::clone(&network), seeds);
-        Self { level, network, seeds, synapses, scales: BTreeMap::new() }
+    pub fn new(level: Level, seeds: Seeds) -> Self {
+        let (scales, outdated) = Default::default();
+        Self { level, seeds, synapses: SynapseBuilder::new(level, seeds), scales, outdated }
+    }
+
+    /// Goes over from an `old` network to a `new` one. Says whether the blocks are of any use for that.
+    pub fn change_network(&mut self, [old, new]: [&Network; 2], seeds: Seeds) -> bool {
+        let incoming = wiring::incoming(new);
+        let form = |it: &Projection| (it.source, it.target, it.has_state(), std::mem::discriminant(&it.rule));
+        let are_alike = (old.dt_ms, self.seeds.seed, wiring::incoming(old))
+            == (new.dt_ms, seeds.seed, incoming.clone())
+            && old
+                .populations
+                .iter()
+                .map(|it| (&it.neurons, &it.positions))
+                .eq(new.populations.iter().map(|it| (&it.neurons, &it.positions)))
+            && old.projections.iter().map(form).eq(new.projections.iter().map(form));
+        if !are_alike {
+            *self = Self::new(self.level, seeds);
+            return false;
+        }
+        let scale_of = |population: usize| wiring::fixed_point_scale(new, &incoming[population]);
+        self.scales.retain(|&population, scale| scale.quantum() == scale_of(population).quantum());
+        self.synapses.change_network([old, new], seeds, |population| self.scales.contains_key(&population));
+        let [old_records, new_records] = [old, new].map(|it| Vec::from_iter(it.weight_records()));
+        self.outdated = BTreeSet::from_iter((0..new.projections.len()).filter(|&index| {
+            let [was, is] = [old, new].map(|network| &network.projections[index]);
+            let is_same = || {
+                was.is_wired_like(is)
+                    && (was.weight, &was.synapse, was.receptor) == (is.weight, &is.synapse, is.receptor)
+                    && old.steps_to_sums(was) == new.steps_to_sums(is)
+                    && self.scales.contains_key(&is.target)
+                    && (old_records == new_records || is.stdp().is_none_or(|stdp| stdp.records.is_empty()))
+            };
+            is.has_state() && !is_same()
+        }));
+        self.seeds = seeds;
+        true
     }
 
     /// Gives `shared` the blocks of `layout`, at `step`. Neurons without a state there wait to be loaded.
     pub fn build(
         &mut self,
+        network: &Network,
         shared: &mut Shared,
         layout: &EngineLayout,
         sources: &SourcePopulations,
         step: Step,
         keep: Keep,
     ) -> Result<(), BuildError> {
-        let (mut kept, mut states) = (BTreeMap::new(), Vec::new());
+        let (mut kept, mut states, mut spare) = (BTreeMap::new(), Vec::new(), BTreeMap::new());
+        let outdated = std::mem::take(&mut self.outdated);
         for block in shared.blocks.drain(..) {
             let at = layout.blocks.binary_search_by_key(&block.ids.start, |planned| planned.neurons.start);
-            if at.is_ok_and(|at| layout.blocks[at].neurons == block.ids) {
-                if keep == Keep::Synapses {
-                    // These are built anew with the neurons, and there may be no room for both.
-                    block.state().ordered.clear();
-                }
-                kept.insert(block.ids.start, block);
-            } else if keep >= Keep::State && step > 0 {
+            let stays = at.is_ok_and(|at| layout.blocks[at].neurons == block.ids);
+            if step > 0 && (keep == Keep::SavedState || keep >= Keep::State && !stays) {
                 states.extend(block.state().save(&block.ids));
             }
+            if stays && keep < Keep::State {
+                // Only a state can give them other weights than they have learnt. The rest make room for their successors.
+                let inputs = std::mem::take(&mut block.state().ordered).into_iter();
+                let inputs = inputs.filter(|input| step > 0 && !outdated.contains(&input.projection()));
+                spare.extend(inputs.map(|input| ((block.ids.start, input.projection()), input)));
+            }
+            kept.extend(stays.then_some((block.ids.start, block)));
         }
         let is_new = |block: &&BlockLayout| !kept.contains_key(&block.neurons.start);
         let new: Vec<_> = layout.blocks.iter().filter(is_new).collect();
+        self.add_projections(network, layout);
         if keep < Keep::EventsInFlight || !new.is_empty() {
-            self.draw_tiles(layout);
+            self.draw_tiles(network, layout);
         }
-        let with_new_neurons = if keep == Keep::Synapses { layout.blocks.iter().collect() } else { new };
-        let mut neurons = self.build_neurons(layout, &with_new_neurons, step, &states)?;
+        let with_new_neurons = if keep < Keep::State { layout.blocks.iter().collect() } else { new };
+        let mut neurons =
+            self.build_neurons(network, layout, &with_new_neurons, step, &states, &spare.into())?;
 
         let tasks = layout.blocks.iter().map(|planned| {
             (planned, kept.remove(&planned.neurons.start), neurons.remove(&planned.neurons.start))
@@ -85,7 +132,7 @@ impl Builder {
             let projections = match (block, neurons.is_some()) {
                 (Some(block), false) => return Ok((block, is_stale)),
                 (Some(block), true) => block.projections,
-                (None, _) => self.wire(layout, planned)?,
+                (None, _) => self.wire(network, layout, planned)?,
             };
             let neurons = neurons.expect("a new block has neurons");
             Ok((
@@ -96,10 +143,11 @@ impl Builder {
         let mut is_stale: Vec<bool>;
         (shared.blocks, is_stale) = blocks.into_iter().collect::<Result<_, BuildError>>()?;
 
+        self.renew(network, layout.config.threads, &mut shared.blocks, &mut is_stale, step)?;
         self.store(layout, &mut shared.blocks, &mut is_stale);
         let context = InputsContext {
             level: self.level,
-            network: &self.network,
+            network,
             step,
             history_of: &sources.history_of,
             far: &sources.far,
@@ -114,20 +162,23 @@ impl Builder {
         }
         let restart = |share: Vec<&mut Block>| share.into_iter().for_each(|block| block.restart(&context));
         in_parallel(layout.config.threads, shares.into_values().collect(), restart);
-        shared.state_exceeds_cache = layout.state_exceeds_cache(&self.network);
+        shared.state_exceeds_cache = layout.state_exceeds_cache(network);
         sources.connect(&mut shared.histories, &mut shared.blocks, step);
         Ok(())
     }
 
-    fn draw_tiles(&mut self, layout: &EngineLayout) {
+    fn add_projections(&mut self, network: &Network, layout: &EngineLayout) {
         for (&population, target) in &layout.targets {
             let incoming = || target.inputs.iter().map(|spec| spec.projection).collect::<Vec<_>>();
             let scale = *self
                 .scales
                 .entry(population)
-                .or_insert_with(|| wiring::fixed_point_scale(&self.network, &incoming()));
-            target.inputs.iter().for_each(|spec| self.synapses.add_projection(spec, scale));
+                .or_insert_with(|| wiring::fixed_point_scale(network, &incoming()));
+            target.inputs.iter().for_each(|spec| self.synapses.add_projection(network, spec, scale));
         }
+    }
+
+    fn draw_tiles(&mut self, network: &Network, layout: &EngineLayout) {
         let inputs = layout
             .blocks
             .iter()
@@ -138,7 +189,7 @@ impl Builder {
         let all_synapses: f64 = missing.iter().map(|run| run.synapses).sum();
         let draw = |run: &TileRun| {
             let threads = (layout.config.threads as f64 * run.synapses / all_synapses).round() as usize;
-            self.synapses.draw_tiles(run, &|tasks| drop(in_parallel(threads, tasks, |task| task())))
+            self.synapses.draw_tiles(network, run, &|tasks| drop(in_parallel(threads, tasks, |task| task())))
         };
         let drawn = in_parallel(layout.config.threads, missing.iter().collect(), draw);
         missing.into_iter().zip(drawn).for_each(|(run, tiles)| self.synapses.add_tiles(run, tiles));
@@ -147,10 +198,12 @@ impl Builder {
     /// The neurons of these `blocks` by their first, with whatever `states` has of them.
     fn build_neurons(
         &self,
+        network: &Network,
         layout: &EngineLayout,
         blocks: &[&BlockLayout],
         step: Step,
         states: &[NeuronStates],
+        spare: &SpareInputs,
     ) -> Result<BTreeMap<NeuronId, BlockState>, BuildError> {
         // The blocks of one population that are built together share their schedules of input.
         let together = blocks.len().div_ceil(layout.config.threads).max(1);
@@ -158,18 +211,14 @@ impl Builder {
             blocks.chunk_by(|a, b| a.population == b.population).flat_map(|blocks| blocks.chunks(together));
         let built = in_parallel(layout.config.threads, groups.collect(), |blocks| {
             let ids: Vec<Range<NeuronId>> = blocks.iter().map(|block| block.neurons.clone()).collect();
-            let built = Neurons::build(self.level, &self.network, self.seeds, blocks[0].population, &ids);
+            let built = Neurons::build(self.level, network, self.seeds, blocks[0].population, &ids);
             let with_state = |neurons: Neurons| {
-                let inputs =
-                    self.ordered_inputs(layout.inputs(blocks[0]), blocks[0].population, neurons.ids())?;
-                let factors = SourceFactors::new(&self.network, blocks[0].population, neurons.ids());
+                let inputs = self.ordered_inputs(network, layout.inputs(blocks[0]), neurons.ids(), spare)?;
+                let factors = SourceFactors::new(network, blocks[0].population, neurons.ids());
                 let mut block = BlockState::new(neurons, inputs, factors);
                 if step > 0 {
                     block.neurons.await_state();
-                    states
-                        .iter()
-                        .try_for_each(|states| block.load(states))
-                        .expect("a state fits its own neurons");
+                    states.iter().try_for_each(|states| block.load(states))?;
                 }
                 Ok((block.neurons.ids().start, block))
             };
@@ -178,22 +227,67 @@ impl Builder {
         built.into_iter().flatten().collect()
     }
 
-    /// Those of the `inputs` of a `population` whose synapses have a state of their own, onto one `block` of it.
+    /// Those of the `inputs` of a population whose synapses have a state of their own, onto one `block` of it.
     fn ordered_inputs(
         &self,
+        network: &Network,
         inputs: &[InputSpec],
-        population: usize,
         block: &Range<NeuronId>,
+        spare: &SpareInputs,
     ) -> Result<Vec<Box<dyn OrderedInput>>, ModelError> {
-        let (network, seed, scale) = (&self.network, self.seeds.seed, self.scales[&population]);
-        let listing =
-            |spec: &InputSpec| Listing::new(self.level, network, seed, spec.projection, block.clone(), scale);
-        inputs.iter().filter(|spec| spec.is_ordered).map(|spec| ordered::build(&listing(spec))).collect()
+        let input = |&InputSpec { projection: index, .. }| {
+            let (projection, known) =
+                (&network.projections[index], lock(spare).remove(&(block.start, index)));
+            let Some(mut known) = known else {
+                let scale = self.scales[&projection.target];
+                return ordered::build(&Listing::new(
+                    self.level,
+                    network,
+                    self.seeds.seed,
+                    index,
+                    block.clone(),
+                    scale,
+                ));
+            };
+            known.clear(projection);
+            Ok(known)
+        };
+        inputs.iter().filter(|spec| spec.is_ordered).map(input).collect()
     }
 
-    fn wire(&self, layout: &EngineLayout, block: &BlockLayout) -> Result<Vec<BlockProjection>, BuildError> {
-        let wire = |spec| self.synapses.wire(spec, &block.neurons, self.scales[&block.population]);
+    fn wire(
+        &self,
+        network: &Network,
+        layout: &EngineLayout,
+        block: &BlockLayout,
+    ) -> Result<Vec<BlockProjection>, BuildError> {
+        let wire = |spec| self.synapses.wire(network, spec, &block.neurons, self.scales[&block.population]);
         layout.inputs(block).iter().map(wire).collect()
+    }
+
+    /// Makes the synapses of the `blocks` those of the `network` after `step`, and marks the blocks in which any change.
+    fn renew(
+        &self,
+        network: &Network,
+        threads: usize,
+        blocks: &mut [Block],
+        is_stale: &mut [bool],
+        step: Step,
+    ) -> Result<(), BuildError> {
+        let is_outdated = |wired: &BlockProjection| self.synapses.is_outdated(network, wired, step);
+        let tasks =
+            blocks.iter_mut().zip(is_stale).filter(|(block, _)| block.projections.iter().any(is_outdated));
+        let outcomes = in_parallel(threads, tasks.collect(), |(block, is_stale)| {
+            for at in 0..block.projections.len() {
+                let (scale, wired) = (self.scales[&block.population], &mut block.projections[at]);
+                match self.synapses.renew(network, &block.ids, scale, wired, step)? {
+                    Ok(has_changed) => *is_stale |= has_changed,
+                    Err(fault) => block.state().neurons.fail(fault),
+                }
+            }
+            Ok(())
+        });
+        outcomes.into_iter().collect()
     }
 
     /// Stores what the layout has as stored and the blocks do not yet, and marks those blocks.

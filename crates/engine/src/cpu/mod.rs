@@ -4,6 +4,7 @@ mod adapt;
 mod block;
 mod builder;
 mod contention;
+mod live;
 mod parker;
 mod progress;
 mod scheduler;
@@ -11,13 +12,16 @@ mod sources;
 #[cfg(test)]
 mod tests;
 
+use std::cell::LazyCell;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use ranvier_model::{Network, NeuronId, NeuronStates, Payload, Sample, Seeds, Spike, Step};
+use ranvier_model::{
+    Answer, Change, Network, NeuronId, NeuronStates, Payload, Query, Sample, Seeds, Spike, Step,
+};
 
 use self::adapt::Measurements;
 use self::block::{Block, Work};
@@ -45,6 +49,8 @@ pub struct CpuEngine {
     step: Step,
     /// The step at which it was given its neurons.
     start: Step,
+    /// The next step after which a list of its own is given new weights.
+    next_assignment: Step,
     /// What has been taken from the blocks: their work, with the times as means over the threads, and more.
     work: Work,
     samples: Vec<Vec<Sample>>,
@@ -54,8 +60,7 @@ pub struct CpuEngine {
 }
 
 impl CpuEngine {
-    /// Wires the `owned` neurons, to go on after `step`. At step 0 they are in their initial state, and at any other
-    /// they wait for [`Engine::load`].
+    /// Wires the `owned` neurons, to go on after `step`. See [`build`](crate::build).
     pub fn build(
         network: Arc<Network>,
         seeds: impl Into<Seeds>,
@@ -63,12 +68,12 @@ impl CpuEngine {
         config: &Config,
         step: Step,
     ) -> Result<Self, BuildError> {
-        let builder = Builder::new(config.instructions.level(), Arc::clone(&network), seeds.into());
-        let samples = vec![Vec::new(); network.recorded_variables().len() + network.weight_records().count()];
-        let (layout, sources, scheduler, own_worker, threads, work, payloads) = Default::default();
+        let (seeds, own_network) = (seeds.into(), Arc::clone(&network));
+        let builder = Builder::new(config.instructions.level(), seeds);
+        let (layout, sources, scheduler, own_worker, threads, work, samples, payloads) = Default::default();
         let measured = Measurements::new();
         let mut engine = Self {
-            network,
+            network: own_network,
             layout,
             builder,
             sources,
@@ -78,42 +83,14 @@ impl CpuEngine {
             measured,
             step,
             start: step,
+            next_assignment: Step::MAX,
             work,
             samples,
             payloads,
             has_room_for_copy: false,
         };
-        engine.reassign(owned, config, step, false)?;
+        engine.restart(network, seeds, owned, config, step, false)?;
         Ok(engine)
-    }
-
-    /// Goes on after `step` with the `owned` neurons, as an engine that was built for them would, but keeps the
-    /// stored synapses of those that stay.
-    ///
-    /// If it `keeps_state`, it must have just taken that very step, and only the newcomers wait for [`Engine::load`].
-    /// Either way it forgets its samples and all spikes, so it has to receive those in flight again. After an error it
-    /// is of no more use.
-    pub fn reassign(
-        &mut self,
-        owned: &[Range<NeuronId>],
-        config: &Config,
-        step: Step,
-        keeps_state: bool,
-    ) -> Result<(), BuildError> {
-        if keeps_state {
-            assert_eq!(step, self.step, "a state is good for one step only");
-            self.check_loaded()?;
-        }
-        self.take_samples();
-        self.payloads.clear();
-        self.has_room_for_copy = false;
-        (self.step, self.start) = (step, step);
-        self.take_work();
-        self.layout.assign(&self.network, owned, config);
-        self.measured.useful_threads = self.layout.useful_threads().max(self.layout.threads());
-        self.measured.count_soon();
-        self.rebuild(if keeps_state { Keep::State } else { Keep::Synapses })?;
-        Ok(self.start_threads()?)
     }
 
     /// Stores at once what [`SynapseMode::Auto`] would come to store if the rates were as expected.
@@ -132,8 +109,9 @@ impl CpuEngine {
         if keep < Keep::EventsInFlight {
             (self.sources, shared.histories) = SourcePopulations::new(&self.network, &self.layout, self.step);
         }
-        self.builder.build(&mut shared, &self.layout, &self.sources, self.step, keep)?;
+        self.builder.build(&self.network, &mut shared, &self.layout, &self.sources, self.step, keep)?;
         drop(shared);
+        self.next_assignment = self.find_next_assignment();
         self.measured.restart_timing();
         self.reshare();
         Ok(())
@@ -167,11 +145,11 @@ impl CpuEngine {
     }
 
     fn gather_samples(&mut self) {
-        let variables = self.network.recorded_variables();
+        let variables = LazyCell::new(|| self.network.recorded_variables());
         for block in &self.scheduler.read().blocks {
             let mut state = block.state();
             state.ordered.iter_mut().for_each(|input| input.take_samples(&mut self.samples));
-            for probe in &mut state.neurons.probes {
+            for probe in state.neurons.probes.iter_mut().filter(|probe| !probe.samples.is_empty()) {
                 let number = variables.iter().position(|name| *name == probe.variable);
                 self.samples[number.expect("each trace's variable is listed")].append(&mut probe.samples);
             }
@@ -188,6 +166,58 @@ impl CpuEngine {
 }
 
 impl Engine for CpuEngine {
+    fn restart(
+        &mut self,
+        network: Arc<Network>,
+        seeds: Seeds,
+        owned: &[Range<NeuronId>],
+        config: &Config,
+        step: Step,
+        keeps_state: bool,
+    ) -> Result<(), BuildError> {
+        if keeps_state {
+            assert_eq!(step, self.step, "a state is good for one step only");
+            self.check_loaded()?;
+        }
+        self.gather_samples();
+        self.samples =
+            vec![Vec::new(); network.recorded_variables().len() + network.weight_records().count()];
+        self.payloads.clear();
+        self.has_room_for_copy = false;
+        (self.step, self.start) = (step, step);
+        self.take_work();
+
+        let old = std::mem::replace(&mut self.network, network);
+        let is_same =
+            seeds == self.builder.seeds && (Arc::ptr_eq(&old, &self.network) || old == self.network);
+        if !is_same {
+            self.layout.targets.clear();
+            if !self.builder.change_network([&old, &self.network], seeds) {
+                assert!(!keeps_state, "a state is good for one circuit only");
+                self.scheduler.write().blocks.clear();
+                self.layout = EngineLayout::default();
+            }
+        }
+        drop(old);
+        self.layout.assign(&self.network, owned, config);
+        self.measured.useful_threads = self.layout.useful_threads().max(self.layout.threads());
+        self.measured.count_soon();
+        self.rebuild(match (keeps_state, is_same) {
+            (false, _) => Keep::Synapses,
+            (true, false) => Keep::SavedState,
+            (true, true) => Keep::State,
+        })?;
+        Ok(self.start_threads()?)
+    }
+
+    fn edit(&mut self, change: &Change) -> Result<(), BuildError> {
+        self.make(change)
+    }
+
+    fn read(&mut self, query: &Query) -> Result<Answer, BuildError> {
+        self.answer(query)
+    }
+
     fn step(&self) -> Step {
         self.step
     }
@@ -226,12 +256,16 @@ impl Engine for CpuEngine {
         }
         self.scheduler.is_called.store(true, Relaxed);
         while self.step < until {
-            let (began, steps) = (Instant::now(), LONGEST_ADVANCE.min(until - self.step));
+            let (began, steps) =
+                (Instant::now(), LONGEST_ADVANCE.min(until.min(self.next_assignment) - self.step));
             // A thread that is left alone has to find out by itself when the machine is free again.
             let clock = self.measured.is_held_to_one_thread().then(CoreClock::start);
             self.meet_at(self.step + steps, fired)?;
             clock.into_iter().for_each(|clock| self.scheduler.contention.add(clock));
             self.adapt(steps, began.elapsed());
+            if self.step == self.next_assignment {
+                self.rebuild(Keep::EventsInFlight).expect("a list with assignments has been read already");
+            }
         }
         self.scheduler.is_called.store(!self.measured.is_waiting, Relaxed);
         Ok(())

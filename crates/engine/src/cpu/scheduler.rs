@@ -72,7 +72,7 @@ pub struct Worker {
     own: Vec<usize>,
     others: Vec<usize>,
     generation: u32,
-    scratch: Box<ThreadScratch>,
+    pub scratch: Box<ThreadScratch>,
 }
 
 impl Scheduler {

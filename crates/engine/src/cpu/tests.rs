@@ -88,6 +88,14 @@ fn a_hot_spot_is_spread_over_the_threads_and_even_shares_are_left_alone() {
 struct Witness(std::sync::mpsc::Sender<(Step, Vec<Spike>)>);
 
 impl OrderedInput for Witness {
+    fn projection(&self) -> usize {
+        0
+    }
+
+    fn preview(&mut self, _: Step, _: &RecentSpikes, _: &mut Sums) {}
+
+    fn clear(&mut self, _: &ranvier_model::Projection) {}
+
     fn state_bytes(&self, _: &Range<NeuronId>) -> usize {
         0
     }

@@ -1,6 +1,6 @@
 //! Wiring up blocks: their tiles, which are quick to draw, and their stored rows, which are not.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter;
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,6 +13,7 @@ use ranvier_wiring::{
 };
 
 use super::input::{BlockTiles, Rows};
+use super::listed::ListedWeights;
 use super::near::{FarSources, NearSources};
 use super::positions::SourcePositions;
 use super::scaling::Scaling;
@@ -32,6 +33,10 @@ pub struct BlockProjection {
     pub(super) stored: Option<Arc<StoredRows>>,
     pub(super) weights: Arc<Weights>,
     pub(super) scaling: Option<Arc<Scaling>>,
+    /// Of a list whose weights are read or assigned.
+    pub(super) listed: Option<Box<ListedWeights>>,
+    /// Of a list whose synapses can fail: for each line, how many before it join the same pair of neurons.
+    repeats: Option<Arc<[u32]>>,
     /// How many of the block's neurons are its targets.
     pub(super) targets: usize,
     /// The block's part in the network's count of synapses.
@@ -44,20 +49,27 @@ pub struct ProjectionCommon {
     pub(super) sources: SourcePositions,
     ends: Ends,
     spatial: Option<Arc<SpatialWiring>>,
-    weights: Arc<Weights>,
+    pub(super) weights: Arc<Weights>,
+    /// It is handed on to the projection of another network if the blocks' rows are still right for that.
+    pub(super) rows: Arc<()>,
+    /// So many of its first assignments are those of the projection that it has its `rows` from.
+    pub(super) inherited_assignments: usize,
 }
 
 /// Makes the synapses of an engine's blocks.
 pub struct SynapseBuilder {
     level: Level,
-    network: Arc<Network>,
-    seeds: Seeds,
+    pub(super) seeds: Seeds,
     /// By projection.
-    commons: BTreeMap<usize, Arc<ProjectionCommon>>,
+    pub(super) commons: BTreeMap<usize, Arc<ProjectionCommon>>,
+    /// Those of the network before, whose rows are still right, each with its `inherited_assignments`.
+    pub(super) inherited: BTreeMap<usize, (Arc<ProjectionCommon>, usize)>,
+    /// The lists whose blocks have [`ListedWeights`].
+    pub(super) open_lists: BTreeSet<usize>,
     /// Projections with equal weights share them, which saves cache, and onto one block also share a delay buffer.
-    weights: BTreeMap<String, Arc<Weights>>,
+    pub(super) weights: BTreeMap<String, Arc<Weights>>,
     /// By projection and number. They are kept beside stored rows too, so that a block is quick to split.
-    tiles: BTreeMap<(usize, u32), Arc<Tile>>,
+    pub(super) tiles: BTreeMap<(usize, u32), Arc<Tile>>,
 }
 
 /// Consecutive tiles of one projection, which are best drawn together.
@@ -69,29 +81,36 @@ pub struct TileRun {
 }
 
 impl SynapseBuilder {
-    pub fn new(level: Level, network: Arc<Network>, seeds: Seeds) -> Self {
-        let (commons, weights, tiles) = Default::default();
-        Self { level, network, seeds, commons, weights, tiles }
+    pub fn new(level: Level, seeds: Seeds) -> Self {
+        let (commons, inherited, open_lists, weights, tiles) = Default::default();
+        Self { level, seeds, commons, inherited, open_lists, weights, tiles }
     }
 
     /// Makes ready for a projection onto a population whose sums have this `scale`.
-    pub fn add_projection(&mut self, spec: &InputSpec, scale: FixedPointScale) {
-        let projection = &self.network.projections[spec.projection];
+    pub fn add_projection(&mut self, network: &Network, spec: &InputSpec, scale: FixedPointScale) {
+        let projection = &network.projections[spec.projection];
+        if !projection.assignments.is_empty() {
+            self.open_list(spec);
+        }
         self.commons.entry(spec.projection).or_insert_with(|| {
             // Floats cannot be keys, but they are printed exactly.
             let key = format!("{:?}", (projection.weight, ComputedWeights::of(projection), scale.quantum()));
             let weights =
                 self.weights.entry(key).or_insert_with(|| Arc::new(Weights::new(projection, scale))).clone();
-            let ends = self.network.ends(projection);
-            let spatial = (projection.rule.spatial())
-                .map(|_| SpatialWiring::new(self.level, &self.network, self.seeds.seed, spec.projection));
+            let (ends, mut spec) = (network.ends(projection), spec.clone());
+            spec.has_one_weight &= !self.open_lists.contains(&spec.projection);
+            let (earlier, inherited_assignments) = self.inherited.remove(&spec.projection).unzip();
+            let rows = earlier.as_ref().map_or_else(Arc::default, |earlier| Arc::clone(&earlier.rows));
+            let spatial = earlier.and_then(|earlier| earlier.spatial.clone()).or_else(|| {
+                let wiring = |_| SpatialWiring::new(self.level, network, self.seeds.seed, spec.projection);
+                projection.rule.spatial().map(wiring)
+            });
             let sources = match spatial {
                 Some(_) => SourcePositions::Same,
-                None => {
-                    SourcePositions::new(&ends.sources, self.network.populations[spec.source].neurons.len())
-                }
+                None => SourcePositions::new(&ends.sources, network.populations[spec.source].neurons.len()),
             };
-            Arc::new(ProjectionCommon { spec: spec.clone(), sources, ends, spatial, weights })
+            let inherited_assignments = inherited_assignments.unwrap_or(0);
+            Arc::new(ProjectionCommon { spec, sources, ends, spatial, weights, rows, inherited_assignments })
         });
     }
 
@@ -130,10 +149,15 @@ impl SynapseBuilder {
         missing.into_values().flatten().collect()
     }
 
-    pub fn draw_tiles(&self, TileRun { projection, numbers, .. }: &TileRun, executor: Executor) -> Vec<Tile> {
+    pub fn draw_tiles(
+        &self,
+        network: &Network,
+        TileRun { projection, numbers, .. }: &TileRun,
+        executor: Executor,
+    ) -> Vec<Tile> {
         let tiling = self.commons[projection].spec.tiling().cloned().expect("only a rule has tiles");
         let targets = tiling.targets_before(numbers.start)..tiling.targets_before(numbers.end);
-        wiring::tiles(self.level, &self.network, self.seeds.seed, *projection, tiling, &targets, executor)
+        wiring::tiles(self.level, network, self.seeds.seed, *projection, tiling, &targets, executor)
     }
 
     pub fn add_tiles(&mut self, run: TileRun, tiles: Vec<Tile>) {
@@ -144,12 +168,13 @@ impl SynapseBuilder {
     /// A projection's synapses onto a `block`, with as few of them stored as can be. Their tiles must be there.
     pub fn wire(
         &self,
+        network: &Network,
         spec: &InputSpec,
         block: &Range<NeuronId>,
         scale: FixedPointScale,
     ) -> Result<BlockProjection, BuildError> {
         let (common, targets) = (&self.commons[&spec.projection], spec.targets_in(block));
-        let projection = &self.network.projections[spec.projection];
+        let projection = &network.projections[spec.projection];
         let mut wired = BlockProjection {
             common: Arc::clone(common),
             drawn: None,
@@ -157,14 +182,15 @@ impl SynapseBuilder {
             stored: None,
             weights: Arc::clone(&common.weights),
             scaling: None,
+            listed: None,
+            repeats: None,
             targets: targets.len(),
             synapses: 0,
         };
         if targets.is_empty() || spec.is_ordered {
             return Ok(wired);
         }
-        let first = self.network.populations[projection.target].neurons.start;
-        let mut listed_repeats = None;
+        let first = network.populations[projection.target].neurons.start;
         if let Some(tiling) = spec.tiling() {
             let tiles =
                 tiling.covering(&targets).map(|number| Arc::clone(&self.tiles[&(spec.projection, number)]));
@@ -180,23 +206,22 @@ impl SynapseBuilder {
             let patch = Arc::new(spatial.patch(block.start - first..block.end - first));
             wired.synapses = patch.count(&mut SpatialScratch::default());
             wired.drawn = Some(Rows::Spatial(Arc::clone(&patch)));
-            let first_neuron = self.network.populations[spec.source].neurons.start;
+            let first_neuron = network.populations[spec.source].neurons.start;
             wired.near = Some(NearSources { patch, stored: None, first_neuron, far: FarSources::default() });
         } else if let Some(list) = projection.rule.list() {
-            listed_repeats = self.read_list(projection, list, block, scale, &mut wired)?;
+            self.read_list(network, projection, list, block, scale, &mut wired)?;
         }
-        wired.scaling = spec.is_scaled.then(|| {
-            let weights = Arc::clone(&wired.weights);
-            Arc::new(Scaling::new(
-                &self.network,
-                self.seeds,
-                projection,
-                block.start,
-                weights,
-                listed_repeats,
-            ))
-        });
+        self.scale(network, block, &mut wired);
         Ok(wired)
+    }
+
+    /// Gives a `block` of a projection whose weights differ from spike to spike what it needs for that.
+    pub(super) fn scale(&self, network: &Network, block: &Range<NeuronId>, wired: &mut BlockProjection) {
+        let BlockProjection { common, weights, repeats, targets, .. } = &*wired;
+        wired.scaling = (common.spec.is_scaled && *targets > 0 && !common.spec.is_ordered).then(|| {
+            let (projection, weights) = (&network.projections[common.spec.projection], Arc::clone(weights));
+            Arc::new(Scaling::new(network, self.seeds, projection, block.start, weights, repeats.clone()))
+        });
     }
 
     /// Puts all of its synapses in memory.
@@ -259,49 +284,46 @@ impl SynapseBuilder {
         builder.finish()
     }
 
-    /// If its synapses can fail, it gives for each line how many before it join the same pair of neurons.
     fn read_list(
         &self,
+        network: &Network,
         projection: &Projection,
         list: &ConnectionList,
         block: &Range<NeuronId>,
         scale: FixedPointScale,
         wired: &mut BlockProjection,
-    ) -> Result<Option<Vec<u32>>, BuildError> {
+    ) -> Result<(), BuildError> {
         let ProjectionCommon { spec, ends, .. } = &*wired.common;
-        let mut listed = wiring::listed_synapses(
-            &self.network,
-            self.seeds.seed,
-            spec.projection,
-            list,
-            block.clone(),
-            scale,
-        )?;
-        let repeats = projection.p_transmit().map(|_| {
+        let mut listed =
+            wiring::listed_synapses(network, self.seeds.seed, spec.projection, list, block.clone(), scale)?;
+        let is_open = self.open_lists.contains(&spec.projection);
+        if is_open || projection.p_transmit().is_some() {
             listed.sort_unstable_by_key(|it| (it.source, it.target, it.delay_steps, it.weight.to_bits()));
+        } else {
+            listed.sort_unstable_by_key(|synapse| (synapse.source, synapse.delay_steps));
+        }
+        wired.repeats = projection.p_transmit().map(|_| {
             let pairs = listed.chunk_by(|a, b| (a.source, a.target) == (b.source, b.target));
             pairs.flat_map(|pair| 0..pair.len() as u32).collect()
         });
-        if repeats.is_none() {
-            listed.sort_unstable_by_key(|synapse| (synapse.source, synapse.delay_steps));
-        }
+        let firsts = [projection.source, projection.target].map(|at| network.populations[at].neurons.start);
+        wired.listed = is_open.then(|| Box::new(ListedWeights::new(&listed, block, firsts)));
         if !spec.has_one_weight {
             let lines =
                 listed.iter().map(|it| Weights::line(it.target - block.start, scale.count(it.weight)));
             wired.weights = Arc::new(Weights::Listed(lines.collect()));
         }
         wired.synapses = listed.len() as u64;
-        let first_source = self.network.populations[projection.source].neurons.start;
         let synapses = listed.into_iter().zip(0..).map(|(synapse, number)| {
             let entry = if spec.has_one_weight { synapse.target - block.start } else { number };
-            let source = ends.sources.position(synapse.source - first_source);
+            let source = ends.sources.position(synapse.source - firsts[0]);
             TileSynapse { source, number, delay: synapse.delay_steps, entry }
         });
         let mut synapses = Vec::from_iter(synapses);
         synapses.sort_unstable();
         let groups = synapses.chunk_by(|a, b| group_of(a) == group_of(b));
         wired.stored = self.store_any(&wired.common, synapses.len(), groups);
-        Ok(repeats)
+        Ok(())
     }
 
     /// They may be a third of all synapses, so only those of a few sources are copied at a time.

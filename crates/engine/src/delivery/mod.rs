@@ -17,10 +17,12 @@ mod build;
 mod delay_buffer;
 mod history;
 mod input;
+mod listed;
 mod near;
 mod payloads;
 mod positions;
 mod queue;
+mod renewing;
 mod scaling;
 mod spec;
 mod spike_ring;
@@ -136,12 +138,12 @@ impl Inputs {
         let explicit = Arc::new(Weights::Explicit);
         for BlockProjection { common, drawn, near, stored, weights, scaling, targets, .. } in projections {
             let weights = if scaling.is_some() { &explicit } else { weights };
-            let spec @ &InputSpec { lookahead, reach, .. } = &common.spec;
+            let spec @ &InputSpec { lookahead, reach, needed_after, .. } = &common.spec;
             let (history, receptor) =
                 (context.history_of[&spec.source], context.network.projections[spec.projection].receptor);
             if *targets > 0 {
-                let least = lookaheads.entry(history).or_insert(lookahead);
-                *least = lookahead.min(*least);
+                let least = lookaheads.entry(history).or_insert(needed_after);
+                *least = needed_after.min(*least);
             }
             let sources = match near.clone() {
                 Some(near) => SourcePositions::Near(NearSources { far: context.far.clone(), ..near }),
@@ -227,11 +229,38 @@ impl Inputs {
         partial: &mut PartialInput,
         scratch: &mut DeliveryScratch,
     ) -> Sums {
-        let mut sums = self.add_direct(histories, partial, scratch);
-        self.queues
-            .iter()
-            .for_each(|queue| queue.add(&self.shape, histories, partial.step, &mut sums, scratch));
+        let sums = self.gather(histories, partial, scratch);
         partial.step += STEPS_AHEAD;
+        sums
+    }
+
+    /// The same input, which stays in `partial` until its step is taken.
+    pub fn preview<'a>(
+        &self,
+        histories: &[SpikeHistory],
+        partial: &'a mut PartialInput,
+        scratch: &mut DeliveryScratch,
+    ) -> &'a Sums {
+        let sums = self.gather(histories, partial, scratch);
+        partial.sums.insert(sums)
+    }
+
+    /// Zeros for the input of one step.
+    pub fn no_sums(&self, scratch: &mut DeliveryScratch) -> Sums {
+        self.shape.sums(&mut scratch.sums)
+    }
+
+    #[inline(always)]
+    fn gather(
+        &self,
+        histories: &[SpikeHistory],
+        partial: &mut PartialInput,
+        scratch: &mut DeliveryScratch,
+    ) -> Sums {
+        let mut sums = self.add_direct(histories, partial, scratch);
+        for queue in &self.queues {
+            queue.add(&self.shape, histories, partial.step, &mut sums, scratch);
+        }
         sums
     }
 

@@ -38,7 +38,7 @@ struct Failures {
     first_target: NeuronId,
     /// What tells apart the synapses of one pair of neurons is the random bits of their entries. A list has none, and
     /// here is how many such synapses come before each of its lines.
-    listed_repeats: Option<Vec<u32>>,
+    listed_repeats: Option<Arc<[u32]>>,
     /// Whether a source can fire several times in a step.
     spikes_may_repeat: bool,
 }
@@ -77,7 +77,7 @@ impl Scaling {
         projection: &Projection,
         first_target: NeuronId,
         weights: Arc<Weights>,
-        listed_repeats: Option<Vec<u32>>,
+        listed_repeats: Option<Arc<[u32]>>,
     ) -> Self {
         let source = &network.populations[projection.source];
         let failures = projection.p_transmit().map(|p| Failures {

@@ -29,6 +29,8 @@ pub struct InputSpec {
     /// The fewest and the most steps from a spike to the sums that it is added to.
     pub lookahead: Step,
     pub reach: Step,
+    /// The fewest steps from a spike to one that cannot be taken without it. A sample may need it a step before the sums.
+    pub needed_after: Step,
     /// If so, a stored entry needs no more than its target.
     pub has_one_weight: bool,
     /// Inputs that differ in this share no table of weights and no delay buffer.
@@ -67,7 +69,8 @@ impl InputSpec {
             whole: Bands::whole(network, projection),
             common_delays: Bands::common_delays(network, projection),
             median_delay_steps: projection.delay_ms.quantile(0.5) / network.dt_ms,
-            lookahead: network.lookahead_steps(projection),
+            lookahead: network.steps_to_sums(projection),
+            needed_after: network.lookahead_steps(projection),
             reach: network.delay_steps(projection).end() + target.input_lag_steps(),
             is_ordered: projection.has_state(),
             // Synapses that fail are told apart by the rest of their entries.

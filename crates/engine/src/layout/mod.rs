@@ -134,13 +134,13 @@ impl EngineLayout {
         cost::BLOCK_NS + neuron_ns * neurons.len() as f64 + inputs.iter().map(input_ns).sum::<f64>()
     }
 
-    /// The populations that feed the engine's neurons, each with the fewest and the most steps from one of its spikes
-    /// to the sums that it is added to.
+    /// The populations that feed the engine's neurons, each with the fewest steps from one of its spikes to a step that
+    /// needs it, and the most to the sums that it is added to.
     pub fn sources(&self) -> BTreeMap<usize, [Step; 2]> {
         let mut sources = BTreeMap::new();
         for spec in self.targets.values().flat_map(|target| &target.inputs) {
             let [lookahead, reach] = sources.entry(spec.source).or_insert([Step::MAX, 0]);
-            (*lookahead, *reach) = (spec.lookahead.min(*lookahead), spec.reach.max(*reach));
+            (*lookahead, *reach) = (spec.needed_after.min(*lookahead), spec.reach.max(*reach));
         }
         sources
     }

@@ -43,6 +43,12 @@ impl DriveSampler {
         Self { stimulus, keys, dt_ms, neurons, steps: 0..0, current_pa: 0.0, active: Vec::new() }
     }
 
+    /// Goes on with another `stimulus`, in which at most the drive with this index has `changed`.
+    pub fn replace(&mut self, stimulus: Arc<Stimulus>, changed: Option<usize>) {
+        (self.stimulus, self.steps) = (stimulus, 0..0);
+        self.active.retain(|drive| Some(drive.index) != changed);
+    }
+
     /// The memory for the weights of so many `neurons`, in the step in which most of the `drives` have their own.
     pub fn bytes(drives: &[Drive], neurons: usize) -> usize {
         let by_neuron =

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use fearless_simd::prelude::*;
 use fearless_simd::{Level, f64x8, i64x8};
-use ranvier_equations::{LANES, Register, Requirement, Routine, Slot, StepOutcome};
-use ranvier_model::{EquationModel, NeuronValue, Step, Value};
+use ranvier_equations::{Compiled, LANES, Register, Requirement, Routine, Slot, StepOutcome};
+use ranvier_model::{Dynamics, EquationModel, Network, NeuronValue, Step, Value};
 use ranvier_random::{Key, Purpose, Words};
 use ranvier_simd::{dispatch, set_bits};
 
@@ -17,13 +17,20 @@ use super::values;
 use super::workspace::{Workspace, nonzero_lanes};
 use crate::FaultKind;
 
+/// What the blocks of a population share. It has none of the values by neuron, so that an edit of those need not copy them.
+pub struct Programs {
+    compiled: Compiled,
+    spike_weights: Vec<Option<f64>>,
+}
+
 pub struct EquationNeurons {
     level: Level,
-    model: Arc<EquationModel>,
+    programs: Arc<Programs>,
     keys: PopulationKeys,
     dt_ms: f64,
     /// The first neuron, counted from the start of the population.
     first: u32,
+    len: usize,
     /// What follows from each neuron's own parameters: all of it for the first batch, then for the second, and so on.
     derived: Vec<Register>,
     /// Where a step leaves each part of the state, and its outcome.
@@ -33,11 +40,18 @@ pub struct EquationNeurons {
     misfit: Option<(usize, String)>,
 }
 
+impl Programs {
+    pub fn of(model: &EquationModel) -> Arc<Self> {
+        Arc::new(Self { compiled: model.compiled.clone(), spike_weights: model.spike_weights.clone() })
+    }
+}
+
 impl EquationNeurons {
     /// `neurons` are counted from the start of their population.
     pub fn new(
         level: Level,
-        model: Arc<EquationModel>,
+        model: &EquationModel,
+        programs: Arc<Programs>,
         keys: PopulationKeys,
         dt_ms: f64,
         neurons: Range<u32>,
@@ -45,36 +59,51 @@ impl EquationNeurons {
         let compiled = &model.compiled;
         let mut this = Self {
             level,
+            programs,
             keys,
             dt_ms,
             first: neurons.start,
-            derived: Vec::new(),
+            len: neurons.len(),
+            derived: vec![Register::default(); neurons.len().div_ceil(LANES) * compiled.derived_len],
             state_registers: registers_of(&compiled.step.0, Slot::State, compiled.state_len),
             outcome_register: compiled.step.0.register_of(Slot::Result).expect("a step has an outcome"),
-            model: Arc::clone(&model),
             misfit: None,
         };
-        let (mut workspace, registers) =
-            (Workspace::default(), registers_of(&compiled.derive, Slot::Derived, compiled.derived_len));
-        this.derived.reserve_exact(neurons.len().div_ceil(LANES) * registers.len());
-        for batch in batches(0..neurons.len()) {
-            this.set_up(&compiled.derive, &batch, &mut workspace);
-            this.derived.extend(registers.iter().map(|&register| workspace.registers[register]));
-        }
-        this.misfit = this.first_misfit(neurons.len(), &mut workspace);
+        this.derive(model, &Vec::from_iter(batches(0..neurons.len())));
         this
     }
 
+    /// Works out what follows from the parameters of some `batches`.
+    fn derive(&mut self, model: &EquationModel, batches: &[Range<usize>]) {
+        let Compiled { derive, derived_len, .. } = &model.compiled;
+        let (mut workspace, registers) =
+            (Workspace::default(), registers_of(derive, Slot::Derived, *derived_len));
+        for batch in batches {
+            self.set_up(model, derive, batch, &mut workspace);
+            for (derived, &register) in
+                self.derived[batch.start / LANES * derived_len..].iter_mut().zip(&registers)
+            {
+                *derived = workspace.registers[register];
+            }
+        }
+        self.misfit = self.first_misfit(model, batches, &mut workspace);
+    }
+
     /// The model's check knows no seed, and so could only try some of the numbers that may be drawn.
-    fn first_misfit(&self, neurons: usize, workspace: &mut Workspace) -> Option<(usize, String)> {
-        let is_drawn =
-            |item: usize| matches!(self.model.params[item].1, NeuronValue::Common(Value::Drawn(_)));
-        let requirements = self.model.compiled.requirements.iter().filter(|it| it.parameters().any(is_drawn));
+    fn first_misfit(
+        &self,
+        model: &EquationModel,
+        batches: &[Range<usize>],
+        workspace: &mut Workspace,
+    ) -> Option<(usize, String)> {
+        let is_drawn = |item: usize| !model.params[item].1.distributions().is_empty();
+        let requirements =
+            self.programs.compiled.requirements.iter().filter(|it| it.parameters().any(is_drawn));
         let misfits = requirements.filter_map(|Requirement { routine, text, .. }| {
             let result = routine.register_of(Slot::Result)?;
-            let neuron = batches(0..neurons).find_map(|batch| {
-                self.set_up(routine, &batch, workspace);
-                batch.zip(workspace.registers[result].0).find(|&(_, holds)| holds != 1.0)
+            let neuron = batches.iter().find_map(|batch| {
+                self.set_up(model, routine, batch, workspace);
+                batch.clone().zip(workspace.registers[result].0).find(|&(_, holds)| holds != 1.0)
             });
             Some((neuron?.0, text.clone()))
         });
@@ -82,14 +111,20 @@ impl EquationNeurons {
     }
 
     /// Runs a routine on what is drawn once for each neuron of a `batch`.
-    fn set_up(&self, routine: &Routine, batch: &Range<usize>, workspace: &mut Workspace) {
+    fn set_up(
+        &self,
+        model: &EquationModel,
+        routine: &Routine,
+        batch: &Range<usize>,
+        workspace: &mut Workspace,
+    ) {
         let key = |purpose, index: usize| self.keys.fixed.child(purpose, index as u32);
         let uniform = NeuronValue::Common(Value::uniform(0.0, 1.0));
         workspace.load(routine, |slot, lanes| {
             let (value, key) = match slot {
-                Slot::Parameter(item) => (&self.model.params[item].1, key(Purpose::Parameter, item)),
+                Slot::Parameter(item) => (&model.params[item].1, key(Purpose::Parameter, item)),
                 Slot::Initial(variable) => {
-                    let given = self.model.initial[variable].as_ref().expect("only a given value has a slot");
+                    let given = model.initial[variable].as_ref().expect("only a given value has a slot");
                     (given, key(Purpose::InitialValue, variable))
                 }
                 Slot::Uniform(stream) => (&uniform, key(Purpose::InitialNoise, stream)),
@@ -110,13 +145,13 @@ impl EquationNeurons {
     }
 
     fn derived(&self, neuron: usize, nth: usize) -> &[f64; LANES] {
-        &self.derived[neuron / LANES * self.model.compiled.derived_len + nth].0
+        &self.derived[neuron / LANES * self.programs.compiled.derived_len + nth].0
     }
 
     /// Puts the state and the input of a `batch` of a strip into the registers.
     fn load(&self, batch: &Range<usize>, state: &Strip, input: &mut StripInput, workspace: &mut Workspace) {
         let at = batch.start % STRIP / LANES;
-        dispatch!(self.level, simd => workspace.load(&self.model.compiled.step.0, #[inline(always)] |slot, lanes| match slot {
+        dispatch!(self.level, simd => workspace.load(&self.programs.compiled.step.0, #[inline(always)] |slot, lanes| match slot {
             Slot::State(nth) => *lanes = state.variables[nth].as_chunks().0[at],
             Slot::Derived(nth) => *lanes = *self.derived(batch.start, nth),
             Slot::Weight(receptor) => {
@@ -127,7 +162,7 @@ impl EquationNeurons {
                     (spikes * input.quantum + f64x8::from_slice(simd, &drive[at..at + 8])).store_slice(&mut lanes[at..at + 8]);
                 }
             }
-            Slot::SpikeWeight(receptor) => lanes.fill(self.model.spike_weights[receptor].unwrap_or(1.0)),
+            Slot::SpikeWeight(receptor) => lanes.fill(self.programs.spike_weights[receptor].unwrap_or(1.0)),
             Slot::Current => match input.own_currents_pa {
                 Some(own_pa) => *lanes = own_pa.as_chunks().0[at].map(|own_pa| input.current_pa + own_pa),
                 None => lanes.fill(input.current_pa),
@@ -147,7 +182,7 @@ impl EquationNeurons {
             }
             _ => {}
         }));
-        (0..self.model.compiled.receptors.len())
+        (0..self.programs.compiled.receptors.len())
             .for_each(|receptor| input.sums.of(receptor)[batch.start..][..LANES].fill(0));
     }
 
@@ -159,7 +194,7 @@ impl EquationNeurons {
                 self.keys.noise.child(Purpose::EquationNoise, stream as u32).child(Purpose::Attempt, round);
             uniform(key.words([self.first + neuron, step])[0])
         };
-        workspace.advance(self.level, &self.model.compiled.step, lanes, neuron_in, draw)
+        workspace.advance(self.level, &self.programs.compiled.step, lanes, neuron_in, draw)
     }
 
     /// Notes the spikes and the faults of those of so many `lanes` that have finished their step.
@@ -200,7 +235,7 @@ impl EquationNeurons {
     /// The first variable that is NaN, or else the largest, with its value.
     fn worst_variable(&self, value_of: impl Fn(usize) -> f64) -> (String, f64) {
         let variables =
-            self.model.compiled.variables.iter().enumerate().map(|(nth, name)| (name, value_of(nth)));
+            self.programs.compiled.variables.iter().enumerate().map(|(nth, name)| (name, value_of(nth)));
         let worst = variables.min_by(|a, b| b.1.abs().total_cmp(&a.1.abs()));
         worst.map_or((String::new(), 0.0), |(name, value)| (name.clone(), value))
     }
@@ -208,13 +243,22 @@ impl EquationNeurons {
 
 impl NeuronModel for EquationNeurons {
     fn variables(&self) -> usize {
-        self.model.compiled.state_len
+        self.programs.compiled.state_len
     }
 
-    fn initialize(&self, neurons: Range<usize>, state: Strip) {
-        let (routine, mut workspace) = (&self.model.compiled.initialize, Workspace::default());
+    fn update(&mut self, _: &Network, dynamics: &Dynamics, neurons: &[u32]) {
+        // Only the first misfit is known, so if that is put right all neurons have to be looked at.
+        let is_changed = |batch: &Range<usize>| {
+            let next = neurons.get(neurons.partition_point(|&neuron| (neuron as usize) < batch.start));
+            self.misfit.is_some() || next.is_some_and(|&neuron| (neuron as usize) < batch.end)
+        };
+        self.derive(model_of(dynamics), &Vec::from_iter(batches(0..self.len).filter(is_changed)));
+    }
+
+    fn initialize(&self, dynamics: &Dynamics, neurons: Range<usize>, state: Strip) {
+        let (routine, mut workspace) = (&self.programs.compiled.initialize, Workspace::default());
         for (at, batch) in batches(neurons).enumerate() {
-            self.set_up(routine, &batch, &mut workspace);
+            self.set_up(model_of(dynamics), routine, &batch, &mut workspace);
             for (column, register) in
                 state.variables.iter_mut().zip(registers_of(routine, Slot::State, self.variables()))
             {
@@ -224,7 +268,7 @@ impl NeuronModel for EquationNeurons {
     }
 
     fn step(&self, neurons: Range<usize>, state: Strip, input: &mut StripInput, output: &mut StepOutput) {
-        let step = &self.model.compiled.step;
+        let step = &self.programs.compiled.step;
         output.workspace.step = input.step;
         for (at, batch) in batches(neurons).enumerate() {
             let (workspace, neuron_in) = (&mut output.workspace, |lane| (batch.start + lane) as u32);
@@ -240,7 +284,7 @@ impl NeuronModel for EquationNeurons {
     }
 
     fn finish_step(&self, state: &mut StateArrays, output: &mut StepOutput) {
-        let (step, mut room) = (&self.model.compiled.step, [0; LANES]);
+        let (step, mut room) = (&self.programs.compiled.step, [0; LANES]);
         while let neurons @ [_, ..] = output.workspace.resume(step, &mut room) {
             let unfinished = self.advance(&mut output.workspace, neurons.len(), |lane| neurons[lane]);
             for (lane, &neuron) in neurons.iter().enumerate().filter(|(lane, _)| unfinished >> lane & 1 == 0)
@@ -263,7 +307,7 @@ impl NeuronModel for EquationNeurons {
     }
 
     fn observe(&self, recordable: usize, neuron: usize, step: Step, variable: &dyn Fn(usize) -> f64) -> f64 {
-        let compiled = &self.model.compiled;
+        let compiled = &self.programs.compiled;
         if recordable < compiled.variables.len() {
             return variable(recordable);
         }
@@ -275,6 +319,11 @@ impl NeuronModel for EquationNeurons {
         // A subexpression may be NaN while the state is sound, and CPUs differ in the bits that they give a NaN.
         if value.is_nan() { f64::NAN } else { value }
     }
+}
+
+fn model_of(dynamics: &Dynamics) -> &EquationModel {
+    let Dynamics::Equations(model) = dynamics else { unreachable!("a population keeps its model") };
+    model
 }
 
 /// A number strictly between 0 and 1.

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use fearless_simd::prelude::*;
 use fearless_simd::{Level, f64x8, i64x8, mask64x8};
-use ranvier_model::{Iaf, Network, NeuronValue, PscShape, Step};
+use ranvier_model::{Dynamics, Iaf, Network, PscShape, Step};
 use ranvier_random::{Key, Purpose};
 use ranvier_simd::{self as simd, Aligned, LANES, dispatch};
 
@@ -29,8 +29,8 @@ pub struct IafNeurons {
     key: Key,
     /// The model's first neuron, counted from the start of the population.
     first: u32,
+    len: usize,
     shape: PscShape,
-    initial_v_m_mv: NeuronValue,
     parameters: IafParameters,
 }
 
@@ -46,25 +46,17 @@ type VectorPropagators = Propagators<LaneValues>;
 impl IafNeurons {
     /// `key` is that of the population, and `neurons` are counted from its start.
     pub fn new(level: Level, network: &Network, key: Key, iaf: &Iaf, neurons: Range<u32>) -> Self {
-        let propagators_of = |neuron| {
-            let mut keys = (0..).map(|index| key.child(Purpose::Parameter, index));
-            let params =
-                iaf.params.map(|value| keys.next().map_or(0.0, |key| values::draw(value, key, neuron)));
-            Propagators::new(network, &params)
-        };
-        let of_vector = |first: usize| {
-            let neuron = |lane: usize| neurons.start + (first + lane).min(neurons.len() - 1) as u32;
-            let each: [_; WIDTH] = std::array::from_fn(|lane| propagators_of(neuron(lane)));
-            Propagators::from_fields(|field| Aligned(each.each_ref().map(|own| *field(own))))
-        };
+        let vectors = 0..neurons.len().next_multiple_of(LANES) / WIDTH;
         let parameters = match iaf.are_alike() {
-            true => IafParameters::Shared(Box::new(propagators_of(neurons.start))),
-            false => IafParameters::Each(
-                (0..neurons.len().next_multiple_of(LANES)).step_by(WIDTH).map(of_vector).collect(),
-            ),
+            true => {
+                let params = iaf.params.map(|value| values::draw(value, key, 0));
+                IafParameters::Shared(Box::new(Propagators::new(network, &params)))
+            }
+            false => {
+                IafParameters::Each(vectors.map(vector_maker(network, key, iaf, neurons.clone())).collect())
+            }
         };
-        let initial_v_m_mv = iaf.initial_v_m_mv.clone();
-        Self { level, key, first: neurons.start, shape: iaf.shape, initial_v_m_mv, parameters }
+        Self { level, key, first: neurons.start, len: neurons.len(), shape: iaf.shape, parameters }
     }
 
     /// The memory for one neuron's own parameters.
@@ -123,11 +115,38 @@ impl NeuronModel for IafNeurons {
         }
     }
 
-    fn initialize(&self, neurons: Range<usize>, state: Strip) {
+    fn initialize(&self, dynamics: &Dynamics, neurons: Range<usize>, state: Strip) {
         let key = self.key.child(Purpose::Parameter, INITIAL_V_M);
         for (voltage, neuron) in state.variables[0].iter_mut().zip(neurons) {
-            *voltage = values::draw(&self.initial_v_m_mv, key, self.first + neuron as u32);
+            *voltage = values::draw(&iaf_of(dynamics).initial_v_m_mv, key, self.first + neuron as u32);
         }
+    }
+
+    fn update(&mut self, network: &Network, dynamics: &Dynamics, neurons: &[u32]) {
+        let (iaf, key, all) = (iaf_of(dynamics), self.key, self.first..self.first + self.len as u32);
+        if iaf.are_alike() {
+            *self = Self::new(self.level, network, key, iaf, all);
+            return;
+        }
+        if let IafParameters::Shared(shared) = &self.parameters {
+            let vector = Propagators::from_fields(|field| Aligned([*field(shared); WIDTH]));
+            self.parameters = IafParameters::Each(vec![vector; self.len.next_multiple_of(LANES) / WIDTH]);
+        }
+        let IafParameters::Each(each) = &mut self.parameters else { return };
+        let mut of_vector = vector_maker(network, key, iaf, all);
+        for same in neurons.chunk_by(|a, b| a / WIDTH as u32 == b / WIDTH as u32) {
+            each[same[0] as usize / WIDTH] = of_vector(same[0] as usize / WIDTH);
+        }
+    }
+
+    fn late_input(&self, variable: usize, neuron: usize) -> Option<(usize, f64)> {
+        let receptor = self.shape.late_receptor(variable)?;
+        let per_pa = self.own(
+            neuron,
+            |it| it.synapses[receptor].slope_per_pa,
+            |it| &it.synapses[receptor].slope_per_pa,
+        );
+        Some((receptor, if self.shape == PscShape::Alpha { per_pa } else { 1.0 }))
     }
 
     fn begin_step(&self, state: &mut StateArrays, sums: &mut Sums, quantum: f64) {
@@ -183,6 +202,34 @@ impl NeuronModel for IafNeurons {
 
     fn observe(&self, recordable: usize, _: usize, _: Step, variable: &dyn Fn(usize) -> f64) -> f64 {
         if recordable < self.variables() { variable(recordable) } else { 0.0 }
+    }
+}
+
+fn iaf_of(dynamics: &Dynamics) -> &Iaf {
+    let Dynamics::Iaf(iaf) = dynamics else { unreachable!("a population keeps its model") };
+    iaf
+}
+
+/// Makes the propagators of the vectors of some `neurons`, by their numbers. Spare lanes get those of the last neuron.
+fn vector_maker(
+    network: &Network,
+    key: Key,
+    iaf: &Iaf,
+    neurons: Range<u32>,
+) -> impl FnMut(usize) -> VectorPropagators {
+    let (keys, mut last) =
+        (Vec::from_iter((0..INITIAL_V_M).map(|nth| key.child(Purpose::Parameter, nth))), None);
+    move |vector| {
+        let each: [_; WIDTH] = std::array::from_fn(|lane| {
+            let (neuron, mut keys) =
+                ((neurons.start + (vector * WIDTH + lane) as u32).min(neurons.end - 1), keys.iter());
+            let params =
+                iaf.params.map(|value| keys.next().map_or(0.0, |&key| values::draw(value, key, neuron)));
+            let own = Propagators::beside(network, &params, last.as_ref());
+            last = Some((params, own));
+            own
+        });
+        Propagators::from_fields(|field| Aligned(each.each_ref().map(|own| *field(own))))
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod assignments;
 mod drive;
+mod editing;
 mod equations;
 mod iaf;
 mod keys;
@@ -9,6 +10,7 @@ mod model;
 mod noise;
 mod probe;
 mod propagators;
+mod reading;
 mod renewal;
 mod saving;
 mod signal;
@@ -31,11 +33,12 @@ use ranvier_wiring::FixedPointScale;
 
 use self::assignments::StateAssignments;
 use self::drive::{Counts, DriveColumns, DriveSampler};
-use self::equations::EquationNeurons;
+use self::equations::{EquationNeurons, Programs};
 use self::iaf::IafNeurons;
 use self::keys::PopulationKeys;
 use self::model::{NeuronModel, StepOutput, StripInput};
 use self::probe::VariableProbe;
+pub use self::reading::{Arrivals, values_at_start};
 use self::renewal::RenewalSource;
 use self::saving::StateSchema;
 pub use self::saving::state_bytes;
@@ -54,7 +57,10 @@ const FLUSH_EVERY: Step = 256;
 /// Consecutive neurons of one population.
 pub struct Neurons {
     level: Level,
+    keys: PopulationKeys,
     ids: Range<NeuronId>,
+    /// The same, counted from the start of their population.
+    indices: Range<u32>,
     model: Box<dyn NeuronModel>,
     state: StateArrays,
     schema: Arc<StateSchema>,
@@ -62,7 +68,7 @@ pub struct Neurons {
     unloaded: Vec<Range<NeuronId>>,
     assignments: StateAssignments,
     drive: Option<DriveSampler>,
-    varying: Option<Box<VaryingInput>>,
+    varying: VaryingInput,
     receptors: usize,
     /// What they have fired, in order, until the engine takes it.
     pub spikes: Vec<Spike>,
@@ -97,94 +103,38 @@ impl Neurons {
     ) -> Vec<Self> {
         let keys = PopulationKeys::new(seeds, population);
         let (population, dt_ms) = (&network.populations[population], network.dt_ms);
-        let local =
-            |ids: &Range<NeuronId>| ids.start - population.neurons.start..ids.end - population.neurons.start;
-        let schema = Arc::new(StateSchema::of(&population.dynamics));
-        let assignments = Arc::from(&population.assignments[..]);
-        let make = |ids, model, drive| {
-            let assignments = StateAssignments::new(Arc::clone(&assignments), keys.fixed, local(ids));
-            Self::new(level, population, &schema, assignments, ids, model, drive)
-        };
-        let firing_keys = keys.child(Purpose::Firing, 0);
-        let sources = |rate_hz: &[Span], source: &dyn Fn(&Members, SourceRates) -> Box<dyn NeuronModel>| {
-            let spans = Arc::<[Span]>::from(rate_hz);
-            let neurons = blocks.iter().map(|ids| {
-                let members = Members::all(&local(ids));
-                let signal =
-                    Signal::new(level, Arc::clone(&spans), members.clone(), firing_keys.fixed, dt_ms);
-                make(ids, source(&members, SourceRates::new(signal, dt_ms)), None)
-            });
-            neurons.collect()
-        };
-        let with_input = |drives, currents, model: &dyn Fn(Range<u32>) -> Box<dyn NeuronModel>| {
-            let stimulus = Arc::new(Stimulus::new(drives, currents));
-            let local_blocks: Vec<_> = blocks.iter().map(local).collect();
-            let varying = VaryingInput::build(level, keys, dt_ms, drives, currents, &local_blocks);
-            let neurons = blocks.iter().zip(varying).map(|(ids, varying)| {
-                let drive = DriveSampler::new(Arc::clone(&stimulus), keys, dt_ms, local(ids));
-                Self { varying: varying.map(Box::new), ..make(ids, model(local(ids)), Some(drive)) }
-            });
-            neurons.collect()
-        };
-        match &population.dynamics {
-            Dynamics::Iaf(iaf) => with_input(&iaf.drives, &iaf.currents, &|neurons| {
-                Box::new(IafNeurons::new(level, network, keys.fixed, iaf, neurons))
-            }),
-            Dynamics::Equations(model) => {
-                let shared = Arc::new(model.as_ref().clone());
-                with_input(&model.drives, &model.currents, &|neurons| {
-                    Box::new(EquationNeurons::new(level, Arc::clone(&shared), keys, dt_ms, neurons))
-                })
-            }
-            Dynamics::PoissonSource(rate_hz) => sources(rate_hz, &|members, rates| {
-                Box::new(PoissonSource { level, key: firing_keys.noise, first: members.first_index, rates })
-            }),
-            Dynamics::RenewalSource(process) => sources(&process.rate_hz, &|members, rates| {
-                RenewalSource::build(
-                    level,
-                    network,
-                    &population.name,
-                    firing_keys,
-                    &process.intervals,
-                    members,
-                    rates,
-                )
-            }),
-            Dynamics::SpikeSource(trains) => {
-                let source = |neurons: Range<u32>| {
-                    SpikeSource::new(&trains.steps[neurons.start as usize..neurons.end as usize])
-                };
-                blocks.iter().map(|ids| make(ids, Box::new(source(local(ids))), None)).collect()
-            }
-        }
-    }
-
-    fn new(
-        level: Level,
-        population: &Population,
-        schema: &Arc<StateSchema>,
-        assignments: StateAssignments,
-        ids: &Range<NeuronId>,
-        model: Box<dyn NeuronModel>,
-        drive: Option<DriveSampler>,
-    ) -> Self {
-        let mut state = StateArrays::new(ids.len(), model.variables());
-        strips(ids.len()).for_each(|strip| model.initialize(strip.clone(), state.strip(strip.start)));
-        Self {
+        let (first, dynamics) = (population.neurons.start, &population.dynamics);
+        let local = Vec::from_iter(blocks.iter().map(|ids| ids.start - first..ids.end - first));
+        let (schema, assignments) =
+            (Arc::new(StateSchema::of(dynamics)), Arc::from(&population.assignments[..]));
+        let (drives, currents) = dynamics.stimulus();
+        let stimulus = (!dynamics.is_source()).then(|| Arc::new(Stimulus::new(drives, currents, 0)));
+        let models = models(level, network, keys, population, &local);
+        let neurons = blocks.iter().zip(local).zip(models).map(|((ids, indices), model)| Self {
             level,
+            keys,
             ids: ids.clone(),
+            state: initial_state(&*model, dynamics, ids.len()),
             model,
-            state,
-            schema: Arc::clone(schema),
+            schema: Arc::clone(&schema),
             unloaded: Vec::new(),
-            assignments,
-            drive,
-            varying: None,
+            assignments: StateAssignments::new(Arc::clone(&assignments), keys.fixed, indices.clone()),
+            drive: stimulus.clone().map(|stimulus| DriveSampler::new(stimulus, keys, dt_ms, indices.clone())),
+            varying: VaryingInput::new(level, keys, dt_ms, indices.clone()),
+            indices,
             receptors: population.receptors(),
             spikes: Vec::new(),
             probes: VariableProbe::all(population, ids),
             fault: None,
+        });
+        let mut neurons = Vec::from_iter(neurons);
+        for (index, drive) in drives.iter().enumerate() {
+            VaryingInput::set_drive(neurons.iter_mut().map(|it| &mut it.varying), index, drive);
         }
+        for (index, current) in currents.iter().enumerate() {
+            VaryingInput::set_current(neurons.iter_mut().map(|it| &mut it.varying), index, current);
+        }
+        neurons
     }
 
     /// The memory that a block of this many neurons takes.
@@ -227,6 +177,11 @@ impl Neurons {
         Some(NeuronFault::new(network, self.fault.clone()?))
     }
 
+    /// Stops them, unless something has done so already.
+    pub fn fail(&mut self, fault: (Step, NeuronId, FaultKind)) {
+        self.fault.get_or_insert(fault);
+    }
+
     pub fn ids(&self) -> &Range<NeuronId> {
         &self.ids
     }
@@ -249,10 +204,18 @@ impl Neurons {
         if self.fault.is_some() {
             return (0..self.receptors).for_each(|receptor| sums.of(receptor).fill(0));
         }
-        self.assignments.apply_before(step, &mut self.state);
+        for assignment in self.assignments.due(step - 1) {
+            for (place, value) in self.assignments.values(assignment) {
+                *self.state.variable_mut(place, assignment.variable) = value;
+                // Spikes that arrived at the assignment's very time were part of the value that it replaces.
+                if let Some((receptor, _)) = self.model.late_input(assignment.variable, place) {
+                    sums.of(receptor)[place] = 0;
+                }
+            }
+        }
         let NeuronScratch { drive, counts, words, output } = scratch;
         let current_pa = self.drive.as_mut().map_or(0.0, |sampler| sampler.enter(step));
-        self.varying.iter_mut().for_each(|varying| varying.enter(step));
+        self.varying.enter(step);
         let lines = match prefetcher.lines_left() {
             0 => 0,
             left => left.div_ceil(2 * self.ids.len().div_ceil(STRIP)) + 4,
@@ -265,10 +228,8 @@ impl Neurons {
                 dispatch!(self.level, simd => sampler.sample(simd, &strip, step, counts, drive));
             }
             prefetcher.fetch(lines);
-            let own_currents_pa = self.varying.as_ref().and_then(|varying| {
-                varying.add_drives(&strip, step, words, drive);
-                varying.currents_pa(&strip)
-            });
+            self.varying.add_drives(&strip, step, words, drive);
+            let own_currents_pa = self.varying.currents_pa(&strip);
             let mut input =
                 StripInput { step, current_pa, own_currents_pa, sums, quantum: scale.quantum(), drive };
             self.model.step(strip.clone(), self.state.strip(strip.start), &mut input, output);
@@ -280,10 +241,67 @@ impl Neurons {
         if step.is_multiple_of(FLUSH_EVERY) {
             self.state.flush_tiny_values();
         }
-        for probe in &mut self.probes {
-            probe.sample(step, self.ids.start, &*self.model, &self.state);
+    }
+}
+
+/// The model for each of some `blocks`, which are counted from the start of their `population`.
+fn models(
+    level: Level,
+    network: &Network,
+    keys: PopulationKeys,
+    population: &Population,
+    blocks: &[Range<u32>],
+) -> Vec<Box<dyn NeuronModel>> {
+    let (dt_ms, firing_keys) = (network.dt_ms, keys.child(Purpose::Firing, 0));
+    let each =
+        |model: &dyn Fn(Range<u32>) -> Box<dyn NeuronModel>| blocks.iter().cloned().map(model).collect();
+    let spans = Arc::<[Span]>::from(population.dynamics.rate_hz().unwrap_or_default());
+    let rates = |block: &Range<u32>| {
+        SourceRates::new(
+            Signal::new(level, Arc::clone(&spans), Members::all(block), firing_keys.fixed, dt_ms),
+            dt_ms,
+        )
+    };
+    match &population.dynamics {
+        Dynamics::Iaf(iaf) => {
+            each(&|block| Box::new(IafNeurons::new(level, network, keys.fixed, iaf, block)))
+        }
+        Dynamics::Equations(model) => {
+            let programs = Programs::of(model);
+            each(&|block| {
+                Box::new(EquationNeurons::new(level, model, Arc::clone(&programs), keys, dt_ms, block))
+            })
+        }
+        Dynamics::PoissonSource(_) => each(&|block| {
+            Box::new(PoissonSource {
+                level,
+                key: firing_keys.noise,
+                first: block.start,
+                rates: rates(&block),
+            })
+        }),
+        Dynamics::RenewalSource(process) => each(&|block| {
+            let (name, members) = (&population.name, &Members::all(&block));
+            RenewalSource::build(
+                level,
+                network,
+                name,
+                firing_keys,
+                &process.intervals,
+                members,
+                rates(&block),
+            )
+        }),
+        Dynamics::SpikeSource(trains) => {
+            each(&|block| Box::new(SpikeSource::new(&trains.steps[block.start as usize..block.end as usize])))
         }
     }
+}
+
+fn initial_state(model: &dyn NeuronModel, dynamics: &Dynamics, neurons: usize) -> StateArrays {
+    let mut state = StateArrays::new(neurons, model.variables());
+    strips(neurons).for_each(|strip| model.initialize(dynamics, strip.clone(), state.strip(strip.start)));
+    state
 }
 
 fn strips(neurons: usize) -> impl Iterator<Item = Range<usize>> {

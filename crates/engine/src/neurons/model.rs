@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ranvier_model::Step;
+use ranvier_model::{Dynamics, Network, Spike, Step};
 
 use super::drive::DriveColumns;
 use super::state::{StateArrays, Strip, StripColumn};
@@ -12,7 +12,7 @@ use crate::sums::Sums;
 
 /// The equations of some neurons of one population.
 ///
-/// A model holds parameters only: it is never borrowed mutably. All that changes in time has to live in the
+/// A model holds parameters only: no step borrows it mutably. All that changes in time has to live in the
 /// [`Strip`]s that it is handed, and the engine saves and restores those whole. So a model cannot have
 /// state that a checkpoint would miss.
 pub trait NeuronModel: Send {
@@ -21,7 +21,23 @@ pub trait NeuronModel: Send {
 
     /// Sets the variables of `neurons`, which are 0 so far, to their values at time 0.
     /// Here and below, neurons are counted from the first that the model was made for.
-    fn initialize(&self, _neurons: Range<usize>, _state: Strip) {}
+    fn initialize(&self, _dynamics: &Dynamics, _neurons: Range<usize>, _state: Strip) {}
+
+    /// Takes up the parameters that some ascending `neurons` now have in the population's `dynamics`.
+    fn update(&mut self, _network: &Network, _dynamics: &Dynamics, _neurons: &[u32]) {
+        unreachable!("only a model with parameters is given new ones")
+    }
+
+    /// Takes more `spikes` to fire, after the step `now`.
+    fn add_spikes(&mut self, _spikes: &[Spike], _now: Step) {
+        unreachable!("only a spike_source is given spikes")
+    }
+
+    /// If the spikes that arrive in a step are added to this `variable` only in the next one: their receptor, and what
+    /// a weight of 1 adds for this `neuron`.
+    fn late_input(&self, _variable: usize, _neuron: usize) -> Option<(usize, f64)> {
+        None
+    }
 
     /// May take some of a step's `sums` into the `state` ahead of the strips. One count of them stands for a `quantum`.
     fn begin_step(&self, _state: &mut StateArrays, _sums: &mut Sums, _quantum: f64) {}

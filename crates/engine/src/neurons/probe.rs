@@ -4,13 +4,10 @@ use std::ops::Range;
 
 use ranvier_model::{NeuronId, Population, Sample, Step};
 
-use super::model::NeuronModel;
-use super::state::StateArrays;
-
 pub struct VariableProbe {
     pub variable: String,
     /// Its place among the population's recordables.
-    recordable: usize,
+    pub recordable: usize,
     neurons: Vec<NeuronId>,
     interval: Step,
     /// In order, until the engine takes them.
@@ -34,15 +31,13 @@ impl VariableProbe {
         probes.filter(|probe| !probe.neurons.is_empty()).collect()
     }
 
-    /// Takes its samples, if they are due after `step`. The block begins with the neuron `first`.
-    pub fn sample(&mut self, step: Step, first: NeuronId, model: &dyn NeuronModel, state: &StateArrays) {
-        if step.is_multiple_of(self.interval) {
-            self.samples.extend(self.neurons.iter().map(|&neuron| {
-                let at = (neuron - first) as usize;
-                let value =
-                    model.observe(self.recordable, at, step, &|variable| state.variable(at, variable));
-                Sample { step, neuron, value }
-            }));
-        }
+    pub fn is_due(&self, step: Step) -> bool {
+        step.is_multiple_of(self.interval)
+    }
+
+    /// Takes its samples after `step`. `value_of` gives a recordable of a neuron.
+    pub fn sample(&mut self, step: Step, value_of: impl Fn(usize, NeuronId) -> f64) {
+        let sample = |&neuron| Sample { step, neuron, value: value_of(self.recordable, neuron) };
+        self.samples.extend(self.neurons.iter().map(sample));
     }
 }

@@ -74,6 +74,35 @@ impl Propagators {
                 mv_per_slope: dt * dt / params.c_m_pf * moment,
             }
         };
+        let (mv_per_pa, synapses) = (
+            -tau_m / params.c_m_pf * libm::expm1(-dt / tau_m),
+            [params.tau_syn_ex_ms, params.tau_syn_in_ms].map(synaptic),
+        );
+        Self::with_decays(network, params, leak, mv_per_pa, synapses)
+    }
+
+    /// The same, but far sooner if the capacitance and the time constants are those of a `neighbour`.
+    pub fn beside(
+        network: &Network,
+        params: &IafParams<f64>,
+        neighbour: Option<&(IafParams<f64>, Self)>,
+    ) -> Self {
+        let decisive = |it: &IafParams<f64>| [it.c_m_pf, it.tau_m_ms, it.tau_syn_ex_ms, it.tau_syn_in_ms];
+        match neighbour.filter(|(theirs, _)| decisive(theirs) == decisive(params)) {
+            Some((_, known)) => {
+                Self::with_decays(network, params, known.leak, known.mv_per_pa, known.synapses)
+            }
+            None => Self::new(network, params),
+        }
+    }
+
+    fn with_decays(
+        network: &Network,
+        params: &IafParams<f64>,
+        leak: f64,
+        mv_per_pa: f64,
+        synapses: [Synaptic<f64>; 2],
+    ) -> Self {
         Self {
             rest_mv: params.e_l_mv,
             threshold_mv: params.v_th_mv,
@@ -81,9 +110,9 @@ impl Propagators {
             floor_mv: params.v_min_mv,
             refractory_steps: network.ceil_to_steps(params.t_ref_ms).into(),
             leak,
-            mv_per_pa: -tau_m / params.c_m_pf * libm::expm1(-dt / tau_m),
+            mv_per_pa,
             steady_pa: params.i_e_pa,
-            synapses: [params.tau_syn_ex_ms, params.tau_syn_in_ms].map(synaptic),
+            synapses,
         }
     }
 }

@@ -4,7 +4,9 @@ use std::cell::RefCell;
 use std::ops::Range;
 
 use fearless_simd::Level;
-use ranvier_model::{Distribution, Family, IntervalDistribution, Network, SpikeTrains, Step, Value};
+use ranvier_model::{
+    Distribution, Dynamics, Family, IntervalDistribution, Network, SpikeTrains, Step, Value,
+};
 use ranvier_random::{Key, Purpose, Words};
 use ranvier_simd::dispatch;
 
@@ -90,8 +92,12 @@ impl NeuronModel for GammaSource {
         3
     }
 
+    fn update(&mut self, _: &Network, dynamics: &Dynamics, _: &[u32]) {
+        self.source.rates.update(dynamics);
+    }
+
     /// A given moment falls into an interval in proportion to its length, which raises its shape by 1.
-    fn initialize(&self, neurons: Range<usize>, state: Strip) {
+    fn initialize(&self, _: &Dynamics, neurons: Range<usize>, state: Strip) {
         let [ages, intervals, trials] = state.variables else { return };
         for (at, place) in neurons.enumerate() {
             intervals[at] = self.intervals(place, 1.0).quantile(self.source.uniform(place, 0, 0));

@@ -46,6 +46,18 @@ impl Signal {
         Self::new(self.level, spans, self.members.clone(), self.key, self.dt_ms)
     }
 
+    /// Takes other `spans`, which must give each neuron one value for all time. It keeps no hold on them.
+    pub fn set_steady(&mut self, spans: &[Span]) {
+        *self = self.with_spans(spans.into());
+        self.enter_span(1);
+        self.spans = Arc::default();
+    }
+
+    /// Whether it is 0 in all steps after `now`.
+    pub fn is_over(&self, now: Step) -> bool {
+        self.spans.last().is_none_or(|last| last.steps.end <= now + 1)
+    }
+
     /// The memory that one neuron takes at most.
     pub fn bytes_each(spans: &[Span]) -> usize {
         let is_sine = |span: &Span| matches!(span.waveform, Waveform::Sine(_));

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::ops::Range;
 
 use fearless_simd::Level;
-use ranvier_model::{Spike, Step};
+use ranvier_model::{Dynamics, Network, Spike, Step};
 use ranvier_random::{Key, Words};
 use ranvier_simd::dispatch;
 
@@ -15,7 +15,7 @@ use super::values::Values;
 
 /// The rates of a block of sources.
 pub struct SourceRates {
-    /// A model is never borrowed mutably, so that it cannot hide state. This is only a cache.
+    /// No step borrows a model mutably, so that it cannot hide state. This is only a cache.
     signal: RefCell<Signal>,
     dt_ms: f64,
 }
@@ -23,6 +23,11 @@ pub struct SourceRates {
 impl SourceRates {
     pub fn new(signal: Signal, dt_ms: f64) -> Self {
         Self { signal: signal.into(), dt_ms }
+    }
+
+    /// Takes up the rate of some `dynamics`, which does not change in time.
+    pub fn update(&mut self, dynamics: &Dynamics) {
+        self.signal.get_mut().set_steady(dynamics.rate_hz().expect("a population keeps its model"));
     }
 
     /// A copy, with which to look at other steps.
@@ -59,6 +64,10 @@ pub struct PoissonSource {
 impl NeuronModel for PoissonSource {
     fn variables(&self) -> usize {
         0
+    }
+
+    fn update(&mut self, _: &Network, dynamics: &Dynamics, _: &[u32]) {
+        self.rates.update(dynamics);
     }
 
     fn step(
@@ -116,6 +125,18 @@ impl SpikeSource {
 impl NeuronModel for SpikeSource {
     fn variables(&self) -> usize {
         0
+    }
+
+    fn add_spikes(&mut self, spikes: &[Spike], now: Step) {
+        let past = self.spikes.partition_point(|spike| spike.step <= now);
+        if 2 * past > self.spikes.len() {
+            self.spikes.drain(..past);
+        }
+        let Some(first) = spikes.iter().min() else { return };
+        let unmoved = self.spikes.partition_point(|spike| spike <= first);
+        self.spikes.extend(spikes);
+        // The stable sort makes use of those that are in order already.
+        self.spikes[unmoved..].sort();
     }
 
     fn step(

@@ -33,7 +33,8 @@ enum Change {
 }
 
 impl Stimulus {
-    pub fn new(drives: &[Drive], currents: &[Current]) -> Self {
+    /// It holds for the steps after `now`.
+    pub fn new(drives: &[Drive], currents: &[Current], now: Step) -> Self {
         let mut changes = BTreeMap::<Step, Vec<Change>>::from([(0, Vec::new())]);
         let mut during = |steps: &Range<Step>, start, stop| {
             changes.entry(steps.start).or_default().push(start);
@@ -43,12 +44,12 @@ impl Stimulus {
         for (drive, Drive { rate_hz, .. }) in
             drives.iter().enumerate().filter(|(_, drive)| drive.is_uniform())
         {
-            for (steps, rate_hz) in constants(rate_hz) {
+            for (steps, rate_hz) in constants(rate_hz, now) {
                 during(steps, Change::DriveStarts { drive, rate_hz }, Change::DriveStops { drive });
             }
         }
         for current in currents.iter().filter(|current| current.is_uniform()) {
-            for (steps, amplitude_pa) in constants(&current.amplitude_pa) {
+            for (steps, amplitude_pa) in constants(&current.amplitude_pa, now) {
                 let counts = (amplitude_pa / PA_PER_COUNT) as i128;
                 during(steps, Change::Current { counts }, Change::Current { counts: -counts });
             }
@@ -77,6 +78,8 @@ impl Stimulus {
     }
 }
 
-fn constants(spans: &[Span]) -> impl Iterator<Item = (&Range<Step>, f64)> {
-    spans.iter().filter_map(|span| Some((&span.steps, span.as_constant()?)))
+fn constants(spans: &[Span], now: Step) -> impl Iterator<Item = (&Range<Step>, f64)> {
+    spans[spans.partition_point(|span| span.steps.end <= now)..]
+        .iter()
+        .filter_map(|span| Some((&span.steps, span.as_constant()?)))
 }

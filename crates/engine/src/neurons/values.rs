@@ -7,7 +7,7 @@ use ranvier_random::Key;
 
 /// The number of the neuron at this `position` among those that `value` is for. `key` is that of the value.
 pub fn draw(value: &NeuronValue, key: Key, position: u32) -> f64 {
-    value.of(position).quantile(key.uniform(position))
+    value.of(position).draw(key, position)
 }
 
 /// Those neurons of a block that some input is for.

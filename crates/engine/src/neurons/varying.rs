@@ -2,6 +2,7 @@
 //!
 //! The rest, which is mostly all, is quicker to find for a whole population: see `stimulus.rs` and `drive.rs`.
 
+use std::cell::LazyCell;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -20,12 +21,19 @@ use super::values::{Members, Values};
 /// That input for one block. It holds only numbers that follow from the step: no state.
 pub struct VaryingInput {
     level: Level,
-    drives: Vec<VaryingDrive>,
-    amplitudes: Vec<Signal>,
-    noises: Vec<NoiseCurrent>,
+    keys: PopulationKeys,
+    dt_ms: f64,
+    /// Counted from the start of the population.
+    block: Range<u32>,
+    /// Each with its place in the model's list, ascending.
+    drives: Vec<(usize, VaryingDrive)>,
+    amplitudes: Vec<(usize, Signal)>,
+    noises: Vec<(usize, NoiseCurrent)>,
     /// The sum of the amplitudes and the noises in the last step, strip by strip, if any of them was on.
     currents_pa: Vec<StripColumn<f64>>,
     has_current: bool,
+    /// Whether a current has been replaced since they were added up.
+    is_outdated: bool,
 }
 
 struct VaryingDrive {
@@ -45,69 +53,65 @@ struct NoiseCurrent {
     std_pa: Values,
 }
 
+/// Puts an item with this `index` in its place among some `items`, or else removes the one that is there.
+fn replace<T>(items: &mut Vec<(usize, T)>, index: usize, item: Option<T>) {
+    let [first, end] = [index, index + 1].map(|index| items.partition_point(|it| it.0 < index));
+    items.splice(first..end, item.map(|item| (index, item)));
+}
+
 impl VaryingInput {
-    /// The input of each of `blocks`, which are counted from the start of their population, if it has any.
-    pub fn build(
-        level: Level,
-        keys: PopulationKeys,
-        dt_ms: f64,
-        drives: &[Drive],
-        currents: &[Current],
-        blocks: &[Range<u32>],
-    ) -> Vec<Option<Self>> {
-        let empty = |block: &Range<u32>| Self::new(level, block.len());
-        let mut inputs: Vec<Option<Self>> = blocks.iter().map(|_| None).collect();
-        let mut for_members = |view, add: &dyn Fn(&mut Self, Members)| {
-            for (input, block) in inputs.iter_mut().zip(blocks) {
-                if let Some(members) = Members::of(view, block) {
-                    add(input.get_or_insert_with(|| empty(block)), members);
-                }
-            }
-        };
-        for (index, drive) in drives.iter().enumerate().filter(|(_, drive)| !drive.is_uniform()) {
-            let (keys, spans) = (keys.child(Purpose::Drive, index), Arc::<[Span]>::from(&drive.rate_hz[..]));
-            for_members(&drive.neurons, &|input, members| {
-                input.drives.push(VaryingDrive {
-                    weights: members.draw(&drive.weight, keys.fixed.child(Purpose::Parameter, 0)),
-                    rate_hz: Signal::new(level, Arc::clone(&spans), members, keys.fixed, dt_ms),
-                    counts: None,
-                    dt_ms,
-                    key: keys.noise,
-                    receptor: drive.receptor,
-                });
-            });
-        }
-        for (index, current) in currents.iter().enumerate() {
-            let keys = keys.child(Purpose::Current, index);
-            if !current.is_uniform() {
-                let spans = Arc::<[Span]>::from(&current.amplitude_pa[..]);
-                for_members(&current.neurons, &|input, members| {
-                    input.amplitudes.push(Signal::new(level, Arc::clone(&spans), members, keys.fixed, dt_ms));
-                });
-            }
-            let Some(noise) = &current.noise else { continue };
-            for_members(&current.neurons, &|input, members| {
-                input.noises.push(NoiseCurrent {
-                    sampler: NoiseSampler::new(level, noise, &members, keys.noise, dt_ms),
-                    std_pa: members.draw(&noise.std_pa, keys.fixed.child(Purpose::Parameter, 0)),
-                    places: members.places,
-                    steps: noise.steps.clone(),
-                });
-            });
-        }
-        inputs
+    /// Nothing yet, for a `block` that is counted from the start of its population.
+    pub fn new(level: Level, keys: PopulationKeys, dt_ms: f64, block: Range<u32>) -> Self {
+        let (drives, amplitudes, noises, currents_pa, has_current, is_outdated) = Default::default();
+        Self { level, keys, dt_ms, block, drives, amplitudes, noises, currents_pa, has_current, is_outdated }
     }
 
-    fn new(level: Level, neurons: usize) -> Self {
-        let currents_pa = vec![Aligned([0.0; STRIP]); neurons.div_ceil(STRIP)];
-        Self {
-            level,
-            drives: Vec::new(),
-            amplitudes: Vec::new(),
-            noises: Vec::new(),
-            currents_pa,
-            has_current: false,
+    /// Gives each of some `inputs` its share of the drive with this `index`, in the place of any that it had.
+    pub fn set_drive<'a>(inputs: impl Iterator<Item = &'a mut Self>, index: usize, drive: &Drive) {
+        let spans = LazyCell::new(|| Arc::<[Span]>::from(&drive.rate_hz[..]));
+        for Self { level, keys, dt_ms, block, drives, .. } in inputs {
+            let own = Members::of(&drive.neurons, block).filter(|_| !drive.is_uniform()).map(|members| {
+                let keys = keys.child(Purpose::Drive, index);
+                VaryingDrive {
+                    weights: members.draw(&drive.weight, keys.fixed.child(Purpose::Parameter, 0)),
+                    rate_hz: Signal::new(*level, Arc::clone(&spans), members, keys.fixed, *dt_ms),
+                    counts: None,
+                    dt_ms: *dt_ms,
+                    key: keys.noise,
+                    receptor: drive.receptor,
+                }
+            });
+            replace(drives, index, own);
         }
+    }
+
+    /// The same for a current.
+    pub fn set_current<'a>(inputs: impl Iterator<Item = &'a mut Self>, index: usize, current: &Current) {
+        let spans = LazyCell::new(|| Arc::<[Span]>::from(&current.amplitude_pa[..]));
+        for Self { level, keys, dt_ms, block, amplitudes, noises, is_outdated, .. } in inputs {
+            let (members, keys) =
+                (Members::of(&current.neurons, block), LazyCell::new(|| keys.child(Purpose::Current, index)));
+            let noise = members.as_ref().zip(current.noise.as_ref()).map(|(members, noise)| NoiseCurrent {
+                sampler: NoiseSampler::new(*level, noise, members, keys.noise, *dt_ms),
+                std_pa: members.draw(&noise.std_pa, keys.fixed.child(Purpose::Parameter, 0)),
+                places: members.places.clone(),
+                steps: noise.steps.clone(),
+            });
+            let amplitude = (members.filter(|_| !current.is_uniform()))
+                .map(|members| Signal::new(*level, Arc::clone(&spans), members, keys.fixed, *dt_ms));
+            let has_own = amplitude.is_some() || noise.is_some();
+            *is_outdated |= has_own || !amplitudes.is_empty() || !noises.is_empty();
+            replace(amplitudes, index, amplitude);
+            replace(noises, index, noise);
+        }
+    }
+
+    /// Drops what is over after the step `now`, so that a loop which adds a pulse at each turn does not slow down.
+    pub fn forget_through(&mut self, now: Step) {
+        self.drives.retain(|(_, drive)| !drive.rate_hz.is_over(now));
+        self.amplitudes.retain(|(_, amplitude)| !amplitude.is_over(now));
+        self.noises.retain(|(_, noise)| noise.steps.end > now + 1);
+        self.is_outdated |= self.has_current;
     }
 
     /// The memory that the input of one `block` takes at most.
@@ -133,10 +137,10 @@ impl VaryingInput {
 
     /// Finds the rates and the currents of `step`.
     pub fn enter(&mut self, step: Step) {
-        self.drives.iter_mut().for_each(|drive| drive.enter(step));
-        let mut has_changed =
-            self.noises.iter().any(|noise| (noise.steps.start..=noise.steps.end).contains(&step));
-        for amplitude in &mut self.amplitudes {
+        self.drives.iter_mut().for_each(|(_, drive)| drive.enter(step));
+        let mut has_changed = std::mem::take(&mut self.is_outdated)
+            || self.noises.iter().any(|(_, noise)| (noise.steps.start..=noise.steps.end).contains(&step));
+        for (_, amplitude) in &mut self.amplitudes {
             has_changed |= amplitude.enter(step);
         }
         if has_changed {
@@ -147,17 +151,18 @@ impl VaryingInput {
     /// The currents are added in the model's order, so the sums do not depend on which others a block has.
     fn add_up_currents(&mut self, step: Step) {
         let Self { amplitudes, noises, currents_pa, has_current, .. } = self;
-        currents_pa.fill(Aligned([0.0; STRIP]));
+        currents_pa.clear();
+        currents_pa.resize(self.block.len().div_ceil(STRIP), Aligned([0.0; STRIP]));
         *has_current = false;
-        for amplitude in amplitudes.iter() {
+        for (_, amplitude) in amplitudes.iter() {
             let Some(values) = amplitude.values() else { continue };
             *has_current = true;
             dispatch!(self.level, _simd => for (first, sums) in pieces(currents_pa, &amplitude.members.places) {
                 values.zip(first, sums.iter_mut(), #[inline(always)] |sum, pa| *sum += pa);
             });
         }
-        for NoiseCurrent { sampler, places, std_pa, .. } in
-            noises.iter_mut().filter(|it| it.steps.contains(&step))
+        for (_, NoiseCurrent { sampler, places, std_pa, .. }) in
+            noises.iter_mut().filter(|(_, noise)| noise.steps.contains(&step))
         {
             let normals = sampler.at(step);
             *has_current = true;
@@ -181,7 +186,7 @@ impl VaryingInput {
         words: &mut Words<{ STRIP + Key::FILL }>,
         inputs: &mut DriveColumns,
     ) {
-        for drive in &self.drives {
+        for (_, drive) in &self.drives {
             let members = &drive.rate_hz.members;
             let places = members.places.start.max(strip.start)..members.places.end.min(strip.end);
             let Some([means, chances_of_none]) = drive.counts.as_ref().filter(|_| !places.is_empty()) else {

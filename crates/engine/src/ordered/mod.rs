@@ -13,8 +13,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use ranvier_model::{
-    ModelError, Network, NeuronId, NeuronStates, Projection, Sample, Spike, StateColumn, Step, SynapseModel,
-    last_spike_ages,
+    ModelError, Network, NeuronId, NeuronStates, Projection, Sample, Spike, StateColumn, Step, Synapse,
+    SynapseModel, View, WeightAssignment, last_spike_ages,
 };
 
 use ranvier_wiring::{Listing, MOST_NEURONS, SynapseTable};
@@ -28,8 +28,28 @@ use crate::{FaultKind, StateError};
 
 /// Each method is called by one thread at a time, and those for a step exactly once and in the order of the steps.
 pub trait OrderedInput: Send {
+    /// The index of its projection.
+    fn projection(&self) -> usize;
+
     /// Adds what arrives in `step` to the block's `sums`, before its neurons take that step.
     fn add(&mut self, step: Step, sources: &RecentSpikes, sums: &mut Sums);
+
+    /// Adds the same to the `sums`, but for what is assigned before that step, and leaves its state as it was.
+    fn preview(&mut self, step: Step, sources: &RecentSpikes, sums: &mut Sums);
+
+    /// Forgets all that [`load`](Self::load) does not replace, and takes the assignments of its `projection` anew.
+    fn clear(&mut self, projection: &Projection);
+
+    /// Takes one more assignment, which is for the last step that has been taken.
+    fn assign(&mut self, _assignment: &WeightAssignment) {
+        unreachable!("only weights that learn are assigned")
+    }
+
+    /// Its synapses from some `sources` onto some `targets`, with the weights that they have after the step `now` and its
+    /// assignments. Those of one pair of neurons are by delay and initial weight.
+    fn list(&self, _sources: &View, _targets: &View, _now: Step) -> Vec<Synapse> {
+        Vec::new()
+    }
 
     /// Takes in the postsynaptic spikes: those that the block's neurons have fired in `step`.
     fn follow(&mut self, step: Step, fired: &[Spike]);
@@ -153,5 +173,11 @@ impl RecentSpikes<'_> {
     /// may ask for the steps from `t - longest delay` through `t - lookahead`, also just after a restart.
     pub fn of(&self, population: usize, step: Step) -> impl Iterator<Item = Spike> {
         self.histories[self.history_of[&population]].spikes_of(step)
+    }
+
+    /// The row of each of those spikes that has one in a `table`.
+    pub fn rows(&self, population: usize, step: Step, table: &SynapseTable) -> impl Iterator<Item = usize> {
+        let spikes = (step > 0 && !table.sources.is_empty()).then(|| self.of(population, step));
+        spikes.into_iter().flatten().filter_map(|spike| table.row_of(spike.neuron))
     }
 }

@@ -42,6 +42,17 @@ impl PendingEvents {
         self.0.rotate_left(1);
     }
 
+    /// A queue like this one, with only the events of the coming step.
+    pub fn only_due(&self) -> Self {
+        let mut copy = Self::new(self.0.len() as Step - 1);
+        copy.0[0].clone_from(&self.0[0]);
+        copy
+    }
+
+    pub fn clear(&mut self) {
+        self.0.iter_mut().for_each(Vec::clear);
+    }
+
     pub fn len(&self) -> usize {
         self.0.iter().map(Vec::len).sum()
     }

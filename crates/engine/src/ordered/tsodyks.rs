@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use ranvier_model::{
-    End, ModelError, NeuronId, NeuronStates, Receptor, Spike, SpikeFactor, StateColumn, Step, Tsodyks, Value,
+    End, ModelError, NeuronId, NeuronStates, Projection, Receptor, Spike, SpikeFactor, StateColumn, Step,
+    Tsodyks, Value,
 };
 use ranvier_random::{InverseCdf, Purpose};
 use ranvier_wiring::{Listing, SynapseTable};
@@ -48,7 +49,7 @@ impl TsodyksInput {
         Ok(Self {
             names: ColumnNames(listing.index),
             source: projection.source,
-            lookahead: network.lookahead_steps(projection),
+            lookahead: network.steps_to_sums(projection),
             receptor: projection.receptor,
             dt_ms: network.dt_ms,
             counts_a_weight: listing.scale.quantum().recip(),
@@ -129,23 +130,40 @@ fn draw(
 }
 
 impl OrderedInput for TsodyksInput {
+    fn projection(&self) -> usize {
+        self.names.0
+    }
+
     fn add(&mut self, step: Step, sources: &RecentSpikes, sums: &mut Sums) {
         let fired = step.saturating_sub(self.lookahead);
-        if fired > 0 && !self.weights.is_empty() {
-            let rows = sources.of(self.source, fired).filter_map(|spike| self.table.row_of(spike.neuron));
-            for synapse in rows.flat_map(|row| self.table.row(row)) {
-                let params = self.params_of(synapse);
-                let weight =
-                    self.weights[synapse] * self.resources.spike(synapse, &params, fired, self.dt_ms);
-                let later = self.table.extra_delays.get(synapse).copied().unwrap_or(0);
-                self.pending.push(later, self.table.places[synapse], weight);
-            }
+        for synapse in sources.rows(self.source, fired, &self.table).flat_map(|row| self.table.row(row)) {
+            let params = self.params_of(synapse);
+            let weight = self.weights[synapse] * self.resources.spike(synapse, &params, fired, self.dt_ms);
+            let later = self.table.extra_delays.get(synapse).copied().unwrap_or(0);
+            self.pending.push(later, self.table.places[synapse], weight);
         }
         self.pending.take_due(|place, weight| {
             sums.of(self.receptor.index(weight < 0.0))[usize::from(place)] +=
                 (weight * self.counts_a_weight) as i64;
             sums.events += 1;
         });
+    }
+
+    fn preview(&mut self, step: Step, sources: &RecentSpikes, sums: &mut Sums) {
+        let rows = sources.rows(self.source, step.saturating_sub(self.lookahead), &self.table);
+        let held = |synapse: usize| (synapse, self.resources.values.each_ref().map(|column| column[synapse]));
+        let before = Vec::from_iter(rows.flat_map(|row| self.table.row(row)).map(held));
+        let due = self.pending.only_due();
+        let pending = std::mem::replace(&mut self.pending, due);
+        self.add(step, sources, sums);
+        self.pending = pending;
+        for (synapse, values) in before {
+            self.resources.values.iter_mut().zip(values).for_each(|(column, value)| column[synapse] = value);
+        }
+    }
+
+    fn clear(&mut self, _: &Projection) {
+        self.pending.clear();
     }
 
     fn follow(&mut self, _: Step, _: &[Spike]) {}

@@ -44,7 +44,7 @@ fn stored_synapses_stay_when_other_neurons_leave_and_after_a_rollback() {
     let mut engine = CpuEngine::build(waking(0), 1, &[0..100, 100..20_100], &config, 0).unwrap();
     assert_eq!(stored_after(&mut engine, 2000), 100_000);
     for step in [2000, 0] {
-        engine.reassign(&[0..100, 100..two_blocks + 7], &config, step, step > 0).unwrap();
+        engine.restart(waking(0), 1.into(), &[0..100, 100..two_blocks + 7], &config, step, step > 0).unwrap();
         engine.check_loaded().unwrap();
         assert_eq!(engine.tally().stored_synapses, 5 * 2 * 8192);
     }

@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use ranvier_engine::{Config, CpuEngine, Engine};
 use ranvier_model::{
-    Network, NeuronId, NeuronStates, Sample, Seeds, Spike, StateColumn, Step, Subscription, Territory,
+    Answer, Network, NeuronId, NeuronStates, Query, Sample, Seeds, Spike, StateColumn, Step, Subscription,
+    Territory,
 };
 
 /// One engine's neurons, and its habits.
@@ -50,6 +51,14 @@ impl Member {
 /// What each member needs of each other one.
 type Hearings = Vec<Vec<Option<Subscription>>>;
 
+fn hearings(network: &Network, members: &[Member]) -> Hearings {
+    let of_member = |(at, member): (usize, &Member)| {
+        let others = 0..members.len();
+        others.map(|other| member.subscription_to(&members[other], network).filter(|_| other != at)).collect()
+    };
+    members.iter().enumerate().map(of_member).collect()
+}
+
 /// A run so far.
 #[derive(Default)]
 pub struct Record {
@@ -74,22 +83,22 @@ pub fn run_alone(network: &Arc<Network>, seeds: impl Into<Seeds>, until: Step) -
 impl Record {
     /// Goes on with other members, which get only the saved states and the spikes still on their way.
     pub fn continued(
-        mut self,
+        self,
         network: &Arc<Network>,
         seeds: impl Into<Seeds>,
         members: &[Member],
         until: Step,
     ) -> Self {
+        self.restarted(network, seeds, members).advanced(network, members, until)
+    }
+
+    /// Makes the engines of those members ready for the next step.
+    pub fn restarted(mut self, network: &Arc<Network>, seeds: impl Into<Seeds>, members: &[Member]) -> Self {
         let seeds = seeds.into();
         let tail =
             &self.spikes[self.spikes.partition_point(|it| it.step + network.memory_steps() <= self.step)..];
         let mut earlier = std::mem::take(&mut self.engines).into_iter();
-        let hearings: Hearings = Vec::from_iter(members.iter().enumerate().map(|(at, member)| {
-            Vec::from_iter(
-                (0..members.len())
-                    .map(|other| member.subscription_to(&members[other], network).filter(|_| other != at)),
-            )
-        }));
+        let hearings = hearings(network, members);
         let start =
             |(Member { owned, config, origin, .. }, hearings): (&Member, &Vec<Option<Subscription>>)| {
                 let far = hearings
@@ -109,7 +118,10 @@ impl Record {
                             engine.advance(self.step + 9, &mut Vec::new()).unwrap();
                             kept.clear();
                         }
-                        engine.reassign(owned, config, self.step, *origin == Origin::Reassigned).unwrap();
+                        let keeps_state = *origin == Origin::Reassigned;
+                        engine
+                            .restart(Arc::clone(network), seeds, owned, config, self.step, keeps_state)
+                            .unwrap();
                         (engine, kept)
                     }
                 };
@@ -132,6 +144,27 @@ impl Record {
             engine.receive_payloads(&payloads);
             engine.receive(tail);
         }
+        self.engines = engines.into_iter().zip(members.iter().map(|member| member.owned.clone())).collect();
+        self
+    }
+
+    /// Only what it takes to go on from here.
+    pub fn saved(&self) -> Self {
+        Self { step: self.step, spikes: self.spikes.clone(), states: self.states.clone(), ..Self::default() }
+    }
+
+    /// What all engines together answer.
+    pub fn read(&mut self, query: &Query) -> Answer {
+        Answer::merge(
+            query,
+            self.engines.iter_mut().rev().map(|(engine, _)| engine.read(query).unwrap()).collect(),
+        )
+    }
+
+    /// Goes on with the engines that it has, which are those of these `members`.
+    pub fn advanced(mut self, network: &Network, members: &[Member], until: Step) -> Self {
+        let hearings = hearings(network, members);
+        let mut engines = Vec::from_iter(self.engines.drain(..).map(|(engine, _)| engine));
         while engines.iter().any(|engine| engine.step() < until) {
             (0..members.len()).for_each(|at| {
                 self.spikes.extend(turn(network, members, &hearings, &mut engines, at, until))

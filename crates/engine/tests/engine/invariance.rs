@@ -47,7 +47,7 @@ pub fn split() -> impl Strategy<Value = Split> {
 }
 
 impl Split {
-    fn of(&self, network: &Network) -> Vec<Member> {
+    pub fn of(&self, network: &Network) -> Vec<Member> {
         let (neurons, mut members) = (network.neuron_count(), self.members.clone());
         let mut starts: Vec<u32> =
             self.cuts.iter().map(|(start, _)| start.index(neurons as usize) as u32).collect();

@@ -3,6 +3,8 @@
 mod adapting;
 mod by_neuron;
 mod delivery;
+mod editing;
+mod edits;
 mod ensemble;
 mod equations;
 mod extremes;

@@ -86,8 +86,5 @@ fn union(mut views: Vec<View>) -> View {
     if views.len() == 1 {
         return views.remove(0);
     }
-    let mut indices: Vec<_> = views.iter().flat_map(View::indices).collect();
-    indices.sort_unstable();
-    indices.dedup();
-    View::listed(indices)
+    View::of_any(views.iter().flat_map(View::indices).collect())
 }

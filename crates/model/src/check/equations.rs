@@ -4,6 +4,7 @@ use ranvier_equations::{Compiled, Requirement, Slot};
 
 use super::definition::{DefinitionNode, with_definition};
 use super::parameters::GivenParameter;
+use super::short_term::NMDA_PARAMS;
 use crate::error::{ErrorKind, ModelError, Result};
 use crate::node::Node;
 use crate::{EquationModel, NeuronValue, Value, nest, schema};
@@ -62,13 +63,8 @@ fn read(population: Node, definition: &DefinitionNode, size: u32, dt_ms: f64) ->
     }
 
     let parameters = given.numbers;
-    let items = parameters.iter().flat_map(|parameter| {
-        parameter.items.iter().enumerate().map(|(at, item)| match parameter.is_list() {
-            true => (format!("{}.{at}", parameter.name()), item.clone()),
-            false => (parameter.name().to_owned(), item.clone()),
-        })
-    });
-    let items: Vec<_> = items.collect();
+    let items =
+        Vec::from_iter(parameters.iter().flat_map(|it| it.item_names().zip(it.items.iter().cloned())));
     for requirement in &compiled.requirements {
         check_requirement(population, requirement, &parameters, size)?;
     }
@@ -76,7 +72,10 @@ fn read(population: Node, definition: &DefinitionNode, size: u32, dt_ms: f64) ->
         let given = initial.iter().find(|(given, _)| given == name);
         given.map(|(_, node)| definition.defaults.value_of_variable(name, *node, size))
     };
-    Ok(EquationModel {
+    let plain_names = definition.defaults.plain_names(&parameters, &compiled.variables);
+    let mut model = EquationModel {
+        declared_params: parameters.iter().map(|it| (it.declared.clone(), it.items.len())).collect(),
+        plain_names: Vec::new(),
         name: population.require("model")?.text()?.to_owned(),
         definition: definition.texts.clone(),
         initial: compiled.variables.iter().map(|name| initial_of(name).transpose()).collect::<Result<_>>()?,
@@ -99,7 +98,13 @@ fn read(population: Node, definition: &DefinitionNode, size: u32, dt_ms: f64) ->
         weight_bounds: definition.weight_bounds,
         drives: Vec::new(),
         currents: Vec::new(),
-    })
+    };
+    // These also decide what the population's spikes carry, and how its synapses learn.
+    let has_other_use = |name: &str| NMDA_PARAMS.contains(&name) || schema::TRACE_PARAMS.contains(&name);
+    let is_variable = |name: &String| model.compiled.variables.contains(name);
+    let is_plain = |name: &String| is_variable(name) || !has_other_use(name) && !model.only_initializes(name);
+    model.plain_names = plain_names.into_iter().filter(is_plain).collect();
+    Ok(model)
 }
 
 fn check_names(
@@ -145,11 +150,11 @@ fn check_requirement(
     let names = Vec::from_iter(requirement.names.iter().map(String::as_str).chain(read));
     let mentioned = || parameters.iter().filter(|parameter| names.contains(&parameter.name()));
     let mentioned_items = || mentioned().flat_map(|parameter| &parameter.items);
-    let is_by_neuron = mentioned_items().any(|item| matches!(item, NeuronValue::Each(_)));
+    let is_by_neuron = mentioned_items().any(NeuronValue::is_by_neuron);
     let mut neurons = 0..if is_by_neuron { size } else { 1 };
-    let points = INNER_POINTS / neurons.end;
+    let count = neurons.end;
     let Some(neuron) =
-        neurons.find(|&neuron| !always_holds(requirement, points, |item| items[item].of(neuron)))
+        neurons.find(|&neuron| !always_holds(requirement, count, |item| items[item].of(neuron)))
     else {
         return Ok(());
     };
@@ -169,8 +174,13 @@ fn check_requirement(
 }
 
 /// Whether a requirement holds for every mix of the least and the greatest numbers that can be drawn for its items, and
-/// at so many `points` between them.
-fn always_holds(requirement: &Requirement, points: u32, value_of: impl Fn(usize) -> Value) -> bool {
+/// at some points between them. Those are fewer the more `neurons` have to be looked at one by one.
+pub(crate) fn always_holds(
+    requirement: &Requirement,
+    neurons: u32,
+    value_of: impl Fn(usize) -> Value,
+) -> bool {
+    let points = INNER_POINTS / neurons;
     let drawn =
         Vec::from_iter(requirement.parameters().filter(|&item| matches!(value_of(item), Value::Drawn(_))));
     let holds_at = |rank_of: &dyn Fn(usize) -> f64| {

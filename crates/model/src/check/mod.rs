@@ -22,14 +22,17 @@ mod synapse;
 mod time;
 mod value;
 mod view;
+mod weight_assignment;
 mod weight_formula;
 
 use std::collections::HashMap;
 
 pub(crate) use self::assembly::Assembly;
-pub(crate) use self::equations::OwnKeys;
+pub(crate) use self::equations::{OwnKeys, always_holds};
+pub(crate) use self::population::{least_of_iaf, lone_current, lone_drive};
 pub(crate) use self::spatial_rule::is_spatial;
-pub(crate) use self::value::value;
+pub(crate) use self::synapse::possible_weights;
+pub(crate) use self::value::{LARGEST, neuron_value, value};
 pub(crate) use self::view::{is_region, part_of};
 use crate::error::Result;
 use crate::node::Node;
@@ -52,7 +55,8 @@ pub(crate) fn network(model: Node) -> Result<Network> {
 pub(crate) fn described(model: Node) -> Result<Network> {
     let (mut network, indices) = unconnected(model)?;
     for (number, node) in model.each_of("projections", Ok)?.into_iter().enumerate() {
-        let projections = projection::projections(node, number, &network, &indices)?;
+        let mut projections = projection::projections(node, number, &network, &indices)?;
+        weight_assignment::assign(node, &mut projections, &network, &indices)?;
         network.projections.extend(projections);
     }
     short_term::assign_slots(model, &mut network)?;

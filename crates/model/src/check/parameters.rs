@@ -1,6 +1,8 @@
 //! The parameters of a neuron model that is made of equations: their defaults, their units, and a population's values.
 
-use ranvier_equations::{Declaration, Definition, Dimension, Dimensions, KnownUnits, SampledFunction, Unit};
+use ranvier_equations::{
+    Declaration, Definition, Dimension, Dimensions, KnownUnits, NumberKind, SampledFunction, Unit,
+};
 use serde_json::Value as Json;
 
 use super::value::{LARGEST, neuron_value, value};
@@ -43,6 +45,12 @@ impl GivenParameter<'_> {
 
     pub fn is_list(&self) -> bool {
         self.name() != self.declared
+    }
+
+    /// Those of a list are `tau_syn.0`, `tau_syn.1` and so on.
+    pub fn item_names(&self) -> impl Iterator<Item = String> {
+        (0..self.items.len())
+            .map(|at| if self.is_list() { format!("{}.{at}", self.name()) } else { self.name().to_owned() })
     }
 }
 
@@ -137,6 +145,20 @@ impl<'a> Defaults<'a> {
             given.numbers.push(GivenParameter { declared: declared.clone(), items, node, default: *default });
         }
         Ok(given)
+    }
+
+    /// Those of the `given` parameters and of the `variables` that may be any plain number, and differ between neurons.
+    pub fn plain_names(&self, given: &[GivenParameter], variables: &[String]) -> Vec<String> {
+        let is_plain =
+            |it: &Declaration| it.fits_plain_numbers && !it.is_shared && it.kind == NumberKind::Real;
+        let parameters = given.iter().filter(|it| {
+            let is_plain_default =
+                |node: Node| !node.json.is_boolean() && node.written_unit().is_none_or(Unit::is_held);
+            it.default.is_none_or(is_plain_default) && self.declaration(it.name()).is_none_or(is_plain)
+        });
+        let variables =
+            variables.iter().filter(|name| self.declaration_of_variable(name).is_none_or(is_plain));
+        parameters.flat_map(GivenParameter::item_names).chain(variables.cloned()).collect()
     }
 
     /// The value that `node` gives a `variable` of `size` neurons, at time 0 or later.

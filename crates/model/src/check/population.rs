@@ -4,13 +4,15 @@ use ranvier_equations::SolverMethod;
 
 use super::equations::equation_model;
 use super::receptor::receptor;
+use super::short_term::is_nmda;
 use super::value::{LARGEST, neuron_value, neuron_value_within, reaches};
 use super::view::Whole;
 use super::{assignment, definition, record, space, stimulus};
 use crate::error::Result;
 use crate::node::Node;
 use crate::{
-    Dynamics, Iaf, IafParams, Network, NeuronId, NeuronValue, Population, PscShape, library, schema,
+    Current, Drive, Dynamics, Iaf, IafParams, Network, NeuronId, NeuronValue, Population, PscShape, Receptor,
+    library, schema,
 };
 
 /// The population that follows those already in `network`.
@@ -105,6 +107,43 @@ fn with_input(mut dynamics: Dynamics, node: Node, whole: Whole, network: &Networ
     Ok(dynamics)
 }
 
+/// An `entry` for the `poisson` of a `population`, if it is sure to pass a check of the whole model.
+pub(crate) fn lone_drive(entry: Node, population: &Population, network: &Network) -> Option<Drive> {
+    let receptor = |weight: &NeuronValue| receptor(entry, &population.dynamics, weight);
+    stimulus::drive(entry, Whole::of(population), network, receptor).ok().filter(|drive| {
+        match &population.dynamics {
+            Dynamics::Equations(model) => {
+                let has_plain_number = |number: Node| {
+                    let sorted = number.json.as_u64().map(|number| Receptor::Index(number as usize - 1));
+                    !number.json.is_number() || sorted == Some(drive.receptor)
+                };
+                model.takes_any_plain_weights()
+                    && !is_nmda(model, drive.receptor)
+                    && entry.get("receptor").is_none_or(has_plain_number)
+            }
+            _ => true,
+        }
+    })
+}
+
+/// The same for its `currents`.
+pub(crate) fn lone_current(entry: Node, population: &Population, network: &Network) -> Option<Current> {
+    let takes_current = match &population.dynamics {
+        Dynamics::Equations(model) => model.compiled.takes_current(),
+        other => !other.is_source(),
+    };
+    stimulus::current(entry, Whole::of(population), network).ok().filter(|_| takes_current)
+}
+
+/// The least that the parameter of an `iaf_psc` model with this `name` may be, and what a message calls that.
+pub(crate) fn least_of_iaf(name: &str) -> (f64, &'static str) {
+    match name {
+        "C_m" | "tau_m" | "tau_syn_ex" | "tau_syn_in" => (1.0 / LARGEST, "above 0"),
+        "t_ref" => (0.0, "0 or more"),
+        _ => (f64::NEG_INFINITY, "a number"),
+    }
+}
+
 fn iaf(node: Node, model: &str, size: u32) -> Result<Iaf> {
     let refractory_input = node.get("params").and_then(|params| params.get("refractory_input"));
     let initial = node.optional("initial", |initial| {
@@ -129,27 +168,25 @@ fn iaf(node: Node, model: &str, size: u32) -> Result<Iaf> {
 /// The defaults are those of NEST 3.
 fn iaf_params(population: Node, size: u32) -> Result<IafParams<NeuronValue>> {
     let given = |key| population.get("params").and_then(|params| params.get(key));
-    let at_least = |key, default, floor: f64, wanted: &str| match given(key) {
-        Some(node) => neuron_value_within(node, size, key, floor..=f64::INFINITY, wanted),
-        None => Ok(NeuronValue::constant(default)),
+    let read = |key, default| match (given(key), least_of_iaf(key)) {
+        (Some(node), (least, wanted)) => neuron_value_within(node, size, key, least..=f64::INFINITY, wanted),
+        (None, _) => Ok(NeuronValue::constant(default)),
     };
-    let any = |key, default| at_least(key, default, f64::NEG_INFINITY, "a number");
-    let positive = |key, default| at_least(key, default, 1.0 / LARGEST, "above 0");
     let params = IafParams {
-        c_m_pf: positive("C_m", 250.0)?,
-        tau_m_ms: positive("tau_m", 10.0)?,
-        tau_syn_ex_ms: positive("tau_syn_ex", 2.0)?,
-        tau_syn_in_ms: positive("tau_syn_in", 2.0)?,
-        t_ref_ms: at_least("t_ref", 2.0, 0.0, "0 or more")?,
-        e_l_mv: any("E_L", -70.0)?,
-        v_reset_mv: any("V_reset", -70.0)?,
-        v_th_mv: any("V_th", -55.0)?,
-        v_min_mv: any("V_min", f64::NEG_INFINITY)?,
-        i_e_pa: any("I_e", 0.0)?,
+        c_m_pf: read("C_m", 250.0)?,
+        tau_m_ms: read("tau_m", 10.0)?,
+        tau_syn_ex_ms: read("tau_syn_ex", 2.0)?,
+        tau_syn_in_ms: read("tau_syn_in", 2.0)?,
+        t_ref_ms: read("t_ref", 2.0)?,
+        e_l_mv: read("E_L", -70.0)?,
+        v_reset_mv: read("V_reset", -70.0)?,
+        v_th_mv: read("V_th", -55.0)?,
+        v_min_mv: read("V_min", f64::NEG_INFINITY)?,
+        i_e_pa: read("I_e", 0.0)?,
     };
 
     let (resets, thresholds) = (&params.v_reset_mv, &params.v_th_mv);
-    let is_by_neuron = [resets, thresholds].iter().any(|value| matches!(value, NeuronValue::Each(_)));
+    let is_by_neuron = resets.is_by_neuron() || thresholds.is_by_neuron();
     for neuron in 0..if is_by_neuron { size } else { 1 } {
         let (reset, threshold) = (resets.of(neuron), thresholds.of(neuron));
         let (highest, lowest) = (reset.quantile(1.0), threshold.quantile(0.0));

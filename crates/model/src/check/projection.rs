@@ -68,6 +68,8 @@ pub(super) fn projections(
                 )?,
                 synapse,
                 slots: Vec::new(),
+                assignments: Vec::new(),
+                assigned_extremes: None,
             };
             short_term::check_rule(node, &projection).map(|()| projection)
         });

@@ -4,7 +4,7 @@ use ranvier_equations::Dimension;
 
 use super::short_term::is_nmda;
 use super::synapse::possible_weights;
-use super::value::value;
+use super::value::value_of_neurons;
 use crate::error::{ModelError, Result};
 use crate::node::Node;
 use crate::{Dynamics, EquationModel, Network, NeuronValue, PscShape, Receptor};
@@ -92,7 +92,7 @@ pub(super) fn check_inputs(model: Node, network: &mut Network) -> Result<()> {
     let tables = model.each_of("projections", Ok)?;
     for projection in &network.projections {
         if let Dynamics::Equations(target) = &mut network.populations[projection.target].dynamics {
-            let weight = possible_weights(&projection.synapse, projection.weight);
+            let weight = possible_weights(&projection.synapse, projection.weight_over_time());
             check_input(tables[projection.number], target, projection.receptor, &weight)?;
         }
     }
@@ -153,9 +153,17 @@ fn require_unit(table: Node) -> Result<()> {
             "write them with their unit, as in \"5*Hz\", or put it in the receptor, as in \"rate += weight*Hz\"",
         );
     };
-    let read = |node: Node| value(node.with_dimension(unit.dimension, false)).map(drop);
-    if weight.json.is_array() { weight.each(read).map(drop) } else { read(weight) }?;
-    table.find("/params/Wmax").map_or(Ok(()), read)
+    let mut numbers = [weight].into_iter().chain(table.find("/params/Wmax"));
+    numbers.try_for_each(|node| read_all(node.with_dimension(unit.dimension, false)))
+}
+
+/// Reads each number and each distribution of a value, however many neurons it is for.
+fn read_all(node: Node) -> Result<()> {
+    if let Some(all) = node.get("all") {
+        node.each_of("except", |exception| read_all(exception.require("value")?))?;
+        return read_all(all);
+    }
+    if node.json.is_array() { node.each(read_all).map(drop) } else { value_of_neurons(node).map(drop) }
 }
 
 fn check_bounds(table: Node, model: &EquationModel, weight: &NeuronValue) -> Result<()> {

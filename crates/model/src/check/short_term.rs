@@ -10,6 +10,9 @@ use crate::{
     Value,
 };
 
+/// The parameters of its sources that an NMDA receptor follows.
+pub(super) const NMDA_PARAMS: [&str; 3] = ["alpha", "tau_rise_NMDA", "tau_decay_NMDA"];
+
 /// The synapse model of a `projection`, if its `name` is one of those that this file knows.
 pub(super) fn synapse_model(projection: Node, name: &str) -> Result<Option<SynapseModel>> {
     Ok(Some(match name {
@@ -114,8 +117,8 @@ fn nmda_gating(table: Node, network: &Network, projection: &Projection) -> Resul
             ),
         }
     };
-    let (alpha, tau_rise, tau_decay) =
-        (of_source("alpha")?, of_source("tau_rise_NMDA")?, of_source("tau_decay_NMDA")?);
+    let [alpha, tau_rise, tau_decay] = NMDA_PARAMS.map(of_source);
+    let (alpha, tau_rise, tau_decay) = (alpha?, tau_rise?, tau_decay?);
     let gating = NmdaGating::new(alpha, tau_rise, tau_decay);
     let is_valid = alpha > 0.0 && 0.0 < tau_rise && tau_rise < tau_decay;
     if !(is_valid && gating.first_jump > 0.0 && gating.first_jump <= SpikeFactor::GREATEST) {

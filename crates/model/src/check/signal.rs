@@ -1,7 +1,7 @@
 //! Rates and currents as functions of time.
 
 use super::time;
-use super::value::{each_neuron, neuron_value, value};
+use super::value::{by_neuron, is_by_neuron, neuron_value, value_of_neurons};
 use crate::error::Result;
 use crate::node::Node;
 use crate::{Network, NeuronValue, Sine, Span, Step, Waveform, schema};
@@ -68,15 +68,15 @@ fn schedule_edges(schedule: Node, values: usize, start: Step, network: &Network)
 
 fn waveform(node: Node, size: u32, check: Check) -> Result<Waveform> {
     let steady = |node: Node| {
-        let value = value(node)?;
+        let value = value_of_neurons(node)?;
         check(node, &Waveform::Steady(NeuronValue::Common(value))).map(|()| value)
     };
     if schema::NOISES.iter().any(|kind| node.get(kind).is_some()) {
         return node
             .refuse("noise is no rate or amplitude", "give it as a current's \"noise\" (noise= in Python)");
     }
-    if node.json.is_array() {
-        return each_neuron(node, size, steady).map(Waveform::Steady);
+    if is_by_neuron(node) {
+        return by_neuron(node, size, &steady).map(Waveform::Steady);
     }
     match node
         .json

@@ -51,7 +51,7 @@ pub(super) fn synapse_model(
 }
 
 /// All weights that the synapses of a `model` can come to have, if they begin with this `initial` one.
-pub(super) fn possible_weights(model: &SynapseModel, initial: Value) -> NeuronValue {
+pub(crate) fn possible_weights(model: &SynapseModel, initial: Value) -> NeuronValue {
     NeuronValue::Common(match model {
         SynapseModel::Stdp(stdp) => Value::uniform(stdp.weight_bounds().0, stdp.weight_bounds().1),
         SynapseModel::Tsodyks(_) => {

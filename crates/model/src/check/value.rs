@@ -2,20 +2,36 @@
 
 use std::ops::RangeInclusive;
 
+use super::view::{self, Whole};
 use crate::error::Result;
 use crate::node::Node;
 use crate::{Distribution, Family, NeuronValue, Value, schema};
 
 /// Far beyond any physiology, and far from overflow in the products that are made of it.
-pub(super) const LARGEST: f64 = 1e15;
+pub(crate) const LARGEST: f64 = 1e15;
 
 /// Beyond these the quantiles of a gamma distribution would be slow or inexact.
 pub(super) const GAMMA_SHAPES: RangeInclusive<f64> = 0.05..=1e4;
 
+/// A number or a distribution, for anything but neurons.
 pub(crate) fn value(node: Node) -> Result<Value> {
+    match value_of_neurons(node)? {
+        Value::Drawn(Distribution { draw: 1.., .. }) => {
+            node.refuse("only a value of neurons has a \"draw\"", "remove it")
+        }
+        value => Ok(value),
+    }
+}
+
+/// A number or a distribution, which may say which `draw` is meant.
+pub(super) fn value_of_neurons(node: Node) -> Result<Value> {
     let value = if node.json.is_object() {
         let (name, table) = node.choice("distribution", schema::DISTRIBUTIONS)?;
-        distribution(name, table.table(schema::distribution(name))?)?
+        let draw = table.optional("draw", |draw| draw.whole(0..=u32::MAX.into()))?.unwrap_or(0) as u32;
+        match distribution(name, table.table(schema::distribution(name))?)? {
+            Value::Drawn(drawn) => Value::Drawn(Distribution { draw, ..drawn }),
+            constant => constant,
+        }
     } else {
         Value::Constant(node.number_that(|_| true, "a number or a distribution")?)
     };
@@ -38,9 +54,9 @@ pub(super) fn reaches(value: &Value, extreme: f64) -> String {
     }
 }
 
-/// A value, or a list with a number for each of so many neurons.
-pub(super) fn neuron_value(node: Node, size: u32) -> Result<NeuronValue> {
-    if node.json.is_array() { each_neuron(node, size, value) } else { value(node).map(NeuronValue::Common) }
+/// A value, a list with a number for each of so many neurons, or one of those with exceptions.
+pub(crate) fn neuron_value(node: Node, size: u32) -> Result<NeuronValue> {
+    by_neuron(node, size, &value_of_neurons)
 }
 
 /// The same for a `key` that has to lie within `allowed`, which a message calls `wanted`.
@@ -52,7 +68,7 @@ pub(super) fn neuron_value_within(
     wanted: &str,
 ) -> Result<NeuronValue> {
     let read = |node: Node| {
-        let value = value(node)?;
+        let value = value_of_neurons(node)?;
         let (bound, extreme) = match value.extremes() {
             (least, _) if least < *allowed.start() => ("min", least),
             (_, greatest) if greatest > *allowed.end() => ("max", greatest),
@@ -61,22 +77,33 @@ pub(super) fn neuron_value_within(
         let how = if node.json.is_object() { format!("give a {bound:?} that is") } else { "make it".into() };
         node.refuse(format!("{key} {}", reaches(&value, extreme)), format!("{how} {wanted}"))
     };
-    if node.json.is_array() { each_neuron(node, size, read) } else { read(node).map(NeuronValue::Common) }
+    by_neuron(node, size, &read)
 }
 
-/// A list with a number for each of so many neurons, each of which has to pass `read`.
-pub(super) fn each_neuron(
-    list: Node,
-    size: u32,
-    read: impl Fn(Node) -> Result<Value>,
-) -> Result<NeuronValue> {
-    let numbers = list.each(|item| item.number().and_then(|number| read(item).map(|_| number)))?;
+/// Whether a value of neurons is anything but one number or one distribution.
+pub(super) fn is_by_neuron(node: Node) -> bool {
+    node.json.is_array() || schema::EXCEPTIONS.iter().any(|key| node.get(key).is_some())
+}
+
+/// The value of so many neurons. Each number and each distribution in it has to pass `read`.
+pub(super) fn by_neuron(node: Node, size: u32, read: &dyn Fn(Node) -> Result<Value>) -> Result<NeuronValue> {
+    if !is_by_neuron(node) {
+        return read(node).map(NeuronValue::Common);
+    }
+    if node.json.is_object() {
+        let mut value = by_neuron(node.table(schema::EXCEPTIONS)?.require("all")?, size, read)?;
+        for exception in node.each_of("except", |it| it.table(schema::EXCEPTION))? {
+            let part = view::view(exception.require("neurons")?, Whole { size, positions: None })?;
+            value.set(size, &part, &by_neuron(exception.require("value")?, part.size(), read)?);
+        }
+        return Ok(value);
+    }
+    let numbers = node.each(|item| item.number().and_then(|number| read(item).map(|_| number)))?;
     if numbers.len() != size as usize {
         let problem = format!("there are {} numbers for {size} neurons", numbers.len());
-        return list.refuse(problem, "give one for each neuron, or a single number for all");
+        return node.refuse(problem, "give one for each neuron, or a single number for all");
     }
-    let are_equal = numbers.iter().all(|&number| number == numbers[0]);
-    Ok(if are_equal { NeuronValue::constant(numbers[0]) } else { NeuronValue::Each(numbers.into()) })
+    Ok(NeuronValue::of_numbers(numbers))
 }
 
 fn distribution(name: &str, table: Node) -> Result<Value> {

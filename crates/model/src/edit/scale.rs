@@ -46,6 +46,12 @@ impl Model {
             if let Some(points) = points.filter(|_| size != old_sizes[index]) {
                 return points.refuse("a list of points cannot be scaled", "make a list for the new size");
             }
+            if let Some(except) =
+                exceptions(&self.tree["populations"][index]).filter(|_| size != old_sizes[index])
+            {
+                let node = Node { json: except, ..Node::root(&self.tree) };
+                return node.refuse("values for some neurons cannot be scaled", "give them for the new size");
+            }
             // Traces of listed neurons have been cut to the new size, and those of the first few need no change.
             let records = self.tree["populations"][index]["record"].as_object().into_iter().flatten();
             let parts = records.filter(|(key, table)| *key == "spikes" || table["neurons"].is_object());
@@ -68,6 +74,10 @@ impl Model {
                 (projection.rule.list(), Node::root(&self.tree).find(&pointer("rule")))
             {
                 return rule.refuse("a list of synapses cannot be scaled", "make a list for the new sizes");
+            }
+            if let Some(assignments) = Node::root(&self.tree).find(&pointer("assignments")) {
+                return assignments
+                    .refuse("assigned weights cannot be scaled", "give them for the new sizes");
             }
             for kind in ["weights", "histogram"] {
                 for (key, population) in [("sources", projection.source), ("targets", projection.target)] {
@@ -156,6 +166,15 @@ impl Model {
             }
         }
         Ok(())
+    }
+}
+
+/// The first `except` within a part of a model.
+fn exceptions(tree: &Json) -> Option<&Json> {
+    match tree {
+        Json::Object(table) => table.get("except").or_else(|| table.values().find_map(exceptions)),
+        Json::Array(items) => items.iter().find_map(exceptions),
+        _ => None,
     }
 }
 

@@ -1,5 +1,6 @@
 //! A model that has passed its checks: names resolved, defaults filled in, times put on the grid.
 
+mod iaf_params;
 mod space;
 mod synapses;
 mod variables;
@@ -9,11 +10,12 @@ use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
+pub use self::iaf_params::IafParams;
 use crate::rule::CandidatePairs;
 use crate::{
     Current, Drive, End, Ends, EquationModel, IntervalDistribution, NeuronId, NeuronValue, Overlap,
     Positions, Receptor, RenewalProcess, Rule, Span, SpikeFactor, SpikeTrains, StateAssignment, Step,
-    SynapseModel, Value, View,
+    SynapseModel, Value, View, WeightAssignment,
 };
 
 /// Populations and the projections between them.
@@ -124,41 +126,6 @@ pub enum PscShape {
     },
 }
 
-/// A neuron's parameters, as distributions or as drawn.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[expect(missing_docs, reason = "these are NEST's names, with their units")]
-pub struct IafParams<T> {
-    pub c_m_pf: T,
-    pub tau_m_ms: T,
-    pub tau_syn_ex_ms: T,
-    pub tau_syn_in_ms: T,
-    pub t_ref_ms: T,
-    pub e_l_mv: T,
-    pub v_reset_mv: T,
-    pub v_th_mv: T,
-    /// Minus infinity where there is no floor.
-    pub v_min_mv: T,
-    pub i_e_pa: T,
-}
-
-impl<T> IafParams<T> {
-    /// Applies `f` to each parameter, in the order of the fields.
-    pub fn map<U>(&self, mut f: impl FnMut(&T) -> U) -> IafParams<U> {
-        IafParams {
-            c_m_pf: f(&self.c_m_pf),
-            tau_m_ms: f(&self.tau_m_ms),
-            tau_syn_ex_ms: f(&self.tau_syn_ex_ms),
-            tau_syn_in_ms: f(&self.tau_syn_in_ms),
-            t_ref_ms: f(&self.t_ref_ms),
-            e_l_mv: f(&self.e_l_mv),
-            v_reset_mv: f(&self.v_reset_mv),
-            v_th_mv: f(&self.v_th_mv),
-            v_min_mv: f(&self.v_min_mv),
-            i_e_pa: f(&self.i_e_pa),
-        }
-    }
-}
-
 /// The synapses from one population to another.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Projection {
@@ -192,13 +159,17 @@ pub struct Projection {
     pub synapse: SynapseModel,
     /// Its weights are multiplied by what a spike carries in these slots of the source's `spike_factors`.
     pub slots: Vec<u32>,
+    /// In the order in which they are made.
+    pub assignments: Vec<WeightAssignment>,
+    /// The least and the greatest weight that a list has at any time, if it has assignments.
+    pub(crate) assigned_extremes: Option<(f64, f64)>,
 }
 
 /// The longest delay that a synapse can hold.
 pub const MAX_DELAY_STEPS: Step = 65_000;
 
 /// One synapse, with network-wide neuron numbers.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Synapse {
     /// The presynaptic neuron.
     pub source: NeuronId,
@@ -291,8 +262,15 @@ impl Network {
         self.round_to_steps(shortest)..=self.round_to_steps(longest)
     }
 
-    /// A spike stamped `s` cannot change this projection's targets' spikes before step `s + lookahead`.
+    /// A spike stamped `s` cannot change the spikes or the samples of this projection's targets before step `s + lookahead`.
     pub fn lookahead_steps(&self, projection: &Projection) -> Step {
+        let target = &self.populations[projection.target];
+        let is_sampled = target.traces.iter().any(|trace| target.dynamics.takes_input_late(&trace.variable));
+        self.steps_to_sums(projection) - Step::from(is_sampled)
+    }
+
+    /// The fewest steps from a spike to the step that adds it to the state of this projection's targets.
+    pub fn steps_to_sums(&self, projection: &Projection) -> Step {
         self.delay_steps(projection).start() + self.populations[projection.target].input_lag_steps()
     }
 
@@ -334,6 +312,15 @@ impl Dynamics {
             Self::Iaf(iaf) => (&iaf.drives, &iaf.currents),
             Self::Equations(model) => (&model.drives, &model.currents),
             _ => (&[], &[]),
+        }
+    }
+
+    /// The rate of a source that fires at random.
+    pub fn rate_hz(&self) -> Option<&[Span]> {
+        match self {
+            Self::PoissonSource(rate_hz) => Some(rate_hz),
+            Self::RenewalSource(process) => Some(&process.rate_hz),
+            _ => None,
         }
     }
 

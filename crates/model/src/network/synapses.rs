@@ -18,6 +18,19 @@ impl Projection {
         self.value_streams.get(name).map(|&stream| self.key(seed).child(Purpose::Value, stream))
     }
 
+    /// Whether it has the very synapses of `other`, with their delays and with the random bits of their weights.
+    pub fn is_wired_like(&self, other: &Self) -> bool {
+        let has_same_rule = match (self.rule.list(), other.rule.list()) {
+            (Some(ours), Some(theirs)) => ours.id.digest == theirs.id.digest,
+            _ => self.rule == other.rule,
+        };
+        let [ours, theirs] = [self, other].map(|it| {
+            let ends = (it.source, it.target, &it.parts, it.allow_autapses, it.allow_multapses);
+            (it.stream, &it.value_streams, ends, it.delay_ms)
+        });
+        has_same_rule && ours == theirs
+    }
+
     /// Its learning rule, if it has one.
     pub fn stdp(&self) -> Option<&Stdp> {
         match &self.synapse {

@@ -18,6 +18,15 @@ impl PscShape {
             Self::Delta { .. } => &[("V_m", "mV"), ("V_held", "mV")],
         }
     }
+
+    /// The receptor whose spikes make this `variable` jump, if the engine adds them only at the start of the next step.
+    pub fn late_receptor(self, variable: usize) -> Option<usize> {
+        match (self, variable) {
+            (Self::Exp | Self::Alpha, 1) => Some(0),
+            (Self::Exp, 2) | (Self::Alpha, 3) => Some(1),
+            _ => None,
+        }
+    }
 }
 
 impl Population {
@@ -28,6 +37,13 @@ impl Population {
 }
 
 impl Dynamics {
+    /// Whether the variable with this `name` has a [`PscShape::late_receptor`]. To show it takes the input of the next step.
+    pub fn takes_input_late(&self, name: &str) -> bool {
+        let Self::Iaf(iaf) = self else { return false };
+        let variable = iaf.shape.variables().iter().position(|(known, _)| *known == name);
+        variable.and_then(|variable| iaf.shape.late_receptor(variable)).is_some()
+    }
+
     /// Which of all that can be recorded is the membrane potential, if that is clear.
     fn membrane_potential(&self) -> Option<&str> {
         let recordables = self.recordables();

@@ -20,6 +20,8 @@ pub struct Distribution {
     pub bounds: [f64; 2],
     /// Likewise. Draws pile up on these.
     pub clip: [f64; 2],
+    /// Each value of this gives a neuron another number. Synapses have only the draw 0.
+    pub draw: u32,
 }
 
 /// The form of a distribution.
@@ -42,7 +44,7 @@ impl Distribution {
 
     /// The family as it is.
     pub fn of(family: Family) -> Self {
-        Self { family, negative: false, offset: 0.0, bounds: Self::UNBOUNDED, clip: Self::UNBOUNDED }
+        Self { family, negative: false, offset: 0.0, bounds: Self::UNBOUNDED, clip: Self::UNBOUNDED, draw: 0 }
     }
 
     pub(super) fn quantile(&self, p: f64) -> f64 {
@@ -124,6 +126,7 @@ impl fmt::Display for Distribution {
         keys.extend((self.offset != 0.0).then_some(("offset", self.offset)));
         keys.extend(["min", "max"].into_iter().zip(self.bounds));
         keys.extend(["clipped at min", "clipped at max"].into_iter().zip(self.clip));
+        keys.extend((self.draw > 0).then_some(("draw", self.draw.into())));
         let keys: Vec<_> =
             keys.iter().filter(|(_, x)| x.is_finite()).map(|(key, x)| format!("{key} {x}")).collect();
         write!(f, "{}{name}({})", if self.negative { "-" } else { "" }, keys.join(", "))

@@ -10,6 +10,7 @@ use std::iter::successors;
 use serde::{Deserialize, Serialize};
 
 pub use self::distribution::{Distribution, Family};
+use crate::{Key, Purpose};
 
 /// A constant or a distribution.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -37,6 +38,15 @@ impl Value {
         match self {
             Self::Constant(x) => *x,
             Self::Drawn(distribution) => distribution.quantile(p.clamp(Self::RAREST, 1.0 - Self::RAREST)),
+        }
+    }
+
+    /// The number of the neuron with this `index`. `key` is that of the value.
+    pub fn draw(&self, key: Key, index: u32) -> f64 {
+        match self {
+            Self::Constant(x) => *x,
+            Self::Drawn(Distribution { draw: 0, .. }) => self.quantile(key.uniform(index)),
+            Self::Drawn(again) => self.quantile(key.child(Purpose::Attempt, again.draw).uniform(index)),
         }
     }
 

@@ -280,7 +280,9 @@ impl Build {
     fn run(self) -> Result<CpuEngine, BuildError> {
         let Self { network, seeds, owned, config, step, earlier, keeps_state } = self;
         match earlier {
-            Some(mut engine) => engine.reassign(&owned, &config, step, keeps_state).map(|()| engine),
+            Some(mut engine) => {
+                engine.restart(network, seeds, &owned, &config, step, keeps_state).map(|()| engine)
+            }
             None => CpuEngine::build(network, seeds, &owned, &config, step),
         }
     }

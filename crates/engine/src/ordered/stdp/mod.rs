@@ -13,6 +13,7 @@
 //! later one. That is the cut at a window's end: the spikes in flight that a restart brings again are all later.
 
 mod archive;
+mod assigning;
 mod decay;
 mod forgetting;
 mod recording;
@@ -22,12 +23,16 @@ mod saving;
 use std::ops::Range;
 
 use fearless_simd::{Level, Simd};
-use ranvier_model::{ModelError, NeuronId, NeuronStates, Sample, Spike, StateColumn, Stdp, Step, Value};
+use ranvier_model::{
+    ModelError, NeuronId, NeuronStates, Projection, Sample, Spike, StateColumn, Stdp, Step, Synapse, Value,
+    View, WeightAssignment,
+};
 use ranvier_plasticity::Kernels;
 use ranvier_simd::dispatch;
 use ranvier_wiring::{Listing, SynapseTable};
 
 use self::archive::Archive;
+use self::assigning::WeightAssignments;
 use self::decay::{Decay, TraceDecay, TracedSpike};
 pub use self::forgetting::{SWEEP_INTERVAL_MS, awaited_ms};
 use self::forgetting::{SYNAPSES_A_SPIKE, USUALLY_AWAITED};
@@ -60,6 +65,7 @@ pub struct StdpInput {
     table: SynapseTable,
     /// The weight of each synapse of the table.
     weights: Vec<f64>,
+    assignments: WeightAssignments,
     /// The last spike of each row's source.
     last_spikes: Vec<TracedSpike>,
     /// The spikes of each target.
@@ -94,14 +100,13 @@ impl StdpInput {
         };
         let (tau_plus_ms, longest_delay) =
             (stdp.params.get(rule.tau_plus), *network.delay_steps(projection).end());
-        let slow = stdp.params.find("Kplus_triplet").unwrap_or(0.0);
         let records = network.weight_records().filter(|&(index, ..)| index == listing.index);
         Ok(Self {
             level: listing.level,
             names: ColumnNames(listing.index),
             number: projection.number,
             source: projection.source,
-            lookahead: network.lookahead_steps(projection),
+            lookahead: network.steps_to_sums(projection),
             longest_delay,
             receptor: projection.receptor.index(stdp.w_max() < 0.0),
             counts_a_weight: listing.scale.quantum().recip(),
@@ -109,10 +114,8 @@ impl StdpInput {
             limit: (!rule.is_bounded).then_some(stdp.w_max().abs()),
             pre_decay: decay(tau_plus_ms, stdp.params.find("tau_plus_triplet").unwrap_or(tau_plus_ms)),
             post_decay: decay(stdp.tau_minus_ms, stdp.tau_minus_triplet_ms),
-            last_spikes: vec![
-                TracedSpike { step: 0, trace: stdp.params.get("Kplus"), slow };
-                table.sources.len()
-            ],
+            last_spikes: vec![initial_traces(stdp); table.sources.len()],
+            assignments: WeightAssignments::new(network, projection, stdp),
             archives: vec![Archive::new([]); table.neurons.len()],
             sweep_steps: network.round_to_steps(SWEEP_INTERVAL_MS).max(1),
             pending: PendingEvents::new(longest_delay - table.least_delay),
@@ -125,6 +128,29 @@ impl StdpInput {
             fired_rows: Vec::new(),
             scratch: RowScratch::default(),
         })
+    }
+
+    /// Takes the spikes that are due in `step` through their synapses, and adds what arrives in it to the `sums`.
+    fn deliver(&mut self, step: Step, sources: &RecentSpikes, sums: &mut Sums) {
+        let (fired, mut rows) = (step.saturating_sub(self.lookahead), std::mem::take(&mut self.fired_rows));
+        rows.extend(sources.rows(self.source, fired, &self.table));
+        if rows.is_empty() && self.table.extra_delays.is_empty() {
+            self.fired_rows = rows;
+            return;
+        }
+        let events: usize = rows.iter().map(|&row| self.table.row(row).len()).sum();
+        let receptor = sums.of(self.receptor);
+        dispatch!(self.level, simd => {
+            self.look_at_targets(simd, fired, events);
+            for (nth, &row) in rows.iter().enumerate() {
+                rows.get(nth + 1).into_iter().for_each(|&next| self.prefetch(next));
+                self.transmit(simd, row, fired, step, receptor);
+            }
+            self.pending.take_due(|place, weight| add(receptor, place, weight * self.counts_a_weight));
+        });
+        sums.events += events as u64;
+        rows.clear();
+        self.fired_rows = rows;
     }
 
     /// Takes a spike that was `fired` at that step through the synapses of a `row`, in this `step` of the block.
@@ -178,28 +204,45 @@ impl StdpInput {
 }
 
 impl OrderedInput for StdpInput {
+    fn projection(&self) -> usize {
+        self.names.0
+    }
+
     fn add(&mut self, step: Step, sources: &RecentSpikes, sums: &mut Sums) {
-        let (fired, mut rows) = (step.saturating_sub(self.lookahead), std::mem::take(&mut self.fired_rows));
-        if fired > 0 && !self.weights.is_empty() {
-            rows.extend(sources.of(self.source, fired).filter_map(|spike| self.table.row_of(spike.neuron)));
+        if let Err((neuron, counts)) = self.assignments.apply(step - 1, &self.table, &mut self.weights) {
+            let kind = FaultKind::MiscountedWeights { projection: self.number, counts };
+            self.fault.get_or_insert((step, neuron, kind));
         }
-        if rows.is_empty() && self.table.extra_delays.is_empty() {
-            self.fired_rows = rows;
-            return;
+        self.deliver(step, sources, sums);
+    }
+
+    fn preview(&mut self, step: Step, sources: &RecentSpikes, sums: &mut Sums) {
+        let rows = sources.rows(self.source, step.saturating_sub(self.lookahead), &self.table);
+        let held = |row: usize| (row, self.last_spikes[row], self.weights[self.table.row(row)].to_vec());
+        let (before, due, fault) =
+            (Vec::from_iter(rows.map(held)), self.pending.only_due(), self.fault.clone());
+        let pending = std::mem::replace(&mut self.pending, due);
+        self.deliver(step, sources, sums);
+        (self.pending, self.fault) = (pending, fault);
+        for (row, last_spike, weights) in before {
+            self.last_spikes[row] = last_spike;
+            self.weights[self.table.row(row)].copy_from_slice(&weights);
         }
-        let events: usize = rows.iter().map(|&row| self.table.row(row).len()).sum();
-        let receptor = sums.of(self.receptor);
-        dispatch!(self.level, simd => {
-            self.look_at_targets(simd, fired, events);
-            for (nth, &row) in rows.iter().enumerate() {
-                rows.get(nth + 1).into_iter().for_each(|&next| self.prefetch(next));
-                self.transmit(simd, row, fired, step, receptor);
-            }
-            self.pending.take_due(|place, weight| add(receptor, place, weight * self.counts_a_weight));
-        });
-        sums.events += events as u64;
-        rows.clear();
-        self.fired_rows = rows;
+    }
+
+    fn clear(&mut self, projection: &Projection) {
+        self.last_spikes.fill(initial_traces(projection.stdp().expect("it is the same projection")));
+        self.assignments.all.clone_from(&projection.assignments);
+        self.pending.clear();
+        self.fault = None;
+    }
+
+    fn assign(&mut self, assignment: &WeightAssignment) {
+        self.assignments.add(assignment);
+    }
+
+    fn list(&self, sources: &View, targets: &View, now: Step) -> Vec<Synapse> {
+        self.assignments.list(now, &self.table, &self.weights, sources, targets)
     }
 
     fn follow(&mut self, step: Step, fired: &[Spike]) {
@@ -234,11 +277,21 @@ impl OrderedInput for StdpInput {
     }
 
     fn take_samples(&mut self, samples: &mut [Vec<Sample>]) {
-        self.probes.iter_mut().for_each(|probe| samples[probe.variable].append(&mut probe.samples));
+        let filled = self.probes.iter_mut().filter(|probe| !probe.samples.is_empty());
+        filled.for_each(|probe| samples[probe.variable].append(&mut probe.samples));
     }
 
     fn fault(&self) -> Option<(Step, NeuronId, FaultKind)> {
         self.fault.clone()
+    }
+}
+
+/// What stands for the last spike of a source that has not fired yet.
+fn initial_traces(stdp: &Stdp) -> TracedSpike {
+    TracedSpike {
+        step: 0,
+        trace: stdp.params.get("Kplus"),
+        slow: stdp.params.find("Kplus_triplet").unwrap_or(0.0),
     }
 }
 

@@ -1,0 +1,157 @@
+//! Editing and reading the blocks between two steps.
+
+use std::sync::Arc;
+
+use ranvier_model::{Answer, Change, ChosenPair, Query, Step, SynapseChoice, View};
+
+use super::block::{Block, BlockState};
+use super::builder::{Keep, in_parallel};
+use super::{CpuEngine, holding};
+use crate::BuildError;
+use crate::neurons::{Arrivals, Neurons};
+
+/// Working out the parameters of so many neurons takes longer than starting a thread.
+const NEURONS_FOR_A_THREAD: u32 = 16_384;
+
+impl CpuEngine {
+    pub(super) fn make(&mut self, change: &Change) -> Result<(), BuildError> {
+        // Only the first edit copies the network, if the engine's caller has kept it.
+        let network = Arc::make_mut(&mut self.network);
+        network.apply(change);
+        let (population, part) = match change {
+            Change::Weights(assignments) => return self.assign_weights(assignments),
+            // New programs are for all neurons.
+            Change::Values { population, neurons, compiled, .. } => {
+                (*population, compiled.is_none().then_some(neurons))
+            }
+            Change::Drive { population, .. }
+            | Change::Current { population, .. }
+            | Change::Spikes { population, .. } => (*population, None),
+        };
+        let assignments = &mut network.populations[population].assignments;
+        assignments.drain(..assignments.partition_point(|it| it.step < self.step));
+
+        let (shared, population) = (self.scheduler.read(), &self.network.populations[population]);
+        let (first, size) = (population.neurons.start, population.neurons.len() as u32);
+        let span = part.map_or(0..size, View::span);
+        let mut states = Vec::from_iter(
+            holding(&shared.blocks, &(first + span.start..first + span.end)).iter().map(Block::state),
+        );
+        let mut blocks = Vec::from_iter(states.iter_mut().map(|state| &mut state.neurons));
+        let neurons = if matches!(change, Change::Values { .. }) { part.map_or(size, View::size) } else { 0 };
+        let threads = self.measured.threads().min((neurons / NEURONS_FOR_A_THREAD) as usize).max(1);
+        let together = blocks.len().div_ceil(threads).max(1);
+        let (network, now) = (&*self.network, self.step);
+        in_parallel(threads, blocks.chunks_mut(together).collect(), |blocks| {
+            Neurons::edit(blocks, network, population, change, now)
+        });
+        Ok(())
+    }
+
+    fn assign_weights(
+        &mut self,
+        assignments: &[(usize, ranvier_model::WeightAssignment)],
+    ) -> Result<(), BuildError> {
+        let mut has_lists = false;
+        for (index, assignment) in assignments {
+            let projection = &mut Arc::make_mut(&mut self.network).projections[*index];
+            if projection.stdp().is_none() {
+                has_lists = true;
+                continue;
+            }
+            projection.assignments.retain(|it| it.step >= assignment.step);
+            let targets = &self.network.populations[self.network.projections[*index].target].neurons;
+            for block in holding(&self.scheduler.read().blocks, targets) {
+                let mut state = block.state();
+                let own = state.ordered.iter_mut().filter(|input| input.projection() == *index);
+                own.for_each(|input| input.assign(assignment));
+            }
+        }
+        if has_lists { self.rebuild(Keep::EventsInFlight) } else { Ok(()) }
+    }
+
+    pub(super) fn find_next_assignment(&self) -> Step {
+        let lists =
+            self.layout.targets.values().flat_map(|target| &target.inputs).filter(|spec| !spec.is_ordered);
+        let assignments = lists.flat_map(|spec| &self.network.projections[spec.projection].assignments);
+        assignments.map(|it| it.step).filter(|&step| step > self.step).min().unwrap_or(Step::MAX)
+    }
+
+    pub(super) fn answer(&mut self, query: &Query) -> Result<Answer, BuildError> {
+        self.check_blocks_loaded()?;
+        match query {
+            Query::Values { population, name, neurons } => {
+                Ok(self.values(*population, name, neurons.as_deref()))
+            }
+            Query::Weights(choice) => self.weights(choice),
+        }
+    }
+
+    fn check_blocks_loaded(&self) -> Result<(), BuildError> {
+        if self.step == self.start { Ok(crate::Engine::check_loaded(self)?) } else { Ok(()) }
+    }
+
+    fn values(&mut self, population: usize, name: &str, neurons: Option<&[u32]>) -> Answer {
+        let (shared, network, now) = (self.scheduler.read(), &*self.network, self.step);
+        let population = &network.populations[population];
+        // The index of each neuron that is asked for, with its place in the query.
+        let mut asked = Vec::from_iter(neurons.into_iter().flatten().copied().zip(0..));
+        asked.sort_unstable();
+        let needs_arrivals = population.dynamics.takes_input_late(name);
+        if needs_arrivals {
+            self.sources.permit(&shared.histories, now, now + 1);
+        }
+        let mut answer = Vec::new();
+        for block in holding(&shared.blocks, &population.neurons) {
+            let [first, end] =
+                [block.ids.start, block.ids.end].map(|neuron| neuron - population.neurons.start);
+            let (indices, places): (Vec<u32>, Vec<u32>) = match neurons {
+                None => (first..end).zip(first..end).unzip(),
+                Some(_) => {
+                    let [first, end] = [first, end].map(|index| asked.partition_point(|it| it.0 < index));
+                    asked[first..end].iter().copied().unzip()
+                }
+            };
+            if indices.is_empty() {
+                continue;
+            }
+            let read = |neurons: &mut Neurons, arrivals: Arrivals| {
+                neurons.values(network, population, name, &indices, now, arrivals)
+            };
+            let state: &mut BlockState = &mut block.state();
+            let values = match needs_arrivals {
+                true => {
+                    block.with_arrivals(&shared.histories, now, state, &mut self.own_worker.scratch, read)
+                }
+                false => read(&mut state.neurons, &|_, _| 0.0),
+            };
+            answer.extend(places.into_iter().zip(values));
+        }
+        Answer::Values(answer)
+    }
+
+    fn weights(&mut self, choice: &SynapseChoice) -> Result<Answer, BuildError> {
+        let (chosen, mut has_to_read) = (self.network.chosen_synapses(choice)?, false);
+        for pair in &chosen {
+            let inputs = self.layout.targets.get(&self.network.projections[pair.projection].target);
+            let spec = inputs.and_then(|it| it.inputs.iter().find(|spec| spec.projection == pair.projection));
+            has_to_read |= spec.is_some_and(|spec| self.builder.synapses.open_list(spec));
+        }
+        if has_to_read {
+            self.rebuild(Keep::EventsInFlight)?;
+        }
+        let (shared, mut answer) = (self.scheduler.read(), Vec::new());
+        for ChosenPair { projection: index, sources, targets } in &chosen {
+            let projection = &self.network.projections[*index];
+            let (first, span) = (self.network.populations[projection.target].neurons.start, targets.span());
+            for block in holding(&shared.blocks, &(first + span.start..first + span.end)) {
+                let state = block.state();
+                let plastic = state.ordered.iter().filter(|input| input.projection() == *index);
+                let plastic = plastic.flat_map(|input| input.list(sources, targets, self.step));
+                let listed = block.projections.iter().flat_map(|wired| wired.list(*index, sources, targets));
+                answer.extend(plastic.chain(listed).map(|synapse| (projection.number as u32, synapse)));
+            }
+        }
+        Ok(Answer::Weights(answer))
+    }
+}

@@ -1,0 +1,76 @@
+//! Changes of a population, as its blocks take them in place. The network has taken each of them already.
+
+use std::sync::Arc;
+
+use ranvier_model::{Change, Network, Population, Spike, Step};
+
+use super::stimulus::Stimulus;
+use super::varying::VaryingInput;
+use super::{Neurons, initial_state, models};
+
+impl Neurons {
+    /// Makes a `change` to some `blocks` of its `population`, after the step `now`. They must be all that it concerns.
+    pub fn edit(
+        blocks: &mut [&mut Self],
+        network: &Network,
+        population: &Population,
+        change: &Change,
+        now: Step,
+    ) {
+        match change {
+            Change::Values { neurons, parameters, compiled, assignments, .. } => {
+                if let (Some(first), Some(_)) = (blocks.first(), compiled) {
+                    let indices = Vec::from_iter(blocks.iter().map(|block| block.indices.clone()));
+                    let new = models(first.level, network, first.keys, population, &indices);
+                    blocks.iter_mut().zip(new).for_each(|(block, model)| block.model = model);
+                }
+                for block in blocks {
+                    let positions = neurons.positions(&block.indices);
+                    if !positions.is_empty() {
+                        assignments.iter().for_each(|assignment| block.assignments.add(assignment));
+                    }
+                    if !parameters.is_empty() && compiled.is_none() && !positions.is_empty() {
+                        let places =
+                            Vec::from_iter(positions.map(|at| neurons.index(at) - block.indices.start));
+                        block.model.update(network, &population.dynamics, &places);
+                    }
+                    // Initial values may follow from parameters.
+                    if !parameters.is_empty() && now == 0 {
+                        block.state = initial_state(&*block.model, &population.dynamics, block.ids.len());
+                    }
+                }
+            }
+            Change::Drive { index, drive, .. } => {
+                Self::renew_stimulus(blocks, population, Some(*index), now);
+                VaryingInput::set_drive(blocks.iter_mut().map(|block| &mut block.varying), *index, drive);
+            }
+            Change::Current { index, current, .. } => {
+                Self::renew_stimulus(blocks, population, None, now);
+                VaryingInput::set_current(blocks.iter_mut().map(|block| &mut block.varying), *index, current);
+            }
+            Change::Spikes { spikes, .. } => {
+                let mut by_neuron = spikes.clone();
+                by_neuron.sort_unstable_by_key(|&(_, neuron)| neuron);
+                for Self { indices, model, .. } in blocks.iter_mut().map(|block| &mut **block) {
+                    let [first, end] =
+                        [indices.start, indices.end].map(|end| by_neuron.partition_point(|it| it.1 < end));
+                    let own = by_neuron[first..end]
+                        .iter()
+                        .map(|&(step, index)| Spike { step, neuron: index - indices.start });
+                    model.add_spikes(&Vec::from_iter(own), now);
+                }
+            }
+            Change::Weights(_) => unreachable!("weights are no part of the neurons"),
+        }
+    }
+
+    /// Gives the `blocks` what all neurons now have in common. Of the drives, at most the one with this index has `changed`.
+    fn renew_stimulus(blocks: &mut [&mut Self], population: &Population, changed: Option<usize>, now: Step) {
+        let (drives, currents) = population.dynamics.stimulus();
+        let stimulus = Arc::new(Stimulus::new(drives, currents, now));
+        for block in blocks {
+            block.drive.iter_mut().for_each(|sampler| sampler.replace(Arc::clone(&stimulus), changed));
+            block.varying.forget_through(now);
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! The values of a block's neurons between two steps: as samples, and when somebody asks for them.
+
+use ranvier_model::{Network, Population, Seeds, Step};
+use ranvier_random::Purpose;
+use ranvier_simd::Instructions;
+use ranvier_wiring::MOST_NEURONS;
+
+use super::Neurons;
+use super::signal::Signal;
+use super::values::{self, Members};
+
+/// Gives the weight of the spikes that have just arrived at a receptor of the neuron at a place in the block.
+///
+/// The `iaf_psc` kernels add those only in the next step. NEST has added them when it takes a sample.
+pub type Arrivals<'a> = &'a dyn Fn(usize, usize) -> f64;
+
+/// What each neuron of a `population` begins a run with, of the variable or the parameter with this `name`. That must
+/// pass [`Network::check_query`].
+pub fn values_at_start(network: &Network, seeds: Seeds, population: usize, name: &str) -> Vec<f64> {
+    let (whole, level) = (&network.populations[population], Instructions::Best.level());
+    let blocks = whole.neurons.clone().step_by(MOST_NEURONS as usize);
+    let blocks =
+        Vec::from_iter(blocks.map(|first| first..whole.neurons.end.min(first.saturating_add(MOST_NEURONS))));
+    let values = |block: Neurons| {
+        block.values(network, whole, name, &Vec::from_iter(block.indices.clone()), 0, &|_, _| 0.0)
+    };
+    Neurons::build(level, network, seeds, population, &blocks).into_iter().flat_map(values).collect()
+}
+
+impl Neurons {
+    /// Whether a sample is due after `step` that needs [`Arrivals`].
+    pub fn samples_arrivals(&self, step: Step) -> bool {
+        self.probes
+            .iter()
+            .any(|probe| probe.is_due(step) && self.model.late_input(probe.recordable, 0).is_some())
+    }
+
+    /// Takes the samples that are due after `step`.
+    pub fn sample(&mut self, step: Step, arrivals: Arrivals) {
+        let mut probes = std::mem::take(&mut self.probes);
+        for probe in probes.iter_mut().filter(|probe| probe.is_due(step)) {
+            probe.sample(step, |recordable, neuron| {
+                self.observe(recordable, (neuron - self.ids.start) as usize, step, arrivals, |_| None)
+            });
+        }
+        self.probes = probes;
+    }
+
+    /// The variable or the parameter with this `name` after the step `now`, of some ascending `indices` of theirs. Unlike a
+    /// sample, it shows what has been assigned at that time.
+    pub fn values(
+        &self,
+        network: &Network,
+        population: &Population,
+        name: &str,
+        indices: &[u32],
+        now: Step,
+        arrivals: Arrivals,
+    ) -> Vec<f64> {
+        let dynamics = &population.dynamics;
+        if let Some(recordable) = dynamics.recordables().iter().position(|(known, _)| *known == name) {
+            let due = Vec::from_iter(self.assignments.due(now).rev());
+            let value = |place| {
+                self.observe(recordable, place, now, arrivals, |variable| {
+                    let mut own = due.iter().filter(|assignment| assignment.variable == variable);
+                    own.find_map(|assignment| self.assignments.value(assignment, place))
+                })
+            };
+            return indices.iter().map(|index| value((index - self.indices.start) as usize)).collect();
+        }
+        let keys = if dynamics.is_source() { self.keys.child(Purpose::Firing, 0) } else { self.keys };
+        if let Some((place, value)) = dynamics.parameter(name) {
+            let key = keys.child(Purpose::Parameter, place).fixed;
+            return indices.iter().map(|&index| values::draw(value, key, index)).collect();
+        }
+        // Only the rate of a source is left. It is that of the coming step.
+        let (spans, members) =
+            (dynamics.rate_hz().expect("the query was checked"), Members::all(&self.indices));
+        let coming = spans.iter().filter(|span| span.steps.contains(&(now + 1))).cloned();
+        let mut rate_hz = Signal::new(self.level, coming.collect(), members, keys.fixed, network.dt_ms);
+        rate_hz.enter(now + 1);
+        let of = |index: &u32| {
+            rate_hz.values().map_or(0.0, |hz| hz.at((index - self.indices.start) as usize).max(0.0))
+        };
+        indices.iter().map(of).collect()
+    }
+
+    /// A `recordable` of the neuron at this `place`, after `step`. Any of its variables may have been `assigned` since.
+    fn observe(
+        &self,
+        recordable: usize,
+        place: usize,
+        step: Step,
+        arrivals: Arrivals,
+        assigned: impl Fn(usize) -> Option<f64>,
+    ) -> f64 {
+        let held = |variable| match self.model.late_input(variable, place) {
+            Some((receptor, per_weight)) => {
+                self.state.variable(place, variable) + arrivals(receptor, place) * per_weight
+            }
+            None => self.state.variable(place, variable),
+        };
+        self.model.observe(recordable, place, step, &|variable| {
+            assigned(variable).unwrap_or_else(|| held(variable))
+        })
+    }
+}

@@ -1,0 +1,192 @@
+//! From a choice of synapses in the whole network to assignments for each of its projections.
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use serde_json::{Value as Json, json};
+
+use super::tree::{self, list_at};
+use super::{Edit, SynapseChoice};
+use crate::check::{LARGEST, possible_weights};
+use crate::error::{ModelError, Result};
+use crate::{
+    AssignedWeights, Dynamics, Network, NeuronId, NeuronValue, Receptor, Step, Synapse, Value, View,
+    WeightAssignment,
+};
+
+/// The share of one pair of populations in a [`SynapseChoice`].
+pub struct ChosenPair {
+    /// An index into [`Network::projections`].
+    pub projection: usize,
+    /// Of the source population.
+    pub sources: View,
+    /// Of the target population.
+    pub targets: View,
+}
+
+impl Network {
+    /// Each projection that may have some of the chosen synapses, with the chosen neurons of its two populations.
+    pub fn chosen_synapses(&self, choice: &SynapseChoice) -> Result<Vec<ChosenPair>> {
+        let count = self.projections.last().map_or(0, |last| last.number + 1);
+        if let Some(number) = choice.projections.iter().flatten().find(|&&number| number >= count) {
+            let problem = format!("there is no projection {number}");
+            return Err(ModelError::invalid(problem, format!("choose among the model's {count}")));
+        }
+        let [sources, targets] =
+            [&choice.sources, &choice.targets].map(|ranges| self.parts(ranges.as_deref()));
+        let pairs = self.projections.iter().enumerate().filter_map(|(index, projection)| {
+            choice.projections.as_ref().is_none_or(|all| all.contains(&projection.number)).then_some(())?;
+            let (sources, targets) = (sources.get(&projection.source)?, targets.get(&projection.target)?);
+            let meets = |part: &View, own: &View| part.indices().any(|index| own.position(index).is_some());
+            let ends = self.ends(projection);
+            (meets(sources, &ends.sources.view) && meets(targets, &ends.targets.view)).then(|| ChosenPair {
+                projection: index,
+                sources: sources.clone(),
+                targets: targets.clone(),
+            })
+        });
+        Ok(pairs.collect())
+    }
+
+    /// By population, its neurons that lie in some `ranges`, or else all of them.
+    fn parts(&self, ranges: Option<&[Range<NeuronId>]>) -> HashMap<usize, View> {
+        let Some(ranges) = ranges else {
+            return self
+                .populations
+                .iter()
+                .map(|it| View::slice(0..it.neurons.len() as u32, 1))
+                .enumerate()
+                .collect();
+        };
+        let mut indices = HashMap::<usize, Vec<u32>>::new();
+        for (population, neurons) in ranges.iter().flat_map(|range| self.pieces(range.clone())) {
+            let first = self.populations[population].neurons.start;
+            indices.entry(population).or_default().extend(neurons.map(|neuron| neuron - first));
+        }
+        indices.into_iter().map(|(population, indices)| (population, View::of_any(indices))).collect()
+    }
+
+    /// What an `edit` of weights after this `step` means for each projection, by its index.
+    pub(super) fn weight_assignments(
+        &self,
+        edit: &Edit,
+        step: Step,
+    ) -> Result<Vec<(usize, WeightAssignment)>> {
+        let (choice, weights): (_, Box<dyn Fn(&ChosenPair) -> Option<AssignedWeights>>) = match edit {
+            Edit::SetWeights { synapses, weight } => {
+                (synapses, Box::new(|_| Some(AssignedWeights::Same(*weight))))
+            }
+            Edit::ScaleWeights { synapses, factors } => {
+                (synapses, Box::new(self.scaling(synapses, factors)?))
+            }
+            Edit::ListWeights { synapses, list } => (synapses, Box::new(self.listing(list))),
+            _ => unreachable!("only an edit of weights comes here"),
+        };
+        let mut assignments = Vec::new();
+        for chosen in self.chosen_synapses(choice)? {
+            let Some(weights) = weights(&chosen) else { continue };
+            let new = WeightAssignment { step, sources: chosen.sources, targets: chosen.targets, weights };
+            new.check(&self.projections[chosen.projection])?;
+            assignments.push((chosen.projection, new));
+        }
+        Ok(assignments)
+    }
+
+    fn scaling<'a>(
+        &'a self,
+        choice: &SynapseChoice,
+        factors: &'a [f64],
+    ) -> Result<impl Fn(&ChosenPair) -> Option<AssignedWeights> + use<'a>> {
+        let targets = self.parts(choice.targets.as_deref());
+        let before = move |population: usize| -> usize {
+            targets
+                .iter()
+                .filter(|(other, _)| **other < population)
+                .map(|(_, part)| part.size() as usize)
+                .sum()
+        };
+        let count = before(usize::MAX);
+        if factors.len() != 1 && factors.len() != count {
+            let problem = format!("there are {} factors for {count} targets", factors.len());
+            return Err(ModelError::invalid(problem, "give one for each, or a single one for all"));
+        }
+        Ok(move |chosen: &ChosenPair| {
+            let own = match factors {
+                [_] => factors,
+                _ => {
+                    &factors[before(self.projections[chosen.projection].target)..]
+                        [..chosen.targets.size() as usize]
+                }
+            };
+            Some(AssignedWeights::Scaled(NeuronValue::of_numbers(own.to_vec())))
+        })
+    }
+
+    fn listing<'a>(&'a self, list: &'a [(u32, Synapse)]) -> impl Fn(&ChosenPair) -> Option<AssignedWeights> {
+        move |chosen: &ChosenPair| {
+            let projection = Some(&self.projections[chosen.projection]).filter(|it| it.has_own_weights())?;
+            let [sources, targets] =
+                [projection.source, projection.target].map(|at| &self.populations[at].neurons);
+            let [first, end] = [targets.start, targets.end].map(|target| {
+                list.partition_point(|(number, it)| {
+                    (*number as usize, it.target) < (projection.number, target)
+                })
+            });
+            let mut lists = vec![Vec::new(); chosen.targets.size() as usize];
+            for (_, synapse) in list.get(first..end)?.iter().filter(|(_, it)| sources.contains(&it.source)) {
+                let position = chosen.targets.position(synapse.target.wrapping_sub(targets.start));
+                position.into_iter().for_each(|position| lists[position as usize].push(synapse.weight));
+            }
+            Some(AssignedWeights::Each(lists.into()))
+        }
+    }
+
+    /// Whether the projection with this `index` is sure to take a `new` assignment, and keep its receptor and its scale.
+    pub(super) fn takes_in_place(&self, index: usize, new: &WeightAssignment) -> bool {
+        let projection = &self.projections[index];
+        let (earlier, later) =
+            projection.assignments.split_at(projection.assignments.partition_point(|it| it.step <= new.step));
+        let Some(extremes) = projection.extremes_under(self, earlier.iter().chain([new]).chain(later)) else {
+            return true;
+        };
+        let (least, most) =
+            possible_weights(&projection.synapse, Value::uniform(extremes.0, extremes.1)).extremes();
+        let is_taken = match &self.populations[projection.target].dynamics {
+            Dynamics::Iaf(iaf) => iaf.receptor_for((least, most)) == projection.receptor,
+            Dynamics::Equations(model) => {
+                let is_signed = model.compiled.receptors == crate::EquationModel::SIGNED_RECEPTORS;
+                model.takes_any_plain_weights()
+                    && model.weight_bounds[0] <= least
+                    && most <= model.weight_bounds[1]
+                    && (!is_signed || Receptor::by_sign((least, most)) == projection.receptor)
+            }
+            _ => false,
+        };
+        is_taken
+            && extremes.1.max(-extremes.0) <= LARGEST
+            && projection.heaviest_among(extremes) == projection.heaviest_assigned()
+    }
+
+    /// Adds the assignment of the projection with this `index` to the `model` that this network was made of.
+    pub(super) fn write_assignment(&self, model: &mut Json, index: usize, assignment: &WeightAssignment) {
+        let (projection, WeightAssignment { step, sources, targets, weights }) =
+            (&self.projections[index], assignment);
+        let end = |population: usize, part: &View| match &self.populations[population] {
+            whole if whole.neurons.len() == part.size() as usize => json!(whole.name),
+            whole => json!({"population": whole.name, "neurons": tree::part(part)}),
+        };
+        let mut entry = json!({
+            "time": self.time_ms(*step),
+            "sources": end(projection.source, sources),
+            "targets": end(projection.target, targets),
+            "this_run_only": true,
+        });
+        match weights {
+            AssignedWeights::Same(weight) => entry["weight"] = json!(weight),
+            AssignedWeights::Scaled(NeuronValue::Each(factors)) => entry["factor"] = json!(factors[..]),
+            AssignedWeights::Scaled(factor) => entry["factor"] = json!(factor.as_constant()),
+            AssignedWeights::Each(lists) => entry["weights"] = json!(lists[..]),
+        }
+        list_at(&mut model["projections"][projection.number], "assignments").push(entry);
+    }
+}

@@ -1,0 +1,203 @@
+//! Weights that synapses are given in the course of a run.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::check::LARGEST;
+use crate::error::{ModelError, Result};
+use crate::{Digest, Network, NeuronValue, Projection, Step, Value, View};
+
+/// New weights for some synapses of one [`Projection`], which learns or is a list.
+///
+/// Those of plastic synapses are state, like a variable. Those of a list follow from all of its assignments so far.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WeightAssignment {
+    /// It is made between this step and the next.
+    pub step: Step,
+    /// It is for the synapses from these neurons of the source population...
+    pub sources: View,
+    /// ...onto these of the target population.
+    pub targets: View,
+    /// What they are given.
+    pub weights: AssignedWeights,
+}
+
+/// What a [`WeightAssignment`] does to each weight.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AssignedWeights {
+    /// All get this one.
+    Same(f64),
+    /// Each is multiplied by the number of its target. A plastic one stops at its bound.
+    Scaled(NeuronValue),
+    /// A list for each target, with a weight for each of its synapses by source, delay and initial weight.
+    Each(Arc<[Vec<f64>]>),
+}
+
+/// A target whose list of weights is not as long as its synapses are many.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MiscountedWeights {
+    /// Its index in its population.
+    pub target: u32,
+    /// The length of its list.
+    pub weights: usize,
+    /// How many of its synapses were chosen.
+    pub synapses: usize,
+}
+
+impl WeightAssignment {
+    /// Carries it out for the targets with these `indices`. `visit` has to show it each of their chosen synapses, as the
+    /// index of its target and its weight. Those of one target come in the order of [`AssignedWeights::Each`].
+    pub fn apply(
+        &self,
+        indices: &std::ops::Range<u32>,
+        visit: impl FnOnce(&mut dyn FnMut(u32, &mut f64)),
+    ) -> Result<(), MiscountedWeights> {
+        let positions = self.targets.positions(indices);
+        let mut counts = vec![0; positions.len()];
+        visit(&mut |target, weight| {
+            let position = self.targets.position(target).expect("only chosen synapses are shown");
+            let count = &mut counts[(position - positions.start) as usize];
+            *weight = match &self.weights {
+                AssignedWeights::Same(same) => *same,
+                AssignedWeights::Scaled(factors) => *weight * factors.of(position).quantile(0.5),
+                AssignedWeights::Each(lists) => {
+                    lists[position as usize].get(*count).map_or(*weight, |it| *it)
+                }
+            };
+            *count += 1;
+        });
+        let AssignedWeights::Each(lists) = &self.weights else { return Ok(()) };
+        let all = positions.zip(counts).map(|(position, synapses)| MiscountedWeights {
+            target: self.targets.index(position),
+            weights: lists[position as usize].len(),
+            synapses,
+        });
+        all.into_iter().find(|it| it.weights != it.synapses).map_or(Ok(()), Err)
+    }
+
+    /// Exact: assignments of a `projection` that read the same are the same.
+    pub(crate) fn text(&self, projection: &Projection, network: &Network) -> String {
+        let weights = match &self.weights {
+            AssignedWeights::Same(weight) => format!("the weight {weight}"),
+            AssignedWeights::Scaled(factors) => format!("the factor {factors}"),
+            AssignedWeights::Each(lists) => {
+                let each = (0..).zip(&**lists).flat_map(|(target, list)| {
+                    (0..).zip(list).map(move |(nth, weight)| Digest::of(&[target, nth, weight.to_bits()]))
+                });
+                format!("weights with the digest {}", each.sum::<Digest>())
+            }
+        };
+        let [source, target] = [projection.source, projection.target].map(|at| &network.populations[at].name);
+        format!(
+            "{weights} for {source}{}->{target}{} at {} ms",
+            self.sources,
+            self.targets,
+            network.time_ms(self.step)
+        )
+    }
+
+    /// Refuses what the synapses of a `projection` cannot be given.
+    pub(crate) fn check(&self, projection: &Projection) -> Result<()> {
+        if !projection.has_own_weights() {
+            return Err(ModelError::invalid(
+                format!("the synapses of projections.{} have no weights of their own", projection.number),
+                "only those that learn and those of a list have, unless their short-term parameters are drawn; \
+                 choose such a projection, or change the weight of this one as a whole",
+            ));
+        }
+        let (min, max) = projection.stdp().map_or((-LARGEST, LARGEST), |stdp| stdp.weight_bounds());
+        let stray = match &self.weights {
+            AssignedWeights::Same(weight) => Some(*weight).filter(|it| !(min..=max).contains(it)),
+            AssignedWeights::Each(lists) => {
+                lists.iter().flatten().copied().find(|it| !(min..=max).contains(it))
+            }
+            AssignedWeights::Scaled(factors) => {
+                let factors = (0..self.targets.size()).map(|position| factors.of(position).quantile(0.5));
+                return match factors.into_iter().find(|it| !(0.0..=LARGEST).contains(it)) {
+                    Some(factor) => Err(ModelError::invalid(
+                        format!("weights cannot be multiplied by {factor}"),
+                        "give a factor of 0 or more",
+                    )),
+                    None => Ok(()),
+                };
+            }
+        };
+        stray.map_or(Ok(()), |weight| {
+            let problem =
+                format!("the synapses of projections.{} cannot have the weight {weight}", projection.number);
+            Err(ModelError::invalid(problem, format!("give weights from {min} to {max}")))
+        })
+    }
+}
+
+impl Projection {
+    /// Whether each of its synapses has a weight that can be read and set in a running network.
+    pub fn has_own_weights(&self) -> bool {
+        self.stdp().is_some() || self.rule.list().is_some() && !self.has_state()
+    }
+
+    /// Its assignments through those that come just after the step `now`.
+    pub fn assignments_through(&self, now: Step) -> &[WeightAssignment] {
+        &self.assignments[..self.assignments.partition_point(|it| it.step <= now)]
+    }
+
+    /// The least and the greatest weight at time 0.
+    pub(crate) fn initial_extremes(&self) -> (f64, f64) {
+        match self.weight {
+            Value::Drawn(column) if self.rule.list().is_some_and(|list| list.has_weights) => {
+                column.bounds.into()
+            }
+            other => other.extremes(),
+        }
+    }
+
+    /// Its `weight`, or for a list with assignments one that spans all that its synapses ever have.
+    pub fn weight_over_time(&self) -> Value {
+        self.assigned_extremes.map_or(self.weight, |(least, greatest)| Value::uniform(least, greatest))
+    }
+
+    /// A bound on the magnitudes that assignments give to a list, if they pass its initial ones. It is a power of two, so
+    /// that weights which grow bit by bit seldom change the scale of their targets' sums.
+    pub fn heaviest_assigned(&self) -> Option<f64> {
+        self.heaviest_among(self.assigned_extremes?)
+    }
+
+    pub(crate) fn heaviest_among(&self, extremes: (f64, f64)) -> Option<f64> {
+        let [initial, assigned] = [self.initial_extremes(), extremes].map(|(least, most)| most.max(-least));
+        (assigned > initial).then(|| libm::scalbn(1.0, libm::frexp(assigned).1))
+    }
+
+    /// What [`Self::weight_over_time`] spans with these `assignments`. Each target is followed by itself, since the
+    /// greatest factors of several normalisations are seldom those of one target.
+    pub(crate) fn extremes_under<'a>(
+        &self,
+        network: &Network,
+        assignments: impl Iterator<Item = &'a WeightAssignment>,
+    ) -> Option<(f64, f64)> {
+        let mut assignments = assignments.filter(|_| self.stdp().is_none()).peekable();
+        assignments.peek()?;
+        let hull = |a: (f64, f64), b: (f64, f64)| (a.0.min(b.0), a.1.max(b.1));
+        let (own_sources, mut ever) = (network.ends(self).sources.view, self.initial_extremes());
+        let mut by_target = vec![ever; network.populations[self.target].neurons.len()];
+        for WeightAssignment { sources, targets, weights, .. } in assignments {
+            let is_for_all = own_sources.indices().all(|source| sources.position(source).is_some());
+            for (position, target) in (0..).zip(targets.indices()) {
+                let old = by_target[target as usize];
+                let new = match weights {
+                    AssignedWeights::Same(weight) => (*weight, *weight),
+                    AssignedWeights::Scaled(factors) => {
+                        let factor = factors.of(position).quantile(0.5);
+                        (old.0 * factor, old.1 * factor)
+                    }
+                    AssignedWeights::Each(lists) => {
+                        lists[position as usize].iter().map(|&it| (it, it)).reduce(hull).unwrap_or(old)
+                    }
+                };
+                by_target[target as usize] = if is_for_all { new } else { hull(old, new) };
+                ever = hull(ever, new);
+            }
+        }
+        Some(ever)
+    }
+}
