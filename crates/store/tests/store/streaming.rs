@@ -1,6 +1,5 @@
 //! Windows that come in many parts, and those of the first format, which came in one.
 
-
 use ranvier_model::{NeuronStates, Spike, Step};
 use ranvier_store::*;
 use serde_json::Value;

@@ -6,12 +6,14 @@
 //! answers promptly.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
-use std::{pin::pin, time::Duration};
+use std::{iter::successors, pin::pin, time::Duration};
 
 use futures::FutureExt;
 use futures::future::{Either, select, select_ok};
 use object_store::{Error, ObjectStoreExt, aws::AmazonS3, path::Path};
 use tokio::time::{Instant, sleep, timeout};
+
+use super::signing::WrongRegion;
 
 const LEAST_PING_TIMEOUT_MS: u64 = 1_000;
 const MOST_PING_TIMEOUT_MS: u64 = 16_000;
@@ -44,6 +46,9 @@ pub enum Failure {
     Denied(String),
     /// Even though the request was signed by the service's clock, as far as that was known.
     WrongTime,
+    WrongRegion(Option<String>),
+    /// Even though the credentials were fetched anew.
+    ExpiredToken,
     Rejected(String),
     /// A listing has a key that the client cannot take, such as one with two slashes in a row.
     OddKey(String),
@@ -60,6 +65,10 @@ impl Failure {
         if let Error::InvalidPath { source } = error {
             return Self::OddKey(source.to_string());
         }
+        let mut causes = successors(Some(error as &dyn std::error::Error), |cause| cause.source());
+        if let Some(WrongRegion(region)) = causes.find_map(|cause| cause.downcast_ref()) {
+            return Self::WrongRegion(region.clone());
+        }
         let text = error.to_string();
         let between = |open, close| Some(text.split_once(open)?.1.split_once(close)?.0);
         let status = between("status code: ", ' ').and_then(|status| status.parse::<u16>().ok());
@@ -69,6 +78,7 @@ impl Failure {
             (_, Some("NoSuchBucket")) => Self::NoBucket,
             (_, Some("NoSuchKey")) => Self::NoKey,
             (_, Some("RequestTimeTooSkewed")) => Self::WrongTime,
+            (_, Some("ExpiredToken" | "TokenRefreshRequired")) => Self::ExpiredToken,
             (_, Some("NoSuchUpload" | "InvalidPart")) => Self::NoUpload,
             (Some(507), _) | (_, Some("QuotaExceeded")) => Self::Full,
             (Some(408 | 409 | 429), _) | (_, Some("RequestTimeout" | "IncompleteBody")) => {

@@ -3,9 +3,9 @@
 mod clock;
 mod gateways;
 mod multipart;
+mod signing;
 #[cfg(test)]
 mod tests;
-mod versioning;
 
 use std::{fmt, ops::Range, sync::Arc, time::Duration};
 
@@ -13,17 +13,17 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key};
+use object_store::client::ReqwestConnector;
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{
-    Attributes, ClientConfigKey, Error, GetOptions, GetResult, ObjectStore, ObjectStoreExt, PutMode,
-    PutOptions, PutPayload, PutResult, RetryConfig,
+    ClientConfigKey, Error, GetOptions, GetResult, ObjectStore, ObjectStoreExt, PutMode, PutPayload,
+    RetryConfig,
 };
-use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep};
 
-use self::clock::ServiceClock;
 use self::gateways::{Failure, Gateways, root_cause};
+use self::signing::Signer;
 use super::{Backend, BackendError, Creation, FileCheck};
 use crate::backend::CALLS_IN_FLIGHT;
 
@@ -37,10 +37,8 @@ pub struct S3 {
     bucket: String,
     prefix: Path,
     gateways: Arc<Gateways>,
-    clock: Arc<ServiceClock>,
+    signer: Arc<Signer>,
     has_key: bool,
-    /// Set once the service has shown that it creates only if absent although it keeps versions.
-    fences_versions: Arc<OnceCell<()>>,
     /// For how long a call that no gateway has served is tried again.
     patience: Duration,
 }
@@ -67,33 +65,38 @@ impl S3 {
             let remedy = "give the keys as AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY";
             return Err(format!("the URL of an endpoint must hold no user or password; {remedy}"));
         }
-        let mut clients = Vec::new();
-        for endpoint in endpoints.split(',').map(str::trim).filter(|endpoint| !endpoint.is_empty()) {
-            if !["http://", "https://"].iter().any(|scheme| endpoint.starts_with(scheme)) {
-                return Err(format!("the endpoint `{endpoint}` must begin with http:// or https://"));
-            }
-            // A machine without root certificates must still reach a plain gateway.
-            let is_plain = has_key && endpoint.starts_with("http://");
-            let settings = settings
-                .clone()
-                .with_config(Key::S3Endpoint, endpoint)
-                .with_config(Key::Client(ClientConfigKey::NoSystemCertificates), is_plain.to_string());
-            clients.push((endpoint.to_owned(), settings));
+        if bucket.ends_with("--x-s3") || bucket.ends_with("--xa-s3") {
+            return Err(format!(
+                "`{bucket}` is a directory bucket, whose listings are not sorted; use a general purpose bucket"
+            ));
         }
-        if clients.is_empty() {
-            clients.push(("Amazon S3".into(), settings));
+        let endpoints = Vec::from_iter(endpoints.split(',').map(str::trim).filter(|it| !it.is_empty()));
+        if let Some(endpoint) =
+            endpoints.iter().find(|it| !it.starts_with("http://") && !it.starts_with("https://"))
+        {
+            return Err(format!("the endpoint `{endpoint}` must begin with http:// or https://"));
         }
-        let clock = Arc::new(ServiceClock::default());
-        let clients = clients.into_iter().map(|(name, settings)| Ok((name, clock.client(settings)?)));
-        let clients = clients.collect::<Result<_, Error>>().map_err(|error| root_cause(&error))?;
+        // A machine without root certificates must still reach plain gateways.
+        let is_plain =
+            has_key && !endpoints.is_empty() && endpoints.iter().all(|it| it.starts_with("http://"));
+        let settings =
+            settings.with_config(Key::Client(ClientConfigKey::NoSystemCertificates), is_plain.to_string());
+        let signer = Signer::new(settings.clone()).map_err(|error| root_cause(&error))?;
+        let settings = signer.attach(settings, ReqwestConnector::default());
+        let client =
+            |&it: &&str| Ok((it.to_owned(), settings.clone().with_config(Key::S3Endpoint, it).build()?));
+        let clients: Result<_, Error> = match endpoints[..] {
+            [] => settings.clone().build().map(|client| vec![("Amazon S3".into(), client)]),
+            _ => endpoints.iter().map(client).collect(),
+        };
+        let clients = clients.map_err(|error| root_cause(&error))?;
         let gateways = Gateways::new(clients, prefix.clone().join("ping"));
         Ok(Self {
             bucket: bucket.into(),
             prefix,
             gateways: gateways.into(),
-            clock,
+            signer,
             has_key,
-            fences_versions: Arc::default(),
             patience: Duration::ZERO,
         })
     }
@@ -107,40 +110,6 @@ impl S3 {
         // Parsing keeps a name as it is listed, where joining would escape it again.
         let path = format!("{}/{key}", self.prefix);
         Path::parse(&path).unwrap_or_else(|_| path.into())
-    }
-
-    async fn put_if_absent(
-        &self,
-        key: &str,
-        payload: &PutPayload,
-        attributes: Attributes,
-    ) -> Result<Creation, BackendError> {
-        let Some(created) = self.send_if_absent(key, payload, attributes).await? else {
-            return Ok(Creation::Exists);
-        };
-        self.check_versioning(&created).await?;
-        Ok(Creation::Created)
-    }
-
-    /// Gives `None` if the key is taken.
-    async fn send_if_absent(
-        &self,
-        key: &str,
-        payload: &PutPayload,
-        attributes: Attributes,
-    ) -> Result<Option<PutResult>, BackendError> {
-        let (path, options) = (&self.path(key), &PutOptions { attributes, ..PutMode::Create.into() });
-        self.call(payload.content_length() as u64, |s3| async move {
-            match s3.put_opts(path, payload.clone(), options.clone()).await {
-                // Another creation of the key is under way, and may yet fail. Whoever can wait does.
-                Err(error) if !self.patience.is_zero() && error.to_string().contains("status code: 409") => {
-                    Err(error)
-                }
-                Err(Error::AlreadyExists { .. }) => Ok(None),
-                outcome => outcome.map(Some),
-            }
-        })
-        .await
     }
 
     async fn delete_object(&self, key: &str) -> Result<(), BackendError> {
@@ -183,6 +152,22 @@ impl S3 {
             Failure::NoKey => BackendError::Permanent(format!("{self} rejects a request (NoSuchKey)")),
             Failure::Denied(why) => BackendError::Permanent(format!(
                 "access to {self} is denied ({why}); check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"
+            )),
+            Failure::WrongRegion(region) => BackendError::Permanent(match region {
+                Some(region) => {
+                    format!("the bucket `{}` is in the region {region}; set AWS_REGION={region}", self.bucket)
+                }
+                None => format!(
+                    "the bucket `{}` is in another region; check AWS_REGION and AWS_ENDPOINT_URL",
+                    self.bucket
+                ),
+            }),
+            Failure::ExpiredToken if self.has_key => BackendError::Permanent(format!(
+                "the credentials for {self} have expired; set new ones in AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and \
+                 AWS_SESSION_TOKEN, and give the command again"
+            )),
+            Failure::ExpiredToken => BackendError::Transient(format!(
+                "the credentials for {self} have expired, and there are no new ones yet"
             )),
             Failure::WrongTime => BackendError::Permanent(format!(
                 "{self} refuses requests because this machine's clock is too far from its own, and does not tell \
@@ -245,7 +230,30 @@ impl Backend for S3 {
     }
 
     async fn create(&self, key: &str, bytes: Bytes) -> Result<Creation, BackendError> {
-        self.put_if_absent(key, &bytes.into(), Attributes::new()).await
+        let (path, payload) = (&self.path(key), &PutPayload::from(bytes));
+        let created = self.call(payload.content_length() as u64, |s3| async move {
+            match s3.put_opts(path, payload.clone(), PutMode::Create.into()).await {
+                // Another creation of the key is under way, and may yet fail. Whoever can wait does.
+                Err(error) if !self.patience.is_zero() && error.to_string().contains("status code: 409") => {
+                    Err(error)
+                }
+                Err(Error::AlreadyExists { .. }) => Ok(None),
+                outcome => outcome.map(Some),
+            }
+        });
+        match created.await? {
+            None => Ok(Creation::Exists),
+            Some(created) if created.version.as_deref().is_none_or(|it| it == "null") => {
+                Ok(Creation::Created)
+            }
+            // Ceph also ignores `If-None-Match` there. A launch finds this out with its probe, but an operator can turn
+            // versioning on at any time.
+            Some(_) => Err(BackendError::Permanent(format!(
+                "the bucket `{}` keeps versions, so it would keep every old state and heartbeat, and removing a run \
+                 would free nothing; use a bucket without versioning",
+                self.bucket
+            ))),
+        }
     }
 
     async fn upload(
@@ -266,7 +274,7 @@ impl Backend for S3 {
     }
 
     fn unix_ms(&self) -> Option<u64> {
-        Some(self.clock.unix_ms())
+        Some(self.signer.clock.unix_ms())
     }
 
     async fn modified_unix_ms(&self, key: &str) -> Result<Option<u64>, BackendError> {

@@ -47,9 +47,9 @@ pub fn client_of(gateways: usize, service: impl HttpConnector + Clone) -> S3 {
         bucket: "bucket".into(),
         prefix: Path::default(),
         gateways: Gateways::new(clients.collect(), "ping".into()).into(),
-        clock: Arc::default(),
+        signer: Signer::new(AmazonS3Builder::new().with_bucket_name("bucket").with_http_connector(service))
+            .unwrap(),
         has_key: true,
-        fences_versions: Arc::default(),
         patience: Duration::ZERO,
     }
 }
