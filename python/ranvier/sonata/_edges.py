@@ -2,24 +2,30 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterator, Mapping
-from typing import TYPE_CHECKING, Any, TypeAlias
+from collections.abc import Callable, Mapping
+from dataclasses import replace
+from functools import cache
+from itertools import groupby
+from typing import TYPE_CHECKING, Any, NoReturn, TypeAlias
 
 import numpy as np
-from numpy.typing import ArrayLike
+from numpy.typing import ArrayLike, NDArray
 
-from ranvier._tree import Tree
 from ranvier.activity import _optional
 from ranvier.errors import ModelError
 from ranvier.model import Model
 from ranvier.population import locate
 from ranvier.rules import FromArrays
-from ranvier.sonata import _files
-from ranvier.sonata._config import dynamics_params, within
-from ranvier.sonata._nodes import neurons_of
+from ranvier.sonata import _types
+from ranvier.sonata._config import Config, Entry
+from ranvier.sonata._csv import as_numbers, first_that_is_no_id
+from ranvier.sonata._hdf5 import OWN_PARAMETER
+from ranvier.sonata._nodes import NodeType, neurons_of
+from ranvier.sonata._places import warn, within
+from ranvier.sonata._types import Rows
 
 if TYPE_CHECKING:
-    from pandas import DataFrame
+    from pandas import DataFrame, Series
 
 WeightFunction: TypeAlias = Callable[["DataFrame", "DataFrame", "DataFrame"], ArrayLike]
 """Gives weights from three tables with a row for each edge: the edges, their sources and their targets."""
@@ -31,92 +37,159 @@ _PARAMETERS = {"delay", "receptor_type"}
 _NEST_DEFAULT_DELAY_MS = 1.0
 
 
-def connect(model: Model, config: Tree, nodes: DataFrame, functions: Mapping[str, WeightFunction]) -> None:
+def connect(
+    model: Model,
+    config: Config,
+    types: list[NodeType],
+    nodes: DataFrame,
+    functions: Mapping[str, WeightFunction],
+) -> None:
     """Add all edges to a model that has a neuron for each row of `nodes`."""
     populations = list(model.populations.values())
-    for entry in config["networks"].get("edges", []):
-        for name, edges in _files.populations(entry, "edge") if entry.get("enabled", True) else ():
-            with within(f'edges "{name}"'):
-                if not (tables := list(_synapses(config, entry, edges, nodes, functions))):
-                    continue
-                table = _optional("pandas").concat(tables, ignore_index=True)
-                ends = [locate(populations, table[end].to_numpy()) for end in ("source", "target")]
-                for (source, target, receptor), rows in table.groupby([*ends, "receptor"]):
-                    source, target = populations[source], populations[target]
-                    listed = FromArrays(
-                        rows.source - source.first, rows.target - target.first, rows.weight, rows.delay
-                    )
+    names = _optional("pandas").Series([it.model or "" for it in types], dtype="category")
+    models = names.repeat([it.size for it in types])
+    for entry in config["networks"]["edges"].items():
+        by_type = _types.read(entry, "edge") if entry.is_enabled() else ()
+        for _, of_population in groupby(by_type, lambda it: it.population):
+            tables: list[DataFrame] = []
+            places = []
+            for edges in of_population:
+                table, place = _Edges(edges, config, nodes, models).synapses(model.dt, functions)
+                tables.append(table.assign(type=np.int32(len(tables))))
+                places.append(place)
+            table = _optional("pandas").concat(tables, ignore_index=True)
+            ends = [locate(populations, table[end].to_numpy()) for end in ("source", "target")]
+            for (source, target, receptor), rows in table.groupby([*ends, "receptor"]):
+                source, target = populations[source], populations[target]
+                listed = FromArrays(
+                    rows.source - source.first, rows.target - target.first, rows.weight, rows.delay
+                )
+                place = ", or ".join(places[it] for it in rows.type.unique())
+                with within(f"{place}, with receptor_type {receptor:g}" if receptor else place):
                     model.connect(source, target, listed, receptor=int(receptor) or None)
 
 
-def _synapses(
-    config: Tree, entry: Tree, population: Any, nodes: DataFrame, functions: Mapping[str, WeightFunction]
-) -> Iterator[DataFrame]:
-    """For each type, yield the model-wide `source` and `target`, and `weight`, `delay` and `receptor`."""
-    is_parrot = np.broadcast_to(nodes.get("model_template") == "nest:parrot_neuron", len(nodes))
-    for type_id, edges in _files.by_type(entry, population, "edge"):
-        with within(f"type {type_id}"):
-            template = str(_shared(edges, "model_template") or "static_synapse")
-            if template.removeprefix("nest:") not in _STATIC:
-                raise ModelError(f'model_template "{template}" is not supported; give static_synapse')
-            ends = {
-                end: neurons_of(nodes, _files.node_population(population, end), edges[f"{end}_node_id"])
-                for end in ("source", "target")
-            }
-            edges = _with_parameters(config, edges)
-            function = _shared(edges, "weight_function")
-            if function in functions:
-                at_ends = (nodes.loc[it].set_index("node_id") for it in ends.values())
-                weight = functions[function](edges.assign(nsyns=_column(edges, "nsyns", 1)), *at_ends)
-            elif function is None or function in _PRODUCTS:
-                weight = _column(edges, "syn_weight") * _column(edges, "nsyns", 1)
-            else:
-                fix = f'give it as weight_functions={{"{function}": ...}}'
-                raise ModelError(
-                    f'weight_function "{function}" is code that the circuit does not hold; {fix}'
-                )
-            delay, receptor = (
-                _column(edges, "delay", _NEST_DEFAULT_DELAY_MS),
-                _column(edges, "receptor_type", 0),
+@cache
+def _has_ports(neuron_model: str) -> bool:
+    """Whether a model's receptors go by number, and not by the sign of a weight."""
+    probe = Model()
+    try:
+        neuron = probe.add_population("probe", 1, neuron_model)
+        probe.connect(neuron, neuron, FromArrays([0], [0], [1.0], [1.0]), receptor=1)
+    except ModelError:
+        return False
+    return True
+
+
+class _Edges:
+    """Those of one type, with the file of their `dynamics_params`. `models` has that of each neuron."""
+
+    def __init__(self, rows: Rows, config: Config, nodes: DataFrame, models: Series[Any]) -> None:
+        self._rows, self._nodes, self._models = rows, nodes, models
+        template = rows.word("model_template") or "static_synapse"
+        if template.removeprefix("nest:") not in _STATIC:
+            rows.refuse(
+                "model_template", f'model_template "{template}" is not supported; give static_synapse'
             )
-            weight = np.broadcast_to(np.asarray(weight, np.float64), len(edges))
-            table = _optional("pandas").DataFrame(
-                {**ends, "weight": weight, "delay": delay, "receptor": receptor}
+        self._file = rows.parameters(config)
+        self._of_file: dict[str, Entry] = self._file.members() if self._file else {}
+        own = [it for it in rows.table.columns if it.startswith(OWN_PARAMETER)]
+        places = {name: str(it.file) for name, it in self._of_file.items()}
+        for name, place in (places | {it.removeprefix(OWN_PARAMETER): rows.file for it in own}).items():
+            if name == "weight":
+                warn(f'{place}: "weight" in dynamics_params has no effect, as in PointNet; give syn_weight')
+            elif name not in _PARAMETERS:
+                problem = f'"{name}" in dynamics_params is not supported; only delay and receptor_type are'
+                raise ModelError(f"{place}: {rows.label}: {problem}")
+
+    def synapses(self, dt: float, functions: Mapping[str, WeightFunction]) -> tuple[DataFrame, str]:
+        """Return the model-wide `source` and `target`, `weight`, `delay` and `receptor`, and their files."""
+        rows = self._rows
+        ends = {end: self._neurons(end) for end in ("source", "target")}
+        delay, receptor = self._delays(dt), self._receptors(ends["target"])
+        weight = self._weights(ends, delay, functions)
+        table = _optional("pandas").DataFrame(
+            {**ends, "weight": weight, "delay": delay, "receptor": receptor}
+        )
+        # NEST's parrot does not repeat what arrives at its port 1, so such a synapse does nothing.
+        is_parrot = (self._models == "parrot_neuron").to_numpy()
+        is_idle = (receptor == 1) & is_parrot[ends["target"]]
+        files = dict.fromkeys(map(str, filter(None, [rows.file, rows.line, self._file])))
+        return table[~is_idle] if is_idle.any() else table, f"{' and '.join(files)}: {rows.label}"
+
+    def _neurons(self, end: str) -> NDArray[np.int64]:
+        column, population, known = f"{end}_node_id", self._rows.ends[end], self._nodes["population"]
+        neurons = neurons_of(self._nodes, population, self._rows.table[column])
+        if not (known == population).any():
+            problem = f'the node_population of {column} is "{population}"'
+            self._rows.refuse(column, f"{problem}; choose from {', '.join(known.unique())}")
+        if neurons[at := int(neurons.argmin())] < 0:
+            node = self._rows.table[column].iloc[at]
+            self._rows.refuse(column, f'{column} is {node}, but "{population}" has no such node', at)
+        return neurons
+
+    def _weights(
+        self,
+        ends: Mapping[str, NDArray[np.int64]],
+        delays: NDArray[np.float64],
+        functions: Mapping[str, WeightFunction],
+    ) -> NDArray[np.float64]:
+        rows, name = self._rows, self._rows.word("weight_function")
+        if name is None or (name in _PRODUCTS and name not in functions):
+            return rows.numbers("syn_weight") * rows.numbers("nsyns", 1)
+        if name not in functions:
+            fix = f'give it as weight_functions={{"{name}": ...}}'
+            rows.refuse(
+                "weight_function", f'weight_function "{name}" is code that the circuit does not hold; {fix}'
             )
-            # NEST's parrot does not repeat what arrives at its port 1, so such a synapse does nothing.
-            is_idle = (receptor == 1) & is_parrot[ends["target"]]
-            yield table[~is_idle] if is_idle.any() else table
+        edges = rows.table.assign(nsyns=rows.numbers("nsyns", 1), delay=delays)
+        if "syn_weight" in edges:
+            edges["syn_weight"] = rows.numbers("syn_weight")
+        result = functions[name](edges, *(self._nodes.loc[it].set_index("node_id") for it in ends.values()))
+        weights, wrong = as_numbers(_optional("pandas").Series(np.ravel(result)))
+        if len(weights) not in (1, len(edges)) or wrong is not None:
+            gave = (
+                f"{len(weights)} weights for {len(edges)} edges" if wrong is None else np.ravel(result)[wrong]
+            )
+            rows.refuse(
+                "weight_function", f'weight_function "{name}" gave {gave}; return a number for each edge'
+            )
+        return np.broadcast_to(weights, len(edges))
 
+    def _delays(self, dt: float) -> NDArray[np.float64]:
+        of_file = self._of_file["delay"].number() if "delay" in self._of_file else _NEST_DEFAULT_DELAY_MS
+        delays = self._own("delay", self._rows.numbers("delay", of_file))
+        at = int(delays.argmin())
+        if delays[at] / dt + 1e-9 < 0.5:
+            steps = "is negative" if delays[at] < 0 else f"rounds to 0 steps of {dt:g} ms"
+            self._refuse("delay", at, f"the delay of {delays[at]:g} ms {steps}; give at least {dt:g} ms")
+        return delays
 
-def _with_parameters(config: Tree, edges: DataFrame) -> DataFrame:
-    """Fold `dynamics_params` into the columns. Those of single edges override them; a file's do not."""
-    of_type = dynamics_params(config, "synaptic_models_dir", _shared(edges, "dynamics_params"))
-    own = {
-        it.removeprefix(_files.OWN_PARAMETER): edges[it]
-        for it in edges.columns
-        if it.startswith(_files.OWN_PARAMETER)
-    }
-    if unknown := {*of_type, *own} - _PARAMETERS:
-        raise ModelError(
-            f'"{min(unknown)}" in dynamics_params is not supported; only delay and receptor_type are'
-        )
-    edges = edges.assign(**{key: _column(edges, key, it) for key, it in of_type.items()})
-    return edges.assign(**{key: it.fillna(edges[key]) if key in edges else it for key, it in own.items()})
+    def _receptors(self, targets: NDArray[np.int64]) -> NDArray[np.float64]:
+        """PointNet knows only those of `dynamics_params`. A column counts where it could not do without."""
+        rows = self._rows
+        ports = np.zeros(len(rows.table))
+        if "receptor_type" in self._of_file:
+            ports += self._of_file["receptor_type"].number(least=0)
+        elif "receptor_type" in rows.table:
+            has_ports = self._models.map(_has_ports).to_numpy(bool)[targets]
+            if has_ports.any():
+                ports[has_ports] = replace(rows, table=rows.table[has_ports]).numbers("receptor_type", 0)
+        ports = self._own("receptor_type", ports)
+        if (at := first_that_is_no_id(ports)) is not None:
+            self._refuse("receptor_type", at, f"receptor_type is {ports[at]:g}; give a whole number from 0")
+        return ports
 
+    def _own(self, name: str, values: NDArray[np.float64]) -> NDArray[np.float64]:
+        """Let the `dynamics_params` of single edges override some `values`."""
+        if (column := OWN_PARAMETER + name) not in self._rows.table:
+            return values
+        return np.where(self._rows.table[column].isna(), values, self._rows.numbers(column, 0))
 
-def _column(edges: DataFrame, name: str, default: float = np.nan) -> Any:
-    values = (
-        edges[name].fillna(default).to_numpy(np.float64) if name in edges else np.full(len(edges), default)
-    )
-    if np.isnan(values).any():
-        raise ModelError(f'an edge has no "{name}"; add it to the edges or to their type')
-    return values
-
-
-def _shared(edges: DataFrame, name: str) -> Any:
-    values = edges[name].unique() if name in edges else [None]
-    if len(values) > 1:
-        raise ModelError(
-            f'"{name}" differs between edges of one type, which is not supported; give each a type'
-        )
-    return values[0]
+    def _refuse(self, name: str, at: int, problem: str) -> NoReturn:
+        """Raise an error about a parameter of one edge, at the place that its value comes from."""
+        rows, is_in_file = self._rows, name in self._of_file
+        for column in [OWN_PARAMETER + name] + [name] * (name == "delay" or not is_in_file):
+            if column in rows.table and rows.table[column].notna().iloc[at]:
+                rows.refuse(column, problem, at)
+        raise ModelError(f"{self._file if is_in_file else rows.line}: {rows.label}: {problem}")
