@@ -37,6 +37,7 @@ One entry for each decision. It begins with what stands today, and goes on to th
 **The first engine, which that one replaced**
 
 - [Rows and tiles: synapses as a pure function](rows-and-tiles.md)
+- [A value can have a random stream of its own](separate-streams.md)
 - [Stored or drawn](stored-or-drawn.md)
 - [Ring or buckets](ring-or-buckets.md)
 - [Threads within a rank](threads.md)

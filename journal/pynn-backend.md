@@ -10,8 +10,7 @@ ordinary model and continues a `Simulation`. A projection stays a rule for as lo
 - **A projection has a `stream`.** A script may look at a rule's synapses before the network is complete, and expects the seed of its own generator
   to matter. The model's seed cannot serve both, since it would have to wait for the last connector. So a projection's random numbers can be keyed
   by a number of its own, which the backend takes from the script's generators. Its synapses are then listed from a model of only its two ends.
-- **Other delays draw other synapses,** since rows are grouped by delay, and other weights do not. So `set(delay=...)` keeps the rule only while
-  nobody has seen the synapses. After that it makes them a list.
+- **Each drawn value has [a stream of its own](separate-streams.md),** so that setting it leaves the pairs and the other values as they are.
 - **Poisson sources that only feed one neuron each become a drive.** The microcircuit gives each neuron a source at up to 11.6 kHz. A source fires
   at most once in a step, so that could not run at all, and at lower rates it would have too little variance. A drive has any number of
   events, and costs no spikes. It has no delay, so a change of the rate is shifted by the delay instead.

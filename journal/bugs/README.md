@@ -187,6 +187,8 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [PyNN's generators with one seed gave other weights](pynn-one-seed-gave-other-weights.md)
 - [A PyNN connector with a seed connected other pairs when anything beside it changed](pynn-seeded-wiring-changed.md)
 - [Counting a PyNN projection's synapses changed a large network](pynn-a-len-changed-a-large-network.md)
+- [The size of a PyNN network, and reading it, changed what its seeds drew](pynn-size-and-reading-changed-a-network.md)
+- [A PyNN current at half steps lost every other sample](pynn-currents-at-half-steps.md)
 - [Two seeded projections crashed a PyNN script](pynn-two-seeded-projections-crashed.md)
 - [PyNN's own classes dropped units and the digits of single precision](pynn-own-classes-dropped-units.md)
 - [A recorded NoisyCurrentSource that was started again gave the same noise](pynn-recorded-noise-repeated.md)
@@ -194,6 +196,7 @@ The run of `brunel` has 500 commits. Its median rose by a quarter, but its times
 - [A function could not give the spike times of a PyNN population of one cell](pynn-spike-times-of-one-cell-by-a-function.md)
 - [Segment 1 of PyNN's trial 0 had the spikes of segment 0 of trial 1](pynn-trials-shared-segments.md)
 - [A SONATA configuration meant something else than in PointNet](sonata-configuration-unlike-pointnet.md)
+- [A fault in a SONATA file gave Python's own error, or a wrong cause](sonata-faults-without-a-place.md)
 - [An empty field in a SONATA table of types shifted the columns](sonata-empty-fields.md)
 - [`ignore="lgn_weights"` also dropped the SONATA input `lgn`](sonata-ignore-as-a-string.md)
 - [A SONATA input played the spikes of another population](sonata-input-played-other-spikes.md)

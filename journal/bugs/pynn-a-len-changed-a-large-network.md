@@ -16,8 +16,7 @@ the first of them, whose pairs may have been read, so no projection of more than
 **Cost.** A projection of between 500,000 and 5 million synapses stays a rule again, whose pairs follow the generators of its values. The small projections
 of a large network become lists, up to 5 million synapses, at [the cost of lists](pynn-seeded-wiring-changed.md).
 
-**Still open.** Equal connectors of up to 500,000 synapses each, with drawn values, are all lists, however many there are. And a read between the making of a projection
-and a `set` of drawn values still changes them, as it always did, except for `len` where there is room. `tests/known_issues/test_seeds.py` shows that.
+**Later.** These lists are gone: see [what replaced them](pynn-size-and-reading-changed-a-network.md).
 
 **Tried in vain.** Nothing else was built. A running total alone would list any number of equal connectors of 5 million synapses each. Leaving those beyond
 the total as rules would give them other pairs than the first.

@@ -24,9 +24,7 @@ A tester measured 4 to 12 times the processor time for each start and stage of s
 **Caused by the fix.** A list does not follow the run's seed, so `ranvier sweep` over the seeds of such a script's store repeats these synapses. And equal connectors have no limit on their memory. Both are known issues.
 The fix was kept, since the old bug struck plain scripts, and the new wrong answer takes a sweep of their store.
 
-**Still open.** Beyond 500,000 synapses in one projection, or 5 million together, the projections stay rules, and their pairs follow the generators of their values. `tests/known_issues/test_seeds.py` shows it.
-The remedy is a second stream in the model's format and in the kernels that draw. `fixed_total_number` and `fixed_outdegree` would also have to draw their pairs
-apart from their delays, which changes the bits of every such model.
+**Later.** These lists are gone: see [what replaced them](pynn-size-and-reading-changed-a-network.md).
 
 **Tried in vain.** Nothing else was built. Lists without a limit would take 30 GB for a cortical microcircuit, and leaving the values' generators out of the stream would
 give repetitions the same weights again.

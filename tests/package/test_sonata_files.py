@@ -24,8 +24,7 @@ from .sonata_circuit import (
 
 
 @pytest.fixture(autouse=True)
-def _circuit(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.chdir(tmp_path)
+def _circuit(_own_folder: None) -> None:
     write_circuit()
 
 

@@ -45,8 +45,7 @@ EDGES = "edges/lgn_to_v1"
 
 
 @pytest.fixture(autouse=True)
-def _circuit(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.chdir(tmp_path)
+def _circuit(_own_folder: None) -> None:
     write_circuit()
 
 

@@ -19,7 +19,7 @@ from ranvier.sonata import _spikes
 from ranvier.sonata._config import Config, Entry
 from ranvier.sonata._edges import WeightFunction, connect
 from ranvier.sonata._node_sets import Mask, NodeSets
-from ranvier.sonata._nodes import NodeType, node_table, read_node_types
+from ranvier.sonata._nodes import Nodes, NodeType, read_node_types
 from ranvier.sonata._places import warn, within
 from ranvier.stimulus import Current
 
@@ -86,10 +86,8 @@ def load(
     duration = end.number(least=0) if end else None
     with within(run["dt"]):
         model = Model(path.parent.name or "circuit", dt=dt)
-    nodes = node_table(types)
-    node_sets = NodeSets(
-        sections, nodes, np.repeat([it.model is None for it in types], [it.size for it in types])
-    )
+    nodes = Nodes(types)
+    node_sets = NodeSets(sections, nodes)
 
     trains = _spikes.Trains(nodes, node_sets)
     clamps: list[tuple[Entry, Mask, Current]] = []
@@ -121,8 +119,8 @@ def load(
             if chosen[own].any():
                 with within(entry):
                     model.stimulate(population[chosen[own]], pulse)
-    connect(model, sections, types, nodes, weight_functions or {})
-    return Circuit(model, duration, nodes)
+    connect(model, sections, nodes, weight_functions or {})
+    return Circuit(model, duration, nodes.table)
 
 
 class _Trace(NamedTuple):
@@ -169,9 +167,8 @@ def _check_settings(config: Config) -> None:
         conditions["modifications"],
         run["tstart"],
     ]
-    for entry in unsupported + [run["n_runs"]] * (run["n_runs"].number(1) != 1):
-        if entry.value:
-            entry.refuse("this is not supported; remove it from the configuration")
+    for entry in [it for it in unsupported if it.value] + [run["n_runs"]] * (run["n_runs"].number(1) != 1):
+        entry.refuse("this is not supported; remove it from the configuration")
     if conditions["v_init"]:
         warn("conditions.v_init has no effect, as in PointNet; set V_m in dynamics_params")
 

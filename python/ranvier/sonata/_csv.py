@@ -135,7 +135,7 @@ class Table:
                 "write numbers with a decimal point, and quotes around a field that holds the separator",
             )
         options = {"sep": separator, "na_values": _NO_VALUE, "skipinitialspace": separator != " "}
-        rows: DataFrame = _optional("pandas").read_csv(io.StringIO(text), low_memory=False, **options)
+        rows: DataFrame = _optional("pandas").read_csv(io.BytesIO(text.encode()), low_memory=False, **options)
         return rows.rename(columns=str.strip)
 
 

@@ -20,12 +20,12 @@ from ranvier.sonata import _types
 from ranvier.sonata._config import Config, Entry
 from ranvier.sonata._csv import as_numbers, first_that_is_no_id
 from ranvier.sonata._hdf5 import OWN_PARAMETER
-from ranvier.sonata._nodes import NodeType, neurons_of
+from ranvier.sonata._nodes import Nodes
 from ranvier.sonata._places import warn, within
 from ranvier.sonata._types import Rows
 
 if TYPE_CHECKING:
-    from pandas import DataFrame, Series
+    from pandas import DataFrame
 
 WeightFunction: TypeAlias = Callable[["DataFrame", "DataFrame", "DataFrame"], ArrayLike]
 """Gives weights from three tables with a row for each edge: the edges, their sources and their targets."""
@@ -40,24 +40,22 @@ _NEST_DEFAULT_DELAY_MS = 1.0
 def connect(
     model: Model,
     config: Config,
-    types: list[NodeType],
-    nodes: DataFrame,
+    nodes: Nodes,
     functions: Mapping[str, WeightFunction],
 ) -> None:
-    """Add all edges to a model that has a neuron for each row of `nodes`."""
+    """Add all edges to a model that has a neuron for each of `nodes`."""
     populations = list(model.populations.values())
-    names = _optional("pandas").Series([it.model or "" for it in types], dtype="category")
-    models = names.repeat([it.size for it in types])
     for entry in config["networks"]["edges"].items():
         by_type = _types.read(entry, "edge") if entry.is_enabled() else ()
         for _, of_population in groupby(by_type, lambda it: it.population):
             tables: list[DataFrame] = []
             places = []
             for edges in of_population:
-                table, place = _Edges(edges, config, nodes, models).synapses(model.dt, functions)
+                table, place = _Edges(edges, config, nodes).synapses(model.dt, functions)
                 tables.append(table.assign(type=np.int32(len(tables))))
                 places.append(place)
             table = _optional("pandas").concat(tables, ignore_index=True)
+            tables.clear()
             ends = [locate(populations, table[end].to_numpy()) for end in ("source", "target")]
             for (source, target, receptor), rows in table.groupby([*ends, "receptor"]):
                 source, target = populations[source], populations[target]
@@ -82,10 +80,10 @@ def _has_ports(neuron_model: str) -> bool:
 
 
 class _Edges:
-    """Those of one type, with the file of their `dynamics_params`. `models` has that of each neuron."""
+    """Those of one type, with the file of their `dynamics_params`."""
 
-    def __init__(self, rows: Rows, config: Config, nodes: DataFrame, models: Series[Any]) -> None:
-        self._rows, self._nodes, self._models = rows, nodes, models
+    def __init__(self, rows: Rows, config: Config, nodes: Nodes) -> None:
+        self._rows, self._nodes = rows, nodes
         template = rows.word("model_template") or "static_synapse"
         if template.removeprefix("nest:") not in _STATIC:
             rows.refuse(
@@ -112,17 +110,17 @@ class _Edges:
             {**ends, "weight": weight, "delay": delay, "receptor": receptor}
         )
         # NEST's parrot does not repeat what arrives at its port 1, so such a synapse does nothing.
-        is_parrot = (self._models == "parrot_neuron").to_numpy()
+        is_parrot = (self._nodes.models == "parrot_neuron").to_numpy()
         is_idle = (receptor == 1) & is_parrot[ends["target"]]
         files = dict.fromkeys(map(str, filter(None, [rows.file, rows.line, self._file])))
         return table[~is_idle] if is_idle.any() else table, f"{' and '.join(files)}: {rows.label}"
 
     def _neurons(self, end: str) -> NDArray[np.int64]:
-        column, population, known = f"{end}_node_id", self._rows.ends[end], self._nodes["population"]
-        neurons = neurons_of(self._nodes, population, self._rows.table[column])
-        if not (known == population).any():
+        column, population, known = f"{end}_node_id", self._rows.ends[end], self._nodes.populations
+        if population not in known:
             problem = f'the node_population of {column} is "{population}"'
-            self._rows.refuse(column, f"{problem}; choose from {', '.join(known.unique())}")
+            self._rows.refuse(column, f"{problem}; choose from {', '.join(known)}")
+        neurons = self._nodes.neurons(population, self._rows.table[column])
         if neurons[at := int(neurons.argmin())] < 0:
             node = self._rows.table[column].iloc[at]
             self._rows.refuse(column, f'{column} is {node}, but "{population}" has no such node', at)
@@ -145,7 +143,9 @@ class _Edges:
         edges = rows.table.assign(nsyns=rows.numbers("nsyns", 1), delay=delays)
         if "syn_weight" in edges:
             edges["syn_weight"] = rows.numbers("syn_weight")
-        result = functions[name](edges, *(self._nodes.loc[it].set_index("node_id") for it in ends.values()))
+        result = functions[name](
+            edges, *(self._nodes.table.loc[it].set_index("node_id") for it in ends.values())
+        )
         weights, wrong = as_numbers(_optional("pandas").Series(np.ravel(result)))
         if len(weights) not in (1, len(edges)) or wrong is not None:
             gave = (
@@ -165,20 +165,20 @@ class _Edges:
             self._refuse("delay", at, f"the delay of {delays[at]:g} ms {steps}; give at least {dt:g} ms")
         return delays
 
-    def _receptors(self, targets: NDArray[np.int64]) -> NDArray[np.float64]:
+    def _receptors(self, targets: NDArray[np.int64]) -> NDArray[Any]:
         """PointNet knows only those of `dynamics_params`. A column counts where it could not do without."""
         rows = self._rows
         ports = np.zeros(len(rows.table))
         if "receptor_type" in self._of_file:
             ports += self._of_file["receptor_type"].number(least=0)
         elif "receptor_type" in rows.table:
-            has_ports = self._models.map(_has_ports).to_numpy(bool)[targets]
+            has_ports = self._nodes.models.map(_has_ports).to_numpy(bool)[targets]
             if has_ports.any():
                 ports[has_ports] = replace(rows, table=rows.table[has_ports]).numbers("receptor_type", 0)
         ports = self._own("receptor_type", ports)
         if (at := first_that_is_no_id(ports)) is not None:
             self._refuse("receptor_type", at, f"receptor_type is {ports[at]:g}; give a whole number from 0")
-        return ports
+        return ports.astype(np.min_scalar_type(int(ports.max())))
 
     def _own(self, name: str, values: NDArray[np.float64]) -> NDArray[np.float64]:
         """Let the `dynamics_params` of single edges override some `values`."""

@@ -120,7 +120,10 @@ def rows(population: Any, kind: Kind) -> DataFrame:
     own |= {name: _values(it) for name, it in others.items() if it.shape == (count,)}
 
     parts, by_id = [], {name: it for name, it in groups(population).items() if name.isdigit()}
-    for group_id in np.unique(group_ids) if any(it.isdigit() for it in population) else ():
+    has_groups = any(it.isdigit() for it in population)
+    if kind == "edge" and count and not has_groups and "edge_group_id" in population:
+        warn(f"{population.file.filename}: {population.name} has no groups, so no edge has values of its own")
+    for group_id in np.unique(group_ids) if has_groups else ():
         if str(group_id) not in by_id:
             refuse(population, f'has no group "{group_id}", which its {kind}_group_id names; add it')
         chosen = np.flatnonzero(group_ids == group_id)

@@ -2,16 +2,12 @@
 
 from __future__ import annotations
 
-from typing import TYPE_CHECKING
-
 import numpy as np
 from numpy.typing import NDArray
 
 from ranvier.sonata._config import Config, Entry, read_json
+from ranvier.sonata._nodes import Nodes
 from ranvier.sonata._places import warn
-
-if TYPE_CHECKING:
-    from pandas import DataFrame
 
 Mask = NDArray[np.bool_]
 
@@ -19,9 +15,9 @@ Mask = NDArray[np.bool_]
 class NodeSets:
     """Those that a configuration names, besides `all` and one for each population."""
 
-    def __init__(self, config: Config, nodes: DataFrame, virtual: Mask) -> None:
-        self._nodes, self._virtual = nodes, virtual
-        self._populations = list(nodes["population"].unique())
+    def __init__(self, config: Config, nodes: Nodes) -> None:
+        self._nodes, self._virtual = nodes.table, np.asarray(nodes.models == "")
+        self._populations = nodes.populations
         file = config["node_sets_file"]
         self._named = read_json(file.existing_file()).members("node set") if file else {}
         self._named |= config["node_sets"].members("node set")

@@ -135,21 +135,31 @@ def _label(rows: Rows) -> str:
     return re.sub(r"[/\x00-\x1f\x7f-\x9f]", "_", next(filter(None, words)))
 
 
-def node_table(types: list[NodeType]) -> DataFrame:
-    """Return a row for each neuron of the model, in its order."""
-    tables = [it.rows.table.assign(population=it.rows.population) for it in types]
-    table: DataFrame = _optional("pandas").concat(tables, ignore_index=True).rename_axis("neuron")
-    if (twice := table[table.duplicated(["population", "node_id"])]).size:
-        population, node_id = twice.iloc[0][["population", "node_id"]]
-        file = next(it.rows.file for it in types if it.rows.population == population)
-        raise ModelError(
-            f'{file}: "{population}" has two nodes with the node_id {node_id}; give each its own'
-        )
-    return table
+class Nodes:
+    """All nodes of a circuit, in the order of the model's neurons.
 
+    Attributes:
+        table: A row for each, with its SONATA `population`.
+        populations: The names of those.
+        models: The name of each one's neuron model, which is empty for a virtual node.
+    """
 
-def neurons_of(nodes: DataFrame, population: str, node_ids: Any) -> NDArray[np.int64]:
-    """Return the model-wide numbers of some nodes of one SONATA population, and -1 for those it lacks."""
-    own = nodes["node_id"][nodes["population"] == population]
-    places = _optional("pandas").Index(own.to_numpy(np.int64)).get_indexer(np.asarray(node_ids, np.int64))
-    return np.asarray(np.append(own.index.to_numpy(np.int64), -1)[places])
+    def __init__(self, types: list[NodeType]) -> None:
+        pd, sizes = _optional("pandas"), [it.size for it in types]
+        tables = [it.rows.table.assign(population=it.rows.population) for it in types]
+        self.table: DataFrame = pd.concat(tables, ignore_index=True).rename_axis("neuron")
+        self.models = pd.Series([it.model or "" for it in types], dtype="category").repeat(sizes)
+        self._by_id = {
+            str(name): (pd.Index(ids.to_numpy(np.int64)), np.append(ids.index.to_numpy(np.int64), -1))
+            for name, ids in self.table["node_id"].groupby(self.table["population"], sort=False)
+        }
+        self.populations = list(self._by_id)
+        for rows in (it.rows for it in types):
+            if (ids := self._by_id[rows.population][0]).has_duplicates:
+                problem = f'"{rows.population}" has two nodes with the node_id {ids[ids.duplicated()][0]}'
+                raise ModelError(f"{rows.file}: {problem}; give each its own")
+
+    def neurons(self, population: str, node_ids: Any) -> NDArray[np.int64]:
+        """Return the model-wide numbers of some nodes of one population, and -1 for those that it lacks."""
+        ids, neurons = self._by_id[population]
+        return np.asarray(neurons[ids.get_indexer(np.asarray(node_ids, np.int64))])

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Callable, Collection
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,11 +14,8 @@ from ranvier.sonata import _hdf5
 from ranvier.sonata._config import Entry
 from ranvier.sonata._csv import Table
 from ranvier.sonata._node_sets import NodeSets
-from ranvier.sonata._nodes import neurons_of
+from ranvier.sonata._nodes import Nodes
 from ranvier.sonata._places import warn
-
-if TYPE_CHECKING:
-    from pandas import DataFrame
 
 MODULES = "sonata", "h5", "hdf5", "csv"
 _MILLISECONDS = "ms", "msec", "millisecond", "milliseconds"
@@ -40,9 +37,9 @@ class Trains:
         files: Those that they come from.
     """
 
-    def __init__(self, nodes: DataFrame, node_sets: NodeSets) -> None:
+    def __init__(self, nodes: Nodes, node_sets: NodeSets) -> None:
         self._nodes, self._node_sets = nodes, node_sets
-        self.by_neuron: list[list[float]] = [[] for _ in range(len(nodes))]
+        self.by_neuron: list[list[float]] = [[] for _ in range(len(nodes.table))]
         self.files: dict[str, None] = {}
         # By file and population: how many spikes an input has passed over, and which some input has played.
         self._passed_over: dict[tuple[Path, str], int] = {}
@@ -58,10 +55,10 @@ class Trains:
             entry["use_parrot_neurons"].refuse(
                 "this is not supported; remove it, and add one step to the delays"
             )
-        path, populations = files[0].existing_file(), list(self._nodes["population"][chosen].unique())
+        path, populations = files[0].existing_file(), list(self._nodes.table["population"][chosen].unique())
         self.files[str(path)] = None
         for population, spikes in self._spikes_of(populations, path, entry).items():
-            neurons = neurons_of(self._nodes, population, spikes.node_ids)
+            neurons = self._nodes.neurons(population, spikes.node_ids)
             is_kept = (neurons >= 0) & chosen[neurons]
             if not is_kept.all():
                 first = int(is_kept.argmin())
