@@ -13,7 +13,7 @@ encoded by one thread. `tools/benchmarks/building.py`, in seconds, on a busy hos
 |---|--:|--:|
 | 3,000 `stimulate`, `iaf_psc_exp` | 1.1 | 0.5 |
 | the same with positions and an array by neuron | 311 | 0.6 |
-| the same, `aeif_cond_exp` | 6.7 | ADEX |
+| the same, `aeif_cond_exp` | 6.7 | 1.9 |
 | `connect` of 15 million edges | 6.5 | 0.8 |
 | 10,000 `connect` | 1.5 | 0.8 |
 | 100 `set` beside those: of a population, by its path, of a weight | 17, 21, 22 | 0.01 each |
@@ -25,6 +25,7 @@ encoded by one thread. `tools/benchmarks/building.py`, in seconds, on a busy hos
   the whole population in each step.
 - **Lists are sorted and encoded by up to 16 threads,** and their neurons stored as differences in place of dictionaries, which never paid for
   sources. The pool ends with the call, since rayon's global one hangs in a process that Python forks later. The scan that each launch makes is parallel too.
+- **The latest 128 compiled neuron models are kept.** Compiling took four fifths of each check of an AdEx population. The rest is parsing its equations, and JSON.
 - **A native model that Python edits through calls** was not built. It would make every change cheap, but PyNN, SONATA and the sweeps all read and write the tree.
 
 ## Parts as keys

@@ -8,11 +8,10 @@ from typing import Any
 
 from ranvier import _native
 from ranvier._assignments import Assignment, gained, with_assignments
-from ranvier._by_neuron import distributions_in
 from ranvier._contents import Contents, names_at
 from ranvier._tree import Tree, as_tree, checked, given, parse, to_json
 from ranvier._units import is_timed_array
-from ranvier._values import names_of, next_draw
+from ranvier._values import draw_anew, names_of, next_draw
 from ranvier.errors import ModelError
 from ranvier.rules import FromArrays
 from ranvier.stimulus import Sampled, with_signals
@@ -124,11 +123,10 @@ def _drawn_anew(model: Contents, values: Tree) -> dict[tuple[str, str], int]:
     draws: dict[tuple[str, str], int] = {}
     for path, value in values.items():
         head, _, name = path.rpartition(".params.")
-        if head.startswith("populations.") and (tables := distributions_in(value)):
-            draw = max(next_draw(model, it, name) for it in model._entries)
-            draws |= {(it, name): draw + 1 for it in model._entries}
-            for table in tables if draw else ():
-                table.setdefault("draw", draw)
+        if head.startswith("populations."):
+            names = [it] if (it := head.removeprefix("populations.")) in model._entries else model._entries
+            draw = draw_anew(value, max(next_draw(model, it, name) for it in names))
+            draws |= {(it, name): draw for it in names}
     return draws
 
 

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 from collections.abc import Mapping
 from typing import Any, NamedTuple
 
@@ -55,12 +56,20 @@ def names_of(model: Contents, population: str) -> Names:
     return model._names[population]
 
 
-def get_values(model: Contents, part: Population, name: str, seed: int) -> NDArray[np.float64]:
-    """Return a parameter or an initial value for each neuron, as a run with this seed has it."""
-    numbers = _by_neuron(model, part.name, name, for_a_file=False).numbers[as_index(part._places)]
-    if np.isnan(numbers).any():
-        unconnected = to_json({**model._tree, "projections": []})
-        numbers = _native.parameter_values(unconnected, seed, part.name, name)[as_index(part._places)]
+def get_values(
+    model: Contents, part: Population, name: str, seed: int, trial: int = 0
+) -> NDArray[np.float64]:
+    """Return a parameter or a variable for each neuron, as a run with this seed and trial begins with it."""
+    numbers = None
+    if not model._entries[part.name].get("assignments"):
+        with contextlib.suppress(ModelError):
+            numbers = _by_neuron(model, part.name, name, for_a_file=False).numbers[as_index(part._places)]
+    if numbers is None or np.isnan(numbers).any():
+        unconnected, place = (
+            to_json({**model._tree, "projections": []}),
+            list(model._entries).index(part.name),
+        )
+        numbers = _native.values_at_start(unconnected, (seed, trial), place, name)[as_index(part._places)]
     return np.array(numbers)
 
 
@@ -99,6 +108,14 @@ def next_draw(model: Contents, population: str, name: str) -> int:
     return max([model._draws.get((population, name), 0), *(it.get("draw", 0) + 1 for it in present)])
 
 
+def draw_anew(value: object, draw: int) -> int:
+    """Give the distributions in a value this `draw`, and return the one that comes next."""
+    tables = distributions_in(value)
+    for table in tables if draw else ():
+        table.setdefault("draw", draw)
+    return draw + bool(tables)
+
+
 class _Change:
     """New values for neurons of one population."""
 
@@ -115,11 +132,8 @@ class _Change:
             if name in self.names.variables and (model._now > 0 or name not in self.names.initial):
                 self.assignments += [assignment(part, name, value)] if part.size else []
                 continue
-            if (tables := distributions_in(value)) and part.size:
-                draw = next_draw(model, part.name, name)
-                self.draws[part.name, name] = draw + 1
-                for table in tables if draw else ():
-                    table.setdefault("draw", draw)
+            if part.size:
+                self.draws[part.name, name] = draw_anew(value, next_draw(model, part.name, name))
             if part._holds_all:
                 self.values[name] = value
             elif self.is_source and name == "times":

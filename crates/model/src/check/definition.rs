@@ -5,7 +5,7 @@ use ranvier_equations::{
 };
 
 use super::parameters::{Defaults, GivenParameter, GivenParameters, without_index};
-use super::short_term;
+use super::{compile_cache, short_term};
 use crate::error::{ModelError, Result};
 use crate::node::Node;
 use crate::{EquationModel, NeuronValue, library, schema};
@@ -137,20 +137,21 @@ impl<'a> DefinitionNode<'a> {
             items: given.items.iter().map(NeuronValue::as_constant).collect(),
         };
         let parameters = &Vec::from_iter(numbers.iter().map(parameter));
-        self.texts.compile(Usage { dt_ms, size, parameters, functions, initialised }).map_err(|error| {
-            let place = match error.part {
-                // If a list keeps its default and so has the wrong length, it is the others that were changed.
-                DefinitionPart::Parameter(at) => {
-                    let other_list = numbers.iter().filter(|it| it.is_list()).find_map(|it| it.node);
-                    numbers[at].node.or(other_list).or(numbers[at].default)
+        compile_cache::compile(&self.texts, Usage { dt_ms, size, parameters, functions, initialised })
+            .map_err(|error| {
+                let place = match error.part {
+                    // If a list keeps its default and so has the wrong length, it is the others that were changed.
+                    DefinitionPart::Parameter(at) => {
+                        let other_list = numbers.iter().filter(|it| it.is_list()).find_map(|it| it.node);
+                        numbers[at].node.or(other_list).or(numbers[at].default)
+                    }
+                    _ => self.blamed,
+                };
+                match place {
+                    Some(place) => place.blame(ModelError::invalid(error.problem_with_line(), error.fix)),
+                    None => blame_text(self.node, &self.texts, error),
                 }
-                _ => self.blamed,
-            };
-            match place {
-                Some(place) => place.blame(ModelError::invalid(error.problem_with_line(), error.fix)),
-                None => blame_text(self.node, &self.texts, error),
-            }
-        })
+            })
     }
 }
 

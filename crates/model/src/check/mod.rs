@@ -2,6 +2,7 @@
 
 mod assembly;
 mod assignment;
+mod compile_cache;
 mod definition;
 mod delay;
 mod equations;

@@ -1,0 +1,146 @@
+//! What a script changes in a living simulation, what it asks of it, and the answers.
+
+use numpy::{IntoPyArray, PyArray1, PyReadonlyArray1};
+use pyo3::prelude::*;
+use pyo3::types::PyTuple;
+use ranvier_model::{self as model, GivenValue, Step, StimulusKind, Synapse, SynapseChoice, TimeGrid};
+
+use crate::error::Result;
+use crate::model::value_error;
+use crate::ranges::{NeuronRanges, ranges};
+
+/// Indices within a population, or `None` for all of its neurons.
+type Neurons<'py> = Option<PyReadonlyArray1<'py, u32>>;
+
+/// The numbers of projections, the sources and the targets. What is `None` leaves out none.
+type Synapses = (Option<Vec<usize>>, Option<NeuronRanges>, Option<NeuronRanges>);
+
+/// The value of a parameter or a variable.
+#[derive(FromPyObject)]
+enum Value<'py> {
+    Json(String),
+    Numbers(PyReadonlyArray1<'py, f64>),
+}
+
+#[pyclass(frozen, module = "ranvier._native")]
+pub struct Edit(pub model::Edit);
+
+#[pymethods]
+impl Edit {
+    #[staticmethod]
+    fn set(population: usize, neurons: Neurons, values: Vec<(String, Value)>) -> Self {
+        let values = values.into_iter().map(|(name, value)| match value {
+            Value::Json(text) => (name, GivenValue::Json(text)),
+            Value::Numbers(numbers) => (name, GivenValue::Numbers(copied(numbers))),
+        });
+        Self(model::Edit::Set { population, neurons: neurons.map(copied), values: values.collect() })
+    }
+
+    #[staticmethod]
+    fn stimulus(population: usize, is_drive: bool, index: usize, entry: String) -> Self {
+        let kind = if is_drive { StimulusKind::Drive } else { StimulusKind::Current };
+        Self(model::Edit::Stimulus { population, kind, index, entry })
+    }
+
+    #[staticmethod]
+    fn spikes(population: usize, neurons: PyReadonlyArray1<u32>, steps: PyReadonlyArray1<Step>) -> Self {
+        Self(model::Edit::Spikes { population, neurons: copied(neurons), steps: copied(steps) })
+    }
+
+    #[staticmethod]
+    fn set_weights(synapses: Synapses, weight: f64) -> Self {
+        Self(model::Edit::SetWeights { synapses: choice(synapses), weight })
+    }
+
+    #[staticmethod]
+    fn scale_weights(synapses: Synapses, factors: PyReadonlyArray1<f64>) -> Self {
+        Self(model::Edit::ScaleWeights { synapses: choice(synapses), factors: copied(factors) })
+    }
+
+    /// Gives the `present` synapses, which a query has listed, these `weights` in that order.
+    #[staticmethod]
+    fn list_weights(synapses: Synapses, present: &Answer, weights: PyReadonlyArray1<f64>) -> PyResult<Self> {
+        let (present, weights) = (present.listed(), weights.as_array());
+        if present.len() != weights.len() {
+            return Err(value_error("there must be a weight for each synapse"));
+        }
+        let list =
+            present.iter().zip(weights).map(|(&(number, it), &weight)| (number, Synapse { weight, ..it }));
+        Ok(Self(model::Edit::ListWeights { synapses: choice(synapses), list: list.collect() }))
+    }
+}
+
+#[pyclass(frozen, module = "ranvier._native")]
+pub struct Query(pub model::Query);
+
+#[pymethods]
+impl Query {
+    #[staticmethod]
+    fn values(population: usize, neurons: Neurons, name: String) -> Self {
+        Self(model::Query::Values { population, name, neurons: neurons.map(copied) })
+    }
+
+    #[staticmethod]
+    fn weights(synapses: Synapses) -> Self {
+        Self(model::Query::Weights(choice(synapses)))
+    }
+}
+
+#[pyclass(frozen, module = "ranvier._native")]
+pub struct Answer(pub model::Answer);
+
+impl Answer {
+    fn listed(&self) -> &[(u32, Synapse)] {
+        match &self.0 {
+            model::Answer::Weights(synapses) => synapses,
+            model::Answer::Values(_) => &[],
+        }
+    }
+}
+
+#[pymethods]
+impl Answer {
+    /// The value of each neuron, or the weight of each synapse.
+    fn values<'py>(&self, py: Python<'py>) -> Bound<'py, PyArray1<f64>> {
+        match &self.0 {
+            model::Answer::Values(values) => PyArray1::from_iter(py, values.iter().map(|it| it.1)),
+            model::Answer::Weights(synapses) => {
+                PyArray1::from_iter(py, synapses.iter().map(|it| it.1.weight))
+            }
+        }
+    }
+
+    /// The columns source, target, weight and delay.
+    fn synapses<'py>(&self, py: Python<'py>, dt_ms: f64) -> PyResult<Bound<'py, PyTuple>> {
+        let (grid, synapses) = (TimeGrid::new(dt_ms), self.listed().iter());
+        let (source, target, delay_ms): (Vec<_>, Vec<_>, Vec<_>) =
+            synapses.map(|(_, it)| (it.source, it.target, grid.ms(it.delay_steps))).collect();
+        (source.into_pyarray(py), target.into_pyarray(py), self.values(py), delay_ms.into_pyarray(py))
+            .into_pyobject(py)
+    }
+}
+
+/// What each neuron of a population of the `model` begins a run with, of a variable or a parameter.
+#[pyfunction]
+pub fn values_at_start<'py>(
+    py: Python<'py>,
+    model: &str,
+    seeds: (u64, u32),
+    population: usize,
+    name: &str,
+) -> Result<Bound<'py, PyArray1<f64>>> {
+    let values = py.detach(|| -> Result<_> {
+        let (network, (seed, trial)) = (model::Model::from_json(model)?.check_populations()?, seeds);
+        network.check_query(&model::Query::Values { population, name: name.to_owned(), neurons: None })?;
+        Ok(ranvier_engine::values_at_start(&network, model::Seeds { seed, trial }, population, name))
+    })?;
+    Ok(values.into_pyarray(py))
+}
+
+fn copied<T: numpy::Element + Copy>(array: PyReadonlyArray1<T>) -> Vec<T> {
+    array.as_array().to_vec()
+}
+
+fn choice((projections, sources, targets): Synapses) -> SynapseChoice {
+    SynapseChoice { projections, sources: sources.map(ranges), targets: targets.map(ranges) }
+}
