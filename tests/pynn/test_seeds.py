@@ -167,3 +167,15 @@ def test_a_drawn_parameter_of_synapses_follows_only_its_own_generator() -> None:
 
     # The first spike releases the share U of the resources, however fast they recover.
     assert response(1, 1) == response(1, 2) == response(1, 1, cells_before=9) != response(2, 1)
+
+
+@pytest.mark.parametrize("family", [("uniform", (0.1, 0.9)), ("normal_clipped", (0.5, 0.3, 0.1, 0.9))])
+def test_a_list_gets_the_same_values_from_set_as_from_its_synapse_type(family: Any) -> None:
+    sim.setup()
+    cells, weight = meters(30), sim.RandomDistribution(*family, rng=sim.NumpyRNG(2))
+    connector = sim.DistanceDependentProbabilityConnector("exp(-d / 5)", rng=sim.NumpyRNG(1))
+    given, later = (
+        sim.Projection(cells, cells, connector, sim.StaticSynapse(weight=it)) for it in (weight, 1)
+    )
+    later.set(weight=weight)
+    assert aspects(later) == aspects(given)

@@ -8,7 +8,6 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 from pyNN import errors
-from pyNN.random import RandomDistribution
 
 
 def check_indices(sources: NDArray[Any], targets: NDArray[Any], shape: tuple[int, int]) -> None:
@@ -80,9 +79,8 @@ class Table:
         values = np.empty(len(self))
         if lazy_array.is_homogeneous:
             values[:] = lazy_array.evaluate(simplify=True)
-        elif isinstance(lazy_array.base_value, RandomDistribution) and not lazy_array.operations:
-            values[:] = lazy_array.base_value.next(len(self))
         else:
+            # PyNN's connectors draw target by target too, so a generator gives the same values here.
             by_target = np.argsort(self.targets, kind="stable")
             targets, firsts = np.unique(self.targets[by_target], return_index=True)
             for target, rows in zip(targets.tolist(), np.split(by_target, firsts)[1:], strict=True):
